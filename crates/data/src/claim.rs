@@ -1,0 +1,72 @@
+//! How a part uses each of its keys, which decides whom it must wait for.
+
+use smallvec::SmallVec;
+
+use crate::{Condition, Key, Op, Part};
+
+/// What a part does to one key, as far as other transactions can tell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// It only reads. Readers pass each other.
+    Read,
+    /// It only adds, and tests bounds. Such claims pass each other while no test's answer can change.
+    Count(Swing),
+    /// Anything else. It passes nobody.
+    Write,
+}
+
+/// How far a part can move a counter, and where its verdict depends on the counter.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Swing {
+    /// The sum of its negative adds.
+    pub down: i128,
+    /// The sum of its positive adds.
+    pub up: i128,
+    /// Each `t` at which one of its conditions answers differently for `t - 1` and for `t`.
+    pub thresholds: SmallVec<[i128; 1]>,
+}
+
+impl Claim {
+    fn of(op: &Op) -> Self {
+        let threshold = |at| Self::Count(Swing { thresholds: SmallVec::from_buf([at]), ..Swing::default() });
+        match *op {
+            Op::Add(n) => {
+                Self::Count(Swing { down: n.min(0).into(), up: n.max(0).into(), ..Swing::default() })
+            }
+            Op::Require(Condition::AtLeast(bound)) => threshold(i128::from(bound)),
+            Op::Require(Condition::AtMost(bound)) => threshold(i128::from(bound) + 1),
+            _ if op.writes() => Self::Write,
+            _ => Self::Read,
+        }
+    }
+
+    fn widen(&mut self, other: Self) {
+        match (&mut *self, other) {
+            (Self::Read, Self::Read) => {}
+            (Self::Count(swing), Self::Count(more)) => {
+                swing.down += more.down;
+                swing.up += more.up;
+                swing.thresholds.extend(more.thresholds);
+            }
+            _ => *self = Self::Write,
+        }
+    }
+}
+
+impl Part {
+    /// One claim for each key that the part touches, its token included, sorted by key.
+    pub fn claims(&self) -> Vec<(Key, Claim)> {
+        let steps = self.steps.iter().map(|step| (step.key.clone(), Claim::of(&step.op)));
+        let token = self.token.iter().map(|token| (token.key.clone(), Claim::Write));
+        let mut claims: Vec<_> = steps.chain(token).collect();
+        claims.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        claims.dedup_by(|(key, claim), (kept_key, kept)| {
+            let same = key == kept_key;
+            if same {
+                kept.widen(std::mem::replace(claim, Claim::Read));
+            }
+            same
+        });
+        claims
+    }
+}

@@ -1,0 +1,115 @@
+//! Keys, and which shard each one lives on.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The number of slots that keys are hashed into, as in Redis Cluster.
+pub const SLOTS: u16 = 16_384;
+
+/// A shard's number, from 0.
+pub type ShardId = u16;
+
+/// Names in different spaces never collide.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Space {
+    /// The keys that clients read and write.
+    Data,
+    /// `ONCE` tokens.
+    Token,
+}
+
+/// The address of one [`Record`](crate::Record).
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    /// The kind of thing named.
+    pub space: Space,
+    /// The name that the client gave.
+    pub name: Bytes,
+}
+
+impl Key {
+    /// An ordinary key.
+    pub fn data(name: impl Into<Bytes>) -> Self {
+        Self { space: Space::Data, name: name.into() }
+    }
+
+    /// The key under which a token's answer is saved.
+    pub fn token(name: impl Into<Bytes>) -> Self {
+        Self { space: Space::Token, name: name.into() }
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let prefix = if self.space == Space::Token { "token " } else { "" };
+        write!(f, "{prefix}{}", self.name.escape_ascii())
+    }
+}
+
+/// The slot of a key or token. Only the first `{tag}` counts, if there is one and it is not empty.
+pub fn slot_of(name: &[u8]) -> u16 {
+    let tag = name.iter().position(|&byte| byte == b'{').and_then(|open| {
+        let rest = &name[open + 1..];
+        rest.iter().position(|&byte| byte == b'}').filter(|&length| length > 0).map(|length| &rest[..length])
+    });
+    crc16::State::<crc16::XMODEM>::calculate(tag.unwrap_or(name)) % SLOTS
+}
+
+/// Which shard owns which slots: equal, contiguous ranges in shard order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SlotMap {
+    shards: u16,
+}
+
+impl SlotMap {
+    /// Divides the slots among `shards` shards.
+    pub fn even(shards: u16) -> Self {
+        assert!((1..=SLOTS).contains(&shards), "a cluster has between 1 and {SLOTS} shards");
+        Self { shards }
+    }
+
+    /// How many shards there are.
+    pub fn shards(&self) -> u16 {
+        self.shards
+    }
+
+    /// The shard that owns `slot`.
+    pub fn owner(&self, slot: u16) -> ShardId {
+        (u32::from(slot) * u32::from(self.shards) / u32::from(SLOTS)) as ShardId
+    }
+
+    /// The shard on which the key or token `name` lives.
+    pub fn shard_of(&self, name: &[u8]) -> ShardId {
+        self.owner(slot_of(name))
+    }
+
+    /// The slots that `shard` owns.
+    pub fn slots(&self, shard: ShardId) -> RangeInclusive<u16> {
+        let first = |shard: u32| (shard * u32::from(SLOTS)).div_ceil(u32::from(self.shards)) as u16;
+        first(shard.into())..=first(u32::from(shard) + 1) - 1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_match_redis_cluster() {
+        assert_eq!(slot_of(b"foo"), 12_182);
+        assert_eq!(slot_of(b"a{foo}b{bar}"), 12_182);
+        assert_ne!(slot_of(b"{}{foo}"), 12_182);
+        assert_eq!(slot_of(b"x{{bar}}"), slot_of(b"{bar"));
+    }
+
+    #[test]
+    fn every_slot_lies_in_its_owners_range_alone() {
+        for map in [1, 3, 8, 60, 333, SLOTS].map(SlotMap::even) {
+            assert!((0..SLOTS).all(|slot| map.slots(map.owner(slot)).contains(&slot)));
+            assert_eq!((0..map.shards()).map(|shard| map.slots(shard).len()).sum::<usize>(), SLOTS.into());
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! What Skein stores, and what a transaction does to it.
+//!
+//! A [`Transaction`] is a list of [`Step`]s, each one operation on one key. It is cut into a [`Part`] for
+//! each shard that it touches. A shard [`certify`]s its part and arrives at a [`Verdict`]; the verdicts of
+//! all shards combine into the client's [`Answer`]; and each shard then [`apply`]s its part in the light of
+//! that answer.
+//!
+//! Everything here is a pure function of its arguments, which is what lets every replica reach the same
+//! state from the same log.
+
+mod answer;
+mod claim;
+mod execute;
+mod key;
+pub mod limits;
+mod op;
+pub mod planted;
+mod record;
+mod token;
+mod transaction;
+
+pub use answer::{Answer, Fault, Output, Rejection, Verdict};
+pub use claim::{Claim, Swing};
+pub use execute::{Applied, View, Write, apply, certify};
+pub use key::{Key, SLOTS, ShardId, SlotMap, Space, slot_of};
+pub use op::{Condition, Op};
+pub use record::{Record, Stamp, Value, Version, parse_integer};
+pub use token::{Token, TokenRecord, TokenUse, TokenWindow};
+pub use transaction::{Part, Step, Transaction};
+
+/// A hash map that iterates in the same order on every run, so that a simulation replays exactly.
+pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

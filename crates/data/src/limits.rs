@@ -1,0 +1,12 @@
+//! How large things may be. The door refuses anything larger, so the floors below need not check.
+
+/// The longest key or token.
+pub const MAX_KEY_BYTES: usize = 4 << 10;
+/// The longest value.
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// The most operations in one transaction, watched keys included.
+pub const MAX_STEPS: usize = 10_000;
+/// The most bytes of keys and values in one transaction.
+pub const MAX_TRANSACTION_BYTES: usize = 8 << 20;
+/// The most bytes of values that a transaction may read.
+pub const MAX_OUTPUT_BYTES: usize = 8 << 20;

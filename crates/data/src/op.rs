@@ -1,0 +1,104 @@
+//! The operations that a transaction is made of. Each touches one key.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Fault, Record, Version};
+
+/// A test of one key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Condition {
+    /// The key exists.
+    Exists,
+    /// The key does not exist.
+    Absent,
+    /// The key exists and has this value.
+    Equals(Bytes),
+    /// The key is missing or has another value.
+    Differs(Bytes),
+    /// The key, or 0 if it is missing, is at least this.
+    AtLeast(i64),
+    /// The key, or 0 if it is missing, is at most this.
+    AtMost(i64),
+    /// The key still has the version that [`Op::Version`] saw.
+    Unchanged(Option<Version>),
+}
+
+impl Condition {
+    pub(crate) fn holds(&self, record: Option<&Record>) -> Result<bool, Fault> {
+        let string = || record.map(|record| record.string().ok_or(Fault::WrongType)).transpose();
+        Ok(match self {
+            Self::Exists => record.is_some(),
+            Self::Absent => record.is_none(),
+            Self::Equals(value) => string()? == Some(value),
+            Self::Differs(value) => string()? != Some(value),
+            Self::AtLeast(bound) => counter(record)? >= *bound,
+            Self::AtMost(bound) => counter(record)? <= *bound,
+            Self::Unchanged(version) => record.map(|record| record.version) == *version,
+        })
+    }
+}
+
+/// A key's value as a counter.
+pub(crate) fn counter(record: Option<&Record>) -> Result<i64, Fault> {
+    record.map_or(Ok(0), |record| record.integer().ok_or(Fault::NotAnInteger))
+}
+
+/// One operation. This is a stored format: add variants only at the end.
+///
+/// [`Guard`](Op::Guard) and [`Require`](Op::Require) look at the state just before the transaction. The
+/// others run in order, and each sees the writes before it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Op {
+    /// If false, the transaction ends in a conflict. No output.
+    Guard(Condition),
+    /// If false, the transaction is declined. No output.
+    Require(Condition),
+    /// Outputs the string, or `Nil`.
+    Get,
+    /// Outputs 1 if the key exists, else 0.
+    Exists,
+    /// Outputs the string's length.
+    Length,
+    /// Outputs the key's version, for `WATCH`.
+    Version,
+    /// Overwrites the key. No output.
+    Set(Bytes),
+    /// Overwrites the key if the condition holds. Outputs 1 if it did, else 0.
+    SetIf(Condition, Bytes),
+    /// Removes the key. Outputs 1 if it existed, else 0.
+    Delete,
+    /// Outputs the string's new length.
+    Append(Bytes),
+    /// Outputs the sum.
+    Increment(i64),
+    /// An increment without output, which is what lets it commute with other adds.
+    Add(i64),
+}
+
+impl Op {
+    /// Whether the operation can change its key.
+    pub fn writes(&self) -> bool {
+        match self {
+            Self::Guard(_) | Self::Require(_) | Self::Get | Self::Exists | Self::Length | Self::Version => {
+                false
+            }
+            Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
+            Self::Increment(_) | Self::Add(_) => true,
+        }
+    }
+
+    /// The bytes of the values that it carries.
+    pub fn payload_bytes(&self) -> usize {
+        let compared = |condition: &Condition| match condition {
+            Condition::Equals(value) | Condition::Differs(value) => value.len(),
+            _ => 0,
+        };
+        match self {
+            Self::Guard(condition) | Self::Require(condition) => compared(condition),
+            Self::SetIf(condition, value) => compared(condition) + value.len(),
+            Self::Set(value) | Self::Append(value) => value.len(),
+            _ => 0,
+        }
+    }
+}

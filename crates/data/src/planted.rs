@@ -1,0 +1,85 @@
+//! Deliberate bugs, with which the simulator proves that its checkers can fail.
+//!
+//! They exist only under the `planted-bugs` feature, which only tests turn on. In any other build
+//! [`planted`] is the constant `false`, and the compiler removes the branches that it guards.
+
+macro_rules! bugs {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// One broken rule.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Bug { $($(#[$doc])* $name,)* }
+
+        impl Bug {
+            /// Every bug that can be planted.
+            pub const ALL: &[Bug] = &[$(Bug::$name,)*];
+        }
+    };
+}
+
+bugs! {
+    /// A replica acks before its disk has the entry.
+    AckBeforeSave,
+    /// A stamp counts as final whatever clocks were acked.
+    AckClockUnchecked,
+    /// A new leader starts from its own clock alone.
+    IgnorePromisedClocks,
+    /// A candidate wins although a promise came with a more recent log.
+    IgnorePromisedLogs,
+    /// A restarted replica takes part without asking its peers.
+    RestartTrustsDisk,
+    /// A restarted replica goes on after one peer's answer.
+    RestartAsksOnePeer,
+    /// A vote counts whatever stamp it was cast for.
+    VoteCountsForAnyStamp,
+    /// A leader does not vote again when the stamp changes.
+    NoRevote,
+    /// A transaction is taken to come later because its stamp so far is larger.
+    TentativeStampIsKnown,
+    /// A leader abandons a transaction that it has voted on.
+    AbandonAfterVote,
+    /// A leader abandons a transaction that it inherited.
+    AbandonInherited,
+    /// A refusal is told before a majority holds it.
+    AbandonToldEarly,
+    /// A read does not wait for writers that were voted on.
+    ReadIgnoresVoted,
+    /// A read does not wait for inherited writers.
+    ReadIgnoresInherited,
+    /// A read is answered without confirming the ballot.
+    ReadUnconfirmed,
+    /// Adds pass each other if the voter's own conditions are settled, whatever the others' are.
+    CounterOwnConditionsOnly,
+    /// An add names its transaction in the key's version.
+    VersionIsLastWriter,
+    /// A token is not saved when its transaction is rejected.
+    TokenSavedOnlyOnCommit,
+    /// A part below its delegate's horizon is proposed again.
+    ProposeBelowHorizon,
+    /// An outcome is forgotten before the other destinations hold it.
+    ForgetBeforeOthersEnd,
+    /// A delegate refuses a transaction that it has already sent, when it runs out of patience.
+    DelegateGuessesRefusal,
+}
+
+#[cfg(feature = "planted-bugs")]
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+/// Plants `bug` in everything that this thread runs from now on; `None` mends it.
+#[cfg(feature = "planted-bugs")]
+pub fn plant(bug: Option<Bug>) {
+    PLANTED.set(bug);
+}
+
+/// Whether `bug` is planted.
+#[cfg(feature = "planted-bugs")]
+pub fn planted(bug: Bug) -> bool {
+    PLANTED.get() == Some(bug)
+}
+
+/// Whether `bug` is planted: never, in this build.
+#[cfg(not(feature = "planted-bugs"))]
+pub const fn planted(_bug: Bug) -> bool {
+    false
+}

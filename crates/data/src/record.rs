@@ -1,0 +1,80 @@
+//! What is stored under a key.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{ShardId, TokenRecord};
+
+/// A place in the one agreed order. The shard makes stamps from different shards distinct.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The proposing shard's clock.
+    pub counter: u64,
+    /// The proposing shard.
+    pub shard: ShardId,
+}
+
+impl fmt::Debug for Stamp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.counter, self.shard)
+    }
+}
+
+/// What `WATCH` compares. It changes with every write.
+///
+/// Adds are counted, not named, because they commute: a new leader may deliver them in another order and
+/// must still arrive at the same version. Overwrites are named, so that they need not read the old record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Version {
+    /// The final stamp of the last transaction that did anything but add to the key.
+    pub overwritten: Stamp,
+    /// The adds since then.
+    pub adds: u64,
+}
+
+/// A value with its type. This is a stored format: add variants only at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Value {
+    /// A Redis string, which may spell an integer.
+    String(Bytes),
+    /// What a token stands for.
+    Token(Box<TokenRecord>),
+}
+
+/// Everything stored under one key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    /// The value.
+    pub value: Value,
+    /// The version that `WATCH` sees.
+    pub version: Version,
+    /// The Unix time from which the record's lifetime runs out. For a token, the time from which it is
+    /// kept: once a [`TokenWindow`](crate::TokenWindow) has left this behind, the store may drop it.
+    pub deadline_ms: Option<u64>,
+}
+
+impl Record {
+    /// The value, if it is a string.
+    pub fn string(&self) -> Option<&Bytes> {
+        match &self.value {
+            Value::String(bytes) => Some(bytes),
+            Value::Token(_) => None,
+        }
+    }
+
+    /// The value, if it is a string that spells an integer.
+    pub fn integer(&self) -> Option<i64> {
+        parse_integer(self.string()?)
+    }
+}
+
+/// Reads an integer as strictly as Redis does: no `+`, no leading zeros, no spaces.
+pub fn parse_integer(text: &[u8]) -> Option<i64> {
+    match text {
+        b"0" => Some(0),
+        [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => std::str::from_utf8(text).ok()?.parse().ok(),
+        _ => None,
+    }
+}

@@ -1,0 +1,84 @@
+//! Tokens, which make a transaction safe to send again.
+//!
+//! A token is one more written key, with two differences: it is written however the transaction ends, and
+//! if it is already there it overrules every verdict.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Answer, Key, Record, Rejection, Value, Verdict, Version, View};
+
+/// A token, as it travels in a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Token {
+    /// Its name, in [`Space::Token`](crate::Space::Token).
+    pub key: Key,
+    /// When the client first sent it, by the client's clock.
+    pub sent_ms: Option<u64>,
+    /// What the client wants.
+    pub purpose: TokenUse,
+}
+
+/// What a transaction does with its token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TokenUse {
+    /// `ONCE`: run the steps unless the token is known, and save the answer.
+    Once {
+        /// A hash of the commands, to tell a resend from a misuse.
+        fingerprint: u64,
+    },
+    /// `OUTCOME`: answer as the token's transaction was answered, or else close the token with a conflict.
+    Outcome,
+}
+
+/// What is stored under a token.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TokenRecord {
+    /// The commands that it was used for; `None` if it was closed unused.
+    pub fingerprint: Option<u64>,
+    /// The answer that every resend gets.
+    pub answer: Answer,
+}
+
+/// The time as a transaction sees it. The leader fixes it in the log, so that no replica reads a clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TokenWindow {
+    /// The shard's time, in Unix milliseconds.
+    pub now_ms: u64,
+    /// Tokens kept from before this count as forgotten, whether or not the store has dropped them yet.
+    pub floor_ms: u64,
+}
+
+impl Token {
+    /// The verdict, if the token leaves nothing for the steps to decide.
+    pub(crate) fn verdict(&self, window: TokenWindow, view: &impl View) -> Option<Verdict> {
+        let kept = view.get(&self.key).filter(|record| record.deadline_ms >= Some(window.floor_ms));
+        let answer = match (kept.map(|record| record.value), self.purpose) {
+            (Some(Value::Token(saved)), TokenUse::Once { fingerprint })
+                if saved.fingerprint.is_some_and(|saved| saved != fingerprint) =>
+            {
+                Answer::TokenMisused
+            }
+            (Some(Value::Token(saved)), _) => saved.answer,
+            _ if self.sent_ms.is_some_and(|sent| sent < window.floor_ms) => Answer::TokenExpired,
+            (_, TokenUse::Outcome) => return Some(Verdict::No(Rejection::Conflict)),
+            (_, TokenUse::Once { .. }) => return None,
+        };
+        Some(Verdict::Overruled(Box::new(answer)))
+    }
+
+    /// The record that saves `answer` under this token.
+    pub(crate) fn record(&self, answer: Answer, window: TokenWindow) -> Record {
+        let fingerprint = match self.purpose {
+            TokenUse::Once { fingerprint } => Some(fingerprint),
+            TokenUse::Outcome => None,
+        };
+        // Never earlier than `sent_ms`: by the time the token is forgotten a resend counts as expired,
+        // however wrong the client's clock or the shard's may be.
+        let kept_from_ms = window.now_ms.max(self.sent_ms.unwrap_or(0));
+        Record {
+            value: Value::Token(Box::new(TokenRecord { fingerprint, answer })),
+            version: Version::default(),
+            deadline_ms: Some(kept_from_ms),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A whole transaction, and the part of it that one shard sees.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Key, Op, ShardId, SlotMap, Token};
+
+/// One operation on one key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Step {
+    /// Names the step in outputs and rejections. Of several rejections, the lowest position is reported.
+    pub position: u32,
+    /// The key.
+    pub key: Key,
+    /// The operation.
+    pub op: Op,
+}
+
+/// What a client asks for, to be done atomically.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Transaction {
+    /// The steps, in the order in which they run.
+    pub steps: Vec<Step>,
+    /// The token under which the answer is saved, or whose answer is asked for.
+    pub token: Option<Token>,
+}
+
+/// All that one shard sees of a transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Part {
+    /// The steps on this shard's keys.
+    pub steps: Vec<Step>,
+    /// The token, if it lives on this shard.
+    pub token: Option<Token>,
+}
+
+impl Transaction {
+    /// Cuts the transaction into one part for each shard that it touches, in shard order.
+    pub fn cut(self, slots: &SlotMap) -> SmallVec<[(ShardId, Part); 2]> {
+        let mut parts = SmallVec::new();
+        let capacity = self.steps.len().min(8);
+        for step in self.steps {
+            part_for(&mut parts, slots.shard_of(&step.key.name), capacity).steps.push(step);
+        }
+        if let Some(token) = self.token {
+            let shard = slots.shard_of(&token.key.name);
+            part_for(&mut parts, shard, 0).token = Some(token);
+        }
+        parts
+    }
+}
+
+fn part_for(parts: &mut SmallVec<[(ShardId, Part); 2]>, shard: ShardId, capacity: usize) -> &mut Part {
+    let at = parts.binary_search_by_key(&shard, |(shard, _)| *shard).unwrap_or_else(|at| {
+        parts.insert(at, (shard, Part { steps: Vec::with_capacity(capacity), token: None }));
+        at
+    });
+    &mut parts[at].1
+}
+
+impl Part {
+    /// Whether the part can change anything.
+    pub fn writes(&self) -> bool {
+        self.token.is_some() || self.steps.iter().any(|step| step.op.writes())
+    }
+
+    /// Roughly the memory that the part takes.
+    pub fn size_bytes(&self) -> usize {
+        let steps =
+            self.steps.iter().map(|step| size_of::<Step>() + step.key.name.len() + step.op.payload_bytes());
+        size_of::<Self>() + steps.sum::<usize>()
+    }
+}
