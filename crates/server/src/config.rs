@@ -1,0 +1,256 @@
+//! `cluster.toml`: the one file that describes a cluster, the same on every node.
+//!
+//! ```toml
+//! cluster = "9f2c41d07be35a68"   # random; nodes and data folders of another cluster are turned away
+//! keep_tokens = "1h"             # optional
+//! memory = "1GiB"                # optional, each node's budget for caches
+//!
+//! [[shards]]                     # shard 0; the slots are divided evenly, in this order
+//! nodes = [
+//!   { id = "s0a", client = "db1:6379", peer = "db1:6380", http = "db1:6381" },
+//!   { id = "s0b", client = "db2:6379", peer = "db2:6380", http = "db2:6381" },
+//!   { id = "s0c", client = "db3:6379", peer = "db3:6380", http = "db3:6381" },
+//! ]
+//! ```
+
+mod address;
+mod cluster_id;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{HashMap, HashSet};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use skein_data::{SLOTS, ShardId, SlotMap};
+
+pub use address::Address;
+pub use cluster_id::ClusterId;
+
+/// Everything that the nodes of a cluster must agree on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Which cluster this is.
+    pub cluster: ClusterId,
+    /// Injected one way on every link, to stand in for a network when all nodes share a machine.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Duration::is_zero")]
+    pub delay: Duration,
+    /// How long the answer to a `ONCE` token is kept.
+    #[serde(default = "default_keep_tokens", with = "humantime_serde")]
+    pub keep_tokens: Duration,
+    /// Which transactions wait for one another.
+    #[serde(default)]
+    pub delivery: Delivery,
+    /// Each node's budget for caches.
+    #[serde(default = "default_memory")]
+    pub memory: ByteSize,
+    /// Whether a node obeys requests to cut itself off.
+    #[serde(default)]
+    pub fault_injection: bool,
+    /// The shards, in the order of the slots that they own.
+    pub shards: Vec<ShardConfig>,
+}
+
+fn default_keep_tokens() -> Duration {
+    Duration::from_secs(3600)
+}
+
+fn default_memory() -> ByteSize {
+    ByteSize::gib(1)
+}
+
+/// Which transactions wait for one another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Delivery {
+    /// Only those that conflict.
+    #[default]
+    ConflictAware,
+    /// All that share a shard. One stalled shard then stalls the rest; this is kept to show the difference.
+    TotalOrder,
+}
+
+/// The replicas of one shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShardConfig {
+    /// The first is the shard's first leader.
+    pub nodes: Vec<NodeConfig>,
+}
+
+/// One server.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Its name, unique in the cluster.
+    pub id: String,
+    /// Where it speaks RESP.
+    pub client: Address,
+    /// Where other nodes reach it.
+    pub peer: Address,
+    /// Where it serves status, metrics and health.
+    pub http: Address,
+}
+
+/// A node's position in the config.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Place {
+    /// Its shard.
+    pub shard: ShardId,
+    /// Its position among that shard's nodes, from 0.
+    pub replica: u8,
+}
+
+/// Why a config cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum ConfigError {
+    #[error("cannot read {}: {cause}; give the path of the cluster's cluster.toml", path.display())]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("correct {}: {cause}", path.display())]
+    InFile { path: PathBuf, cause: Box<ConfigError> },
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("there are {0} shards; use between 1 and {SLOTS}")]
+    ShardCount(usize),
+    #[error("shard {shard} has {found} replicas; use 3 to survive one failure, 5 for two, or 1 for none")]
+    ReplicaCount { shard: usize, found: usize },
+    #[error("shard {shard} has {found} replicas but shard 0 has {first}; give every shard the same number")]
+    UnevenShards { shard: usize, found: usize, first: usize },
+    #[error("`{0}` cannot be a node's id; use up to 64 letters, digits, `-` and `_`")]
+    BadId(String),
+    #[error("two nodes are called `{0}`; give each its own id")]
+    RepeatedId(String),
+    #[error("{address} is used by both {first} and {second}; give each its own port")]
+    RepeatedAddress { address: Address, first: String, second: String },
+    #[error("`{setting}` is out of range; {advice}")]
+    OutOfRange { setting: &'static str, advice: &'static str },
+    #[error("the cluster has no node `{id}`; use one of the ids in its config, such as `{example}`")]
+    NoSuchNode { id: String, example: String },
+}
+
+impl Config {
+    /// A cluster with every optional setting at its default.
+    pub fn new(cluster: ClusterId, shards: Vec<ShardConfig>) -> Self {
+        Self {
+            cluster,
+            delay: Duration::ZERO,
+            keep_tokens: default_keep_tokens(),
+            delivery: Delivery::default(),
+            memory: default_memory(),
+            fault_injection: false,
+            shards,
+        }
+    }
+
+    /// Reads and validates a config file.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        let path = path.as_ref().to_owned();
+        match fs::read_to_string(&path) {
+            Ok(text) => Self::parse(&text).map_err(|cause| ConfigError::InFile { path, cause: cause.into() }),
+            Err(cause) => Err(ConfigError::Unreadable { path, cause }),
+        }
+    }
+
+    /// Parses and validates the text of a config file.
+    pub fn parse(text: &str) -> Result<Self, ConfigError> {
+        let config: Self = toml::from_str(text)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// Checks what the types alone cannot. The other methods assume that this has passed.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        self.validate_shape()?;
+        self.validate_names()?;
+        let out_of_range = |setting, advice| Err(ConfigError::OutOfRange { setting, advice });
+        if self.delay > Duration::from_secs(1) {
+            return out_of_range("delay", "use at most 1s");
+        }
+        if self.keep_tokens < Duration::from_secs(1) {
+            return out_of_range(
+                "keep_tokens",
+                "use at least 1s, and longer than any client goes on resending",
+            );
+        }
+        if self.memory < ByteSize::mib(8) {
+            return out_of_range("memory", "use at least 8MiB");
+        }
+        Ok(())
+    }
+
+    fn validate_shape(&self) -> Result<(), ConfigError> {
+        if !(1..=usize::from(SLOTS)).contains(&self.shards.len()) {
+            return Err(ConfigError::ShardCount(self.shards.len()));
+        }
+        let first = self.replicas();
+        for (shard, found) in self.shards.iter().map(|shard| shard.nodes.len()).enumerate() {
+            if ![1, 3, 5].contains(&found) {
+                return Err(ConfigError::ReplicaCount { shard, found });
+            }
+            if found != first {
+                return Err(ConfigError::UnevenShards { shard, found, first });
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_names(&self) -> Result<(), ConfigError> {
+        let mut ids = HashSet::new();
+        let mut addresses = HashMap::new();
+        for (_, NodeConfig { id, client, peer, http }) in self.nodes() {
+            let plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
+            if !plain || !(1..=64).contains(&id.len()) {
+                return Err(ConfigError::BadId(id.clone()));
+            }
+            if !ids.insert(id) {
+                return Err(ConfigError::RepeatedId(id.clone()));
+            }
+            for (port, address) in [("client", client), ("peer", peer), ("http", http)] {
+                if let Some((first_id, first_port)) = addresses.insert(address, (id, port)) {
+                    return Err(ConfigError::RepeatedAddress {
+                        address: address.clone(),
+                        first: format!("{first_id}'s `{first_port}`"),
+                        second: format!("{id}'s `{port}`"),
+                    });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// How many replicas each shard has.
+    pub fn replicas(&self) -> usize {
+        self.shards[0].nodes.len()
+    }
+
+    /// Which shard owns which slots.
+    pub fn slot_map(&self) -> SlotMap {
+        SlotMap::even(self.shards.len() as u16)
+    }
+
+    /// Every node, shard by shard.
+    pub fn nodes(&self) -> impl Iterator<Item = (Place, &NodeConfig)> {
+        self.shards.iter().enumerate().flat_map(|(shard, config)| {
+            let place = move |replica| Place { shard: shard as ShardId, replica: replica as u8 };
+            config.nodes.iter().enumerate().map(move |(replica, node)| (place(replica), node))
+        })
+    }
+
+    /// The node at `place`.
+    pub fn node(&self, place: Place) -> &NodeConfig {
+        &self.shards[usize::from(place.shard)].nodes[usize::from(place.replica)]
+    }
+
+    /// The node called `id`.
+    pub fn find(&self, id: &str) -> Result<(Place, &NodeConfig), ConfigError> {
+        self.nodes().find(|(_, node)| node.id == id).ok_or_else(|| ConfigError::NoSuchNode {
+            id: id.to_owned(),
+            example: self.shards[0].nodes[0].id.clone(),
+        })
+    }
+}

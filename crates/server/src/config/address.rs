@@ -1,0 +1,114 @@
+//! Where a node can be reached, and where it listens.
+
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// `host:port`, where the host is a name or an IP address. A name is looked up at each connection, so a
+/// server may come back with another IP address.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Address {
+    /// The name or IP address, without brackets.
+    pub host: String,
+    /// The TCP port.
+    pub port: u16,
+}
+
+impl Address {
+    /// A port of this machine that only this machine can reach.
+    pub fn loopback(port: u16) -> Self {
+        Self { host: Ipv4Addr::LOCALHOST.to_string(), port }
+    }
+
+    /// What the node with this address binds. Others may know it by a name, or through address translation,
+    /// so it listens on every interface, unless the address says that it is for this machine alone.
+    pub fn listen_on(&self) -> SocketAddr {
+        let ip = match self.host.parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Err(_) if self.host.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(ip, self.port)
+    }
+
+    /// The form that `TcpStream::connect` takes.
+    pub fn to_connect(&self) -> (&str, u16) {
+        (&self.host, self.port)
+    }
+}
+
+impl FromStr for Address {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let is_name = |host: &str| {
+            !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c))
+        };
+        let address = match text.parse::<SocketAddr>() {
+            Ok(socket) if socket.ip().is_unspecified() => {
+                return Err(format!("nobody can connect to `{text}`; give the address that others use"));
+            }
+            Ok(socket) => Some(Self { host: socket.ip().to_string(), port: socket.port() }),
+            Err(_) => text
+                .rsplit_once(':')
+                .filter(|(host, _)| is_name(host))
+                .and_then(|(host, port)| Some(Self { host: host.to_owned(), port: port.parse().ok()? })),
+        };
+        address.filter(|address| address.port != 0).ok_or_else(|| {
+            format!("`{text}` is not an address; write host:port, such as db1:6379 or 10.0.0.1:6379")
+        })
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { host, port } = self;
+        f.pad(&if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") })
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Address> for String {
+    fn from(address: Address) -> Self {
+        address.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_loopback_address_keeps_a_node_to_its_machine() {
+        for (text, bound) in [
+            ("127.0.0.2:1", "127.0.0.2:1"),
+            ("localhost:1", "127.0.0.1:1"),
+            ("[::1]:1", "[::1]:1"),
+            ("10.0.0.1:1", "0.0.0.0:1"),
+            ("db-1.example:1", "0.0.0.0:1"),
+            ("[2001:db8::1]:1", "[::]:1"),
+        ] {
+            let address: Address = text.parse().unwrap();
+            assert_eq!(address.to_string(), text);
+            assert_eq!(address.listen_on().to_string(), bound);
+        }
+    }
+
+    #[test]
+    fn what_nobody_could_connect_to_is_refused() {
+        for text in ["db1", ":1", "db1:0", "db1:65536", "0.0.0.0:1", "::1:1", "http://db1:1"] {
+            assert!(text.parse::<Address>().is_err(), "{text}");
+        }
+    }
+}

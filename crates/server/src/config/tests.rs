@@ -1,0 +1,43 @@
+use super::*;
+
+const GOOD: &str = r#"
+cluster = "9f2c41d07be35a68"
+[[shards]]
+nodes = [{ id = "s0a", client = "db1:1", peer = "db1:2", http = "db1:3" }]
+[[shards]]
+nodes = [{ id = "s1a", client = "db2:1", peer = "db2:2", http = "db2:3" }]
+"#;
+
+#[test]
+fn a_config_survives_being_written_and_read() {
+    let settings = "delay = '1500us'\nkeep_tokens = '10m'\ndelivery = 'total-order'\nmemory = '64MiB'";
+    for text in [GOOD.to_owned(), format!("{settings}{GOOD}")] {
+        let config = Config::parse(&text).unwrap();
+        assert_eq!(Config::parse(&toml::to_string(&config).unwrap()).unwrap(), config);
+        assert_eq!(config.find("s1a").unwrap().0, Place { shard: 1, replica: 0 });
+    }
+}
+
+#[test]
+fn each_mistake_is_met_with_advice() {
+    let node = |id| format!("{{ id = '{id}', client = '{id}:1', peer = '{id}:2', http = '{id}:3' }}");
+    let more = |ids: &[&'static str]| {
+        let nodes: Vec<_> = ids.iter().copied().map(node).collect();
+        format!("{GOOD}[[shards]]\nnodes = [{}]", nodes.join(","))
+    };
+    for (text, advice) in [
+        (more(&["x", "y"]), "shard 2 has 2 replicas; use 3"),
+        (more(&["x", "y", "z"]), "give every shard the same number"),
+        (more(&["s0a"]), "give each its own id"),
+        (GOOD.replace("s1a", "../x"), "use up to 64 letters"),
+        (GOOD.replace("db2:3", "db1:1"), "both s0a's `client` and s1a's `http`"),
+        (GOOD.replace("db2:3", "db2"), "write host:port"),
+        (GOOD.replace("9f2c", "prod"), "16 hexadecimal digits"),
+        (format!("memory = '1KiB'{GOOD}"), "at least 8MiB"),
+        (format!("keep_token = '1h'{GOOD}"), "`keep_tokens`"),
+        ("cluster = '1'\nshards = []".to_owned(), "between 1 and 16384"),
+    ] {
+        let message = Config::parse(&text).unwrap_err().to_string();
+        assert!(message.contains(advice), "{message}");
+    }
+}
