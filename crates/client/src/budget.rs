@@ -1,0 +1,57 @@
+//! The retry budget, which keeps retries from feeding an overload.
+//!
+//! Each shard has one. An answer earns a tenth of a retry for every shard that the request touched, and a
+//! retry must be paid for by every one of them. A refusal does not say which shard caused it, and this way
+//! it need not: a dead shard earns nothing, so its budget runs out, the requests that touch it are no longer
+//! retried, and they stop draining the budgets of the healthy shards that they also touch.
+
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::Relaxed;
+
+const ANSWERS_PER_RETRY: i32 = 10;
+/// Enough to retry everything that a busy client has in flight during one failover.
+const MOST_RETRIES: i32 = 5_000;
+
+/// Counts answers not yet spent. Racing threads may overshoot either limit a little, which does no harm.
+#[derive(Debug)]
+pub(crate) struct Budget(AtomicI32);
+
+impl Budget {
+    pub fn full() -> Self {
+        Self(AtomicI32::new(MOST_RETRIES * ANSWERS_PER_RETRY))
+    }
+
+    pub fn earn(&self) {
+        if self.0.load(Relaxed) < MOST_RETRIES * ANSWERS_PER_RETRY {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Takes one retry out of all of `budgets`, or out of none.
+    pub fn spend<'a>(budgets: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let affordable = budgets.clone().all(|budget| budget.0.load(Relaxed) >= ANSWERS_PER_RETRY);
+        if affordable {
+            for budget in budgets {
+                budget.0.fetch_sub(ANSWERS_PER_RETRY, Relaxed);
+            }
+        }
+        affordable
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dead_shard_does_not_drain_a_healthy_one() {
+        let (dead, healthy) = (Budget::full(), Budget::full());
+        let mut retries = 0;
+        for _ in 0..100_000 {
+            healthy.earn();
+            retries += i32::from(Budget::spend([&healthy, &dead].into_iter()));
+        }
+        assert_eq!(retries, MOST_RETRIES);
+        assert!(Budget::spend([&healthy].into_iter()));
+    }
+}

@@ -1,0 +1,190 @@
+//! The client: typed requests on top, retries below.
+
+use std::io::Write;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use skein_data::{ShardId, slot_of};
+use smallvec::SmallVec;
+
+use crate::budget::Budget;
+use crate::route::{Request, Route};
+use crate::{Command, Error, Map, Outcome, Reply, Token, Transaction};
+
+/// How long a client keeps trying a request that is being refused: several failovers' worth, yet short
+/// enough that work for a dead shard is turned away within a second.
+pub const DEFAULT_PATIENCE: Duration = Duration::from_millis(800);
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(4);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(256);
+
+/// A handle on a cluster. Clones share their connections: one to each shard that has been used.
+///
+/// A write that may have reached the cluster is pursued until its outcome is known, however long the shard
+/// is down. To stop waiting, use [`commit_as`](Self::commit_as), drop the future, and
+/// [`settle`](Self::settle) the token later.
+#[derive(Clone, Debug)]
+pub struct Client {
+    shared: Arc<Shared>,
+    patience: Duration,
+}
+
+#[derive(Debug)]
+struct Shared {
+    map: Map,
+    shards: Vec<Shard>,
+    /// Random, so that no two clients make up the same token.
+    name: u128,
+    tokens_made: AtomicU64,
+}
+
+#[derive(Debug)]
+struct Shard {
+    route: OnceLock<Route>,
+    budget: Budget,
+}
+
+impl Client {
+    /// Learns the map from the first of `seeds` (client ports, as `host:port`) that answers.
+    pub async fn connect(seeds: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+        Map::fetch(seeds).await.map(Self::new)
+    }
+
+    /// A client with connections of its own, opened on the runtime that first needs them.
+    pub fn new(map: Map) -> Self {
+        let shards = (0..map.shards()).map(|_| Shard { route: OnceLock::new(), budget: Budget::full() });
+        // The standard hasher's keys come from the system, whereas `fastrand` starts from the clock.
+        let random = || u128::from(std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0));
+        let name = random() << 64 | random();
+        let shared = Shared { shards: shards.collect(), map, name, tokens_made: AtomicU64::new(0) };
+        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE }
+    }
+
+    /// A handle on the same connections that tries for `patience` before it gives [`Error::Refused`].
+    #[must_use]
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { shared: self.shared.clone(), patience }
+    }
+
+    /// The cluster's map.
+    pub fn map(&self) -> &Map {
+        &self.shared.map
+    }
+
+    /// The node that `shard`'s requests go to now: the best place for a [`Connection`](crate::Connection).
+    pub fn leader(&self, shard: ShardId) -> &str {
+        &self.map().replicas(shard)[self.shard(shard).route.get().map_or(0, Route::linked)]
+    }
+
+    /// The value of `key`.
+    pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>, Error> {
+        self.read(Command::new("GET").key(key)).await?.into_value()
+    }
+
+    /// The values of `keys`, all at one instant.
+    pub async fn mget(
+        &self,
+        keys: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<Vec<Option<Bytes>>, Error> {
+        let command = keys.into_iter().fold(Command::new("MGET"), Command::key);
+        self.read(command).await?.into_values()
+    }
+
+    /// Stores `value` under `key`.
+    pub async fn set(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<(), Error> {
+        self.write(Command::new("SET").key(key).arg(value)).await.map(drop)
+    }
+
+    /// Runs a command that changes nothing, and so may be sent twice without a token.
+    pub async fn read(&self, command: Command) -> Result<Reply, Error> {
+        let mut encoded = Vec::new();
+        command.encode(&mut encoded);
+        match self.request(encoded, false, self.shards_of(command.footprint.slots)).await {
+            error @ Reply::Error(_) => Err(Error::of(error)),
+            reply => Ok(reply),
+        }
+    }
+
+    /// Runs any command that is allowed in a transaction, exactly once.
+    pub async fn write(&self, command: Command) -> Result<Reply, Error> {
+        match self.commit(&Transaction::new().command(command)).await? {
+            Outcome::Committed(mut replies) if replies.len() == 1 => Ok(replies.remove(0)),
+            other => Err(Error::Rejected(format!("the command ended as {other:?}"))),
+        }
+    }
+
+    /// Runs `transaction` exactly once, under a token of the client's making.
+    pub async fn commit(&self, transaction: &Transaction) -> Result<Outcome, Error> {
+        // A key without a tag is its own tag, and may be too long to fit in a token beside the rest.
+        let tag = Some(&transaction.footprint.tag[..]).filter(|tag| tag.len() <= 1_024).unwrap_or_default();
+        let mut name = [b"{", tag, b"}"].concat();
+        let number = self.shared.tokens_made.fetch_add(1, Ordering::Relaxed);
+        write!(name, "{:x}-{number:x}", self.shared.name).expect("a Vec takes any write");
+        self.commit_as(transaction, &Token::new(name)).await
+    }
+
+    /// Runs `transaction` unless `token` has been used, in which case it gives the first use's outcome.
+    pub async fn commit_as(&self, transaction: &Transaction, token: &Token) -> Result<Outcome, Error> {
+        let mut encoded = Vec::new();
+        transaction.encode(token, &mut encoded);
+        let slots = transaction.footprint.slots.iter().copied().chain([slot_of(token.name())]);
+        Outcome::of(self.request(encoded, true, self.shards_of(slots)).await)
+    }
+
+    /// Whether the transaction under `token` committed. If it has not, it now never will.
+    pub async fn settle(&self, token: &Token) -> Result<bool, Error> {
+        let mut encoded = Vec::new();
+        token.encode(b"OUTCOME", &mut encoded);
+        match self.request(encoded, false, self.shards_of([slot_of(token.name())])).await {
+            Reply::Status(status) if status == "COMMITTED" => Ok(true),
+            Reply::Status(status) if status == "ABORTED" => Ok(false),
+            other => Err(Error::of(other)),
+        }
+    }
+
+    fn shard(&self, shard: ShardId) -> &Shard {
+        &self.shared.shards[usize::from(shard)]
+    }
+
+    /// The distinct owners of `slots`, the first slot's first; shard 0 if there are none.
+    fn shards_of(&self, slots: impl IntoIterator<Item = u16>) -> SmallVec<[ShardId; 8]> {
+        let mut shards = SmallVec::new();
+        for shard in slots.into_iter().map(|slot| self.map().owner(slot)) {
+            if !shards.contains(&shard) {
+                shards.push(shard);
+            }
+        }
+        if shards.is_empty() {
+            shards.push(0);
+        }
+        shards
+    }
+
+    /// Sends a request by way of `shards[0]` until it is answered, or may truthfully be called refused.
+    async fn request(&self, encoded: Vec<u8>, writes: bool, shards: SmallVec<[ShardId; 8]>) -> Reply {
+        let encoded = Bytes::from(encoded);
+        let spawn = || Route::spawn(self.map().replicas(shards[0]).clone());
+        let route = self.shard(shards[0]).route.get_or_init(spawn);
+        let budgets = || shards.iter().map(|&shard| &self.shard(shard).budget);
+        let deadline = Instant::now() + self.patience;
+        let mut in_doubt = false;
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            let response = route.send(Request { encoded: encoded.clone(), writes, deadline }).await;
+            if !response.reply.is_refusal() {
+                budgets().for_each(Budget::earn);
+                return response.reply;
+            }
+            // Once a copy has been lost track of, only the token can say what happened: keep asking.
+            in_doubt |= writes && response.resent;
+            let pause = backoff.mul_f32(0.5 + fastrand::f32() / 2.0);
+            if !(in_doubt || Instant::now() + pause < deadline && Budget::spend(budgets())) {
+                return response.reply;
+            }
+            tokio::time::sleep(pause).await;
+            backoff = (backoff * 2).min(LONGEST_BACKOFF);
+        }
+    }
+}

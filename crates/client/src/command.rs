@@ -1,0 +1,114 @@
+//! Commands, and writing them onto the wire.
+
+use bytes::BufMut;
+use skein_data::slot_of;
+use smallvec::SmallVec;
+
+/// One command. The client knows no command's grammar: you tell it which arguments are keys.
+///
+/// ```
+/// # use skein_client::Command;
+/// Command::new("SET").key("hold:{night-mail}:12").arg("ada").arg("EX").integer(600);
+/// ```
+#[derive(Clone, Debug)]
+pub struct Command {
+    words: usize,
+    encoded: Vec<u8>,
+    pub(crate) footprint: Footprint,
+}
+
+impl Command {
+    /// Starts the command `name`.
+    pub fn new(name: &str) -> Self {
+        Self { words: 0, encoded: Vec::with_capacity(128), footprint: Footprint::default() }.arg(name)
+    }
+
+    /// Appends a key. The command goes to the leader of its first key.
+    #[must_use]
+    pub fn key(mut self, key: impl AsRef<[u8]>) -> Self {
+        self.footprint.touch(key.as_ref());
+        self.arg(key)
+    }
+
+    /// Appends any other argument.
+    #[must_use]
+    pub fn arg(mut self, arg: impl AsRef<[u8]>) -> Self {
+        self.words += 1;
+        put_word(&mut self.encoded, arg.as_ref());
+        self
+    }
+
+    /// Appends an integer.
+    #[must_use]
+    pub fn integer(self, integer: i64) -> Self {
+        self.arg(itoa::Buffer::new().format(integer))
+    }
+
+    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
+        output.reserve(self.encoded.len() + 16);
+        put_length(output, b'*', self.words);
+        output.put_slice(&self.encoded);
+    }
+}
+
+/// Where a request's keys lie.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Footprint {
+    /// The keys' slots, the first key's first.
+    pub slots: SmallVec<[u16; 8]>,
+    /// What places the first key, so that a token can be placed beside it.
+    pub tag: SmallVec<[u8; 24]>,
+}
+
+impl Footprint {
+    pub fn touch(&mut self, key: &[u8]) {
+        if self.slots.is_empty() {
+            self.tag.extend_from_slice(tag_of(key));
+        }
+        let slot = slot_of(key);
+        if self.slots.last() != Some(&slot) {
+            self.slots.push(slot);
+        }
+    }
+
+    pub fn absorb(&mut self, other: &Self) {
+        if self.slots.is_empty() {
+            self.tag.clone_from(&other.tag);
+        }
+        self.slots.extend_from_slice(&other.slots);
+    }
+}
+
+fn tag_of(key: &[u8]) -> &[u8] {
+    let after_brace = key.splitn(2, |&byte| byte == b'{').nth(1).unwrap_or_default();
+    match after_brace.iter().position(|&byte| byte == b'}') {
+        Some(length) if length > 0 => &after_brace[..length],
+        _ => key,
+    }
+}
+
+/// Encodes a whole command.
+pub(crate) fn put_command(output: &mut impl BufMut, words: &[&[u8]]) {
+    put_length(output, b'*', words.len());
+    words.iter().for_each(|word| put_word(output, word));
+}
+
+fn put_word(output: &mut impl BufMut, word: &[u8]) {
+    put_length(output, b'$', word.len());
+    output.put_slice(word);
+    output.put_slice(b"\r\n");
+}
+
+fn put_length(output: &mut impl BufMut, kind: u8, length: usize) {
+    // Nearly every length has one or two digits, and a copy of fixed size needs no call to memcpy.
+    let digit = |value: usize| b'0' + value as u8;
+    match length {
+        0..10 => output.put_slice(&[kind, digit(length), b'\r', b'\n']),
+        10..100 => output.put_slice(&[kind, digit(length / 10), digit(length % 10), b'\r', b'\n']),
+        _ => {
+            output.put_u8(kind);
+            output.put_slice(itoa::Buffer::new().format(length).as_bytes());
+            output.put_slice(b"\r\n");
+        }
+    }
+}

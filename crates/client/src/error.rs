@@ -1,0 +1,44 @@
+//! What can go wrong.
+
+use crate::Reply;
+
+/// Why a request has no answer. Each variant says whether the request may have been applied.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster is overloaded or a shard is down. The request was not applied, and never will be.
+    #[error("refused, and not applied; try again later: {0}")]
+    Refused(String),
+    /// The server found the request invalid, or one of its commands failed. Nothing was applied.
+    #[error("rejected, and not applied: {0}")]
+    Rejected(String),
+    /// The token is older than the cluster keeps tokens. This attempt was not applied; one of that age may
+    /// have been, and only the data can tell.
+    #[error("the token is too old for the cluster to remember; look at the data to see what happened: {0}")]
+    Expired(String),
+    /// A [`Connection`](crate::Connection) broke, or no node could be reached for the map. Requests through
+    /// a [`Client`](crate::Client) never end this way.
+    #[error(
+        "no connection to {address}; check that the node is running and this is its client port: {source}"
+    )]
+    Connection {
+        /// The node.
+        address: String,
+        /// What the system said.
+        source: std::io::Error,
+    },
+    /// The reply is not one that Skein gives to this request.
+    #[error("unexpected reply; check that the server is Skein: {0:?}")]
+    Unexpected(Reply),
+}
+
+impl Error {
+    /// The meaning of a reply that is not the hoped-for one.
+    pub(crate) fn of(reply: Reply) -> Self {
+        match reply {
+            Reply::Error(text) if text.starts_with("TRYAGAIN") => Self::Refused(text),
+            Reply::Error(text) if text.starts_with("EXPIRED") => Self::Expired(text),
+            Reply::Error(text) => Self::Rejected(text),
+            other => Self::Unexpected(other),
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The Rust client for Skein.
+//!
+//! Any Redis client can talk to Skein. This one adds what they lack: it goes straight to the leader of a
+//! request's first key, keeps thousands of requests in flight on one connection, follows a failover within
+//! milliseconds, and sends every write under a `ONCE` token, so that it can resend until it *knows* what
+//! happened. There is no "timed out, maybe applied" among its [`Error`]s.
+//!
+//! ```no_run
+//! use skein_client::{Client, Command, Outcome, Transaction};
+//!
+//! # async fn book() -> Result<(), skein_client::Error> {
+//! let client = Client::connect(["127.0.0.1:6379"]).await?;
+//! client.set("wallet:{ada}", "500").await?;
+//!
+//! let booking = Transaction::new()
+//!     .require_absent("seat:{night-mail}:12")
+//!     .require_at_least("wallet:{ada}", 80)
+//!     .set("seat:{night-mail}:12", "ada")
+//!     .add("wallet:{ada}", -80);
+//! match client.commit(&booking).await? {
+//!     Outcome::Committed(_) => println!("booked"),
+//!     Outcome::Declined { step: 0 } => println!("the seat is taken"),
+//!     Outcome::Declined { .. } => println!("not enough money"),
+//!     Outcome::Conflict => println!("somebody closed the token"),
+//! }
+//!
+//! let [seat, wallet] = &client.mget(["seat:{night-mail}:12", "wallet:{ada}"]).await?[..] else { panic!() };
+//! println!("{seat:?} {wallet:?}");
+//!
+//! // Any other command, applied exactly once.
+//! let visits = client.write(Command::new("INCRBY").key("visits").integer(1)).await?;
+//! # Ok(()) }
+//! ```
+//!
+//! # How a request travels
+//!
+//! [`Client`] encodes it, and hands it to the *route* of its first key's shard. A route is a task that owns
+//! one *link* to that shard's leader and every request in flight on it; routes share nothing, so one that is
+//! stuck delays no other. When the link closes or falls silent, the route *searches* the shard's replicas for
+//! the new leader and sends everything unanswered again. A `TRYAGAIN` comes back to [`Client`], which backs
+//! off and retries as long as the *budgets* of the request's shards allow.
+
+mod budget;
+mod client;
+mod command;
+mod connection;
+mod error;
+mod link;
+mod map;
+mod reply;
+mod route;
+mod search;
+mod transaction;
+
+pub use client::{Client, DEFAULT_PATIENCE};
+pub use command::Command;
+pub use connection::Connection;
+pub use error::Error;
+pub use map::Map;
+pub use reply::Reply;
+pub use transaction::{Outcome, Token, Transaction};

@@ -1,0 +1,108 @@
+//! A connection that carries many requests at once, and the signs of its health.
+//!
+//! Each request is preceded by `ASYNC <id>`, and its reply comes as the pair `[id, reply]` whenever it is
+//! ready. The only request without an id is an occasional `INFO`, which shows that the node is alive and
+//! whether it still leads: a deposed leader goes on serving, one hop slower, and would not be noticed.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::Reply;
+use crate::command::put_command;
+use crate::search::{Found, Standing};
+
+const READ_BYTES: usize = 32 << 10;
+/// Requests wait in the route, where they can still be refused, once this much is unwritten.
+const MOST_UNWRITTEN_BYTES: usize = 1 << 20;
+const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// A link on which nothing at all arrives for this long after a check is given up.
+const DEAD_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    /// Which of the shard's replicas is at the other end.
+    pub replica: usize,
+    /// What it last said of itself.
+    pub standing: Standing,
+    stream: TcpStream,
+    input: BytesMut,
+    output: BytesMut,
+    checked_at: Instant,
+    check_unanswered: bool,
+    heard_at: Instant,
+}
+
+impl Link {
+    pub fn new(found: Found, now: Instant) -> Self {
+        Self {
+            replica: found.replica,
+            standing: found.standing,
+            stream: found.connection.into_stream(),
+            input: BytesMut::new(),
+            output: BytesMut::new(),
+            checked_at: now,
+            check_unanswered: false,
+            heard_at: now,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.output.len() < MOST_UNWRITTEN_BYTES
+    }
+
+    /// Queues a request. Everything queued before the next [`transfer`](Self::transfer) leaves in one write.
+    pub fn queue(&mut self, id: u64, request: &[u8]) {
+        put_command(&mut self.output, &[b"ASYNC", itoa::Buffer::new().format(id).as_bytes()]);
+        self.output.extend_from_slice(request);
+    }
+
+    /// Writes or reads something, whichever is possible first. Safe to cancel.
+    pub async fn transfer(&mut self) -> io::Result<()> {
+        self.input.reserve(READ_BYTES);
+        let (mut reader, mut writer) = self.stream.split();
+        let bytes = tokio::select! {
+            written = writer.write_buf(&mut self.output), if !self.output.is_empty() => written?,
+            read = reader.read_buf(&mut self.input) => {
+                self.heard_at = Instant::now();
+                read?
+            }
+        };
+        if bytes == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+    }
+
+    /// The next reply that has arrived, with its request's id.
+    pub fn next_reply(&mut self) -> io::Result<Option<(u64, Reply)>> {
+        let garbled = || io::Error::from(io::ErrorKind::InvalidData);
+        loop {
+            match Reply::take(&mut self.input)? {
+                None => return Ok(None),
+                Some(Reply::Array(pair)) => {
+                    let Ok([Reply::Integer(id), reply]) = <[Reply; 2]>::try_from(pair) else {
+                        return Err(garbled());
+                    };
+                    return Ok(Some((id as u64, reply)));
+                }
+                Some(info) => {
+                    self.standing = Standing::of(&info).ok_or_else(garbled)?;
+                    self.check_unanswered = false;
+                }
+            }
+        }
+    }
+
+    /// Asks the node how it stands, if it is time to. Returns false if the link seems dead.
+    pub fn check(&mut self, now: Instant) -> bool {
+        if self.check_unanswered {
+            return now < self.heard_at.max(self.checked_at) + DEAD_AFTER;
+        }
+        if now >= self.checked_at + CHECK_EVERY {
+            put_command(&mut self.output, &[b"INFO"]);
+            (self.checked_at, self.check_unanswered) = (now, true);
+        }
+        true
+    }
+}

@@ -1,0 +1,262 @@
+//! The task that carries requests to one shard, through failovers.
+//!
+//! It keeps every request until its reply comes, and sends those that are left again whenever it changes its
+//! link. It looks for another leader when the link closes, when the node says that it no longer leads, and
+//! when requests have been waiting with no real answer to any of them, which is how a leader that is paused
+//! or cut off shows. Silence only starts the search. The link is kept, and nothing is sent twice, until
+//! another replica claims the lead, so a leader that is merely overloaded gets no resends on top.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::MissedTickBehavior;
+
+use crate::Reply;
+use crate::link::Link;
+use crate::search::{Found, Goal, search};
+
+/// The most requests that a route holds. Beyond it they are refused.
+const MOST_REQUESTS: usize = 1 << 15;
+/// How long requests may go without any real answer before the other replicas are asked who leads.
+const SILENCE: Duration = Duration::from_millis(60);
+/// How long a search goes on after the last request, for the sake of the next one.
+const LINGER: Duration = Duration::from_secs(1);
+const TICK: Duration = Duration::from_millis(20);
+
+/// One attempt at a request.
+#[derive(Debug)]
+pub(crate) struct Request {
+    pub encoded: Bytes,
+    /// A request that writes cannot be refused here once it has been sent.
+    pub writes: bool,
+    /// When to refuse it, if that is still possible and the shard is not answering.
+    pub deadline: Instant,
+}
+
+/// How an attempt ended.
+#[derive(Debug)]
+pub(crate) struct Response {
+    pub reply: Reply,
+    /// A copy went out on a link that was then lost. A refusal says nothing about that copy.
+    pub resent: bool,
+}
+
+impl Response {
+    fn refusal(why: &str) -> Self {
+        Self { reply: Reply::Error(format!("TRYAGAIN {why}")), resent: false }
+    }
+}
+
+#[derive(Debug)]
+struct Pending {
+    request: Request,
+    caller: oneshot::Sender<Response>,
+    copies_sent: u32,
+}
+
+/// The callers' end of a route. The task ends when this is dropped.
+#[derive(Debug)]
+pub(crate) struct Route {
+    inbox: mpsc::Sender<Pending>,
+    linked: Arc<AtomicUsize>,
+}
+
+impl Route {
+    pub fn spawn(replicas: Arc<[String]>) -> Self {
+        let (inbox, arrivals) = mpsc::channel(MOST_REQUESTS);
+        let linked = Arc::new(AtomicUsize::new(0));
+        let carrier = Carrier {
+            replicas,
+            linked: linked.clone(),
+            link: None,
+            ballot: None,
+            search: None,
+            pending: HashMap::default(),
+            unsent: VecDeque::new(),
+            next_id: 0,
+            waiting_since: None,
+            used_at: Instant::now(),
+        };
+        tokio::spawn(carrier.run(arrivals));
+        Self { inbox, linked }
+    }
+
+    /// The replica that requests went to last.
+    pub fn linked(&self) -> usize {
+        self.linked.load(Ordering::Relaxed)
+    }
+
+    pub async fn send(&self, request: Request) -> Response {
+        let (caller, response) = oneshot::channel();
+        match self.inbox.try_send(Pending { request, caller, copies_sent: 0 }) {
+            Err(mpsc::error::TrySendError::Full(_)) => Response::refusal(TOO_MANY),
+            _ => response.await.expect("a client must not outlive the runtime on which it was first used"),
+        }
+    }
+}
+
+const TOO_MANY: &str = "this client has too many requests in flight to the shard";
+
+type Search = Pin<Box<dyn Future<Output = Found> + Send>>;
+
+struct Carrier {
+    replicas: Arc<[String]>,
+    linked: Arc<AtomicUsize>,
+    link: Option<Link>,
+    /// The ballot of the last leader that was linked; `None` before the first link.
+    ballot: Option<u64>,
+    search: Option<Search>,
+    pending: HashMap<u64, Pending>,
+    /// The ids not yet queued on the present link, oldest first.
+    unsent: VecDeque<u64>,
+    next_id: u64,
+    /// Since when there has been something to answer and no real answer. Refusals do not count, as they are
+    /// all that a leader can say once it is cut off.
+    waiting_since: Option<Instant>,
+    used_at: Instant,
+}
+
+impl Carrier {
+    async fn run(mut self, mut arrivals: mpsc::Receiver<Pending>) {
+        let mut batch = Vec::new();
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let busy = !self.pending.is_empty() || self.search.is_some();
+            tokio::select! {
+                count = arrivals.recv_many(&mut batch, MOST_REQUESTS) => {
+                    if count == 0 {
+                        return;
+                    }
+                    self.admit(&mut batch);
+                }
+                transferred = if_some(self.link.as_mut().map(Link::transfer)) => {
+                    if transferred.and_then(|()| self.hand_out_replies()).is_err() {
+                        self.unlink();
+                    }
+                }
+                found = if_some(self.search.as_mut()) => self.relink(found),
+                _ = ticks.tick(), if busy => self.tick(Instant::now()),
+            }
+            self.send_unsent();
+        }
+    }
+
+    fn admit(&mut self, batch: &mut Vec<Pending>) {
+        self.used_at = Instant::now();
+        self.waiting_since.get_or_insert(self.used_at);
+        for pending in batch.drain(..) {
+            if self.pending.len() >= MOST_REQUESTS {
+                let _ = pending.caller.send(Response::refusal(TOO_MANY));
+                continue;
+            }
+            self.pending.insert(self.next_id, pending);
+            self.unsent.push_back(self.next_id);
+            self.next_id += 1;
+        }
+        if self.link.is_none() {
+            self.start_search();
+        }
+    }
+
+    fn send_unsent(&mut self) {
+        let Some(link) = &mut self.link else { return };
+        while link.has_room()
+            && let Some(id) = self.unsent.pop_front()
+        {
+            if let Some(pending) = self.pending.get_mut(&id) {
+                pending.copies_sent += 1;
+                link.queue(id, &pending.request.encoded);
+            }
+        }
+    }
+
+    fn hand_out_replies(&mut self) -> io::Result<()> {
+        let Some(link) = &mut self.link else { return Ok(()) };
+        let mut answered = false;
+        while let Some((id, reply)) = link.next_reply()? {
+            answered |= !reply.is_refusal();
+            if let Some(pending) = self.pending.remove(&id) {
+                let _ = pending.caller.send(Response { reply, resent: pending.copies_sent > 1 });
+            }
+        }
+        if answered {
+            self.waiting_since = (!self.pending.is_empty()).then(Instant::now);
+        }
+        if link.standing.leads {
+            self.ballot = Some(link.standing.ballot);
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self, now: Instant) {
+        if self.link.as_mut().is_some_and(|link| !link.check(now)) {
+            self.unlink();
+        }
+        let silent = self.waiting_since.is_some_and(|since| now >= since + SILENCE);
+        if silent || !self.unsent.is_empty() {
+            self.refuse_overdue(now, silent);
+        }
+        let leads = self.link.as_ref().is_some_and(|link| link.standing.leads);
+        if (leads && !silent) || now >= self.used_at + LINGER && self.pending.is_empty() {
+            self.search = None;
+        } else {
+            self.start_search();
+        }
+    }
+
+    /// Refuses the overdue requests that cannot have changed anything, and forgets those whose caller left.
+    fn refuse_overdue(&mut self, now: Instant, silent: bool) {
+        let ended = self.pending.extract_if(|_, pending| {
+            let refusable = pending.copies_sent == 0 || (silent && !pending.request.writes);
+            (refusable && now >= pending.request.deadline) || pending.caller.is_closed()
+        });
+        for (_, pending) in ended {
+            let _ = pending.caller.send(Response::refusal("the shard is not answering"));
+        }
+        self.unsent.retain(|id| self.pending.contains_key(id));
+    }
+
+    fn start_search(&mut self) {
+        let goal = match (&self.link, self.ballot) {
+            (Some(link), ballot) => Goal::Successor { replica: link.replica, ballot: ballot.unwrap_or(0) },
+            (None, Some(ballot)) => Goal::Replacement { ballot },
+            (None, None) => Goal::First,
+        };
+        self.search.get_or_insert_with(|| Box::pin(search(self.replicas.clone(), goal)));
+    }
+
+    fn unlink(&mut self) {
+        (self.link, self.search) = (None, None);
+        if !self.pending.is_empty() {
+            self.start_search();
+        }
+    }
+
+    fn relink(&mut self, found: Found) {
+        let now = Instant::now();
+        self.linked.store(found.replica, Ordering::Relaxed);
+        if found.standing.leads {
+            self.ballot = Some(found.standing.ballot);
+        }
+        (self.link, self.search) = (Some(Link::new(found, now)), None);
+        self.waiting_since = (!self.pending.is_empty()).then_some(now);
+        self.unsent = self.pending.keys().copied().collect();
+        self.unsent.make_contiguous().sort_unstable();
+    }
+}
+
+/// Awaits `future`, or for ever if there is none.
+async fn if_some<F: Future>(future: Option<F>) -> F::Output {
+    match future {
+        Some(future) => future.await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,116 @@
+//! Finding a shard's leader by asking its replicas.
+//!
+//! One search serves every request of a route, and each replica has at most one question outstanding, so a
+//! failover costs a few dozen tiny messages however many requests are waiting. The replicas are asked
+//! independently: a paused one holds up nothing.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::{Command, Connection, Reply};
+
+/// How long the leader that the map named is asked alone, to spare the followers a connection.
+const HEAD_START: Duration = Duration::from_millis(100);
+/// After this long with no leader in sight any replica will do: it may reach a leader that we cannot.
+const SETTLE_AFTER: Duration = Duration::from_millis(400);
+/// After this long without an answer a replica is asked on a fresh connection.
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(3);
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+/// What a node says of itself.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Standing {
+    pub leads: bool,
+    recovering: bool,
+    pub ballot: u64,
+}
+
+impl Standing {
+    /// Reads the reply to `INFO`.
+    pub fn of(info: &Reply) -> Option<Self> {
+        let Reply::String(info) = info else { return None };
+        let field = |name| str::from_utf8(info).ok()?.lines().find_map(|line| line.strip_prefix(name));
+        let role = field("skein_role:")?;
+        let ballot = field("skein_ballot:")?.parse().ok()?;
+        Some(Self { leads: role == "leader", recovering: role == "recovering", ballot })
+    }
+}
+
+/// What a search is for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Goal {
+    /// The route's first link.
+    First,
+    /// A link in place of one that was lost, to a leader of at least this ballot if there is one.
+    Replacement { ballot: u64 },
+    /// A leader of at least this ballot, other than the replica that the route is still linked to.
+    Successor { replica: usize, ballot: u64 },
+}
+
+impl Goal {
+    fn is_met_by(self, standing: Standing, searched_for: Duration) -> bool {
+        let will_do = searched_for >= SETTLE_AFTER && !standing.recovering;
+        match self {
+            Self::First => standing.leads || will_do,
+            Self::Replacement { ballot } => standing.leads && standing.ballot >= ballot || will_do,
+            Self::Successor { ballot, .. } => standing.leads && standing.ballot >= ballot,
+        }
+    }
+}
+
+/// The replica to use from now on, with the connection on which it answered.
+#[derive(Debug)]
+pub(crate) struct Found {
+    pub replica: usize,
+    pub standing: Standing,
+    pub connection: Connection,
+}
+
+/// Asks until `goal` is met. Dropping the future ends the search and closes its connections.
+pub(crate) async fn search(replicas: Arc<[String]>, goal: Goal) -> Found {
+    if matches!(goal, Goal::First)
+        && let Ok(Some((connection, standing))) = timeout(HEAD_START, ask(&replicas[0], None)).await
+        && standing.leads
+    {
+        return Found { replica: 0, standing, connection };
+    }
+    let mut probes = JoinSet::new();
+    for (replica, address) in replicas.iter().enumerate() {
+        if !matches!(goal, Goal::Successor { replica: linked, .. } if linked == replica) {
+            probes.spawn(probe(replica, address.clone(), goal));
+        }
+    }
+    match probes.join_next().await {
+        Some(Ok(found)) => found,
+        // The shard has no other replica, or the runtime is shutting down.
+        _ => std::future::pending().await,
+    }
+}
+
+async fn probe(replica: usize, address: String, goal: Goal) -> Found {
+    let began = Instant::now();
+    let mut kept = None;
+    loop {
+        if let Ok(Some((connection, standing))) = timeout(ASK_TIMEOUT, ask(&address, kept.take())).await {
+            if goal.is_met_by(standing, began.elapsed()) {
+                return Found { replica, standing, connection };
+            }
+            kept = Some(connection);
+        }
+        // Never adds more than a sixteenth to an outage, and dies down during a long one.
+        sleep((began.elapsed() / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+    }
+}
+
+async fn ask(address: &str, kept: Option<Connection>) -> Option<(Connection, Standing)> {
+    let mut connection = match kept {
+        Some(connection) => connection,
+        None => Connection::open(address).await.ok()?,
+    };
+    let standing = Standing::of(&connection.call(&[Command::new("INFO")]).await.ok()?)?;
+    Some((connection, standing))
+}

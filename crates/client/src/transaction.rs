@@ -1,0 +1,180 @@
+//! Transactions, the tokens that make them safe to resend, and how they end.
+
+use std::time::SystemTime;
+
+use smallvec::SmallVec;
+
+use crate::command::{Footprint, put_command};
+use crate::{Command, Error, Reply};
+
+/// Steps that take effect together or not at all, on any shards. It goes to the leader of its first key.
+#[derive(Clone, Debug)]
+pub struct Transaction {
+    steps: usize,
+    encoded: Vec<u8>,
+    pub(crate) footprint: Footprint,
+}
+
+impl Default for Transaction {
+    fn default() -> Self {
+        Self { steps: 0, encoded: Vec::with_capacity(768), footprint: Footprint::default() }
+    }
+}
+
+impl Transaction {
+    /// A transaction with no steps yet.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Declines unless `key` exists.
+    #[must_use]
+    pub fn require_exists(self, key: impl AsRef<[u8]>) -> Self {
+        self.step(&[b"REQUIRE", key.as_ref(), b"EXISTS"])
+    }
+
+    /// Declines if `key` exists.
+    #[must_use]
+    pub fn require_absent(self, key: impl AsRef<[u8]>) -> Self {
+        self.step(&[b"REQUIRE", key.as_ref(), b"ABSENT"])
+    }
+
+    /// Declines unless `key` holds `value`.
+    #[must_use]
+    pub fn require_equal(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
+        self.step(&[b"REQUIRE", key.as_ref(), b"EQ", value.as_ref()])
+    }
+
+    /// Declines if `key` holds `value`.
+    #[must_use]
+    pub fn require_different(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
+        self.step(&[b"REQUIRE", key.as_ref(), b"NE", value.as_ref()])
+    }
+
+    /// Declines if the counter `key` is below `least`. A missing key counts as 0.
+    #[must_use]
+    pub fn require_at_least(self, key: impl AsRef<[u8]>, least: i64) -> Self {
+        self.step(&[b"REQUIRE", key.as_ref(), b"GE", itoa::Buffer::new().format(least).as_bytes()])
+    }
+
+    /// Declines if the counter `key` is above `most`. A missing key counts as 0.
+    #[must_use]
+    pub fn require_at_most(self, key: impl AsRef<[u8]>, most: i64) -> Self {
+        self.step(&[b"REQUIRE", key.as_ref(), b"LE", itoa::Buffer::new().format(most).as_bytes()])
+    }
+
+    /// Stores `value` under `key`.
+    #[must_use]
+    pub fn set(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Self {
+        self.step(&[b"SET", key.as_ref(), value.as_ref()])
+    }
+
+    /// Adds to the counter `key` without looking at the sum, so that adds need not wait for one another.
+    #[must_use]
+    pub fn add(self, key: impl AsRef<[u8]>, amount: i64) -> Self {
+        self.step(&[b"ADD", key.as_ref(), itoa::Buffer::new().format(amount).as_bytes()])
+    }
+
+    /// Any other command, as one step.
+    #[must_use]
+    pub fn command(mut self, command: Command) -> Self {
+        self.steps += 1;
+        self.footprint.absorb(&command.footprint);
+        command.encode(&mut self.encoded);
+        self
+    }
+
+    /// Adds a command whose second word is its only key.
+    fn step(mut self, words: &[&[u8]]) -> Self {
+        self.steps += 1;
+        self.footprint.touch(words[1]);
+        put_command(&mut self.encoded, words);
+        self
+    }
+
+    /// How many replies the block gets without `ASYNC`: to `MULTI`, `ONCE`, each step and `EXEC`.
+    pub(crate) fn replies(&self) -> usize {
+        self.steps + 3
+    }
+
+    pub(crate) fn encode(&self, token: &Token, output: &mut Vec<u8>) {
+        output.reserve(self.encoded.len() + token.name.len() + 96);
+        put_command(output, &[b"MULTI"]);
+        token.encode(b"ONCE", output);
+        output.extend_from_slice(&self.encoded);
+        put_command(output, &[b"EXEC"]);
+    }
+}
+
+/// Names one transaction, so that sending it again cannot apply it again.
+///
+/// [`Client::commit`](crate::Client::commit) makes one up. Make your own, and save it first, if you must
+/// learn the outcome even after your own process has crashed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Token {
+    name: SmallVec<[u8; 48]>,
+    sent_ms: u64,
+}
+
+impl Token {
+    /// A token that is about to be sent for the first time. It is placed like a key, so give it the `{tag}`
+    /// of a key in the transaction, or it involves one more shard.
+    pub fn new(name: impl AsRef<[u8]>) -> Self {
+        let since_epoch = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Self::restore(name, since_epoch.as_millis() as u64)
+    }
+
+    /// A token that was saved as its [`name`](Self::name) and [`sent_ms`](Self::sent_ms).
+    pub fn restore(name: impl AsRef<[u8]>, sent_ms: u64) -> Self {
+        Self { name: SmallVec::from_slice(name.as_ref()), sent_ms }
+    }
+
+    /// Its name.
+    pub fn name(&self) -> &[u8] {
+        &self.name
+    }
+
+    /// When it was first sent, in Unix milliseconds.
+    pub fn sent_ms(&self) -> u64 {
+        self.sent_ms
+    }
+
+    pub(crate) fn encode(&self, command: &[u8], output: &mut Vec<u8>) {
+        let mut digits = itoa::Buffer::new();
+        put_command(output, &[command, &self.name, b"SENT", digits.format(self.sent_ms).as_bytes()]);
+    }
+}
+
+/// How a transaction ended. Unless it committed, nothing was applied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Outcome {
+    /// It is saved. There is one reply for each step.
+    Committed(Vec<Reply>),
+    /// A requirement was false.
+    Declined {
+        /// The first false one's place among all the steps, from 0.
+        step: usize,
+    },
+    /// A watched key changed, or [`Client::settle`](crate::Client::settle) had closed the token.
+    Conflict,
+}
+
+impl Outcome {
+    /// Reads `EXEC`'s reply. The server counts `ONCE` as the first step; the caller does not.
+    pub(crate) fn of(reply: Reply) -> Result<Self, Error> {
+        match reply {
+            Reply::Array(mut replies) if !replies.is_empty() => {
+                replies.remove(0);
+                Ok(Self::Committed(replies))
+            }
+            Reply::Nil => Ok(Self::Conflict),
+            Reply::Error(ref text) if text.starts_with("DECLINED ") => {
+                let position = text.split(' ').nth(1).and_then(|word| word.parse::<usize>().ok());
+                let step = position.and_then(|position| position.checked_sub(1));
+                step.map(|step| Self::Declined { step }).ok_or(Error::Unexpected(reply))
+            }
+            other => Err(Error::of(other)),
+        }
+    }
+}
