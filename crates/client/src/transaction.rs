@@ -112,7 +112,7 @@ impl Transaction {
 /// learn the outcome even after your own process has crashed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Token {
-    name: SmallVec<[u8; 48]>,
+    name: SmallVec<[u8; 64]>,
     sent_ms: u64,
 }
 
