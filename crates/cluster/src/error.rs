@@ -1,0 +1,65 @@
+//! What can go wrong, and what to do about it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use skein_server::{Address, ConfigError};
+
+/// Why a cluster could not be reached, started or changed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("cannot {action} {}: {cause}", path.display())]
+    File { action: &'static str, path: PathBuf, cause: io::Error },
+    #[error("there is no cluster in {dir}; make one with `skein up --dir {dir}`", dir = .0.display())]
+    NoCluster(PathBuf),
+    #[error("{} holds other files and no cluster.toml; give an empty or new folder", .0.display())]
+    NotEmpty(PathBuf),
+    #[error("this cluster was made with {option} {value}, for good; leave {option} out, or use a new --dir")]
+    Fixed { option: &'static str, value: String },
+    #[error("a running cluster's settings cannot change; first run `skein down --dir {}`", .0.display())]
+    SettingsInUse(PathBuf),
+    #[error("{nodes} nodes are too many for one machine; use at most {most}")]
+    TooManyNodes { nodes: usize, most: usize },
+    #[error("{count} ports from {first} up do not exist; choose a --port from 1 to {}", 65_536 - count)]
+    PortRange { first: u16, count: usize },
+    #[error("{node} cannot listen on {address}: {cause}; stop what uses it, or choose another --port")]
+    PortBusy { node: String, address: Address, cause: io::Error },
+    #[error("there are no {0} free ports in a row; stop some other clusters")]
+    NoPorts(usize),
+    #[error("{node} stopped as it started. {} ends with:\n{tail}", log.display())]
+    Exited { node: String, log: PathBuf, tail: String },
+    #[error("the cluster is not ready after {waited_s} s: {problem}; see the logs in {}", logs.display())]
+    NotReady { waited_s: u64, problem: String, logs: PathBuf },
+    #[error("interrupted")]
+    Interrupted,
+    #[error("{0} is running; `kill` it first")]
+    Running(String),
+    #[error("{0} is not running; `restart` it first")]
+    NotRunning(String),
+    #[error("cannot signal {node} (pid {pid}): {cause}; run this as the user who started it")]
+    Signal { node: String, pid: u32, cause: io::Error },
+    #[error("{node} (pid {pid}) outlives SIGKILL; check whether its disk hangs")]
+    Unkillable { node: String, pid: u32 },
+    #[error("no answer from {address}: {cause}; check that the node runs, or try another")]
+    Unreachable { address: Address, cause: String },
+    #[error("{0} is not a Skein node's client port; give the address that clients use")]
+    NotSkein(Address),
+    #[error("{address} refused: {reason}")]
+    Refused { address: Address, reason: String },
+    #[error("cannot set up networking: {0}; check the limit on open files (`ulimit -n`)")]
+    Runtime(io::Error),
+}
+
+/// Names the file that an I/O error is about.
+pub(crate) trait Context<T> {
+    fn while_trying_to(self, action: &'static str, path: &Path) -> Result<T, Error>;
+}
+
+impl<T> Context<T> for io::Result<T> {
+    fn while_trying_to(self, action: &'static str, path: &Path) -> Result<T, Error> {
+        self.map_err(|cause| Error::File { action, path: path.to_owned(), cause })
+    }
+}

@@ -1,0 +1,80 @@
+//! Requests to nodes' HTTP ports, many at once under one deadline.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::{Method, Request, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use skein_server::Address;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Error;
+
+/// Room for the config of the largest cluster.
+const MAX_BODY_BYTES: usize = 32 << 20;
+
+type AnyError = Box<dyn std::error::Error + Send + Sync>;
+
+/// Sends one request, and returns the body of its successful response.
+pub(crate) fn call(address: &Address, method: Method, path: &str, wait: Duration) -> Result<Bytes, Error> {
+    call_all([address.clone()], method, path, wait)?.swap_remove(0)
+}
+
+/// Sends the same request to every address, and returns their responses in order, within `wait`.
+pub(crate) fn call_all(
+    addresses: impl IntoIterator<Item = Address, IntoIter: Send>,
+    method: Method,
+    path: &str,
+    wait: Duration,
+) -> Result<Vec<Result<Bytes, Error>>, Error> {
+    let deadline = Instant::now() + wait;
+    let addresses = addresses.into_iter();
+    let run = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let calls: Vec<_> = addresses
+            .map(|address| runtime.spawn(call_until(deadline, address, method.clone(), path.to_owned())))
+            .collect();
+        let responses: std::io::Result<Vec<_>> =
+            calls.into_iter().map(|call| runtime.block_on(call).map_err(Into::into)).collect();
+        // Dropping the runtime would wait for name lookups, which know no deadline.
+        runtime.shutdown_background();
+        responses
+    };
+    // A thread of its own, as the caller may be inside a runtime, and those do not nest.
+    std::thread::scope(|scope| scope.spawn(run).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        .map_err(Error::Runtime)
+}
+
+async fn call_until(
+    deadline: Instant,
+    address: Address,
+    method: Method,
+    path: String,
+) -> Result<Bytes, Error> {
+    match timeout_at(deadline, exchange(&address, method, &path)).await {
+        Ok(Ok((status, body))) if status.is_success() => Ok(body),
+        Ok(Ok((status, body))) => {
+            let reason = format!("{} ({status})", String::from_utf8_lossy(&body).trim());
+            Err(Error::Refused { address, reason })
+        }
+        Ok(Err(cause)) => Err(Error::Unreachable { address, cause: cause.to_string() }),
+        Err(_) => Err(Error::Unreachable { address, cause: "timed out".to_owned() }),
+    }
+}
+
+async fn exchange(address: &Address, method: Method, path: &str) -> Result<(StatusCode, Bytes), AnyError> {
+    let stream = TcpStream::connect(address.to_connect()).await?;
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(connection);
+    let request = Request::builder()
+        .method(method)
+        .uri(path)
+        .header(header::HOST, address.to_string())
+        .header(header::CONNECTION, "close")
+        .body(Empty::<Bytes>::new())?;
+    let (head, body) = sender.send_request(request).await?.into_parts();
+    Ok((head.status, Limited::new(body, MAX_BODY_BYTES).collect().await?.to_bytes()))
+}

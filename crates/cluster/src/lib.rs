@@ -1,0 +1,20 @@
+//! A cluster seen from outside.
+//!
+//! [`ClusterStatus`] asks every node of any cluster how it is, and [`discover`] finds the nodes from the
+//! address of one. A [`LocalCluster`] runs a whole cluster on this machine, one process for each node, and
+//! inflicts [`Fault`]s on it.
+//!
+//! Every call here blocks, none for long, and all may be made from any thread.
+
+mod error;
+mod http;
+mod local;
+mod remote;
+pub mod resp;
+mod status;
+
+pub use error::Error;
+pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
+pub use remote::{discover, metrics, vouch};
+pub use skein_server::{Address, Config, Delivery, NodeConfig, NodeStatus, Place, Role};
+pub use status::{ClusterStatus, NodeReport, ShardStatus};

@@ -1,0 +1,162 @@
+//! A whole cluster on this machine, one process for each node.
+//!
+//! There is no supervisor to ask or to keep alive: all that there is to know lies in one folder, so any
+//! number of commands can work on the cluster at once.
+//!
+//! ```text
+//! cluster.toml
+//! s0a/            a node's data and nothing else, so it may be wiped or swapped while the node is stopped
+//! logs/s0a.log
+//! run/s0a.pid     locked for exactly as long as that process lives
+//! run/s0a.lock    held by whoever is starting, stopping or breaking the node
+//! ```
+
+mod fault;
+mod guard;
+mod lifecycle;
+mod ports;
+mod process;
+mod spec;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use skein_server::Config;
+
+use crate::error::Context;
+use crate::{ClusterStatus, Error};
+pub use fault::Fault;
+pub use guard::{Guard, stop_when_orphaned};
+pub use ports::Ports;
+use process::{Lock, Process};
+pub use spec::Spec;
+
+const CONFIG_FILE: &str = "cluster.toml";
+const LOGS: &str = "logs";
+const RUN: &str = "run";
+
+/// A handle on the cluster in one folder. Dropping it stops nothing; a [`Guard`] does that.
+#[derive(Clone, Debug)]
+pub struct LocalCluster {
+    dir: PathBuf,
+    config: Config,
+    program: PathBuf,
+}
+
+impl LocalCluster {
+    /// Makes a cluster in `dir`, or applies `spec` to the one that is there. No node is started yet.
+    pub fn create(dir: impl AsRef<Path>, spec: &Spec) -> Result<Self, Error> {
+        let dir = dir.as_ref();
+        let path = dir.join(CONFIG_FILE);
+        let fresh = if path.exists() { None } else { Some(spec.new_config()?) };
+        let mut entries = fs::read_dir(dir).into_iter().flatten().flatten();
+        if entries.any(|entry| entry.file_name() != RUN) && !path.exists() {
+            return Err(Error::NotEmpty(dir.to_owned()));
+        }
+        let _lock = Lock::take(&dir.join(RUN).join("cluster.toml.lock"))?;
+        let config = match fresh {
+            Some(config) if !path.exists() => config,
+            _ => {
+                let existing = Self::open(dir)?;
+                let config = spec.applied_to(existing.config.clone())?;
+                if config == existing.config {
+                    return Ok(existing);
+                } else if existing.is_running() {
+                    return Err(Error::SettingsInUse(dir.to_owned()));
+                }
+                config
+            }
+        };
+        let draft = dir.join(RUN).join(CONFIG_FILE);
+        let text = toml::to_string(&config).map_err(std::io::Error::other);
+        text.and_then(|text| fs::write(&draft, text))
+            .and_then(|()| fs::File::open(&draft)?.sync_all())
+            .and_then(|()| fs::rename(&draft, &path))
+            .while_trying_to("write", &path)?;
+        Self::open(dir)
+    }
+
+    /// Opens the cluster in `dir`, whether it runs or not.
+    pub fn open(dir: impl AsRef<Path>) -> Result<Self, Error> {
+        let dir = dir.as_ref();
+        if !dir.join(CONFIG_FILE).exists() {
+            return Err(Error::NoCluster(dir.to_owned()));
+        }
+        Ok(Self {
+            config: Config::load(dir.join(CONFIG_FILE))?,
+            dir: std::path::absolute(dir).while_trying_to("find", dir)?,
+            program: std::env::current_exe().while_trying_to("find", Path::new("the skein program"))?,
+        })
+    }
+
+    /// Names the `skein` binary that runs the nodes, where that is not the running program.
+    pub fn with_program(self, program: impl Into<PathBuf>) -> Self {
+        Self { program: program.into(), ..self }
+    }
+
+    /// The cluster's folder.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The cluster's config.
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    /// The file that holds the config.
+    pub fn config_path(&self) -> PathBuf {
+        self.dir.join(CONFIG_FILE)
+    }
+
+    /// Where node `id` keeps its data.
+    pub fn data_dir(&self, id: &str) -> PathBuf {
+        self.dir.join(id)
+    }
+
+    /// Where node `id` writes its messages.
+    pub fn log_path(&self, id: &str) -> PathBuf {
+        self.dir.join(LOGS).join(format!("{id}.log"))
+    }
+
+    /// The process of node `id`, if it has one, paused or not.
+    pub fn pid(&self, id: &str) -> Option<u32> {
+        self.process(id).pid()
+    }
+
+    /// Whether any node has a process.
+    pub fn is_running(&self) -> bool {
+        self.ids().any(|id| self.pid(id).is_some())
+    }
+
+    /// Asks every node how it is. Returns within a second, whatever is down or paused.
+    pub fn status(&self) -> Result<ClusterStatus, Error> {
+        let mut status = ClusterStatus::fetch(&self.config, ClusterStatus::PATIENCE)?;
+        for node in status.shards.iter_mut().flat_map(|shard| &mut shard.nodes) {
+            node.pid = self.pid(&node.id);
+            node.data = Some(self.data_dir(&node.id));
+            if node.role.is_none() && node.pid.is_none() {
+                node.problem = Some("not running; `skein fault restart` starts it".to_owned());
+            } else if node.role.is_none() && self.pause_note(&node.id).exists() {
+                node.problem = Some("paused; `skein fault resume` wakes it".to_owned());
+            }
+        }
+        Ok(status)
+    }
+
+    fn ids(&self) -> impl Iterator<Item = &str> {
+        self.config.nodes().map(|(_, node)| node.id.as_str())
+    }
+
+    fn run_file(&self, id: &str, extension: &str) -> PathBuf {
+        self.dir.join(RUN).join(id).with_extension(extension)
+    }
+
+    fn process<'a>(&self, id: &'a str) -> Process<'a> {
+        Process::new(id, self.run_file(id, "pid"))
+    }
+
+    fn lock(&self, id: &str) -> Result<Lock, Error> {
+        Lock::take(&self.run_file(id, "lock"))
+    }
+}

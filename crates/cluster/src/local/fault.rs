@@ -1,0 +1,119 @@
+//! Breaking and mending single nodes of a local cluster.
+
+use std::fs;
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use hyper::Method;
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use skein_server::NodeConfig;
+
+use super::LocalCluster;
+use crate::error::Context;
+use crate::{Error, http};
+
+/// How long a restart looks on, so as to report a node that refuses to start.
+const RESTART_WATCH: Duration = Duration::from_millis(500);
+
+/// How long a node that has only just started may take to open its HTTP port.
+const REQUEST_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Something done to one node. Undoing what was never done is no error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Fault {
+    /// SIGKILL. This also ends a pause or a cut.
+    Kill,
+    /// Starts the node, after killing it if it runs.
+    Restart,
+    /// SIGSTOP.
+    Pause,
+    /// SIGCONT.
+    Resume,
+    /// Empties the data folder of a stopped node.
+    Wipe,
+    /// Silently drops its traffic with other nodes. Clients still reach it.
+    Cut,
+    /// Ends a cut.
+    Heal,
+}
+
+impl LocalCluster {
+    /// Does `fault` to node `id`, and returns without waiting for the cluster to recover.
+    pub fn fault(&self, fault: Fault, id: &str) -> Result<(), Error> {
+        let (_, node) = self.config.find(id)?;
+        let _lock = self.lock(id)?;
+        let process = self.process(id);
+        let running = process.pid().is_some();
+        match fault {
+            Fault::Kill => process.kill(),
+            Fault::Restart => {
+                process.kill()?;
+                self.spawn(id)?;
+                self.request(node, Method::GET, "/status", RESTART_WATCH).or_else(|_| self.check_alive(id))
+            }
+            Fault::Wipe if running => Err(Error::Running(id.to_owned())),
+            Fault::Wipe => {
+                let data = self.data_dir(id);
+                let removed = if data.exists() { fs::remove_dir_all(&data) } else { Ok(()) };
+                removed.and_then(|()| fs::create_dir(&data)).while_trying_to("empty", &data)
+            }
+            Fault::Pause | Fault::Cut if !running => Err(Error::NotRunning(id.to_owned())),
+            Fault::Resume | Fault::Heal if !running => Ok(()),
+            Fault::Pause => {
+                process.signal(Signal::STOP)?;
+                super::process::create_with_folder(&self.pause_note(id)).map(drop)
+            }
+            Fault::Resume => {
+                process.signal(Signal::CONT)?;
+                self.take_pause_note(id).map_or(Ok(()), |path| self.post(node, &path))
+            }
+            Fault::Cut => self.post(node, "/fault/cut"),
+            Fault::Heal => self.post(node, "/fault/heal"),
+        }
+    }
+
+    /// A file that exists while the node is paused. As it cannot hear a request to cut or heal then, the
+    /// last one waits here until it resumes.
+    pub(super) fn pause_note(&self, id: &str) -> PathBuf {
+        self.run_file(id, "paused")
+    }
+
+    pub(super) fn take_pause_note(&self, id: &str) -> Option<String> {
+        let request = fs::read_to_string(self.pause_note(id)).ok()?;
+        fs::remove_file(self.pause_note(id)).ok()?;
+        Some(request).filter(|request| !request.is_empty())
+    }
+
+    fn post(&self, node: &NodeConfig, path: &str) -> Result<(), Error> {
+        let note = self.pause_note(&node.id);
+        match note.exists() {
+            true => fs::write(&note, path).while_trying_to("write", &note),
+            false => self.request(node, Method::POST, path, REQUEST_PATIENCE),
+        }
+    }
+
+    /// Repeats a request until the node answers, ends, or has had `patience`.
+    fn request(
+        &self,
+        node: &NodeConfig,
+        method: Method,
+        path: &str,
+        patience: Duration,
+    ) -> Result<(), Error> {
+        let deadline = Instant::now() + patience;
+        loop {
+            let left = deadline.saturating_duration_since(Instant::now());
+            match http::call(&node.http, method.clone(), path, left) {
+                Err(Error::Unreachable { .. })
+                    if Instant::now() < deadline && self.pid(&node.id).is_some() =>
+                {
+                    sleep(Duration::from_millis(5));
+                }
+                result => return result.map(drop),
+            }
+        }
+    }
+}

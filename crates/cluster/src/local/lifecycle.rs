@@ -1,0 +1,158 @@
+//! Starting and stopping the nodes of a local cluster.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek, SeekFrom};
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use skein_server::NodeConfig;
+
+use super::process::create_with_folder;
+use super::{LOGS, LocalCluster, ports};
+use crate::error::Context;
+use crate::{ClusterStatus, Error};
+
+const START_PATIENCE: Duration = Duration::from_secs(120);
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long a start waits for the last replicas once every shard serves. One that is being rebuilt may need
+/// much longer, and need not be waited for.
+const STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
+
+impl LocalCluster {
+    /// Starts every node that is not running, and returns once every shard serves. If that fails, the nodes
+    /// that this call started are stopped again.
+    pub fn start(&self) -> Result<ClusterStatus, Error> {
+        self.start_unless(|| false)
+    }
+
+    /// As [`start`](Self::start), but fails as soon as `interrupted` says so.
+    pub fn start_unless(&self, interrupted: impl Fn() -> bool) -> Result<ClusterStatus, Error> {
+        let nodes = self.config.nodes().map(|(_, node)| node);
+        let missing: Vec<_> = nodes.filter(|node| self.pid(&node.id).is_none()).collect();
+        missing.iter().try_for_each(|node| check_ports(node))?;
+        let carry_on = || if interrupted() { Err(Error::Interrupted) } else { Ok(()) };
+        let mut started = Vec::new();
+        let spawned = missing.iter().try_for_each(|node| {
+            carry_on()?;
+            let _lock = self.lock(&node.id)?;
+            if self.pid(&node.id).is_none() {
+                self.spawn(&node.id)?;
+                started.push(node.id.as_str());
+            }
+            Ok(())
+        });
+        let mut serving_since = None;
+        let ready = |status: &ClusterStatus| {
+            carry_on()?;
+            started.iter().try_for_each(|id| self.check_alive(id))?;
+            let serving = status.is_serving().then(|| *serving_since.get_or_insert_with(Instant::now));
+            Ok(status.is_whole() || serving.is_some_and(|since| since.elapsed() > STRAGGLER_PATIENCE))
+        };
+        spawned.and_then(|()| self.poll(START_PATIENCE, ready)).or_else(|error| {
+            self.stop_nodes(&started)?;
+            Err(error)
+        })
+    }
+
+    /// Waits until the cluster's status meets `condition`, such as [`ClusterStatus::is_whole`].
+    pub fn wait_until(
+        &self,
+        patience: Duration,
+        mut condition: impl FnMut(&ClusterStatus) -> bool,
+    ) -> Result<ClusterStatus, Error> {
+        self.poll(patience, |status| Ok(condition(status)))
+    }
+
+    fn poll(
+        &self,
+        patience: Duration,
+        mut done: impl FnMut(&ClusterStatus) -> Result<bool, Error>,
+    ) -> Result<ClusterStatus, Error> {
+        let started = Instant::now();
+        loop {
+            let asked = Instant::now();
+            let status = self.status()?;
+            if done(&status)? {
+                return Ok(status);
+            }
+            if started.elapsed() > patience {
+                let problem = status.first_problem().unwrap_or_else(|| "every node is well".to_owned());
+                return Err(Error::NotReady {
+                    waited_s: patience.as_secs(),
+                    problem,
+                    logs: self.dir.join(LOGS),
+                });
+            }
+            // Asking a thousand nodes is work for them, so leave them as long again in peace.
+            sleep(asked.elapsed().max(Duration::from_millis(20)));
+        }
+    }
+
+    /// Stops every node, paused ones too, and returns once all are gone. Their data stays.
+    pub fn stop(&self) -> Result<(), Error> {
+        self.stop_nodes(&self.ids().collect::<Vec<_>>())?;
+        self.dismiss_guards();
+        Ok(())
+    }
+
+    fn stop_nodes(&self, ids: &[&str]) -> Result<(), Error> {
+        for id in ids {
+            self.process(id).signal(Signal::TERM)?;
+            self.process(id).signal(Signal::CONT)?;
+        }
+        let deadline = Instant::now() + STOP_PATIENCE;
+        for id in ids {
+            self.process(id).outlives(deadline);
+        }
+        ids.iter().try_for_each(|id| {
+            let _lock = self.lock(id)?;
+            self.process(id).kill()
+        })
+    }
+
+    /// Starts a node that is not running. The caller holds its lock.
+    pub(super) fn spawn(&self, id: &str) -> Result<(), Error> {
+        let data = self.data_dir(id);
+        fs::create_dir_all(&data).while_trying_to("create", &data)?;
+        self.take_pause_note(id);
+        let mut command = Command::new(&self.program);
+        command.arg("node").arg("--config").arg(self.config_path()).args(["--id", id, "--data"]).arg(data);
+        command.stdout(Stdio::null()).stderr(create_with_folder(&self.log_path(id))?);
+        self.process(id).spawn(command)
+    }
+
+    /// Fails with the node's last words if it has ended.
+    pub(super) fn check_alive(&self, id: &str) -> Result<(), Error> {
+        match self.pid(id) {
+            Some(_) => Ok(()),
+            None => {
+                Err(Error::Exited { node: id.to_owned(), log: self.log_path(id), tail: self.last_words(id) })
+            }
+        }
+    }
+
+    /// The last few lines of node `id`'s log.
+    pub fn last_words(&self, id: &str) -> String {
+        let mut bytes = Vec::new();
+        let read = File::open(self.log_path(id)).and_then(|mut log| {
+            log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(4096)))?;
+            log.read_to_end(&mut bytes)
+        });
+        let text = read.map_or_else(|error| error.to_string(), |_| String::from_utf8_lossy(&bytes).into());
+        let lines: Vec<_> = text.lines().map(|line| format!("  {line}")).collect();
+        lines[lines.len().saturating_sub(4)..].join("\n")
+    }
+}
+
+fn check_ports(node: &NodeConfig) -> Result<(), Error> {
+    [&node.client, &node.peer, &node.http].into_iter().try_for_each(|address| {
+        ports::check_free(address.listen_on()).map_err(|cause| Error::PortBusy {
+            node: node.id.clone(),
+            address: address.clone(),
+            cause,
+        })
+    })
+}

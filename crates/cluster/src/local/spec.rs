@@ -1,0 +1,120 @@
+//! From the options of `skein up` to a config.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use skein_server::{Address, ClusterId, Config, ConfigError, Delivery, NodeConfig, ShardConfig};
+
+use super::ports::PORTS_PER_NODE;
+use crate::Error;
+
+const MAX_NODES: usize = 1000;
+
+/// What a local cluster should be like. What is left out takes its default in a new cluster, and stays as it
+/// was in an existing one.
+#[derive(Clone, Debug, Default)]
+pub struct Spec {
+    /// How many shards; 3 by default.
+    pub shards: Option<u16>,
+    /// How many replicas each has; 3 by default.
+    pub replicas: Option<u8>,
+    /// The first node's client port, 6379 by default. All others follow it.
+    pub port: Option<u16>,
+    /// See [`Config::delay`].
+    pub delay: Option<Duration>,
+    /// See [`Config::keep_tokens`].
+    pub keep_tokens: Option<Duration>,
+    /// See [`Config::delivery`].
+    pub delivery: Option<Delivery>,
+    /// See [`Config::memory`].
+    pub memory: Option<ByteSize>,
+}
+
+impl Spec {
+    pub(crate) fn new_config(&self) -> Result<Config, Error> {
+        let (shards, replicas) = (self.shards.unwrap_or(3), self.replicas.unwrap_or(3));
+        let shards = lay_out(shards.into(), replicas.into(), self.port.unwrap_or(6379))?;
+        let mut config = Config::new(ClusterId(fastrand::u64(..)), shards);
+        config.fault_injection = true;
+        config.keep_tokens = self.keep_tokens.unwrap_or(config.keep_tokens);
+        self.with_settings(config)
+    }
+
+    /// Changes an existing config, in those respects on which its data does not depend.
+    pub(super) fn applied_to(&self, mut config: Config) -> Result<Config, Error> {
+        let (shards, replicas) = (config.shards.len(), config.replicas());
+        let fixed = |option, value| Err(Error::Fixed { option, value });
+        if self.shards.is_some_and(|wanted| usize::from(wanted) != shards) {
+            return fixed("--shards", shards.to_string());
+        }
+        if self.replicas.is_some_and(|wanted| usize::from(wanted) != replicas) {
+            return fixed("--replicas", replicas.to_string());
+        }
+        if self.keep_tokens.is_some_and(|wanted| wanted != config.keep_tokens) {
+            return fixed("--keep-tokens", format!("{:?}", config.keep_tokens));
+        }
+        if let Some(port) = self.port {
+            config.shards = lay_out(shards, replicas, port)?;
+        }
+        self.with_settings(config)
+    }
+
+    fn with_settings(&self, mut config: Config) -> Result<Config, Error> {
+        config.delay = self.delay.unwrap_or(config.delay);
+        config.delivery = self.delivery.unwrap_or(config.delivery);
+        // The file holds a rounded size, and the same option given again must not count as a change.
+        if let Some(memory) = self.memory.filter(|memory| memory.to_string() != config.memory.to_string()) {
+            config.memory = memory;
+        }
+        config.validate()?;
+        Ok(config)
+    }
+}
+
+/// Names the nodes `s0a`, `s0b`, … and gives each the next ports from `first` up.
+fn lay_out(shards: usize, replicas: usize, first: u16) -> Result<Vec<ShardConfig>, Error> {
+    if replicas > 5 {
+        return Err(ConfigError::ReplicaCount { shard: 0, found: replicas }.into());
+    }
+    let nodes = shards * replicas;
+    if nodes > MAX_NODES {
+        return Err(Error::TooManyNodes { nodes, most: MAX_NODES });
+    }
+    let count = nodes * PORTS_PER_NODE;
+    if first == 0 || usize::from(first) + count > 65_536 {
+        return Err(Error::PortRange { first, count });
+    }
+    let node = |shard, (replica, letter)| {
+        let port = first + ((shard * replicas + replica) * PORTS_PER_NODE) as u16;
+        let [client, peer, http] = [port, port + 1, port + 2].map(Address::loopback);
+        NodeConfig { id: format!("s{shard}{letter}"), client, peer, http }
+    };
+    let shard = |shard| ShardConfig { nodes: (0..replicas).zip('a'..).map(|at| node(shard, at)).collect() };
+    Ok((0..shards).map(shard).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_cluster_fits_in_three_thousand_ports() {
+        let config = Spec { shards: Some(333), ..Spec::default() }.new_config().unwrap();
+        assert_eq!(config.find("s0a").unwrap().1.client.port, 6379);
+        assert!(config.find("s332c").unwrap().1.http.port < 6379 + 3000);
+    }
+
+    #[test]
+    fn settings_may_change_later_but_the_shape_may_not() {
+        let config = Spec::default().new_config().unwrap();
+        assert_eq!(Spec::default().applied_to(config.clone()).unwrap(), config);
+
+        let delay = Some(Duration::from_millis(5));
+        let moved = Spec { port: Some(7000), delay, ..Spec::default() }.applied_to(config.clone()).unwrap();
+        assert_eq!((moved.cluster, Some(moved.delay)), (config.cluster, delay));
+        assert_eq!(moved.shards[0].nodes[0].client.port, 7000);
+
+        let grown = Spec { shards: Some(4), ..Spec::default() }.applied_to(config);
+        assert!(grown.unwrap_err().to_string().contains("made with --shards 3"));
+    }
+}

@@ -1,0 +1,220 @@
+//! How every node of a cluster is, and what that means for each shard.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use hyper::Method;
+use serde::{Serialize, Serializer};
+use skein_data::ShardId;
+use skein_server::{Address, ClusterId, Config, NodeConfig, NodeStatus, Place, Role};
+
+use crate::{Error, http};
+
+/// Every node's answer to one round of questions.
+#[derive(Clone, Debug, Serialize)]
+pub struct ClusterStatus {
+    /// Which cluster this is.
+    pub cluster: ClusterId,
+    /// Its shards, in order.
+    pub shards: Vec<ShardStatus>,
+}
+
+/// One shard's replicas.
+#[derive(Clone, Debug, Serialize)]
+pub struct ShardStatus {
+    /// The shard's number.
+    pub id: ShardId,
+    /// The first and last slot of each range that it owns.
+    pub slots: Vec<[u16; 2]>,
+    /// Its replicas, in the config's order.
+    pub nodes: Vec<NodeReport>,
+}
+
+/// One node, as seen from outside.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeReport {
+    /// Its name.
+    pub id: String,
+    /// `None` if it did not answer. A leader that has been deposed, and does not know it, is a follower here.
+    #[serde(serialize_with = "role_or_down")]
+    pub role: Option<Role>,
+    /// Where it speaks RESP.
+    pub client: Address,
+    /// Where it serves metrics.
+    pub http: Address,
+    /// Its process, if it runs in a local cluster.
+    pub pid: Option<u32>,
+    /// Its data folder, in a local cluster.
+    pub data: Option<PathBuf>,
+    /// What is wrong with it, if anything, in words for an operator.
+    pub problem: Option<String>,
+    /// What it said about itself.
+    pub status: Option<NodeStatus>,
+}
+
+fn role_or_down<S: Serializer>(role: &Option<Role>, serializer: S) -> Result<S::Ok, S::Error> {
+    match role {
+        Some(role) => role.serialize(serializer),
+        None => serializer.serialize_str("down"),
+    }
+}
+
+impl ClusterStatus {
+    /// How long to wait for nodes so that a whole command still answers within a second.
+    pub const PATIENCE: Duration = Duration::from_millis(600);
+
+    /// Asks all nodes at once. Those that have not answered within `patience` count as down.
+    pub fn fetch(config: &Config, patience: Duration) -> Result<Self, Error> {
+        let addresses: Vec<_> = config.nodes().map(|(_, node)| node.http.clone()).collect();
+        let answers = http::call_all(addresses, Method::GET, "/status", patience)?.into_iter().map(|body| {
+            let body = body.map_err(|error| match error {
+                Error::Unreachable { cause, .. } => format!("no answer: {cause}"),
+                other => other.to_string(),
+            })?;
+            serde_json::from_slice(&body).map_err(|_| "something else answers on its HTTP port".to_owned())
+        });
+        Ok(Self::from_answers(config, answers))
+    }
+
+    fn from_answers(config: &Config, mut answers: impl Iterator<Item = Result<NodeStatus, String>>) -> Self {
+        let shards = (0..).zip(&config.shards).map(|(id, shard)| {
+            let slots = config.slot_map().slots(id);
+            let nodes = shard.nodes.iter().zip(&mut answers);
+            let nodes = nodes.map(|(node, answer)| NodeReport::new(config.cluster, node, answer)).collect();
+            let mut shard = ShardStatus { id, slots: vec![[*slots.start(), *slots.end()]], nodes };
+            shard.demote_deposed_leaders();
+            shard
+        });
+        Self { cluster: config.cluster, shards: shards.collect() }
+    }
+
+    /// Every node, shard by shard.
+    pub fn nodes(&self) -> impl Iterator<Item = &NodeReport> {
+        self.shards.iter().flat_map(|shard| &shard.nodes)
+    }
+
+    /// The node at `place`.
+    pub fn node(&self, place: Place) -> &NodeReport {
+        &self.shards[usize::from(place.shard)].nodes[usize::from(place.replica)]
+    }
+
+    /// The leader of `shard`, if one answered.
+    pub fn leader(&self, shard: ShardId) -> Option<&NodeReport> {
+        self.shards[usize::from(shard)].leader()
+    }
+
+    /// Whether every shard serves.
+    pub fn is_serving(&self) -> bool {
+        self.shards.iter().all(ShardStatus::is_serving)
+    }
+
+    /// Whether every shard serves, with all of its replicas taking part.
+    pub fn is_whole(&self) -> bool {
+        self.is_serving() && self.nodes().all(NodeReport::takes_part)
+    }
+
+    /// The first thing that keeps the cluster from being whole.
+    pub fn first_problem(&self) -> Option<String> {
+        let of_node = self.nodes().find_map(|node| Some(format!("{}: {}", node.id, node.problem.as_ref()?)));
+        let leaderless = self.shards.iter().find(|shard| shard.leader().is_none());
+        of_node.or_else(|| leaderless.map(|shard| format!("shard {} has no leader", shard.id)))
+    }
+}
+
+impl ShardStatus {
+    /// The replica that leads under the shard's highest ballot.
+    pub fn leader(&self) -> Option<&NodeReport> {
+        self.nodes.iter().find(|node| node.role == Some(Role::Leader))
+    }
+
+    /// Whether it has a leader, and a majority that takes part.
+    pub fn is_serving(&self) -> bool {
+        let taking_part = self.nodes.iter().filter(|node| node.takes_part()).count();
+        self.leader().is_some() && taking_part > self.nodes.len() / 2
+    }
+
+    fn demote_deposed_leaders(&mut self) {
+        let ballot = |node: &NodeReport| node.status.as_ref().map(|status| status.ballot);
+        let highest = self.nodes.iter().map(ballot).max().flatten();
+        for node in &mut self.nodes {
+            if node.role == Some(Role::Leader) && ballot(node) < highest {
+                node.role = Some(Role::Follower);
+                node.problem = Some("has not heard that it no longer leads; check its network".to_owned());
+            }
+        }
+    }
+}
+
+impl NodeReport {
+    fn new(cluster: ClusterId, node: &NodeConfig, answer: Result<NodeStatus, String>) -> Self {
+        let answer = answer.and_then(|status| match (status.cluster, &status.id) == (cluster, &node.id) {
+            true => Ok(status),
+            false => Err(format!("its port is taken by {} of cluster {}", status.id, status.cluster)),
+        });
+        let problem = match &answer {
+            Ok(status) if status.role == Role::Recovering => {
+                Some(status.waiting.clone().unwrap_or_else(|| "recovering".to_owned()))
+            }
+            Ok(status) => status.waiting.clone(),
+            Err(problem) => Some(problem.clone()),
+        };
+        let status = answer.ok();
+        Self {
+            id: node.id.clone(),
+            role: status.as_ref().map(|status| status.role),
+            client: node.client.clone(),
+            http: node.http.clone(),
+            pid: None,
+            data: None,
+            problem,
+            status,
+        }
+    }
+
+    /// Whether it answered, and has finished recovering.
+    pub fn takes_part(&self) -> bool {
+        matches!(self.role, Some(Role::Leader | Role::Follower))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::Spec;
+
+    fn one_shard() -> Config {
+        Spec { shards: Some(1), ..Spec::default() }.new_config().unwrap()
+    }
+
+    fn roles(status: &ClusterStatus) -> Vec<serde_json::Value> {
+        status.nodes().map(|node| serde_json::to_value(node).unwrap()["role"].clone()).collect()
+    }
+
+    #[test]
+    fn only_the_highest_ballot_of_this_cluster_leads() {
+        let config = one_shard();
+        let leads = |id: &str, cluster, ballot| {
+            Ok(NodeStatus { cluster, id: id.into(), role: Role::Leader, ballot, ..NodeStatus::default() })
+        };
+        let other = ClusterId(!config.cluster.0);
+        let answers =
+            [leads("s0a", config.cluster, 3), leads("s0b", config.cluster, 4), leads("s0c", other, 5)];
+        let status = ClusterStatus::from_answers(&config, answers.into_iter());
+        assert_eq!(roles(&status), ["follower", "leader", "down"]);
+        assert!(status.is_serving() && !status.is_whole());
+    }
+
+    #[test]
+    fn a_node_that_accepts_and_never_answers_is_down() {
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut config = one_shard();
+        for node in &mut config.shards[0].nodes {
+            node.http = Address::loopback(silent.local_addr().unwrap().port());
+        }
+        let status = ClusterStatus::fetch(&config, Duration::from_millis(50)).unwrap();
+        assert_eq!(roles(&status), ["down"; 3]);
+        assert_eq!(status.first_problem().unwrap(), "s0a: no answer: timed out");
+    }
+}
