@@ -1,0 +1,25 @@
+//! `skein down`
+
+use std::path::PathBuf;
+
+use skein_cluster::{LocalCluster, stop_when_orphaned};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's folder
+    #[arg(long)]
+    dir: PathBuf,
+    /// Be the watcher of a `skein_cluster::Guard`
+    #[arg(long, hide = true)]
+    when_orphaned: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let cluster = LocalCluster::open(&args.dir)?;
+    if args.when_orphaned {
+        return Ok(stop_when_orphaned(&cluster)?);
+    }
+    cluster.stop()?;
+    println!("Stopped. `skein up --dir {}` resumes it.", args.dir.display());
+    Ok(())
+}

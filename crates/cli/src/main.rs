@@ -1,0 +1,63 @@
+//! The `skein` command. Each subcommand has a file of its own, with its arguments and its printing.
+
+mod down;
+mod fault;
+mod interrupt;
+mod status;
+mod target;
+mod up;
+mod vouch;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded, replicated, strictly serializable database that speaks the Redis protocol.
+#[derive(Parser)]
+#[command(name = "skein", version)]
+enum Command {
+    /// Run a cluster on this machine, one process for each node
+    Up(up::Args),
+    /// Stop a cluster on this machine, keeping its data
+    Down(down::Args),
+    /// Show how every node is, and what is wrong
+    Status(status::Args),
+    /// Break or mend one node of a cluster on this machine
+    Fault(fault::Args),
+    /// Let a recovering replica go on without peers that are gone for good (can lose data)
+    Vouch(vouch::Args),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    raise_open_files_limit();
+    let result = match command {
+        Command::Up(args) => up::run(args),
+        Command::Down(args) => down::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Fault(args) => fault::run(args),
+        Command::Vouch(args) => vouch::run(args),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// The usual soft limit of 1,024 is too few for a node's clients, or for asking 999 nodes at once.
+fn raise_open_files_limit() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    // macOS reports no maximum, yet refuses more than 10,240 on some versions. If both fail, the old limit
+    // stands, and whatever runs into it says so.
+    [maximum, Some(10_240)]
+        .into_iter()
+        .filter(|wanted| current.is_some() && *wanted > current)
+        .any(|current| setrlimit(Resource::Nofile, Rlimit { current, maximum }).is_ok());
+}

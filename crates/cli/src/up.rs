@@ -1,0 +1,76 @@
+//! `skein up`
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use humantime::parse_duration;
+use skein_cluster::{Delivery, LocalCluster, Spec};
+
+use crate::interrupt::Interrupt;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the cluster keeps everything. An existing cluster there is resumed, with the settings it had
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many shards [default: 3]
+    #[arg(long, value_name = "N")]
+    shards: Option<u16>,
+    /// How many replicas each shard has: 1, 3 or 5 [default: 3]
+    #[arg(long, value_name = "N")]
+    replicas: Option<u8>,
+    /// The first node's client port. Each node takes the next three ports [default: 6379]
+    #[arg(long)]
+    port: Option<u16>,
+    /// A delay to add one way on every link, such as 1ms
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    delay: Option<Duration>,
+    /// How long the answers to ONCE tokens are kept [default: 1h]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    keep_tokens: Option<Duration>,
+    /// Which transactions wait for one another: those that conflict, or all [default: conflict-aware]
+    #[arg(long, value_parser = delivery_parser())]
+    delivery: Option<Delivery>,
+    /// Each node's budget for caches [default: 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Return once every shard serves, and leave the cluster running
+    #[arg(long)]
+    detach: bool,
+}
+
+pub fn delivery_parser() -> impl TypedValueParser<Value = Delivery> {
+    PossibleValuesParser::new(["conflict-aware", "total-order"])
+        .map(|name| if name == "total-order" { Delivery::TotalOrder } else { Delivery::ConflictAware })
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Args { dir, shards, replicas, port, delay, keep_tokens, delivery, memory, detach } = args;
+    let interrupt = Interrupt::catch()?;
+    let started = Instant::now();
+    let spec = Spec { shards, replicas, port, delay, keep_tokens, delivery, memory };
+    let cluster = LocalCluster::create(&dir, &spec)?;
+    // Nodes that were running before this command are not its to take down if it fails.
+    let mut guard = if cluster.is_running() { None } else { Some(cluster.guard()?) };
+    cluster.start_unless(|| interrupt.happened())?;
+
+    let (config, dir) = (cluster.config(), dir.display());
+    let (shards, replicas, took_s) =
+        (config.shards.len(), config.replicas(), started.elapsed().as_secs_f64());
+    println!("Serving after {took_s:.1} s: {shards} × {replicas} (shards × replicas).");
+    println!("  connect:  redis-cli -p {}", config.shards[0].nodes[0].client.port);
+    println!("  look:     skein status --dir {dir}");
+    if detach {
+        println!("  stop:     skein down --dir {dir}");
+        guard.into_iter().for_each(|guard| guard.release());
+        return Ok(());
+    }
+    let guard = guard.take().map_or_else(|| cluster.guard(), Ok)?;
+    println!("  stop:     Ctrl-C");
+    while guard.is_on_duty() && !interrupt.happened() {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    Ok(())
+}
