@@ -1,0 +1,88 @@
+//! A `MULTI` block, from its first command to `EXEC`.
+//!
+//! Commands are planned as they are queued. Guards, from `EXEC`'s conditions and then from `WATCH`, go after
+//! all of them, so a command's positions are the same in a resend that has lost its watches.
+
+use skein_data::TokenUse;
+use skein_data::limits::MAX_STEPS;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::Args;
+use crate::error::Error;
+use crate::family::conditions;
+use crate::plan::Plan;
+use crate::reply::{Form, Queued, Shape};
+
+/// Enough for most blocks never to grow.
+const USUAL_COMMANDS: usize = 10;
+
+pub(crate) struct Block {
+    plan: Plan,
+    queued: Vec<Queued>,
+    fingerprint: u64,
+    /// The first error. Once there is one, nothing more is kept.
+    doom: Option<Error>,
+}
+
+impl Block {
+    pub fn new() -> Self {
+        let (plan, queued) = (Plan::with_capacity(USUAL_COMMANDS), Vec::with_capacity(USUAL_COMMANDS));
+        Self { plan, queued, fingerprint: 0, doom: None }
+    }
+
+    /// Queues the command that `plan` plans. As in Redis, a bad argument shows only at `EXEC`.
+    pub fn queue(&mut self, name: &str, args: Args, plan: impl FnOnce(&mut Plan) -> Result<Shape, Error>) {
+        if self.doom.is_some() {
+            return;
+        }
+        // Before planning, so that `ONCE` and its `SENT` stay out of the fingerprint.
+        self.fingerprint(name, args);
+        let planned = if self.queued.len() < MAX_STEPS {
+            plan(&mut self.plan)
+        } else {
+            Err(Error::TransactionTooLarge)
+        };
+        match planned {
+            Ok(shape) => self.queued.push(Queued { shape, end: self.plan.steps().len() as u32 }),
+            Err(error) => self.doom(error.in_command(self.queued.len()).aborts()),
+        }
+    }
+
+    pub fn queue_once(&mut self, args: Args) -> Result<(), Error> {
+        if !self.queued.is_empty() {
+            return Err(Error::Invalid("ONCE must be the first command after MULTI"));
+        }
+        self.queue("once", args, |plan| {
+            plan.set_token(args, TokenUse::Once { fingerprint: 0 }).map(|()| Shape::Ok)
+        });
+        Ok(())
+    }
+
+    /// Makes `reply` the answer to `EXEC`, unless an earlier error is.
+    pub fn doom(&mut self, reply: Error) {
+        self.doom.get_or_insert(reply);
+        self.plan = Plan::default();
+        self.queued = Vec::new();
+    }
+
+    /// Ends the block with `EXEC` and its arguments.
+    pub fn finish(mut self, args: Args) -> Result<(Plan, Form), Error> {
+        if let Some(reply) = self.doom {
+            return Err(reply);
+        }
+        conditions::exec(&mut self.plan, args).map_err(Error::aborts)?;
+        self.fingerprint("exec", args);
+        if let Some(token) = &mut self.plan.transaction.token {
+            token.purpose = TokenUse::Once { fingerprint: self.fingerprint };
+        }
+        Ok((self.plan, Form::Block(self.queued)))
+    }
+
+    /// Fingerprints are saved with tokens and compared by other nodes and later releases: this must not change.
+    fn fingerprint(&mut self, name: &str, args: Args) {
+        if self.plan.transaction.token.is_some() {
+            let head = xxh3_64_with_seed(name.as_bytes(), self.fingerprint.wrapping_add(args.len() as u64));
+            self.fingerprint = args.iter().fold(head, |hash, arg| xxh3_64_with_seed(arg, hash));
+        }
+    }
+}

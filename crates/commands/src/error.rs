@@ -1,0 +1,130 @@
+//! Every error that a client can be told. Where Redis has the same error, the words are Redis's.
+
+use skein_data::Fault;
+use skein_data::limits::{
+    MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
+};
+
+use crate::limits::{MAX_CLIENT_NAME_BYTES, MAX_REQUEST_BYTES, MAX_WORDS};
+
+/// An error reply. Its first word is its code.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Error {
+    #[error("ERR Protocol error: {0}")]
+    Protocol(#[from] ProtocolError),
+    #[error("ERR unknown command '{name}', with args beginning with: {args}")]
+    UnknownCommand { name: String, args: String },
+    #[error("ERR unknown subcommand '{name}'. Try {parent} HELP.")]
+    UnknownSubcommand { parent: &'static str, name: String },
+    #[error("ERR wrong number of arguments for '{0}' command")]
+    Arity(&'static str),
+    #[error("ERR {0} is not supported yet")]
+    NotYet(String),
+    #[error("ERR syntax error")]
+    Syntax,
+    #[error("ERR value is not an integer or out of range")]
+    NotAnInteger,
+    #[error("ERR increment or decrement would overflow")]
+    Overflow,
+    #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
+    WrongType,
+    #[error("NOPROTO unsupported protocol version")]
+    NoSuchProtocol,
+    #[error("ERR Syntax error in HELLO option '{0}'")]
+    HelloOption(String),
+    #[error("ERR {0} can not be used {1}")]
+    Misplaced(String, &'static str),
+    /// A complaint that one command alone can make.
+    #[error("ERR {0}")]
+    Invalid(&'static str),
+
+    #[error("ERR key is too large: the limit is {MAX_KEY_BYTES} bytes")]
+    KeyTooLarge,
+    #[error("ERR value is too large: the limit is {MAX_VALUE_BYTES} bytes")]
+    ValueTooLarge,
+    #[error("ERR client name is too large: the limit is {MAX_CLIENT_NAME_BYTES} bytes")]
+    NameTooLarge,
+    #[error("ERR request is too large: the limits are {MAX_WORDS} words and {MAX_REQUEST_BYTES} bytes")]
+    RequestTooLarge,
+    #[error(
+        "ERR transaction is too large: the limits are {MAX_STEPS} operations and {MAX_TRANSACTION_BYTES} \
+         bytes, watched keys included; split it"
+    )]
+    TransactionTooLarge,
+    #[error("ERR reply is too large: the limit is {MAX_OUTPUT_BYTES} bytes; read fewer keys at once")]
+    OutputTooLarge,
+
+    #[error("EXECABORT Transaction discarded because of previous errors.")]
+    AbortedEarlier,
+    #[error("EXECABORT Transaction discarded because of: {}", .0.to_string().trim_start_matches("ERR "))]
+    Aborted(Box<Error>),
+    #[error("ERR command {index} failed: {}", cause.to_string().trim_start_matches("ERR "))]
+    InCommand { index: usize, cause: Box<Error> },
+    #[error("DECLINED {0} the requirement is not met; nothing was applied")]
+    Declined(usize),
+    #[error("TRYAGAIN {0}")]
+    TryAgain(String),
+    #[error("ERR this token was used for other commands; give each transaction a token of its own")]
+    TokenMisused,
+    #[error("EXPIRED the token is too old to tell whether it was used; read the data to find out")]
+    TokenExpired,
+}
+
+/// Input after which requests and replies can no longer be matched, so that the connection must end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum ProtocolError {
+    #[error("invalid multibulk length")]
+    ArrayLength,
+    #[error("invalid bulk length")]
+    BulkLength,
+    #[error("expected '$', got '{}'", .0.escape_ascii())]
+    NotBulk(u8),
+    #[error("expected CRLF after a bulk string")]
+    BulkEnd,
+    #[error("too big inline request")]
+    InlineTooLong,
+    #[error("unbalanced quotes in request")]
+    Quotes,
+    #[error("ASYNC takes an id from 0 to 2^63-1, and comes before a command or a whole MULTI block")]
+    Async,
+}
+
+impl Error {
+    /// The reply to an `EXEC` that this error has undone.
+    pub fn aborts(self) -> Self {
+        Self::Aborted(Box::new(self))
+    }
+
+    /// Blames the queued command at `index`.
+    pub fn in_command(self, index: usize) -> Self {
+        Self::InCommand { index, cause: Box::new(self) }
+    }
+
+    pub fn unknown_command(name: &[u8], args: crate::Args) -> Self {
+        let mut listed = String::new();
+        for arg in args {
+            let Some(room @ 1..) = QUOTED_BYTES.checked_sub(listed.len()) else { break };
+            listed += &format!("'{}' ", quote(&arg[..arg.len().min(room)]));
+        }
+        Self::UnknownCommand { name: quote(name), args: listed }
+    }
+}
+
+impl From<Fault> for Error {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::WrongType => Self::WrongType,
+            Fault::NotAnInteger => Self::NotAnInteger,
+            Fault::Overflow => Self::Overflow,
+            Fault::ValueTooLarge => Self::ValueTooLarge,
+            Fault::OutputTooLarge => Self::OutputTooLarge,
+        }
+    }
+}
+
+const QUOTED_BYTES: usize = 128;
+
+/// As much of a client's word as an error may repeat.
+pub(crate) fn quote(word: &[u8]) -> String {
+    String::from_utf8_lossy(&word[..word.len().min(QUOTED_BYTES)]).into_owned()
+}

@@ -1,0 +1,121 @@
+//! `CLUSTER`: the map of shards in the formats of Redis Cluster, with each leader as the master.
+//!
+//! A client that follows the map saves a hop. One that ignores it, or has an old one, is served all the same.
+
+use std::fmt::Write;
+
+use skein_data::{SLOTS, ShardId, slot_of};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use super::{Context, Subcommands};
+use crate::error::Error;
+use crate::plan::is;
+use crate::resp::Writer;
+use crate::{Args, Member, NodeInfo};
+
+const CLUSTER: Subcommands = Subcommands {
+    parent: "CLUSTER",
+    usages: &[
+        ("cluster|slots", ""),
+        ("cluster|shards", ""),
+        ("cluster|nodes", ""),
+        ("cluster|info", ""),
+        ("cluster|myid", ""),
+        ("cluster|keyslot", "<key>"),
+    ],
+};
+
+/// A reply that names leaders, and so is worth a moment's wait for the node to find them.
+#[derive(Clone, Copy)]
+pub(crate) enum Chart {
+    Slots,
+    Shards,
+    Nodes,
+}
+
+pub fn cluster(Context { node, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
+    if let Some(chart) = Chart::asked_by("cluster", args) {
+        chart.draw(*node, out);
+        return Ok(());
+    }
+    match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
+        (b"info", []) => out.verbatim(&info(*node)),
+        (b"myid", []) => out.bulk(hex_id(node.id())),
+        (b"keyslot", [key]) => out.integer(slot_of(key)),
+        _ => return CLUSTER.fall_back(args[0], out),
+    };
+    Ok(())
+}
+
+impl Chart {
+    pub fn asked_by(command: &str, args: Args) -> Option<Self> {
+        let ("cluster", [word]) = (command, args) else { return None };
+        let charts = [("slots", Self::Slots), ("shards", Self::Shards), ("nodes", Self::Nodes)];
+        charts.into_iter().find(|(name, _)| is(word, name)).map(|(_, chart)| chart)
+    }
+
+    pub fn draw(self, node: &dyn NodeInfo, out: &mut Writer) {
+        let shards = 0..node.slot_map().shards();
+        let write_shard = match self {
+            Self::Nodes => {
+                out.verbatim(&shards.map(|shard| node_lines(node, shard)).collect::<String>());
+                return;
+            }
+            Self::Slots => write_slots,
+            Self::Shards => write_shard,
+        };
+        out.array(shards.len());
+        for shard in shards {
+            write_shard(node.slot_map().slots(shard).into_inner(), &node.members(shard), out);
+        }
+    }
+}
+
+fn write_slots((first, last): (u16, u16), members: &[Member], out: &mut Writer) {
+    out.array(2 + members.len()).integer(first).integer(last);
+    for member in members {
+        out.array(4).bulk(&member.host).integer(member.port).bulk(hex_id(&member.id)).map(0);
+    }
+}
+
+fn write_shard((first, last): (u16, u16), members: &[Member], out: &mut Writer) {
+    out.map(2).bulk("slots").array(2).integer(first).integer(last).bulk("nodes").array(members.len());
+    for (rank, member) in members.iter().enumerate() {
+        out.map(7).bulk("id").bulk(hex_id(&member.id)).bulk("port").integer(member.port);
+        out.bulk("ip").bulk(&member.host).bulk("endpoint").bulk(&member.host);
+        out.bulk("role").bulk(if rank == 0 { "master" } else { "replica" });
+        out.bulk("replication-offset").integer(0).bulk("health").bulk("online");
+    }
+}
+
+fn node_lines(node: &dyn NodeInfo, shard: ShardId) -> String {
+    let members = node.members(shard);
+    let (first, last) = node.slot_map().slots(shard).into_inner();
+    let mut lines = String::new();
+    for (rank, Member { id, host, port }) in members.iter().enumerate() {
+        let myself = if id == node.id() { "myself," } else { "" };
+        let (role, slots) = match rank {
+            0 => ("master -".into(), format!(" {first}-{last}")),
+            _ => (format!("slave {}", hex_id(&members[0].id)), String::new()),
+        };
+        let epoch = u32::from(shard) + 1;
+        writeln!(lines, "{} {host}:{port}@0 {myself}{role} 0 0 {epoch} connected{slots}", hex_id(id))
+            .expect("a string takes any text");
+    }
+    lines
+}
+
+fn info(node: &dyn NodeInfo) -> String {
+    let shards = node.slot_map().shards();
+    let nodes: usize = (0..shards).map(|shard| node.members(shard).len()).sum();
+    format!(
+        "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{nodes}\r\n\
+         cluster_size:{shards}\r\ncluster_current_epoch:{shards}\r\n"
+    )
+}
+
+/// Clients expect a node's id to be 40 hex digits. Every node derives the same ones from its name.
+fn hex_id(name: &str) -> String {
+    format!("{:032x}{:08x}", xxh3_128(name.as_bytes()), xxh3_64(name.as_bytes()) >> 32)
+}

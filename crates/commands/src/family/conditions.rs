@@ -1,0 +1,42 @@
+//! The three ways to make a transaction depend on the state before it.
+
+use skein_data::{Condition, Op};
+
+use super::keys::each;
+use super::strings::set_condition;
+use crate::Args;
+use crate::error::Error;
+use crate::plan::{Plan, integer, is, value};
+use crate::reply::{Form, Shape};
+
+/// `REQUIRE key EXISTS | ABSENT | EQ value | NE value | GE integer | LE integer`
+pub fn require(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
+    let condition = match args[1..] {
+        [test] if is(test, "ABSENT") => Condition::Absent,
+        [test] if is(test, "EXISTS") => Condition::Exists,
+        [test, word] if is(test, "EQ") => Condition::Equals(value(word)),
+        [test, word] if is(test, "NE") => Condition::Differs(value(word)),
+        [test, word] if is(test, "GE") => Condition::AtLeast(integer(word)?),
+        [test, word] if is(test, "LE") => Condition::AtMost(integer(word)?),
+        _ => return Err(Error::Syntax),
+    };
+    plan.push(args[0], Op::Require(condition)).map(|()| Shape::Ok)
+}
+
+/// `EXEC [IFEQ key value | IFNE key value | NX key | XX key]...`
+pub fn exec(plan: &mut Plan, mut args: Args) -> Result<(), Error> {
+    while let [test, key, rest @ ..] = args {
+        let (condition, rest) = set_condition(test, rest).ok_or(Error::Syntax)?;
+        plan.push(key, Op::Guard(condition))?;
+        args = rest;
+    }
+    if args.is_empty() { Ok(()) } else { Err(Error::Syntax) }
+}
+
+/// `WATCH` is a read of versions. No shard remembers it: the session turns them into guards at `EXEC`.
+pub fn watch(keys: Args) -> Result<(Plan, Form), Error> {
+    let mut plan = Plan::default();
+    each(&mut plan, keys, Op::Version)?;
+    let keys = plan.steps().iter().map(|step| step.key.clone()).collect();
+    Ok((plan, Form::Command(Shape::Watch(keys))))
+}

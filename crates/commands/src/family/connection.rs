@@ -1,0 +1,106 @@
+//! Commands about the connection itself.
+
+use skein_data::parse_integer;
+
+use super::{Context, REDIS_VERSION, Subcommands};
+use crate::Args;
+use crate::error::{Error, quote};
+use crate::limits::MAX_CLIENT_NAME_BYTES;
+use crate::plan::{integer, is};
+use crate::resp::Protocol;
+
+const CLIENT: Subcommands = Subcommands {
+    parent: "CLIENT",
+    usages: &[
+        ("client|id", ""),
+        ("client|info", ""),
+        ("client|getname", ""),
+        ("client|setname", "<name>"),
+        ("client|setinfo", "<attribute> <value>"),
+    ],
+};
+
+/// `HELLO [version [AUTH user password] [SETNAME name]]`
+pub fn hello(context: &mut Context, args: Args) -> Result<(), Error> {
+    let protocol = match args.first().map(|version| parse_integer(version)) {
+        None => context.client.protocol,
+        Some(Some(2)) => Protocol::Resp2,
+        Some(Some(3)) => Protocol::Resp3,
+        Some(Some(_)) => return Err(Error::NoSuchProtocol),
+        Some(None) => return Err(Error::Invalid("Protocol version is not an integer or out of range")),
+    };
+    let (mut options, mut name) = (args.get(1..).unwrap_or_default(), None);
+    while let [option, rest @ ..] = options {
+        (name, options) = match rest {
+            [_, _, ..] if is(option, "AUTH") => return Err(Error::NotYet("AUTH".into())),
+            [word, rest @ ..] if is(option, "SETNAME") => (Some(client_name(word)?), rest),
+            _ => return Err(Error::HelloOption(quote(option))),
+        };
+    }
+    let Context { client, out, .. } = context;
+    if let Some(name) = name {
+        client.name = name;
+    }
+    (client.protocol, out.protocol) = (protocol, protocol);
+    out.map(7).bulk("server").bulk("redis").bulk("version").bulk(REDIS_VERSION);
+    out.bulk("proto").integer(protocol as u8).bulk("id").integer(client.id);
+    out.bulk("mode").bulk("standalone").bulk("role").bulk("master").bulk("modules").array(0);
+    Ok(())
+}
+
+pub fn client(Context { client, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
+    match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
+        (b"id", []) => out.integer(client.id),
+        (b"info", []) => out.verbatim(&format!(
+            "id={} name={} db=0 resp={}\n",
+            client.id, client.name, client.protocol as u8
+        )),
+        (b"getname", []) if client.name.is_empty() => out.null(),
+        (b"getname", []) => out.bulk(&client.name),
+        (b"setname", [name]) => {
+            client.name = client_name(name)?;
+            out.ok()
+        }
+        // Libraries announce themselves on every connection. Nothing here would show it.
+        (b"setinfo", [_, _]) => out.ok(),
+        _ => return CLIENT.fall_back(args[0], out),
+    };
+    Ok(())
+}
+
+fn client_name(word: &[u8]) -> Result<String, Error> {
+    if word.len() > MAX_CLIENT_NAME_BYTES {
+        return Err(Error::NameTooLarge);
+    }
+    if !word.iter().all(u8::is_ascii_graphic) {
+        return Err(Error::Invalid("Client names cannot contain spaces, newlines or special characters."));
+    }
+    Ok(String::from_utf8_lossy(word).into_owned())
+}
+
+pub fn ping(context: &mut Context, args: Args) -> Result<(), Error> {
+    match args {
+        [] => context.out.status("PONG"),
+        [message] => context.out.bulk(message),
+        _ => return Err(Error::Arity("ping")),
+    };
+    Ok(())
+}
+
+pub fn echo(context: &mut Context, args: Args) -> Result<(), Error> {
+    context.out.bulk(args[0]);
+    Ok(())
+}
+
+pub fn select(context: &mut Context, args: Args) -> Result<(), Error> {
+    if integer(args[0])? != 0 {
+        return Err(Error::Invalid("DB index is out of range"));
+    }
+    accept(context, args)
+}
+
+/// Agrees to something that is so already.
+pub fn accept(context: &mut Context, _: Args) -> Result<(), Error> {
+    context.out.ok();
+    Ok(())
+}

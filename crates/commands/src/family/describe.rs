@@ -1,0 +1,95 @@
+//! `COMMAND`, from which `redis-cli` builds its help and cluster clients learn where the keys are.
+
+use super::{Context, Subcommands};
+use crate::Args;
+use crate::error::Error;
+use crate::plan::is;
+use crate::resp::Writer;
+use crate::table::{self, Command, Keys, Place};
+
+const COMMAND: Subcommands = Subcommands {
+    parent: "COMMAND",
+    usages: &[
+        ("command|count", ""),
+        ("command|list", ""),
+        ("command|info", "[<name> ...]"),
+        ("command|docs", "[<name> ...]"),
+        ("command|getkeys", "<command> [<argument> ...]"),
+    ],
+};
+
+pub fn command(Context { out, .. }: &mut Context, args: Args) -> Result<(), Error> {
+    let (subcommand, names) = match args {
+        [] => (&b"info"[..], args),
+        [subcommand, names @ ..] => (*subcommand, names),
+    };
+    let named = |name: &[u8]| table::all().find(|(_, command)| is(name, command.name));
+    let chosen = || match names {
+        [] => table::all().map(Some).collect::<Vec<_>>(),
+        _ => names.iter().map(|name| named(name)).collect(),
+    };
+    match (&subcommand.to_ascii_lowercase()[..], names) {
+        (b"count", []) => _ = out.integer(table::all().count()),
+        (b"list", []) => {
+            out.array(table::all().count());
+            table::all().for_each(|(_, command)| _ = out.bulk(command.name));
+        }
+        (b"info", _) => {
+            let chosen = chosen();
+            out.array(chosen.len());
+            for found in chosen {
+                match found {
+                    Some((_, command)) => write_info(command, out),
+                    None => _ = out.null(),
+                }
+            }
+        }
+        (b"docs", _) => {
+            let chosen: Vec<_> = chosen().into_iter().flatten().collect();
+            out.map(chosen.len());
+            for (group, command) in chosen {
+                out.bulk(command.name).map(2).bulk("summary").bulk(command.summary).bulk("group").bulk(group);
+            }
+        }
+        (b"getkeys", [name, args @ ..]) => {
+            let (_, command) = named(name).ok_or(Error::Invalid("Invalid command specified"))?;
+            write_keys(command, args, out)?;
+        }
+        _ => return COMMAND.fall_back(subcommand, out),
+    }
+    Ok(())
+}
+
+fn write_info(command: &Command, out: &mut Writer) {
+    let flags = [
+        ("write", command.writes),
+        ("readonly", !command.writes && command.keys != Keys::None),
+        ("no_multi", matches!(command.place, Place::OutsideBlock | Place::Alone)),
+    ];
+    let flags = flags.iter().filter(|(_, set)| *set);
+    out.array(10).bulk(command.name).integer(command.arity).set(flags.clone().count());
+    flags.for_each(|(flag, _)| _ = out.status(flag));
+    let (first, last, step) = match command.keys {
+        Keys::None => (0, 0, 0),
+        Keys::First => (1, 1, 1),
+        Keys::All => (1, -1, 1),
+        Keys::Pairs => (1, -1, 2),
+    };
+    // No ACL categories, tips, key specifications or subcommands: the three numbers say it all.
+    out.integer(first).integer(last).integer(step).set(0).set(0).set(0).set(0);
+}
+
+fn write_keys(command: &Command, args: Args, out: &mut Writer) -> Result<(), Error> {
+    let (count, step) = match command.keys {
+        Keys::None => return Err(Error::Invalid("The command has no key arguments")),
+        Keys::First => (1, 1),
+        Keys::All => (args.len(), 1),
+        Keys::Pairs => (args.len(), 2),
+    };
+    let wrong_arity = Error::Invalid("Invalid number of arguments specified for command");
+    command.check_arity(args.len() + 1).or(Err(wrong_arity))?;
+    let keys = args.iter().take(count).step_by(step);
+    out.array(keys.len());
+    keys.for_each(|key| _ = out.bulk(key));
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! What each command does, by family. The table has checked the arity before any of this runs.
+
+pub(crate) mod cluster;
+pub(crate) mod conditions;
+pub(crate) mod connection;
+pub(crate) mod describe;
+pub(crate) mod keys;
+pub(crate) mod server;
+pub(crate) mod strings;
+
+use crate::NodeInfo;
+use crate::error::{Error, quote};
+use crate::resp::{Protocol, Writer};
+
+/// The release of Redis whose replies Skein gives. Clients choose features by it.
+const REDIS_VERSION: &str = "7.0.15";
+
+/// What a client has said about its connection.
+pub(crate) struct Client {
+    pub id: u64,
+    pub protocol: Protocol,
+    name: String,
+}
+
+impl Client {
+    pub fn new(id: u64) -> Self {
+        Self { id, protocol: Protocol::default(), name: String::new() }
+    }
+}
+
+/// All that a command which needs no shard may touch.
+pub(crate) struct Context<'a> {
+    pub client: &'a mut Client,
+    pub node: &'a dyn NodeInfo,
+    pub out: Writer<'a>,
+}
+
+/// A command with subcommands, each written as its full name and its arguments: `("client|id", "")`.
+struct Subcommands {
+    parent: &'static str,
+    usages: &'static [(&'static str, &'static str)],
+}
+
+impl Subcommands {
+    /// Answers what the command itself did not recognise: `HELP`, a wrong arity, or an unknown name.
+    fn fall_back(&self, word: &[u8], out: &mut Writer) -> Result<(), Error> {
+        let short = |name: &'static str| &name[self.parent.len() + 1..];
+        if word.eq_ignore_ascii_case(b"help") {
+            out.array(self.usages.len());
+            for (name, args) in self.usages {
+                out.bulk(format!("{} {} {args}", self.parent, short(name).to_ascii_uppercase()).trim_end());
+            }
+            return Ok(());
+        }
+        Err(match self.usages.iter().find(|(name, _)| word.eq_ignore_ascii_case(short(name).as_bytes())) {
+            Some((name, _)) => Error::Arity(name),
+            None => Error::UnknownSubcommand { parent: self.parent, name: quote(word) },
+        })
+    }
+}

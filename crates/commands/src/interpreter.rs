@@ -1,0 +1,238 @@
+//! Gives each request its meaning, in the light of those before it: `MULTI`, `ASYNC`, `HELLO`.
+//!
+//! Nothing here waits for an answer, so a whole pipeline can be interpreted while its first command runs.
+//! What does depend on answers, which is the watched keys, is left to the session.
+
+use std::borrow::Cow;
+
+use skein_data::{TokenUse, parse_integer};
+
+use crate::block::Block;
+use crate::error::{Error, ProtocolError};
+use crate::family::cluster::Chart;
+use crate::family::{Client, Context, conditions};
+use crate::plan::{Plan, is};
+use crate::reply::{Form, Shape};
+use crate::resp::{Frame, Protocol, Writer};
+use crate::table::{self, Action, Command, Control, Local, Place};
+use crate::{Args, NodeInfo};
+
+/// A reply, in RESP.
+pub(crate) type Text = Cow<'static, [u8]>;
+
+const OK: Text = Cow::Borrowed(b"+OK\r\n");
+const QUEUED: Text = Cow::Borrowed(b"+QUEUED\r\n");
+const RESET: Text = Cow::Borrowed(b"+RESET\r\n");
+
+/// What it takes to answer one request.
+pub(crate) enum Work {
+    Say(Text),
+    /// Forget the watched keys, and say this.
+    Unwatch(Text),
+    /// A `WATCH` was invalid, so the next `EXEC` must not run.
+    FailWatch(Error),
+    Run(Plan, Form),
+    /// Have the node find the leaders, then draw this.
+    Draw(Chart),
+    /// Say this, and read no further.
+    Quit(Text),
+    /// Hang up without a word.
+    Drop,
+}
+
+impl Work {
+    /// Roughly the memory that the work takes while it waits.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Say(text) | Self::Unwatch(text) | Self::Quit(text) => text.len(),
+            Self::Run(plan, form) => plan.size_bytes() + form.size_bytes(),
+            Self::FailWatch(_) | Self::Draw(_) | Self::Drop => 0,
+        }
+    }
+}
+
+/// Work, and how its reply is to be sent.
+pub(crate) struct Unit {
+    pub work: Work,
+    /// The id given with `ASYNC`.
+    pub tag: Option<u64>,
+    pub protocol: Protocol,
+}
+
+pub(crate) struct Interpreter {
+    client: Client,
+    block: Option<Block>,
+    /// The id of the `ASYNC` unit that is being read.
+    tag: Option<u64>,
+}
+
+impl Interpreter {
+    pub fn new(client_id: u64) -> Self {
+        Self { client: Client::new(client_id), block: None, tag: None }
+    }
+
+    /// The unit that `frame` completes. There is none for `ASYNC`, or in the midst of its block.
+    pub fn interpret(&mut self, frame: Frame, node: &dyn NodeInfo) -> Option<Unit> {
+        let (name, args) = frame.words.split_first().map_or((&[][..], &[][..]), |(name, args)| (*name, args));
+        let command = table::find(name);
+        let outcome = match (command, frame.oversized) {
+            // A web page can make a browser post commands to a local port.
+            (None, _) if is(name, "POST") || is(name, "Host:") => return Some(self.untagged(Work::Drop)),
+            (_, Some(error)) => Err(error),
+            (None, None) => Err(Error::unknown_command(name, args)),
+            (Some(command), None) => self.admit(command, args).and_then(|()| self.run(command, args, node)),
+        };
+        let work = match outcome {
+            Ok(work) => work,
+            Err(Error::Protocol(error)) => return Some(self.give_up(error)),
+            Err(error) => self.fail(command, error),
+        };
+        let within_unit = self.tag.is_some() && self.block.is_some();
+        let work = work.filter(|_| !within_unit)?;
+        Some(Unit { work, tag: self.tag.take(), protocol: self.client.protocol })
+    }
+
+    /// The last unit of a connection whose input makes no sense.
+    pub fn give_up(&self, error: ProtocolError) -> Unit {
+        self.untagged(Work::Quit(error_text(&error.into())))
+    }
+
+    fn untagged(&self, work: Work) -> Unit {
+        Unit { work, tag: None, protocol: self.client.protocol }
+    }
+
+    fn admit(&self, command: &Command, args: Args) -> Result<(), Error> {
+        command.check_arity(args.len() + 1)?;
+        let place = match (command.place, self.block.is_some()) {
+            (Place::InOrder | Place::Alone, _) if self.tag.is_some() => "with ASYNC",
+            (Place::InBlock, false) => "outside MULTI",
+            (Place::OutsideBlock | Place::Alone, true) => "inside MULTI",
+            _ => return Ok(()),
+        };
+        Err(Error::Misplaced(command.name.to_ascii_uppercase(), place))
+    }
+
+    fn run(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Option<Work>, Error> {
+        Ok(Some(match (command.action, &mut self.block) {
+            (Action::Data(planner), Some(block)) => {
+                block.queue(command.name, args, |plan| match planner(plan, args)? {
+                    // One shard cannot make its writes depend on another's keys and still commit.
+                    Shape::AllOrNone => Err(Error::Invalid(
+                        "MSETNX of several keys can not be used inside MULTI; use REQUIRE key ABSENT and MSET",
+                    )),
+                    shape => Ok(shape),
+                });
+                Work::Say(QUEUED)
+            }
+            (Action::Data(planner), None) => {
+                let mut plan = Plan::default();
+                let shape = planner(&mut plan, args)?;
+                Work::Run(plan, Form::Command(shape))
+            }
+            (Action::Local(local), Some(block)) => {
+                block.queue(command.name, args, |plan| {
+                    let reply = answer(local, &mut self.client, args, node)?;
+                    plan.make_room(0, reply.len())?;
+                    Ok(Shape::Written(reply.into()))
+                });
+                Work::Say(QUEUED)
+            }
+            (Action::Local(local), None) => match Chart::asked_by(command.name, args) {
+                Some(chart) => Work::Draw(chart),
+                None => Work::Say(answer(local, &mut self.client, args, node)?.into()),
+            },
+            (Action::Control(control), _) => return self.control(control, args),
+            (Action::NotYet, _) => return Err(Error::NotYet(command.name.to_ascii_uppercase())),
+        }))
+    }
+
+    fn control(&mut self, control: Control, args: Args) -> Result<Option<Work>, Error> {
+        Ok(Some(match (control, &mut self.block) {
+            (Control::Async, block) => {
+                let id = parse_integer(args[0]).and_then(|id| u64::try_from(id).ok());
+                self.tag =
+                    Some(id.filter(|_| block.is_none() && self.tag.is_none()).ok_or(ProtocolError::Async)?);
+                return Ok(None);
+            }
+            (Control::Multi, None) => {
+                self.block = Some(Block::new());
+                Work::Say(OK)
+            }
+            (Control::Multi, Some(_)) => self.scold("MULTI calls can not be nested")?,
+            (Control::Exec, block) => {
+                match block.take().ok_or(Error::Invalid("EXEC without MULTI"))?.finish(args) {
+                    Ok((plan, form)) => Work::Run(plan, form),
+                    Err(error) => Work::Unwatch(error_text(&error)),
+                }
+            }
+            (Control::Discard, block) => {
+                block.take().ok_or(Error::Invalid("DISCARD without MULTI"))?;
+                Work::Unwatch(OK)
+            }
+            (Control::Watch, None) => {
+                conditions::watch(args).map_or_else(Work::FailWatch, |(plan, form)| Work::Run(plan, form))
+            }
+            (Control::Watch, Some(_)) => self.scold("WATCH inside MULTI is not allowed")?,
+            (Control::Unwatch, None) => Work::Unwatch(OK),
+            (Control::Unwatch, Some(block)) => {
+                block.queue("unwatch", args, |_| Ok(Shape::Ok));
+                Work::Say(QUEUED)
+            }
+            (Control::Once, block) => {
+                block.as_mut().expect("the table keeps ONCE inside blocks").queue_once(args)?;
+                Work::Say(QUEUED)
+            }
+            (Control::Outcome, _) => {
+                let mut plan = Plan::default();
+                plan.set_token(args, TokenUse::Outcome)?;
+                Work::Run(plan, Form::Command(Shape::Outcome))
+            }
+            (Control::Reset, _) => {
+                *self = Self::new(self.client.id);
+                Work::Unwatch(RESET)
+            }
+            (Control::Quit, _) => Work::Quit(OK),
+        }))
+    }
+
+    /// An error that Redis lets a block survive. Under `ASYNC` it would go unseen, so there it is fatal.
+    fn scold(&self, complaint: &'static str) -> Result<Work, Error> {
+        let error = Error::Invalid(complaint);
+        if self.tag.is_some() { Err(error) } else { Ok(Work::Say(error_text(&error))) }
+    }
+
+    /// Answers a request that was turned away, and sees to it that what depends on it does not run.
+    fn fail(&mut self, command: Option<&Command>, error: Error) -> Option<Work> {
+        let is_control = |wanted| matches!(command, Some(Command { action: Action::Control(found), .. }) if *found == wanted);
+        Some(match &mut self.block {
+            Some(_) if is_control(Control::Exec) => {
+                self.block = None;
+                Work::Unwatch(error_text(&error.aborts()))
+            }
+            Some(block) if self.tag.is_some() => {
+                block.doom(error.aborts());
+                return None;
+            }
+            Some(block) => {
+                block.doom(Error::AbortedEarlier);
+                Work::Say(error_text(&error))
+            }
+            None if is_control(Control::Watch) && !matches!(error, Error::Arity(_)) => Work::FailWatch(error),
+            None => Work::Say(error_text(&error)),
+        })
+    }
+}
+
+fn answer(local: Local, client: &mut Client, args: Args, node: &dyn NodeInfo) -> Result<Vec<u8>, Error> {
+    let mut reply = Vec::new();
+    let out = Writer { bytes: &mut reply, protocol: client.protocol };
+    local(&mut Context { client, node, out }, args)?;
+    Ok(reply)
+}
+
+fn error_text(error: &Error) -> Text {
+    let mut text = Vec::new();
+    // Errors look the same in both versions.
+    Writer { bytes: &mut text, protocol: Protocol::Resp2 }.error(error);
+    text.into()
+}

@@ -1,0 +1,31 @@
+//! The door: Redis's protocol and commands, without any I/O.
+//!
+//! The node keeps one [`Session`] for each connection. Bytes go in and [`Request`]s come out; the node runs
+//! them and hands back their answers; bytes come out again. On the way a command passes through:
+//!
+//! 1. `resp`, which finds it in the stream;
+//! 2. `table`, which knows its name, arity and keys;
+//! 3. `interpreter`, which knows whether it stands alone, in a `MULTI` `block` or under `ASYNC`;
+//! 4. its `family`, which answers it on the spot or turns it into a `plan`: steps, and the shape of a reply;
+//! 5. `session`, which decides when it may run, and has `reply` pour its answer into that shape.
+//!
+//! A new data command is one row in `table` and one function in `family`. Everything else (transactions,
+//! tokens, pipelining, limits, `COMMAND`) follows from those two.
+
+mod block;
+mod error;
+mod family;
+mod interpreter;
+pub mod limits;
+mod node;
+mod plan;
+mod reply;
+mod resp;
+mod session;
+mod table;
+
+pub use node::{Member, NodeInfo};
+pub use session::{Request, Session, Ticket};
+
+/// A command's arguments, borrowed from the input. The name is not among them.
+type Args<'a> = &'a [&'a [u8]];

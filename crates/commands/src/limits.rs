@@ -1,0 +1,27 @@
+//! What one connection may make a node hold. The limits on data are in [`skein_data::limits`].
+
+use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
+
+/// The longest inline command, as in Redis.
+pub const MAX_INLINE_BYTES: usize = 64 << 10;
+/// The most words in one request: enough for an `EXEC` that spends all of its steps on conditions.
+pub const MAX_WORDS: usize = 3 * MAX_STEPS + 1;
+/// The longest request on the wire: the largest transaction, and its framing.
+pub const MAX_REQUEST_BYTES: usize = MAX_TRANSACTION_BYTES + 16 * MAX_WORDS;
+/// The longest name that a client may give its connection.
+pub const MAX_CLIENT_NAME_BYTES: usize = 1 << 10;
+
+/// Reading pauses while this many `ASYNC` units are running.
+pub const MAX_ASYNC_UNITS: usize = 16 << 10;
+/// Reading pauses while this many ordinary commands wait for their turn.
+pub const MAX_WAITING_COMMANDS: usize = 1 << 10;
+/// Reading pauses while the running and waiting commands take this much memory.
+pub const MAX_PENDING_BYTES: usize = 32 << 20;
+/// The most pipelined commands that are merged into one transaction.
+pub const MAX_MERGED_COMMANDS: usize = 256;
+
+/// Nothing new starts while this much output is unread. It is generous because many clients write a whole
+/// pipeline before they read any of it, and would wait for ever once the node stops reading.
+pub const PAUSE_OUTPUT_BYTES: usize = 32 << 20;
+/// The connection is dropped when the replies to units already running take its unread output past this.
+pub const MAX_UNREAD_OUTPUT_BYTES: usize = 128 << 20;

@@ -1,0 +1,34 @@
+//! What the door must know of the node behind it, for `INFO` and `CLUSTER`.
+
+use skein_data::{ShardId, SlotMap};
+
+/// One node, as clients reach it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Its name in the cluster's configuration, such as `s0a`.
+    pub id: String,
+    /// The host of its client address.
+    pub host: String,
+    /// The port of its client address.
+    pub port: u16,
+}
+
+/// The node that a session belongs to. None of this is asked for on behalf of a data command.
+pub trait NodeInfo {
+    /// This node's name in the cluster's configuration.
+    fn id(&self) -> &str;
+    /// `leader`, `follower` or `recovering`.
+    fn role(&self) -> &str;
+    /// The highest ballot that this node has promised.
+    fn ballot(&self) -> u64;
+    /// This node's HTTP address, as `host:port`.
+    fn http_address(&self) -> String;
+    /// Which shard owns which slots.
+    fn slot_map(&self) -> SlotMap;
+    /// A shard's nodes, with the one believed to lead first.
+    fn members(&self, shard: ShardId) -> Vec<Member>;
+    /// More names and values for the `Skein` section of `INFO`.
+    fn extra_info(&self) -> Vec<(&'static str, String)> {
+        Vec::new()
+    }
+}

@@ -1,0 +1,95 @@
+//! A transaction in the making, kept within the limits.
+
+use bytes::Bytes;
+use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
+use skein_data::{Key, Op, Step, Token, TokenUse, Transaction, parse_integer};
+
+use crate::Args;
+use crate::error::Error;
+
+/// Each step's position is its index, so the steps of one command are a range, and so are its outputs.
+#[derive(Default)]
+pub(crate) struct Plan {
+    pub transaction: Transaction,
+    payload_bytes: usize,
+}
+
+impl Plan {
+    pub fn with_capacity(steps: usize) -> Self {
+        Self { transaction: Transaction { steps: Vec::with_capacity(steps), token: None }, payload_bytes: 0 }
+    }
+
+    pub fn steps(&self) -> &[Step] {
+        &self.transaction.steps
+    }
+
+    /// Whether there is nothing for any shard to do.
+    pub fn is_empty(&self) -> bool {
+        self.steps().is_empty() && self.transaction.token.is_none()
+    }
+
+    /// Roughly the memory that the plan takes.
+    pub fn size_bytes(&self) -> usize {
+        let token_bytes = self.transaction.token.as_ref().map_or(0, |token| token.key.name.len());
+        size_of_val(self.steps()) + self.payload_bytes + token_bytes
+    }
+
+    pub fn push(&mut self, key: &[u8], op: Op) -> Result<(), Error> {
+        self.push_key(Key::data(name(key)?), op)
+    }
+
+    pub fn push_key(&mut self, key: Key, op: Op) -> Result<(), Error> {
+        self.make_room(1, key.name.len() + op.payload_bytes())?;
+        self.transaction.steps.push(Step { position: self.steps().len() as u32, key, op });
+        Ok(())
+    }
+
+    /// Adds copies of all of `other`'s steps, or none of them.
+    pub fn append(&mut self, other: &Self) -> Result<(), Error> {
+        self.make_room(other.steps().len(), other.payload_bytes)?;
+        let first = self.steps().len() as u32;
+        let moved = other.steps().iter().map(|step| Step { position: first + step.position, ..step.clone() });
+        self.transaction.steps.extend(moved);
+        Ok(())
+    }
+
+    /// Counts something against the limits, unless it would pass them.
+    pub fn make_room(&mut self, steps: usize, bytes: usize) -> Result<(), Error> {
+        if self.steps().len() + steps > MAX_STEPS || self.payload_bytes + bytes > MAX_TRANSACTION_BYTES {
+            return Err(Error::TransactionTooLarge);
+        }
+        self.payload_bytes += bytes;
+        Ok(())
+    }
+
+    /// Takes the token from `token [SENT unix-ms]`.
+    pub fn set_token(&mut self, args: Args, purpose: TokenUse) -> Result<(), Error> {
+        let sent_ms = match args {
+            [_] => None,
+            [_, option, time] if is(option, "SENT") => {
+                Some(u64::try_from(integer(time)?).map_err(|_| Error::NotAnInteger)?)
+            }
+            _ => return Err(Error::Syntax),
+        };
+        self.transaction.token = Some(Token { key: Key::token(name(args[0])?), sent_ms, purpose });
+        Ok(())
+    }
+}
+
+/// Copies a word out of the input. A shard may cache it for long, and must not pin the whole buffer.
+pub(crate) fn value(word: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(word)
+}
+
+fn name(word: &[u8]) -> Result<Bytes, Error> {
+    if word.len() > MAX_KEY_BYTES { Err(Error::KeyTooLarge) } else { Ok(value(word)) }
+}
+
+pub(crate) fn integer(word: &[u8]) -> Result<i64, Error> {
+    parse_integer(word).ok_or(Error::NotAnInteger)
+}
+
+/// Whether `word` is `keyword`, in any case.
+pub(crate) fn is(word: &[u8], keyword: &str) -> bool {
+    word.eq_ignore_ascii_case(keyword.as_bytes())
+}

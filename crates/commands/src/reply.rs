@@ -1,0 +1,126 @@
+//! Turns a transaction's answer into its reply.
+//!
+//! An answer holds outputs by position and knows nothing of commands or of RESP. That is what lets a saved
+//! answer be told again by another node, in another version of the protocol: the resent commands supply the
+//! shapes once more.
+
+use skein_data::{Answer, Key, Output, Rejection};
+
+use crate::error::Error;
+use crate::resp::Writer;
+
+/// The outputs of some steps, with their positions.
+pub(crate) type Outputs<'a> = &'a [(u32, Output)];
+
+/// How one command's outputs become its reply.
+pub(crate) enum Shape {
+    Ok,
+    /// The first output, as it is.
+    First,
+    /// `OK` if the first output is 1, else null.
+    OkIfSet,
+    /// An array of all outputs.
+    Each,
+    /// The sum of all outputs.
+    Sum,
+    /// A type's name, from whether the key exists.
+    Type,
+    /// 1 for a commit, and 0 for a conflict.
+    AllOrNone,
+    /// `OK`. The outputs are the versions of these keys, for the session to remember.
+    Watch(Box<[Key]>),
+    /// How a token's transaction ended.
+    Outcome,
+    /// A reply that needs no shard, and was written when its command was queued.
+    Written(Box<[u8]>),
+}
+
+/// A command in a `MULTI` block.
+pub(crate) struct Queued {
+    pub shape: Shape,
+    /// The position after its last step.
+    pub end: u32,
+}
+
+/// What a whole transaction's reply looks like.
+pub(crate) enum Form {
+    Command(Shape),
+    Block(Vec<Queued>),
+}
+
+impl Form {
+    pub fn write(&self, answer: &Result<Answer, Error>, out: &mut Writer) {
+        match answer {
+            Ok(Answer::Committed(outputs)) => self.write_commit(outputs, out),
+            Ok(Answer::Rejected(rejection)) => self.write_rejection(*rejection, out),
+            Ok(Answer::TokenMisused) => _ = out.error(&Error::TokenMisused),
+            Ok(Answer::TokenExpired) => _ = out.error(&Error::TokenExpired),
+            Err(refusal) => _ = out.error(refusal),
+        }
+    }
+
+    fn write_rejection(&self, rejection: Rejection, out: &mut Writer) {
+        let command_at =
+            |queued: &[Queued], position| queued.partition_point(|command| command.end <= position);
+        match (self, rejection) {
+            (Self::Command(Shape::Outcome), _) => out.status("ABORTED"),
+            (Self::Command(_), Rejection::Failed { fault, .. }) => out.error(&fault.into()),
+            // Outside a block only `MSETNX` has conditions.
+            (Self::Command(_), _) => out.integer(0),
+            (Self::Block(_), Rejection::Conflict) => out.null_array(),
+            (Self::Block(queued), Rejection::Declined { position }) => {
+                out.error(&Error::Declined(command_at(queued, position)))
+            }
+            (Self::Block(queued), Rejection::Failed { position, fault }) => {
+                out.error(&Error::from(fault).in_command(command_at(queued, position)).aborts())
+            }
+        };
+    }
+
+    pub fn write_commit(&self, mut outputs: Outputs, out: &mut Writer) {
+        match self {
+            Self::Command(shape) => shape.write(outputs, out),
+            Self::Block(queued) => {
+                out.array(queued.len());
+                for command in queued {
+                    command.shape.write(take_before(&mut outputs, command.end), out);
+                }
+            }
+        }
+    }
+
+    /// Roughly the memory that the form takes.
+    pub fn size_bytes(&self) -> usize {
+        if let Self::Block(queued) = self { size_of_val(&queued[..]) } else { 0 }
+    }
+}
+
+/// Splits off the outputs of the steps before position `end`.
+pub(crate) fn take_before<'a>(outputs: &mut Outputs<'a>, end: u32) -> Outputs<'a> {
+    let (taken, rest) = outputs.split_at(outputs.partition_point(|(position, _)| *position < end));
+    *outputs = rest;
+    taken
+}
+
+impl Shape {
+    /// Writes one well-formed reply whatever the outputs are. Fingerprints can be made to collide, so a
+    /// saved answer may have come from other commands.
+    fn write(&self, outputs: Outputs, out: &mut Writer) {
+        let first = outputs.first().map_or(&Output::Nil, |(_, output)| output);
+        let yes = |output: &Output| matches!(output, Output::Integer(1));
+        match self {
+            Self::Ok | Self::Watch(_) => out.ok(),
+            Self::First => out.output(first),
+            Self::OkIfSet if yes(first) => out.ok(),
+            Self::OkIfSet => out.null(),
+            Self::Each => {
+                outputs.iter().fold(out.array(outputs.len()), |out, (_, output)| out.output(output))
+            }
+            Self::Sum => out.integer(outputs.iter().filter(|(_, output)| yes(output)).count()),
+            Self::Type => out.status(if yes(first) { "string" } else { "none" }),
+            Self::AllOrNone => out.integer(1),
+            Self::Outcome => out.status("COMMITTED"),
+            Self::Written(reply) => out.raw(reply),
+        };
+    }
+}

@@ -1,0 +1,38 @@
+//! A queue of bytes that can be seen as one slice.
+
+/// More room than this is given back whenever the buffer runs empty, so that idle connections stay small.
+const KEPT_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(crate) struct Buffer {
+    bytes: Vec<u8>,
+    consumed: usize,
+}
+
+impl Buffer {
+    pub fn unread(&self) -> &[u8] {
+        &self.bytes[self.consumed..]
+    }
+
+    /// The vector to append to.
+    pub fn tail(&mut self) -> &mut Vec<u8> {
+        // Moving no more bytes than were consumed keeps the cost linear.
+        if self.consumed > 0 && self.consumed >= self.unread().len() {
+            self.bytes.drain(..self.consumed);
+            self.consumed = 0;
+        }
+        &mut self.bytes
+    }
+
+    pub fn consume(&mut self, count: usize) {
+        assert!(count <= self.unread().len(), "consumed more bytes than there are");
+        self.consumed += count;
+        if self.unread().is_empty() {
+            self.consumed = 0;
+            self.bytes.clear();
+            if self.bytes.capacity() > KEPT_BYTES {
+                self.bytes = Vec::new();
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Finds requests in a stream of bytes.
+//!
+//! The reader remembers how far it has come within a request, so one that arrives slowly costs no more than
+//! one that arrives at once. A request that is well formed but too large is reported as soon as that is
+//! known, and its remainder is thrown away as it arrives: the client gets to read an error, where hanging up
+//! on it in mid-write would show it only a reset connection.
+
+use std::ops::Range;
+
+use skein_data::limits::MAX_VALUE_BYTES;
+use smallvec::SmallVec;
+
+use super::{Buffer, inline};
+use crate::error::{Error, ProtocolError};
+use crate::limits::{MAX_INLINE_BYTES, MAX_REQUEST_BYTES, MAX_WORDS};
+
+/// Lengths beyond these are taken for garbage, not for an honest request that is too large.
+const CREDIBLE_WORDS: i64 = 1 << 20;
+const CREDIBLE_BULK_BYTES: i64 = 512 << 20;
+/// Room for a marker, any credible length, and CRLF.
+const MAX_HEADER_BYTES: usize = 16;
+/// With fewer bytes than this in hand, more are welcome even if there is a request left to read.
+const READ_AHEAD_BYTES: usize = 64 << 10;
+
+/// One request.
+pub(crate) struct Frame<'a> {
+    /// The command's name and arguments; of an oversized request, those before the limit was passed.
+    pub words: SmallVec<[&'a [u8]; 8]>,
+    /// The limit that the request passed.
+    pub oversized: Option<Error>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum State {
+    #[default]
+    BetweenRequests,
+    Inline,
+    Array {
+        words_left: usize,
+    },
+    Skipping {
+        bytes_left: usize,
+        words_left: usize,
+    },
+}
+
+/// Where the words of a request that was found lie.
+enum Found {
+    InInput,
+    InUnquoted,
+    Oversized(Error),
+}
+
+#[derive(Default)]
+pub(crate) struct Reader {
+    /// Begins with the current request.
+    input: Buffer,
+    /// How much of the input has been understood.
+    cursor: usize,
+    state: State,
+    words: Vec<Range<usize>>,
+    unquoted: Vec<u8>,
+    starved: bool,
+}
+
+impl Reader {
+    pub fn receive(&mut self, bytes: &[u8]) {
+        self.input.tail().extend_from_slice(bytes);
+        self.starved = false;
+    }
+
+    /// Whether the reader has looked at all of its input and found no further request.
+    pub fn is_starved(&self) -> bool {
+        self.starved
+    }
+
+    pub fn wants_input(&self) -> bool {
+        self.starved || self.buffered_bytes() < READ_AHEAD_BYTES
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.input.unread().len()
+    }
+
+    /// The next request, if all of it is here. After an error the stream makes no sense any more.
+    pub fn next(&mut self) -> Result<Option<Frame<'_>>, ProtocolError> {
+        let found = self.find()?;
+        self.starved = found.is_none();
+        let (text, oversized) = match found {
+            None => return Ok(None),
+            Some(Found::InInput) => (self.input.unread(), None),
+            Some(Found::InUnquoted) => (&self.unquoted[..], None),
+            Some(Found::Oversized(error)) => (self.input.unread(), Some(error)),
+        };
+        Ok(Some(Frame { words: self.words.iter().map(|word| &text[word.clone()]).collect(), oversized }))
+    }
+
+    fn find(&mut self) -> Result<Option<Found>, ProtocolError> {
+        loop {
+            let advanced = match self.state {
+                State::BetweenRequests => self.begin()?,
+                State::Skipping { bytes_left, words_left } => self.skip(bytes_left, words_left)?,
+                State::Array { words_left } => return self.array(words_left),
+                State::Inline => {
+                    let ended = self.line()?;
+                    if !self.words.is_empty() {
+                        return Ok(Some(Found::InUnquoted));
+                    }
+                    ended
+                }
+            };
+            if !advanced {
+                return Ok(None);
+            }
+        }
+    }
+
+    fn forget_understood(&mut self) {
+        self.input.consume(std::mem::take(&mut self.cursor));
+        self.words.clear();
+    }
+
+    fn begin(&mut self) -> Result<bool, ProtocolError> {
+        self.forget_understood();
+        match self.input.unread() {
+            [] => return Ok(false),
+            input @ [b'*', ..] => {
+                let header = header(input, i64::MIN..CREDIBLE_WORDS + 1, ProtocolError::ArrayLength)?;
+                let Some((words_left, header_bytes)) = header else { return Ok(false) };
+                self.cursor = header_bytes;
+                if words_left > 0 {
+                    self.state = State::Array { words_left };
+                }
+            }
+            _ => self.state = State::Inline,
+        }
+        Ok(true)
+    }
+
+    fn array(&mut self, words_left: usize) -> Result<Option<Found>, ProtocolError> {
+        let input = self.input.unread();
+        for words_left in (0..words_left).rev() {
+            self.state = State::Array { words_left: words_left + 1 };
+            let Some((length, header_bytes)) = bulk_header(&input[self.cursor..])? else { return Ok(None) };
+            let word = self.cursor + header_bytes..self.cursor + header_bytes + length;
+            if length > MAX_VALUE_BYTES || word.end > MAX_REQUEST_BYTES || self.words.len() == MAX_WORDS {
+                self.cursor = word.start;
+                self.state = State::Skipping { bytes_left: length + 2, words_left };
+                let error =
+                    if length > MAX_VALUE_BYTES { Error::ValueTooLarge } else { Error::RequestTooLarge };
+                return Ok(Some(Found::Oversized(error)));
+            }
+            match input.get(word.end..word.end + 2) {
+                None => return Ok(None),
+                Some(b"\r\n") => self.cursor = word.end + 2,
+                Some(_) => return Err(ProtocolError::BulkEnd),
+            }
+            self.words.push(word);
+        }
+        self.state = State::BetweenRequests;
+        Ok(Some(Found::InInput))
+    }
+
+    fn skip(&mut self, bytes_left: usize, words_left: usize) -> Result<bool, ProtocolError> {
+        self.forget_understood();
+        let input = self.input.unread();
+        if bytes_left > 0 {
+            self.cursor = bytes_left.min(input.len());
+            self.state = State::Skipping { bytes_left: bytes_left - self.cursor, words_left };
+            return Ok(self.cursor > 0);
+        }
+        if words_left == 0 {
+            self.state = State::BetweenRequests;
+            return Ok(true);
+        }
+        let Some((length, header_bytes)) = bulk_header(input)? else { return Ok(false) };
+        self.state = State::Skipping { bytes_left: header_bytes + length + 2, words_left: words_left - 1 };
+        Ok(true)
+    }
+
+    fn line(&mut self) -> Result<bool, ProtocolError> {
+        let input = self.input.unread();
+        let input = &input[..input.len().min(MAX_INLINE_BYTES)];
+        let Some(at) = input[self.cursor..].iter().position(|&byte| byte == b'\n') else {
+            self.cursor = input.len();
+            return if input.len() < MAX_INLINE_BYTES {
+                Ok(false)
+            } else {
+                Err(ProtocolError::InlineTooLong)
+            };
+        };
+        self.cursor += at + 1;
+        self.state = State::BetweenRequests;
+        self.unquoted.clear();
+        inline::split(&input[..self.cursor], &mut self.unquoted, &mut self.words)?;
+        Ok(true)
+    }
+}
+
+#[inline]
+fn bulk_header(input: &[u8]) -> Result<Option<(usize, usize)>, ProtocolError> {
+    match input {
+        [] => Ok(None),
+        [b'$', ..] => header(input, 0..CREDIBLE_BULK_BYTES + 1, ProtocolError::BulkLength),
+        [other, ..] => Err(ProtocolError::NotBulk(*other)),
+    }
+}
+
+/// Reads a line such as `$12`: the length that it gives (0 if negative), and the bytes that it takes.
+#[inline]
+fn header(
+    input: &[u8],
+    allowed: Range<i64>,
+    invalid: ProtocolError,
+) -> Result<Option<(usize, usize)>, ProtocolError> {
+    let first_digit = if input.get(1) == Some(&b'-') { 2 } else { 1 };
+    let (mut at, mut magnitude) = (first_digit, 0);
+    while let Some(digit @ b'0'..=b'9') = input.get(at).filter(|_| at < MAX_HEADER_BYTES) {
+        magnitude = magnitude * 10 + i64::from(digit - b'0');
+        at += 1;
+    }
+    let length = if first_digit == 1 { magnitude } else { -magnitude };
+    match &input[at..] {
+        [] | [b'\r'] => Ok(None),
+        [b'\r', b'\n', ..] if at > first_digit && allowed.contains(&length) => {
+            Ok(Some((length.max(0) as usize, at + 2)))
+        }
+        _ => Err(invalid),
+    }
+}

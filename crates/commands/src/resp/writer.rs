@@ -1,0 +1,98 @@
+//! Writes replies. This is the only place that knows how RESP2 and RESP3 differ.
+
+use skein_data::Output;
+
+use crate::error::Error;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Protocol {
+    #[default]
+    Resp2 = 2,
+    Resp3 = 3,
+}
+
+/// Appends replies to a vector. After an aggregate's header, the caller writes that many elements.
+pub(crate) struct Writer<'a> {
+    pub bytes: &'a mut Vec<u8>,
+    pub protocol: Protocol,
+}
+
+impl Writer<'_> {
+    /// Bytes that are RESP already.
+    pub fn raw(&mut self, bytes: &[u8]) -> &mut Self {
+        self.bytes.extend_from_slice(bytes);
+        self
+    }
+
+    pub fn status(&mut self, text: &'static str) -> &mut Self {
+        self.raw(b"+").raw(text.as_bytes()).raw(b"\r\n")
+    }
+
+    pub fn ok(&mut self) -> &mut Self {
+        self.raw(b"+OK\r\n")
+    }
+
+    pub fn error(&mut self, error: &Error) -> &mut Self {
+        // Errors repeat what the client sent, and a line break there would forge a reply.
+        self.raw(b"-").raw(error.to_string().replace(['\r', '\n'], " ").as_bytes()).raw(b"\r\n")
+    }
+
+    pub fn integer(&mut self, n: impl itoa::Integer) -> &mut Self {
+        self.line(b':', n)
+    }
+
+    pub fn bulk(&mut self, text: impl AsRef<[u8]>) -> &mut Self {
+        let text = text.as_ref();
+        self.line(b'$', text.len()).raw(text).raw(b"\r\n")
+    }
+
+    pub fn output(&mut self, output: &Output) -> &mut Self {
+        match output {
+            Output::Integer(n) => self.integer(*n),
+            Output::String(value) => self.bulk(value),
+            Output::Nil | Output::Version(_) => self.null(),
+        }
+    }
+
+    /// Text for people, which `redis-cli` prints without quotes.
+    pub fn verbatim(&mut self, text: &str) -> &mut Self {
+        match self.protocol {
+            Protocol::Resp2 => self.bulk(text),
+            Protocol::Resp3 => self.line(b'=', text.len() + 4).raw(b"txt:").raw(text.as_bytes()).raw(b"\r\n"),
+        }
+    }
+
+    pub fn null(&mut self) -> &mut Self {
+        self.raw(self.either(&b"$-1\r\n"[..], b"_\r\n"))
+    }
+
+    pub fn null_array(&mut self) -> &mut Self {
+        self.raw(self.either(&b"*-1\r\n"[..], b"_\r\n"))
+    }
+
+    pub fn array(&mut self, elements: usize) -> &mut Self {
+        self.line(b'*', elements)
+    }
+
+    pub fn set(&mut self, elements: usize) -> &mut Self {
+        self.line(self.either(b'*', b'~'), elements)
+    }
+
+    pub fn map(&mut self, pairs: usize) -> &mut Self {
+        self.line(self.either(b'*', b'%'), self.either(2 * pairs, pairs))
+    }
+
+    /// Opens the pair that answers `ASYNC id`. The reply follows.
+    pub fn tag(&mut self, id: u64) -> &mut Self {
+        self.raw(self.either(b"*2\r\n", b">2\r\n")).integer(id)
+    }
+
+    fn either<T>(&self, resp2: T, resp3: T) -> T {
+        if self.protocol == Protocol::Resp2 { resp2 } else { resp3 }
+    }
+
+    fn line(&mut self, marker: u8, n: impl itoa::Integer) -> &mut Self {
+        self.bytes.push(marker);
+        self.raw(itoa::Buffer::new().format(n).as_bytes()).raw(b"\r\n")
+    }
+}

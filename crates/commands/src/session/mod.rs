@@ -1,0 +1,273 @@
+//! One client's connection: what to run next, and when to stop reading.
+
+mod ordered;
+mod watches;
+
+use std::fmt::Display;
+
+use skein_data::{Answer, Map, Transaction};
+
+use self::ordered::Ordered;
+use crate::NodeInfo;
+use crate::error::Error;
+use crate::family::cluster::Chart;
+use crate::interpreter::{Interpreter, Unit, Work};
+use crate::limits::{
+    MAX_ASYNC_UNITS, MAX_PENDING_BYTES, MAX_UNREAD_OUTPUT_BYTES, MAX_WAITING_COMMANDS, PAUSE_OUTPUT_BYTES,
+};
+use crate::reply::Form;
+use crate::resp::{Buffer, Protocol, Reader, Writer};
+
+/// Names a request within its session. No ticket is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// What a session asks of its node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Run this transaction, which is never empty, and call [`Session::complete`].
+    Run(Transaction),
+    /// Take a moment to learn who leads each shard, and call [`Session::leaders_found`].
+    FindLeaders,
+}
+
+/// An `ASYNC` unit that the node is working on.
+struct Flight {
+    tag: u64,
+    protocol: Protocol,
+    size_bytes: usize,
+    awaited: Awaited,
+}
+
+enum Awaited {
+    Answer(Form),
+    Leaders(Chart),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Open,
+    /// No more input will come. What is here still runs.
+    InputEnded,
+    /// No more requests are read. Those before still run.
+    Finishing,
+    /// Nothing more is run or said.
+    Dropped,
+}
+
+/// The state of one connection.
+///
+/// After each call to [`receive`](Self::receive), [`end_input`](Self::end_input),
+/// [`complete`](Self::complete), [`leaders_found`](Self::leaders_found) or [`consume`](Self::consume), or
+/// after a batch of them, call [`poll_request`](Self::poll_request) until it returns `None`. Then write
+/// [`output`](Self::output), and read only if [`wants_input`](Self::wants_input).
+pub struct Session {
+    reader: Reader,
+    interpreter: Interpreter,
+    ordered: Ordered,
+    ordered_ticket: Option<Ticket>,
+    flights: Map<Ticket, Flight>,
+    flight_bytes: usize,
+    tickets_issued: u64,
+    output: Buffer,
+    phase: Phase,
+}
+
+impl Session {
+    /// A new connection. `client_id` is what `CLIENT ID` and `HELLO` report.
+    pub fn new(client_id: u64) -> Self {
+        Self {
+            reader: Reader::default(),
+            interpreter: Interpreter::new(client_id),
+            ordered: Ordered::default(),
+            ordered_ticket: None,
+            flights: Map::default(),
+            flight_bytes: 0,
+            tickets_issued: 0,
+            output: Buffer::default(),
+            phase: Phase::Open,
+        }
+    }
+
+    /// Takes bytes from the client.
+    pub fn receive(&mut self, bytes: &[u8]) {
+        if self.phase == Phase::Open {
+            self.reader.receive(bytes);
+        }
+    }
+
+    /// Notes that the client has shut its side. Its complete requests are still run and answered.
+    pub fn end_input(&mut self) {
+        if self.phase == Phase::Open {
+            self.phase = Phase::InputEnded;
+        }
+    }
+
+    /// Whether to read from the client. The input stays bounded only if this is heeded before every read.
+    pub fn wants_input(&self) -> bool {
+        self.phase == Phase::Open && self.has_room() && self.reader.wants_input()
+    }
+
+    /// Whether the connection is to be closed as soon as its output has been written.
+    pub fn is_closing(&self) -> bool {
+        let exhausted = match self.phase {
+            Phase::Open => false,
+            Phase::InputEnded => self.reader.is_starved(),
+            Phase::Finishing => true,
+            Phase::Dropped => return true,
+        };
+        exhausted && self.ordered.len() == 0 && self.flights.is_empty()
+    }
+
+    /// The bytes to write to the client.
+    pub fn output(&self) -> &[u8] {
+        self.output.unread()
+    }
+
+    /// Notes that the first `count` bytes of the output were written.
+    pub fn consume(&mut self, count: usize) {
+        self.output.consume(count);
+    }
+
+    /// Roughly the memory held for unparsed input, pending requests and unread output.
+    pub fn buffered_bytes(&self) -> usize {
+        self.reader.buffered_bytes() + self.pending_bytes() + self.output().len()
+    }
+
+    /// The next thing for the node to do. Commands that need no shard are answered on the way.
+    pub fn poll_request(&mut self, node: &impl NodeInfo) -> Option<(Ticket, Request)> {
+        loop {
+            // Reading comes first, so that as much of a pipeline as possible can be merged.
+            while let Some(unit) = self.next_unit(node) {
+                if let Some(request) = self.accept(unit) {
+                    return Some(request);
+                }
+            }
+            if self.phase == Phase::Dropped || self.output().len() >= PAUSE_OUTPUT_BYTES {
+                return None;
+            }
+            let waiting = self.ordered.len();
+            if let Some(request) = self.ordered.advance(&mut self.output) {
+                let ticket = self.issue_ticket();
+                self.ordered_ticket = Some(ticket);
+                return Some((ticket, request));
+            }
+            if self.ordered.len() == waiting {
+                return None;
+            }
+        }
+    }
+
+    /// Takes the answer to a [`Request::Run`], or the reason why it was not and never will be applied.
+    pub fn complete(&mut self, ticket: Ticket, answer: Result<Answer, impl Display>) {
+        let answer = answer.map_err(|refusal| Error::TryAgain(refusal.to_string()));
+        self.redeem(ticket, |flight, output, ordered| match flight {
+            None => ordered.complete(&answer, output),
+            Some(Flight { tag, protocol, awaited: Awaited::Answer(form), .. }) => {
+                form.write(&answer, Writer { bytes: output.tail(), protocol }.tag(tag));
+            }
+            Some(_) => panic!("{ticket:?} is not for a transaction"),
+        });
+    }
+
+    /// Ends a [`Request::FindLeaders`], with whatever `node` knows by now.
+    pub fn leaders_found(&mut self, ticket: Ticket, node: &impl NodeInfo) {
+        self.redeem(ticket, |flight, output, ordered| match flight {
+            None => ordered.draw(node, output),
+            Some(Flight { tag, protocol, awaited: Awaited::Leaders(chart), .. }) => {
+                chart.draw(node, Writer { bytes: output.tail(), protocol }.tag(tag));
+            }
+            Some(_) => panic!("{ticket:?} is for a transaction"),
+        });
+    }
+
+    /// Has `answer` write the reply for a ticket: that of a flight, or else of the ordered commands.
+    fn redeem(&mut self, ticket: Ticket, answer: impl FnOnce(Option<Flight>, &mut Buffer, &mut Ordered)) {
+        if self.phase == Phase::Dropped {
+            return;
+        }
+        let flight = self.flights.remove(&ticket);
+        match &flight {
+            Some(flight) => self.flight_bytes -= flight.size_bytes,
+            None => assert_eq!(self.ordered_ticket.take(), Some(ticket), "each ticket is completed once"),
+        }
+        answer(flight, &mut self.output, &mut self.ordered);
+        if self.output().len() > MAX_UNREAD_OUTPUT_BYTES {
+            self.hang_up();
+        }
+    }
+
+    fn hang_up(&mut self) {
+        *self = Self { phase: Phase::Dropped, ..Self::new(0) };
+    }
+
+    fn pending_bytes(&self) -> usize {
+        self.flight_bytes + self.ordered.size_bytes()
+    }
+
+    fn has_room(&self) -> bool {
+        self.flights.len() < MAX_ASYNC_UNITS
+            && self.ordered.len() < MAX_WAITING_COMMANDS
+            && self.pending_bytes() < MAX_PENDING_BYTES
+            && self.output().len() < PAUSE_OUTPUT_BYTES
+    }
+
+    fn issue_ticket(&mut self) -> Ticket {
+        self.tickets_issued += 1;
+        Ticket(self.tickets_issued)
+    }
+
+    fn next_unit(&mut self, node: &dyn NodeInfo) -> Option<Unit> {
+        if !matches!(self.phase, Phase::Open | Phase::InputEnded) || !self.has_room() {
+            return None;
+        }
+        loop {
+            let unit = match self.reader.next() {
+                Ok(frame) => self.interpreter.interpret(frame?, node),
+                Err(error) => Some(self.interpreter.give_up(error)),
+            };
+            if unit.is_some() {
+                return unit;
+            }
+        }
+    }
+
+    fn accept(&mut self, Unit { work, tag, protocol }: Unit) -> Option<(Ticket, Request)> {
+        match (work, tag) {
+            (Work::Drop, _) => self.hang_up(),
+            (work, Some(tag)) => return self.launch(work, tag, protocol),
+            (work, None) => {
+                if matches!(work, Work::Quit(_)) {
+                    self.phase = Phase::Finishing;
+                }
+                self.ordered.push(work, protocol, &mut self.output);
+            }
+        }
+        None
+    }
+
+    /// Starts an `ASYNC` unit, which waits for nothing and has nothing to do with the watched keys.
+    fn launch(&mut self, work: Work, tag: u64, protocol: Protocol) -> Option<(Ticket, Request)> {
+        let size_bytes = work.size_bytes();
+        let (request, awaited) = match work {
+            Work::Run(plan, form) if !plan.is_empty() => {
+                (Request::Run(plan.transaction), Awaited::Answer(form))
+            }
+            Work::Draw(chart) => (Request::FindLeaders, Awaited::Leaders(chart)),
+            local => {
+                let mut out = Writer { bytes: self.output.tail(), protocol };
+                match local {
+                    Work::Run(_, form) => form.write_commit(&[], out.tag(tag)),
+                    Work::Say(text) | Work::Unwatch(text) => _ = out.tag(tag).raw(&text),
+                    Work::FailWatch(error) => _ = out.tag(tag).error(&error),
+                    Work::Draw(_) | Work::Quit(_) | Work::Drop => unreachable!("these never wait here"),
+                }
+                return None;
+            }
+        };
+        let ticket = self.issue_ticket();
+        self.flight_bytes += size_bytes;
+        self.flights.insert(ticket, Flight { tag, protocol, size_bytes, awaited });
+        Some((ticket, request))
+    }
+}

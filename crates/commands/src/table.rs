@@ -1,0 +1,199 @@
+//! The one table of commands. It drives both their execution and what `COMMAND` says of them.
+
+use std::sync::LazyLock;
+
+use skein_data::Map;
+
+use crate::Args;
+use crate::error::Error;
+use crate::family::{Context, cluster, conditions, connection, describe, keys, server, strings};
+use crate::plan::Plan;
+use crate::reply::Shape;
+
+/// Adds a command's steps to a plan. The arity has been checked.
+pub(crate) type Planner = fn(&mut Plan, Args) -> Result<Shape, Error>;
+/// Answers a command that needs no shard. The arity has been checked.
+pub(crate) type Local = fn(&mut Context, Args) -> Result<(), Error>;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Action {
+    Data(Planner),
+    Local(Local),
+    Control(Control),
+    /// Known by name, so that the error can say more than "unknown command".
+    NotYet,
+}
+
+/// The commands that change how others are run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Control {
+    Async,
+    Multi,
+    Exec,
+    Discard,
+    Watch,
+    Unwatch,
+    Once,
+    Outcome,
+    Reset,
+    Quit,
+}
+
+/// Where a command may stand.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Place {
+    Anywhere,
+    InBlock,
+    OutsideBlock,
+    /// Not under `ASYNC`, because it changes the connection.
+    InOrder,
+    /// Neither in a block nor under `ASYNC`.
+    Alone,
+}
+
+/// Which words are keys, counting the name as 0.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Keys {
+    None,
+    First,
+    All,
+    /// The first of each pair.
+    Pairs,
+}
+
+pub(crate) struct Command {
+    pub name: &'static str,
+    /// The number of words, name included; if negative, the least number.
+    pub arity: i8,
+    pub keys: Keys,
+    pub writes: bool,
+    pub place: Place,
+    pub action: Action,
+    pub summary: &'static str,
+}
+
+impl Command {
+    const fn new(name: &'static str, arity: i8, action: Action, summary: &'static str) -> Self {
+        Self { name, arity, keys: Keys::None, writes: false, place: Place::Anywhere, action, summary }
+    }
+
+    const fn reads(self, keys: Keys) -> Self {
+        Self { keys, ..self }
+    }
+
+    const fn writes(self, keys: Keys) -> Self {
+        Self { keys, writes: true, ..self }
+    }
+
+    const fn only(self, place: Place) -> Self {
+        Self { place, ..self }
+    }
+
+    pub fn check_arity(&self, words: usize) -> Result<(), Error> {
+        let wanted = usize::from(self.arity.unsigned_abs());
+        if words == wanted || (self.arity < 0 && words > wanted) {
+            Ok(())
+        } else {
+            Err(Error::Arity(self.name))
+        }
+    }
+}
+
+const fn data(name: &'static str, arity: i8, planner: Planner, summary: &'static str) -> Command {
+    Command::new(name, arity, Action::Data(planner), summary)
+}
+
+const fn local(name: &'static str, arity: i8, local: Local, summary: &'static str) -> Command {
+    Command::new(name, arity, Action::Local(local), summary)
+}
+
+const fn control(name: &'static str, arity: i8, control: Control, summary: &'static str) -> Command {
+    Command::new(name, arity, Action::Control(control), summary)
+}
+
+/// Commands in the groups of Redis's documentation.
+#[rustfmt::skip]
+pub(crate) static GROUPS: &[(&str, &[Command])] = {
+    use {Control::*, Keys::{All, First, Pairs}, Place::*};
+    &[
+        ("string", &[
+            data("get", 2, strings::get, "Returns a key's value.").reads(First),
+            data("mget", -2, strings::mget, "Returns several keys' values at one instant.").reads(All),
+            data("strlen", 2, strings::strlen, "Returns the length of a key's value.").reads(First),
+            data("set", -3, strings::set, "Sets a key, if an optional condition holds.").writes(First),
+            data("setnx", 3, strings::setnx, "Sets a key that does not exist.").writes(First),
+            data("getset", 3, strings::getset, "Sets a key and returns its old value.").writes(First),
+            data("getdel", 2, strings::getdel, "Deletes a key and returns its value.").writes(First),
+            data("mset", -3, strings::mset, "Sets several keys at one instant.").writes(Pairs),
+            data("msetnx", -3, strings::msetnx, "Sets several keys if none of them exists.").writes(Pairs),
+            data("append", 3, strings::append, "Appends to a key's value.").writes(First),
+            data("incr", 2, strings::incr, "Adds one and returns the sum.").writes(First),
+            data("decr", 2, strings::decr, "Subtracts one and returns the rest.").writes(First),
+            data("incrby", 3, strings::incrby, "Adds a number and returns the sum.").writes(First),
+            data("decrby", 3, strings::decrby, "Subtracts a number and returns the rest.").writes(First),
+            data("add", 3, strings::add, "Adds a number without waiting for other adds.").writes(First),
+        ]),
+        ("generic", &[
+            data("del", -2, keys::del, "Deletes keys.").writes(All),
+            data("unlink", -2, keys::del, "Deletes keys.").writes(All),
+            data("exists", -2, keys::exists, "Counts the keys that exist.").reads(All),
+            data("type", 2, keys::type_of, "Names the type of a key's value.").reads(First),
+        ]),
+        ("transactions", &[
+            control("multi", 1, Multi, "Starts a transaction."),
+            control("exec", -1, Exec, "Commits a transaction, if optional conditions hold."),
+            control("discard", 1, Discard, "Drops a transaction."),
+            control("watch", -2, Watch, "Fails the next EXEC if these keys change.").reads(All).only(InOrder),
+            control("unwatch", 1, Unwatch, "Forgets the watched keys.").only(InOrder),
+            data("require", -3, conditions::require, "Declines unless a test holds.").reads(First).only(InBlock),
+            control("once", -2, Once, "Makes a transaction safe to resend.").writes(First).only(InBlock),
+            control("outcome", -2, Outcome, "Settles how a token ended.").writes(First).only(OutsideBlock),
+        ]),
+        ("connection", &[
+            control("async", 2, Async, "Lets the next command or transaction be answered out of order."),
+            control("reset", 1, Reset, "Makes the connection as new.").only(InOrder),
+            control("quit", -1, Quit, "Closes the connection.").only(InOrder),
+            local("hello", -1, connection::hello, "Chooses RESP2 or RESP3.").only(Alone),
+            local("client", -2, connection::client, "Names or describes the connection.").only(Alone),
+            local("ping", -1, connection::ping, "Returns PONG, or its argument."),
+            local("echo", 2, connection::echo, "Returns its argument."),
+            local("select", 2, connection::select, "Selects database 0, the only one."),
+        ]),
+        ("server", &[
+            local("info", -1, server::info, "Describes this node."),
+            local("config", -2, server::config, "Returns the settings that Redis's tools ask for."),
+            local("command", -1, describe::command, "Describes commands."),
+        ]),
+        ("cluster", &[
+            local("cluster", -2, cluster::cluster, "Tells which nodes hold which keys."),
+            local("readonly", 1, connection::accept, "Changes nothing: every node serves fresh reads."),
+            local("readwrite", 1, connection::accept, "Changes nothing: every node serves writes."),
+        ]),
+    ]
+};
+
+/// Commands that Skein is to have. `COMMAND` does not list them until it does.
+const PLANNED: &str = "auth setex psetex expire pexpire expireat pexpireat ttl pttl persist scan dbsize flushall \
+    flushdb hget hset hmset hsetnx hmget hdel hgetall hkeys hvals hlen hexists hincrby hscan";
+
+/// Every command that works, with its group.
+pub(crate) fn all() -> impl Iterator<Item = (&'static str, &'static Command)> {
+    GROUPS.iter().flat_map(|(group, commands)| commands.iter().map(move |command| (*group, command)))
+}
+
+/// The command called `name`, in any case.
+pub(crate) fn find(name: &[u8]) -> Option<&'static Command> {
+    static NOT_YET: LazyLock<Vec<Command>> =
+        LazyLock::new(|| PLANNED.split(' ').map(|name| Command::new(name, -1, Action::NotYet, "")).collect());
+    static BY_NAME: LazyLock<Map<u128, &Command>> = LazyLock::new(|| {
+        let commands = all().map(|(_, command)| command).chain(NOT_YET.iter());
+        commands.map(|command| (pack(command.name.as_bytes()).expect("names are short"), command)).collect()
+    });
+    BY_NAME.get(&pack(name)?).copied()
+}
+
+/// A short name as one number, whatever its case.
+fn pack(name: &[u8]) -> Option<u128> {
+    let shift_in = |packed: u128, byte: &u8| packed << 8 | u128::from(byte.to_ascii_lowercase());
+    (name.len() < size_of::<u128>()).then(|| name.iter().fold(1, shift_in))
+}
