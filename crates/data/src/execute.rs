@@ -173,16 +173,17 @@ impl<V: View> Draft<'_, V> {
     }
 
     fn overwrite(&mut self, key: &Key, value: Bytes) {
-        self.put(key, value, Version { overwritten: self.stamp, adds: 0 });
+        self.put(key, value, Version { overwritten: self.stamp, ..Version::default() });
     }
 
     fn add(&mut self, key: &Key, n: i64) -> Result<(), Fault> {
         let old = self.get(key);
         let sum = counter(old.as_ref())?.checked_add(n).ok_or(Fault::Overflow)?;
-        let version = match old {
-            _ if planted(Bug::VersionIsLastWriter) => Version { overwritten: self.stamp, adds: 0 },
-            Some(Record { version, .. }) => Version { adds: version.adds + 1, ..version },
-            None => Version { overwritten: Stamp::default(), adds: 1 },
+        let before = old.map(|record| record.version).unwrap_or_default();
+        let version = if planted(Bug::VersionIsLastWriter) {
+            Version { overwritten: self.stamp, ..Version::default() }
+        } else {
+            Version { adds: before.adds + 1, added: before.added.wrapping_add(n), ..before }
         };
         self.put(key, spell(sum), version);
         Ok(())

@@ -32,6 +32,9 @@ pub struct Version {
     pub overwritten: Stamp,
     /// The adds since then.
     pub adds: u64,
+    /// Their sum, wrapping. A key that is deleted and then made anew by adds has no overwrite to name it, and
+    /// can reach its old count again; with the sum, an equal version still means an equal value.
+    pub added: i64,
 }
 
 /// A value with its type. This is a stored format: add variants only at the end.
