@@ -1,0 +1,176 @@
+//! No client can make a session hold more than its limits, and one that asks too much is told so.
+
+use skein_commands::Session;
+use skein_commands::limits::{
+    MAX_ASYNC_UNITS, MAX_INLINE_BYTES, MAX_MERGED_COMMANDS, MAX_PENDING_BYTES, MAX_UNREAD_OUTPUT_BYTES,
+    MAX_WORDS, PAUSE_OUTPUT_BYTES,
+};
+use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_VALUE_BYTES};
+
+use crate::memory::Memory;
+use crate::pipelines::encode;
+
+const READ_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+struct Door {
+    memory: Memory,
+    most_buffered_bytes: usize,
+}
+
+impl Door {
+    /// Sends `input` on a new connection, and returns the lines of the replies.
+    fn ask(&mut self, input: &[u8]) -> Vec<String> {
+        let mut session = Session::new(1);
+        for chunk in input.chunks(READ_BYTES) {
+            session.receive(chunk);
+            self.memory.serve(&mut session);
+            self.most_buffered_bytes = self.most_buffered_bytes.max(session.buffered_bytes());
+        }
+        String::from_utf8_lossy(session.output()).lines().map(String::from).collect()
+    }
+
+    /// A database in which `big` has the largest value.
+    fn with_big_value() -> Self {
+        let mut door = Self::default();
+        assert_eq!(door.ask(&set("big", MAX_VALUE_BYTES)), ["+OK"]);
+        door
+    }
+}
+
+fn set(key: &str, value_bytes: usize) -> Vec<u8> {
+    encode(&["SET", key, &"x".repeat(value_bytes)])
+}
+
+fn with_keys(command: &str, keys: std::ops::Range<usize>) -> Vec<u8> {
+    encode(&std::iter::once(command.into()).chain(keys.map(|key| key.to_string())).collect::<Vec<String>>())
+}
+
+#[track_caller]
+fn assert_begin(lines: &[String], beginnings: &[&str]) {
+    let alike = lines.len() == beginnings.len()
+        && lines.iter().zip(beginnings).all(|(line, start)| line.starts_with(start));
+    assert!(alike, "{lines:?} do not begin with {beginnings:?}");
+}
+
+/// Sends `request` for as long as the session wants input, answering nothing. Returns the requests made.
+fn flood(session: &mut Session, request: &[u8]) -> usize {
+    let (memory, mut requests) = (Memory::default(), 0);
+    while session.wants_input() {
+        session.receive(request);
+        requests += std::iter::from_fn(|| session.poll_request(&memory)).count();
+        assert!(session.buffered_bytes() < MAX_PENDING_BYTES + 2 * request.len());
+    }
+    requests
+}
+
+#[test]
+fn an_oversized_value_is_skipped_unkept_and_the_connection_lives() {
+    let mut door = Door::default();
+    let input =
+        [&encode(&["MSET", "a", &"x".repeat(MAX_VALUE_BYTES + 1), "b", "1"])[..], b"EXISTS a b\n"].concat();
+    assert_begin(&door.ask(&input), &["-ERR value is too large", ":0"]);
+    assert!(door.most_buffered_bytes < 2 * READ_BYTES);
+}
+
+#[test]
+fn an_oversized_command_undoes_its_block() {
+    let input = [b"MULTI\nSET a 1\n", &set("b", MAX_VALUE_BYTES + 1)[..], b"EXEC\nEXISTS a\n"].concat();
+    assert_begin(&Door::default().ask(&input), &["+OK", "+QUEUED", "-ERR value is", "-EXECABORT", ":0"]);
+}
+
+#[test]
+fn keys_and_steps_are_accepted_up_to_their_limits() {
+    let mut door = Door::default();
+    assert_begin(&door.ask(&set(&"k".repeat(MAX_KEY_BYTES), 1)), &["+OK"]);
+    assert_begin(&door.ask(&set(&"k".repeat(MAX_KEY_BYTES + 1), 1)), &["-ERR key is too large"]);
+    assert_begin(&door.ask(&with_keys("DEL", 0..MAX_STEPS)), &[":0"]);
+    assert_begin(&door.ask(&with_keys("DEL", 0..MAX_STEPS + 1)), &["-ERR transaction is too large"]);
+    let input = [&with_keys("DEL", 0..2 * MAX_WORDS)[..], b"PING\n"].concat();
+    assert_begin(&door.ask(&input), &["-ERR request is too large", "+PONG"]);
+}
+
+#[test]
+fn a_block_that_passes_the_limit_stops_growing() {
+    let mut door = Door::default();
+    let replies = door.ask(&[b"MULTI\n", &set("a", MAX_VALUE_BYTES).repeat(20)[..], b"EXEC\n"].concat());
+    assert_begin(
+        &replies[21..],
+        &["-EXECABORT Transaction discarded because of: command 7 failed: transaction is"],
+    );
+    let replies = door.ask(&[b"MULTI\n", &b"PING\n".repeat(MAX_STEPS + 1)[..], b"EXEC\n"].concat());
+    assert_begin(&replies[MAX_STEPS + 2..], &["-EXECABORT"]);
+}
+
+#[test]
+fn a_watch_that_is_too_large_never_lets_exec_run_unguarded() {
+    let too_long = |bytes: usize| encode(&["WATCH", &"k".repeat(bytes + 1)]);
+    let too_many = [with_keys("WATCH", 0..MAX_STEPS), with_keys("WATCH", MAX_STEPS..MAX_STEPS + 1)].concat();
+    for watch in
+        [too_long(MAX_KEY_BYTES), too_long(MAX_VALUE_BYTES), with_keys("WATCH", 0..MAX_STEPS), too_many]
+    {
+        let replies = Door::default().ask(&[&watch[..], b"MULTI\nSET a 1\nEXEC\nEXISTS a\n"].concat());
+        assert_begin(&replies[replies.len() - 2..], &["-EXECABORT", ":0"]);
+    }
+}
+
+#[test]
+fn reads_that_are_too_large_only_when_merged_are_all_answered() {
+    let mut door = Door::with_big_value();
+    let replies = door.ask(&b"GET big\n".repeat(20));
+    assert_eq!(replies.iter().filter(|line| line.len() == MAX_VALUE_BYTES).count(), 20);
+    assert_begin(&door.ask(format!("MGET{}\n", " big".repeat(9)).as_bytes()), &["-ERR reply is too large"]);
+}
+
+#[test]
+fn a_long_pipeline_takes_few_transactions() {
+    let mut door = Door::default();
+    let commands = 8 * MAX_MERGED_COMMANDS;
+    let sums: Vec<_> = (1..=commands).map(|sum| format!(":{sum}")).collect();
+    assert_eq!(door.ask(&b"INCR a\n".repeat(commands)), sums);
+    assert_eq!(door.memory.transactions, 8);
+}
+
+#[test]
+fn an_endless_line_ends_the_connection() {
+    let replies = Door::default().ask(&vec![b'x'; 2 * MAX_INLINE_BYTES]);
+    assert_eq!(replies, ["-ERR Protocol error: too big inline request"]);
+}
+
+#[test]
+fn reading_pauses_while_too_much_is_pending() {
+    assert_eq!(flood(&mut Session::new(1), b"ASYNC 1\nGET a\n"), MAX_ASYNC_UNITS);
+    assert_eq!(flood(&mut Session::new(1), b"GET a\n"), 1);
+    assert_eq!(flood(&mut Session::new(1), &set("a", MAX_VALUE_BYTES)), 1);
+    let large = [b"ASYNC 1\n", &set("a", MAX_VALUE_BYTES)[..]].concat();
+    assert_eq!(flood(&mut Session::new(1), &large), MAX_PENDING_BYTES / MAX_VALUE_BYTES);
+}
+
+#[test]
+fn a_client_that_does_not_read_is_paused_and_then_resumed() {
+    let (mut memory, mut session) = (Door::with_big_value().memory, Session::new(1));
+    session.receive(&b"GET big\n".repeat(100));
+    let mut read_bytes = 0;
+    memory.serve(&mut session);
+    assert!(!session.wants_input());
+    while !session.output().is_empty() {
+        assert!(session.output().len() < 2 * PAUSE_OUTPUT_BYTES);
+        read_bytes += session.output().len();
+        session.consume(session.output().len());
+        memory.serve(&mut session);
+    }
+    assert_eq!(read_bytes / MAX_VALUE_BYTES, 100);
+    assert!(session.wants_input());
+}
+
+#[test]
+fn a_client_that_lets_async_replies_pile_up_is_dropped() {
+    let (mut memory, mut session) = (Door::with_big_value().memory, Session::new(1));
+    session.receive(&b"ASYNC 1\nGET big\n".repeat(200));
+    let requests: Vec<_> = std::iter::from_fn(|| session.poll_request(&memory)).collect();
+    for (ticket, request) in requests {
+        memory.answer(&mut session, ticket, request);
+        assert!(session.output().len() <= MAX_UNREAD_OUTPUT_BYTES);
+    }
+    assert!(session.is_closing() && session.buffered_bytes() == 0);
+}

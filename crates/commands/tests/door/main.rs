@@ -1,0 +1,6 @@
+//! Sessions, driven through their public interface against a database in memory.
+
+mod bounds;
+mod memory;
+mod pipelines;
+mod transcripts;

@@ -1,0 +1,120 @@
+//! A database of three shards in one map, which runs each transaction the moment it is asked to.
+//!
+//! The fuzzer includes this file too.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use skein_commands::{Member, NodeInfo, Request, Session, Ticket};
+use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
+use skein_data::{
+    Answer, Key, Record, ShardId, SlotMap, Stamp, TokenWindow, Transaction, Value, apply, certify,
+};
+
+#[derive(Default)]
+pub struct Memory {
+    pub records: BTreeMap<Key, Record>,
+    pub window: TokenWindow,
+    /// Transactions that touch these shards are refused.
+    pub down: BTreeSet<ShardId>,
+    pub transactions: u64,
+}
+
+impl Memory {
+    pub fn run(&mut self, transaction: Transaction) -> Result<Answer, &'static str> {
+        assert_within_limits(&transaction);
+        self.transactions += 1;
+        let parts = transaction.cut(&self.slot_map());
+        if parts.iter().any(|(shard, _)| self.down.contains(shard)) {
+            return Err("a shard is unreachable");
+        }
+        let stamp = Stamp { counter: self.transactions, shard: 0 };
+        let verdicts: Vec<_> =
+            parts.iter().map(|(_, part)| certify(part, self.window, &self.records)).collect();
+        for (_, part) in &parts {
+            for (key, record) in apply(part, self.window, stamp, &verdicts, &self.records).writes {
+                match record {
+                    Some(record) => self.records.insert(key, record),
+                    None => self.records.remove(&key),
+                };
+            }
+        }
+        Ok(Answer::of(&verdicts))
+    }
+
+    pub fn answer(&mut self, session: &mut Session, ticket: Ticket, request: Request) {
+        match request {
+            Request::Run(transaction) => session.complete(ticket, self.run(transaction)),
+            Request::FindLeaders => session.leaders_found(ticket, self),
+        }
+    }
+
+    /// Answers requests until the session has no more.
+    pub fn serve(&mut self, session: &mut Session) {
+        while let Some((ticket, request)) = session.poll_request(self) {
+            self.answer(session, ticket, request);
+        }
+    }
+}
+
+fn assert_within_limits(Transaction { steps, token }: &Transaction) {
+    assert!(token.is_some() || !steps.is_empty(), "an empty transaction left the door");
+    assert!(steps.len() <= MAX_STEPS && steps.iter().all(|step| step.key.name.len() <= MAX_KEY_BYTES));
+    let bytes: usize = steps.iter().map(|step| step.key.name.len() + step.op.payload_bytes()).sum();
+    assert!(bytes <= MAX_TRANSACTION_BYTES);
+}
+
+impl NodeInfo for Memory {
+    fn id(&self) -> &str {
+        "s1a"
+    }
+
+    fn role(&self) -> &str {
+        "follower"
+    }
+
+    fn ballot(&self) -> u64 {
+        7
+    }
+
+    fn http_address(&self) -> String {
+        "127.0.0.1:8010".into()
+    }
+
+    fn slot_map(&self) -> SlotMap {
+        SlotMap::even(3)
+    }
+
+    fn members(&self, shard: ShardId) -> Vec<Member> {
+        let member = |(letter, offset)| Member {
+            id: format!("s{shard}{letter}"),
+            host: "127.0.0.1".into(),
+            port: 7000 + 10 * shard + offset,
+        };
+        [('b', 1), ('a', 0)].map(member).into()
+    }
+}
+
+/// Checks that `input`, arriving `chunk_bytes` at a time, gets the replies and has the effect that it has
+/// when it trickles in, so that every command runs alone.
+pub fn assert_arrival_does_not_matter(input: &[u8], chunk_bytes: usize, down: Option<ShardId>) {
+    let [trickled, chunked] = [1, chunk_bytes].map(|chunk_bytes| converse(input, chunk_bytes, down));
+    // `ASYNC` units may overtake, and a connection that is dropped loses whatever had not run.
+    let tagged = trickled.0.windows(5).any(|bytes| bytes == b"*2\r\n:" || bytes == b">2\r\n:");
+    if !tagged && !trickled.0.is_empty() {
+        assert_eq!(trickled.0.escape_ascii().to_string(), chunked.0.escape_ascii().to_string());
+        assert_eq!(trickled.1, chunked.1);
+    }
+}
+
+fn converse(input: &[u8], chunk_bytes: usize, down: Option<ShardId>) -> (Vec<u8>, Vec<(Key, Value)>) {
+    let mut memory = Memory { down: down.into_iter().collect(), ..Memory::default() };
+    let mut session = Session::new(1);
+    for chunk in input.chunks(chunk_bytes) {
+        session.receive(chunk);
+        memory.serve(&mut session);
+    }
+    session.end_input();
+    memory.serve(&mut session);
+    assert!(session.is_closing(), "the session hangs");
+    (session.output().into(), memory.records.into_iter().map(|(key, record)| (key, record.value)).collect())
+}

@@ -1,0 +1,100 @@
+//! Runs the conversations in `tests/transcripts`. After a deliberate change, regenerate them with
+//! `UPDATE_GOLDENFILES=1 cargo test -p skein-commands`, and read the difference.
+//!
+//! `name: > COMMAND ; COMMAND` sends a pipeline of inline commands on the connection of that name, and shows
+//! what comes back, with a space for each CRLF. The keys `b`, `c` and `a` lie on shards 0, 1 and 2.
+//! Lines without `>` steer the database:
+//!
+//! - `down SHARD`, `up SHARD`: refuse, or stop refusing, what touches a shard;
+//! - `clock NOW FLOOR`: set the window in which tokens are kept;
+//! - `trace`: from now on, show each transaction that leaves the door;
+//! - `hold`: from now on, answer nothing until `name: release TICKET`.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+
+use goldenscript::{Command, Context, Runner};
+use skein_commands::{Request, Session, Ticket};
+use skein_data::TokenWindow;
+
+use crate::memory::Memory;
+
+#[derive(Default)]
+struct Stage {
+    memory: Memory,
+    sessions: BTreeMap<String, Session>,
+    tracing: bool,
+    holding: bool,
+    held: BTreeMap<(String, Ticket), Request>,
+}
+
+impl Runner for Stage {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, context: &Context) -> Result<String, Box<dyn Error>> {
+        let mut args = command.consume_args();
+        let mut number = || Ok::<u64, Box<dyn Error>>(args.next_pos().ok_or("a number is missing")?.parse()?);
+        let name = context.prefix.clone().unwrap_or_default();
+        match command.name.as_str() {
+            "down" => _ = self.memory.down.insert(number()?.try_into()?),
+            "up" => _ = self.memory.down.remove(&number()?.try_into()?),
+            "clock" => self.memory.window = TokenWindow { now_ms: number()?, floor_ms: number()? },
+            "trace" => self.tracing = true,
+            "hold" => self.holding = true,
+            "release" => {
+                let ticket = Ticket(number()?);
+                let request = self.held.remove(&(name.clone(), ticket)).ok_or("no such ticket is held")?;
+                self.memory.answer(
+                    self.sessions.get_mut(&name).ok_or("no such connection")?,
+                    ticket,
+                    request,
+                );
+                return Ok(self.converse(name, ""));
+            }
+            pipeline => return Ok(self.converse(name, &(pipeline.replace(" ; ", "\r\n") + "\r\n"))),
+        }
+        Ok(String::new())
+    }
+}
+
+impl Stage {
+    fn converse(&mut self, name: String, input: &str) -> String {
+        let session = self.sessions.entry(name.clone()).or_insert_with(|| Session::new(1));
+        session.receive(input.as_bytes());
+        let mut lines = Vec::new();
+        while let Some((ticket, request)) = session.poll_request(&self.memory) {
+            if self.tracing {
+                lines.push(format!("(ticket {}: {})", ticket.0, describe(&request)));
+            }
+            if self.holding {
+                self.held.insert((name.clone(), ticket), request);
+            } else {
+                self.memory.answer(session, ticket, request);
+            }
+        }
+        let output = String::from_utf8_lossy(session.output()).replace("\r\n", " ");
+        lines.extend(output.lines().map(|line| line.trim_end().into()));
+        session.consume(session.output().len());
+        lines.extend(session.is_closing().then(|| "(closed)".into()));
+        lines.retain(|line| !line.is_empty());
+        lines.join("\n")
+    }
+}
+
+fn describe(request: &Request) -> String {
+    let Request::Run(transaction) = request else { return "find the leaders".into() };
+    let token = transaction.token.iter().map(|token| format!("{:?} {:?}", token.key, token.purpose));
+    let steps = transaction.steps.iter().map(|step| format!("{:?} {:?}", step.key, step.op));
+    token.chain(steps).collect::<Vec<_>>().join(", ")
+}
+
+macro_rules! transcripts {
+    ($($name:ident),*) => {$(
+        #[test]
+        fn $name() {
+            goldenscript::run(&mut Stage::default(), concat!("tests/transcripts/", stringify!($name))).unwrap();
+        }
+    )*};
+}
+
+transcripts!(strings, transactions, watch, tokens, pipelining, out_of_order, connection, cluster, malformed);
