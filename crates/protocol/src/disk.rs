@@ -1,0 +1,85 @@
+//! What a replica asks its disk to keep.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, Message, NodeId, Position};
+
+/// The few numbers that a replica must not forget.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HardState {
+    /// It will take part in no lower ballot.
+    pub promised: Ballot,
+    /// No later leader that counts its promise will propose a stamp at or below this.
+    pub clock: u64,
+    /// False from the moment the disk is found empty until the replica has caught up with its peers.
+    pub whole: bool,
+}
+
+/// The unit of replication: the entries that a leader appended between two messages to its followers.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Block {
+    /// That leader's ballot.
+    pub ballot: Ballot,
+    /// The encoded entries. A leader's first block, its *start*, has none.
+    pub payload: Bytes,
+}
+
+/// What a restart finds in the log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Stored {
+    /// The hard state of the last save.
+    pub hard: HardState,
+    /// The position just before the first block.
+    pub base: Position,
+    /// The blocks, in order.
+    pub blocks: Vec<Block>,
+}
+
+/// One atomic, durable change to the log. A replica has at most one under way.
+///
+/// The acks and promises that depend on it travel inside it, and the replica gets them back only through
+/// [`Save::done`]. So "save before you send" cannot be got wrong by reordering calls.
+#[derive(Clone, Debug)]
+#[must_use = "the replica stands still until its save is done"]
+pub struct Save {
+    /// The new hard state.
+    pub hard: HardState,
+    /// Blocks up to here are no longer needed.
+    pub base: Position,
+    /// Every block after this position is to be dropped, before `blocks` are appended.
+    pub after: Position,
+    /// The blocks to append.
+    pub blocks: Vec<Block>,
+    /// The old log is to be dropped altogether; the new one starts at `base`, which then equals `after`.
+    pub reset: bool,
+    pub(crate) receipt: Receipt,
+}
+
+impl Save {
+    /// A save on which no message depends, for tests of a disk.
+    pub fn new(hard: HardState, base: Position, after: Position, blocks: Vec<Block>, reset: bool) -> Self {
+        Self { hard, base, after, blocks, reset, receipt: Receipt(Vec::new()) }
+    }
+
+    /// Declares that the change is durable.
+    pub fn done(self) -> Receipt {
+        self.receipt
+    }
+}
+
+/// Proof that a [`Save`] is durable.
+#[derive(Clone, Debug)]
+#[must_use = "the replica stands still until it is handed its receipt"]
+pub struct Receipt(pub(crate) Vec<(NodeId, Message)>);
+
+/// What the store saves atomically with the data, so that the log before it can go.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The data reflects exactly the blocks up to here.
+    pub position: Position,
+    /// The protocol's own state at that position.
+    pub ledger: Bytes,
+    /// No later block looks at a token that is kept from before this time.
+    pub token_floor_ms: u64,
+}

@@ -1,0 +1,88 @@
+//! Names for nodes, ballots, places in a log and transactions.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use skein_data::ShardId;
+
+/// One replica of one shard.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId {
+    /// Its shard.
+    pub shard: ShardId,
+    /// Its number within the shard, from 0.
+    pub replica: u8,
+}
+
+impl fmt::Debug for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "s{}{}", self.shard, letter(self.replica))
+    }
+}
+
+fn letter(replica: u8) -> char {
+    char::from(b'a'.saturating_add(replica))
+}
+
+/// A right to lead a shard. Higher ballots supersede lower ones, and no two replicas share one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ballot {
+    /// The more significant half.
+    pub round: u32,
+    /// The replica that may lead under it. A *fence* has none: it exists only to end older ballots.
+    pub owner: Option<u8>,
+}
+
+impl Ballot {
+    /// A ballot of `replica`'s own that supersedes this one.
+    pub(crate) fn next_for(self, replica: u8) -> Self {
+        Self { round: self.round + 1, owner: Some(replica) }
+    }
+
+    /// A number that sorts as ballots do, for operators and clients.
+    pub fn number(self) -> u64 {
+        u64::from(self.round) * 10 + self.owner.map_or(0, |owner| u64::from(owner) + 1)
+    }
+}
+
+impl fmt::Debug for Ballot {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "b{}{}", self.round, self.owner.map_or('!', letter))
+    }
+}
+
+/// The number of a block in a shard's log. Blocks count from 1, so this is also the length of a prefix.
+pub type Index = u64;
+
+/// The end of a prefix of a log. Two logs that hold the same position agree on everything up to it, and of
+/// two logs the one whose last position is greater is the more recent.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// The ballot under which the block was first appended.
+    pub ballot: Ballot,
+    /// The block.
+    pub index: Index,
+}
+
+impl fmt::Debug for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{:?}", self.index, self.ballot)
+    }
+}
+
+/// One attempt at a transaction or a read. A retry gets a new id.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxnId {
+    /// The replica that the client is connected to.
+    pub delegate: NodeId,
+    /// The round of the fence with which the delegate last started. It rises even if the disk was wiped.
+    pub incarnation: u32,
+    /// Counts the attempts of one incarnation.
+    pub sequence: u64,
+}
+
+impl fmt::Debug for TxnId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}/{}/{}", self.delegate, self.incarnation, self.sequence)
+    }
+}

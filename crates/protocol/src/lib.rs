@@ -1,0 +1,9 @@
+//! The commit protocol.
+
+mod disk;
+mod ids;
+mod message;
+
+pub use disk::*;
+pub use ids::*;
+pub use message::*;
