@@ -1,9 +1,50 @@
-//! The commit protocol.
+//! Skein's commit protocol: Skeen's atomic multicast woven into each shard's Paxos, with certification votes
+//! riding beside the acks.
+//!
+//! ```text
+//!        delegate     each destination's leader          every replica of the destinations
+//! 0 δ    parts ─────▶
+//! 1 δ                 append a stamp, propose it ──────▶
+//! 2 δ                 certify, vote                      raise the clock, save, ack
+//! 3 δ    the delegate and the leaders hold all acks and votes: final stamp and outcome
+//! ```
+//!
+//! A [`Replica`] is a state machine with no sockets, files, threads, clocks or randomness, so the simulator
+//! runs the very code that serves clients. Its host feeds it with the `handle_*` methods, lets it work with
+//! [`Replica::advance`], and carries out the [`Effect`]s that it then gives up. No rule's safety depends on
+//! the time that the host reports.
+//!
+//! Read in this order:
+//!
+//! - `group` keeps one shard's log and clock the same on its replicas, and knows nothing of transactions.
+//! - `multicast` draws final stamps and outcomes from proposals, acks and votes, and finds leaders.
+//! - `delivery` is what a leader does with a part, and what every replica does with the log.
+//! - `delegate` cuts a client's transaction into parts, and waits for its outcome.
+//! - `replica` wires the four together.
 
+mod context;
+mod delegate;
+mod delivery;
 mod disk;
+mod effect;
+mod group;
 mod ids;
+mod mark;
 mod message;
+mod multicast;
+mod replica;
+mod settings;
+mod status;
+mod time;
 
-pub use disk::*;
-pub use ids::*;
-pub use message::*;
+pub use delivery::{Delivery, Entry, Proposed};
+pub use disk::{Block, Checkpoint, HardState, Receipt, Save, Stored};
+pub use effect::{Effect, Event, Refusal, Ticket};
+pub use ids::{Ballot, Index, NodeId, Position, TxnId};
+pub use mark::Mark;
+pub use message::{Ack, Append, Decision, Destinations, Evidence, GroupMessage, Held, Horizon, Message};
+pub use message::{Outcome, Proposal, Request, Vote};
+pub use replica::Replica;
+pub use settings::{Limits, MAX_REPLICAS, Order, Settings, Timing};
+pub use status::{Role, Status, Waiting};
+pub use time::Now;

@@ -189,6 +189,17 @@ pub enum Evidence {
     Outcome(TxnId, Outcome),
 }
 
+impl Evidence {
+    /// The ballot under which its sender leads, if it says.
+    pub(crate) fn ballot(&self) -> Option<Ballot> {
+        match self {
+            Self::Proposal(Proposal { ballot, .. }) | Self::Vote(Vote { ballot, .. }) => Some(*ballot),
+            Self::Held(Held { ballot, .. }) => Some(*ballot),
+            Self::Outcome(..) => None,
+        }
+    }
+}
+
 /// One shard's bid for a transaction's place in the order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Proposal {

@@ -1,0 +1,70 @@
+//! What every phase of the protocol may see and do: read the time and the settings, and ask for effects.
+
+use std::collections::VecDeque;
+
+use skein_data::ShardId;
+
+use crate::{Effect, Event, Mark, Message, NodeId, Settings};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Context {
+    pub me: NodeId,
+    pub settings: Settings,
+    /// The time awake; see [`Stopwatch`](crate::time::Stopwatch).
+    pub now_us: u64,
+    pub wall_us: u64,
+    pub effects: VecDeque<Effect>,
+    /// Messages to itself. A delegate that happens to lead a destination takes no short cut but this.
+    pub loopback: VecDeque<Message>,
+    pub marks: [u64; Mark::ALL.len()],
+}
+
+impl Context {
+    pub fn new(me: NodeId, settings: Settings, wall_us: u64) -> Self {
+        let (effects, loopback) = Default::default();
+        Self { me, settings, now_us: 0, wall_us, effects, loopback, marks: [0; _] }
+    }
+
+    pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        if to == self.me {
+            self.loopback.push_back(message.into());
+        } else {
+            self.effects.push_back(Effect::Send(to, message.into()));
+        }
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.effects.push_back(effect);
+    }
+
+    pub fn report(&mut self, event: Event) {
+        self.emit(Effect::Report(event));
+    }
+
+    pub fn trace(&mut self, event: impl FnOnce() -> Event) {
+        if self.settings.trace {
+            self.report(event());
+        }
+    }
+
+    pub fn mark(&mut self, mark: Mark) {
+        self.marks[mark as usize] += 1;
+    }
+
+    pub fn replicas_of(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.settings.replicas).map(move |replica| NodeId { shard, replica })
+    }
+
+    /// The other replicas of this shard.
+    pub fn peers(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let me = self.me;
+        self.replicas_of(me.shard).filter(move |&node| node != me)
+    }
+
+    /// The largest number that a majority of `values`, one for each replica, reaches.
+    pub fn majority_of(&self, mut values: [u64; crate::MAX_REPLICAS]) -> u64 {
+        let values = &mut values[..self.settings.replicas.into()];
+        values.sort_unstable();
+        values[values.len() - self.settings.majority()]
+    }
+}

@@ -1,0 +1,267 @@
+//! The replica that a client is connected to: it cuts a transaction into parts, sends each to its shard, and
+//! waits for the outcome.
+//!
+//! It never guesses. A transaction that has been sent is refused only when a shard has refused it, or when one
+//! of its parts provably never left this node. Until then the delegate asks again, for as long as it takes.
+//! What it can do for a client whose shard is down is not to send at all: it **holds** the request for as long
+//! as a failover takes, and then refuses it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use skein_data::planted::{Bug, planted};
+use skein_data::{Answer, Part, ShardId, Transaction, Verdict};
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::multicast::Directory;
+use crate::time::Backoff;
+use crate::{Effect, Event, Horizon, Mark, Outcome, Refusal, Request, Ticket, TxnId};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Delegate {
+    /// `None` while the replica is recovering.
+    incarnation: Option<u32>,
+    next_sequence: u64,
+    /// The attempts under way, by sequence number.
+    sent: BTreeMap<u64, Attempt>,
+    /// Requests that wait for a shard, or for their next attempt.
+    held: Vec<Job>,
+    bytes: usize,
+    /// The shards that remember transactions which this delegate is done with.
+    to_release: BTreeSet<ShardId>,
+    release_us: u64,
+}
+
+/// A client's request.
+#[derive(Clone, Debug)]
+struct Job {
+    ticket: Ticket,
+    parts: SmallVec<[(ShardId, Arc<Part>); 2]>,
+    writes: bool,
+    bytes: usize,
+    came_us: u64,
+    /// It is not sent before then.
+    not_before_us: u64,
+    refusals: u32,
+}
+
+#[derive(Clone, Debug)]
+struct Attempt {
+    job: Job,
+    /// For each part, how many copies may have reached its shard.
+    copies: SmallVec<[u32; 2]>,
+    resend: Backoff,
+}
+
+impl Job {
+    /// A read of one shard needs no place in the log. A read of several is a transaction like any other.
+    fn is_read(&self) -> bool {
+        !self.writes && self.parts.len() == 1
+    }
+
+    fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.parts.iter().map(|(shard, _)| *shard)
+    }
+
+    /// The shard that has been in doubt for longest, and for how long.
+    fn doubted(&self, directory: &Directory, cx: &Context) -> Option<(u64, ShardId)> {
+        self.shards().filter_map(|shard| Some((directory.doubted_us(shard, cx)?, shard))).max()
+    }
+}
+
+impl Attempt {
+    /// Sends the parts of the shards that `wanted` picks.
+    fn send(
+        &mut self,
+        id: TxnId,
+        wanted: impl Fn(ShardId) -> bool,
+        directory: &mut Directory,
+        cx: &mut Context,
+    ) {
+        for ((shard, part), copies) in self.job.parts.iter().zip(&mut self.copies) {
+            if wanted(*shard) && directory.doubted_us(*shard, cx).is_none() {
+                let request = match self.job.is_read() {
+                    true => Request::Read(id, part.clone()),
+                    false => {
+                        Request::Part { id, destinations: self.job.shards().collect(), part: part.clone() }
+                    }
+                };
+                directory.ask(*shard, request, cx);
+                *copies += 1;
+            }
+        }
+    }
+}
+
+impl Delegate {
+    pub fn requests(&self) -> usize {
+        self.sent.len() + self.held.len()
+    }
+
+    pub fn set_incarnation(&mut self, incarnation: Option<u32>) {
+        self.incarnation = incarnation;
+    }
+
+    fn id(&self, sequence: u64, cx: &Context) -> TxnId {
+        TxnId { delegate: cx.me, incarnation: self.incarnation.unwrap_or(0), sequence }
+    }
+
+    pub fn submit(
+        &mut self,
+        ticket: Ticket,
+        transaction: Transaction,
+        directory: &mut Directory,
+        cx: &mut Context,
+    ) {
+        let limits = &cx.settings.limits;
+        if self.requests() >= limits.requests || self.bytes >= limits.request_bytes {
+            return cx.emit(Effect::Reply(ticket, Err(Refusal::Overloaded)));
+        }
+        let parts = transaction.cut(&cx.settings.slots);
+        if parts.is_empty() {
+            return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new()))));
+        }
+        let job = Job {
+            ticket,
+            writes: parts.iter().any(|(_, part)| part.writes()),
+            bytes: parts.iter().map(|(_, part)| part.size_bytes()).sum(),
+            parts: parts.into_iter().map(|(shard, part)| (shard, Arc::new(part))).collect(),
+            came_us: cx.now_us,
+            not_before_us: 0,
+            refusals: 0,
+        };
+        self.bytes += job.bytes;
+        self.dispatch(job, directory, cx);
+    }
+
+    /// Sends, holds or refuses a request of which no attempt is under way.
+    fn dispatch(&mut self, job: Job, directory: &mut Directory, cx: &mut Context) {
+        let refuse_us = cx.settings.timing.refuse_us;
+        let overdue = cx.now_us - job.came_us > refuse_us;
+        match job.doubted(directory, cx) {
+            _ if self.incarnation.is_none() && (overdue || cx.now_us > refuse_us) => {
+                self.reply(job, Err(Refusal::Recovering), cx);
+            }
+            Some((doubted_us, shard)) if overdue || doubted_us > refuse_us => {
+                self.reply(job, Err(Refusal::Unreachable(shard)), cx);
+            }
+            None if overdue => self.reply(job, Err(Refusal::Blocked), cx),
+            None if self.incarnation.is_some() && cx.now_us >= job.not_before_us => {
+                let id = self.id(self.next_sequence, cx);
+                self.next_sequence += 1;
+                cx.trace(|| Event::Multicast(id, job.ticket));
+                let resend = Backoff::new(cx.now_us, 2 * cx.settings.timing.retry_us);
+                let mut attempt = Attempt { copies: job.parts.iter().map(|_| 0).collect(), job, resend };
+                attempt.send(id, |_| true, directory, cx);
+                self.sent.insert(id.sequence, attempt);
+            }
+            _ => self.held.push(job),
+        }
+    }
+
+    fn reply(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
+        self.bytes -= job.bytes;
+        cx.emit(Effect::Reply(job.ticket, result));
+    }
+
+    /// Ends the attempt `id`, if it is one of this delegate's and still under way.
+    fn finish(&mut self, id: TxnId, cx: &Context) -> Option<Job> {
+        if id != self.id(id.sequence, cx) {
+            return None;
+        }
+        let job = self.sent.remove(&id.sequence)?.job;
+        if !job.is_read() {
+            self.to_release.extend(job.shards());
+        }
+        Some(job)
+    }
+
+    pub fn on_read_reply(&mut self, id: TxnId, verdict: Verdict, cx: &mut Context) {
+        if let Some(job) = self.finish(id, cx) {
+            self.reply(job, Ok(Answer::of(&[verdict])), cx);
+        }
+    }
+
+    pub fn on_outcome(&mut self, id: TxnId, outcome: &Outcome, cx: &mut Context) {
+        let Some(mut job) = self.finish(id, cx) else { return };
+        match outcome {
+            Outcome::Decided(decision) => self.reply(job, Ok(Answer::of(&decision.verdicts)), cx),
+            Outcome::Refused => {
+                // Whatever was in its way is likely still there, so each retry waits twice as long as the last.
+                let pause_us = cx.settings.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
+                (job.not_before_us, job.refusals) = (cx.now_us + pause_us, job.refusals + 1);
+                cx.mark(Mark::Retried);
+                self.held.push(job);
+            }
+        }
+    }
+
+    /// A copy of `shard`'s part never left this node. If none did, that shard will never vote.
+    pub fn on_unsent(&mut self, id: TxnId, shard: ShardId, cx: &mut Context) {
+        let Some(attempt) = self.sent.get_mut(&id.sequence) else { return };
+        let Some(at) = attempt.job.shards().position(|other| other == shard) else { return };
+        attempt.copies[at] -= 1;
+        if attempt.copies[at] == 0 {
+            self.on_outcome(id, &Outcome::Refused, cx);
+        }
+    }
+
+    pub fn on_leader_found(&mut self, shard: ShardId, directory: &mut Directory, cx: &mut Context) {
+        let first = self.id(0, cx);
+        for (&sequence, attempt) in &mut self.sent {
+            attempt.send(TxnId { sequence, ..first }, |other| other == shard, directory, cx);
+        }
+        self.dispatch_held(directory, cx);
+    }
+
+    fn dispatch_held(&mut self, directory: &mut Directory, cx: &mut Context) {
+        std::mem::take(&mut self.held).into_iter().for_each(|job| self.dispatch(job, directory, cx));
+    }
+
+    /// Whether anything is waiting that [`Delegate::sweep`] should look at.
+    pub fn is_busy(&self) -> bool {
+        self.requests() > 0
+    }
+
+    pub fn sweep(&mut self, directory: &mut Directory, cx: &mut Context) {
+        let first = self.id(0, cx);
+        let mut given_up = Vec::new();
+        for (&sequence, attempt) in &mut self.sent {
+            let id = TxnId { sequence, ..first };
+            // It does not matter what becomes of an attempt that writes nothing.
+            let harmless = !attempt.job.writes || planted(Bug::DelegateGuessesRefusal);
+            if harmless && cx.now_us - attempt.job.came_us > cx.settings.timing.refuse_us {
+                given_up.push(id);
+            } else if attempt.resend.fire(cx.now_us) {
+                cx.mark(Mark::Resent);
+                attempt.send(id, |_| true, directory, cx);
+            }
+        }
+        for id in given_up {
+            let job = self.finish(id, cx);
+            self.held.extend(job);
+        }
+        self.dispatch_held(directory, cx);
+        if cx.now_us >= self.release_us {
+            self.release_us = cx.now_us + cx.settings.timing.forget_us;
+            self.release(directory, cx);
+        }
+    }
+
+    /// Tells each shard what it may forget.
+    fn release(&mut self, directory: &Directory, cx: &mut Context) {
+        let next = self.id(self.next_sequence, cx);
+        let reachable = self.to_release.extract_if(.., |&shard| directory.doubted_us(shard, cx).is_none());
+        let mut awaited: BTreeMap<_, _> = reachable.map(|shard| (shard, Vec::new())).collect();
+        for (&sequence, attempt) in self.sent.iter().filter(|(_, attempt)| !attempt.job.is_read()) {
+            attempt
+                .job
+                .shards()
+                .for_each(|shard| awaited.get_mut(&shard).into_iter().for_each(|s| s.push(sequence)));
+        }
+        for (shard, awaited) in awaited {
+            cx.send(directory.leader(shard), Request::Release(Horizon { next, awaited }));
+        }
+    }
+}

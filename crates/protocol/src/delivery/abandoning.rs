@@ -1,0 +1,145 @@
+//! Transactions that make no progress: chasing them, and getting them out of the way.
+//!
+//! A leader may abandon a transaction that it did not inherit and has never voted on, because without this
+//! shard's vote it cannot have been decided. Once a majority holds the abandon, no later leader will vote on it
+//! either, so it is refused everywhere. A refusal costs only a retry, which the delegate makes by itself. That
+//! is what frees keys from a transaction whose other shard is down.
+
+use skein_data::ShardId;
+use skein_data::planted::{Bug, planted};
+
+use super::{Entry, Holder, Leader, Open, Parts, PlaceId};
+use crate::{Evidence, Mark, NodeId, Outcome, Request, TxnId};
+
+/// How far along a chain of waits a sweep looks for its cause.
+const LONGEST_CHAIN: usize = 8;
+
+impl Open {
+    fn may_be_abandoned(&self) -> bool {
+        (!self.inherited || planted(Bug::AbandonInherited))
+            && (self.vote.is_none() || planted(Bug::AbandonAfterVote))
+            && self.outcome.is_none()
+            && !self.abandoned
+    }
+
+    fn others(&self) -> impl Iterator<Item = ShardId> {
+        self.proposed.destinations.iter().copied().filter(|&shard| shard != self.proposed.stamp.shard)
+    }
+}
+
+impl Leader {
+    /// Tells the other destinations how a transaction stands here, and asks how it stands there.
+    pub(super) fn chase(&self, id: TxnId, parts: &mut Parts) {
+        let open = &self.open[&id];
+        // The learner drops evidence that has lain idle, this node's own included.
+        self.recount(id, parts.cx.me, parts);
+        for shard in open.others() {
+            if parts.directory.doubted_us(shard, parts.cx).is_none() {
+                self.recount(id, parts.directory.leader(shard), parts);
+                parts.directory.ask(shard, Request::Chase(id), parts.cx);
+                parts.cx.mark(Mark::Chased);
+            }
+        }
+    }
+
+    /// Chases at once whatever involves a shard whose leader has just been found.
+    pub fn on_leader_found(&self, shard: ShardId, parts: &mut Parts) {
+        for (&id, open) in &self.open {
+            if open.outcome.is_none() && open.others().any(|other| other == shard) {
+                self.chase(id, parts);
+            }
+        }
+    }
+
+    pub(super) fn on_chase(&mut self, from: NodeId, id: TxnId, parts: &mut Parts) {
+        if self.has_record(id, parts) {
+            self.recount(id, from, parts);
+        } else if parts.ledger.is_released(id) {
+            parts.cx.send(from, Request::TooOld(id));
+        } else {
+            // The delegate may have died before it sent this shard's part, and nothing must depend on it.
+            self.abandon(id, Mark::AbandonedUnknown, parts);
+        }
+    }
+
+    /// The other shard either never saw the transaction, or has forgotten it. It forgets a decision only once
+    /// this shard holds its end, so if a majority takes this abandon, there was no decision.
+    pub(super) fn on_too_old(&mut self, id: TxnId, parts: &mut Parts) {
+        if self.open.get(&id).is_some_and(|open| open.outcome.is_none() && !open.abandoned) {
+            self.abandon(id, Mark::AbandonedTooOld, parts);
+        }
+    }
+
+    pub(super) fn abandon(&mut self, id: TxnId, why: Mark, parts: &mut Parts) {
+        parts.cx.mark(why);
+        self.log_end(id, &Entry::Abandon(id), None, parts);
+        parts.group.hurry();
+        if let Some(open) = self.open.get_mut(&id) {
+            open.abandoned = true;
+        }
+        if planted(Bug::AbandonToldEarly) {
+            self.finish_abandoning(id, parts);
+        }
+    }
+
+    /// A majority holds the abandon.
+    pub(super) fn finish_abandoning(&mut self, id: TxnId, parts: &mut Parts) {
+        let destinations = self.close(id).map(|open| open.proposed.destinations).unwrap_or_default();
+        parts.publish(&parts.audience(id, &destinations), Evidence::Outcome(id, Outcome::Refused));
+    }
+
+    pub(super) fn chase_overdue(&mut self, parts: &mut Parts) {
+        let (now_us, refuse_us) = (parts.cx.now_us, parts.cx.settings.timing.refuse_us);
+        let (mut to_chase, mut to_abandon) = (Vec::new(), Vec::new());
+        for (&id, open) in &mut self.open {
+            if open.may_be_abandoned() && now_us - open.opened_us > refuse_us {
+                to_abandon.push(id);
+            } else if open.outcome.is_none() && !open.abandoned && open.chase.fire(now_us) {
+                to_chase.push(id);
+            }
+        }
+        to_chase.into_iter().for_each(|id| self.chase(id, parts));
+        to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, parts));
+    }
+
+    /// Breaks up convoys. Whoever waits for a stalled transaction is freed by abandoning that one, if it may be
+    /// abandoned. If it may not, those who conflict with it must wait; but they step aside for those behind them
+    /// who do not.
+    pub(super) fn clear_the_way(&mut self, parts: &mut Parts) {
+        for waiter in self.conflicts.waiters() {
+            let Some(blocker) = self.conflicts.waits_for(waiter) else { continue };
+            let chain = std::iter::successors(Some(blocker), |&place| self.conflicts.waits_for(place));
+            let Some(cause) = chain.take(LONGEST_CHAIN).last().filter(|&place| self.is_stalled(place, parts))
+            else {
+                continue;
+            };
+            if !self.move_aside(cause, parts) && cause != blocker && !self.conflicts.collide(waiter, cause) {
+                self.move_aside(blocker, parts);
+            }
+            // An add that waits for a stalled one may be let through by any other add that ends meanwhile.
+            self.conflicts.wake(waiter);
+        }
+    }
+
+    /// Whether the place is held by a transaction that waits for another shard, and has for too long.
+    fn is_stalled(&self, place: PlaceId, parts: &Parts) -> bool {
+        let Holder::Transaction(id) = self.conflicts.holder(place) else { return false };
+        let open = &self.open[&id];
+        let slow = parts.cx.now_us - open.progress_us > parts.cx.settings.timing.patience_us;
+        self.conflicts.waits_for(place).is_none()
+            && !open.abandoned
+            && open.others().any(|shard| slow || parts.directory.is_lost(shard))
+    }
+
+    /// Takes the place's holder out of the order, if that is allowed.
+    fn move_aside(&mut self, place: PlaceId, parts: &mut Parts) -> bool {
+        match self.conflicts.holder(place) {
+            Holder::Reads => self.yield_reads(place, parts),
+            Holder::Transaction(id) if self.open[&id].may_be_abandoned() => {
+                self.abandon(id, Mark::AbandonedInTheWay, parts);
+            }
+            Holder::Transaction(_) => return false,
+        }
+        true
+    }
+}

@@ -1,0 +1,67 @@
+//! Feeding the committed log to the ledger and the store, at the pace that the store can take.
+
+use super::Ledger;
+use crate::context::Context;
+use crate::group::Group;
+use crate::{Checkpoint, Effect, Index};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Applying {
+    ledger: Ledger,
+    /// The store reflects the log up to here.
+    applied: Index,
+    /// The end of the last `Apply` that the host was given.
+    handed: Index,
+    /// Where the last checkpoint was asked for.
+    checkpoint: Index,
+    checkpoint_wanted: bool,
+}
+
+impl Applying {
+    pub fn new(checkpoint: Option<&Checkpoint>) -> Self {
+        let ledger = checkpoint.map(Ledger::from_checkpoint).unwrap_or_default();
+        let index = ledger.position.index;
+        Self { ledger, applied: index, handed: index, checkpoint: index, checkpoint_wanted: false }
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// How much of the log the store reflects. Blocks without deliveries count as soon as their turn comes.
+    pub fn applied(&self) -> Index {
+        if self.applied >= self.handed { self.ledger.position.index } else { self.applied }
+    }
+
+    pub fn on_applied(&mut self, index: Index) {
+        self.applied = self.applied.max(index);
+    }
+
+    pub fn want_checkpoint(&mut self) {
+        self.checkpoint_wanted = true;
+    }
+
+    pub fn advance(&mut self, group: &Group, cx: &mut Context) {
+        let (log, limits) = (group.log(), &cx.settings.limits);
+        let applied = self.applied();
+        let mut deliveries = Vec::new();
+        while self.ledger.position.index < group.commit()
+            && !group.awaits_snapshot()
+            && (deliveries.is_empty() && self.applied >= self.handed
+                || log.bytes_between(applied, self.ledger.position.index) < 4 * limits.block_bytes)
+        {
+            self.ledger.absorb(log.block(self.ledger.position.index + 1), cx.me.shard, &mut deliveries);
+        }
+        let index = self.ledger.position.index;
+        let due =
+            self.checkpoint_wanted || log.bytes_between(self.checkpoint, index) >= limits.checkpoint_bytes;
+        if !deliveries.is_empty() {
+            (self.applied, self.handed) = (applied, index);
+            cx.emit(Effect::Apply { index, deliveries });
+        }
+        if due && index > self.checkpoint && !group.awaits_snapshot() {
+            (self.checkpoint, self.checkpoint_wanted) = (index, false);
+            cx.emit(Effect::Checkpoint(self.ledger.checkpoint()));
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! Who must wait for whom.
+//!
+//! Every undelivered transaction, and every read that has to wait, has a **place**: its claims, and a **floor**
+//! below which its final stamp cannot lie. The floor is this shard's proposal until the final stamp is known.
+//! (The largest proposal heard so far would not do: a new leader elsewhere can lower it.) A transaction may go
+//! ahead at stamp S once no conflicting claim has a floor at or below S.
+//!
+//! Each key keeps its claims sorted by floor, and one that must wait is woken only by the claim that it waits
+//! for. So the work for a transaction does not depend on how many others are stuck.
+
+use std::collections::VecDeque;
+
+use skein_data::{Claim, Key, Map, Stamp, Swing, View};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::counters::Reach;
+use crate::context::Context;
+use crate::{Mark, Order, TxnId};
+
+/// Names a place. It is used again once the place is given up.
+pub(super) type PlaceId = usize;
+
+/// Whose place it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Holder {
+    Transaction(TxnId),
+    Reads,
+}
+
+#[derive(Clone, Debug)]
+struct Place {
+    holder: Holder,
+    /// Sorted by key.
+    claims: Vec<(Key, Claim)>,
+    floor: Stamp,
+    /// It may have committed already, for all that this leader knows.
+    exposed: bool,
+    blocker: Option<PlaceId>,
+    waiters: Vec<PlaceId>,
+}
+
+/// Places in the order of their floors.
+#[derive(Clone, Debug, Default)]
+struct Line(SmallVec<[(Stamp, PlaceId); 1]>);
+
+impl Line {
+    fn insert(&mut self, entry: (Stamp, PlaceId)) {
+        self.0.insert(self.0.partition_point(|other| *other < entry), entry);
+    }
+
+    fn remove(&mut self, entry: (Stamp, PlaceId)) {
+        self.0.remove(self.0.binary_search(&entry).expect("a place stands in its lines"));
+    }
+
+    /// Those not known to come after `stamp`, the latest first.
+    fn up_to(&self, stamp: Stamp) -> impl Iterator<Item = PlaceId> {
+        self.0[..self.0.partition_point(|(floor, _)| *floor <= stamp)].iter().rev().map(|(_, place)| *place)
+    }
+}
+
+/// All claims on one key.
+#[derive(Clone, Debug, Default)]
+struct Queue {
+    readers: Line,
+    counters: Line,
+    writers: Line,
+    /// Of all the counters together, once there have been two at a time.
+    reach: Option<Box<Reach>>,
+    exposed_writers: u32,
+}
+
+impl Queue {
+    fn line(&mut self, claim: &Claim) -> &mut Line {
+        match claim {
+            Claim::Read => &mut self.readers,
+            Claim::Count(_) => &mut self.counters,
+            Claim::Write => &mut self.writers,
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.readers.0.is_empty() && self.counters.0.is_empty() && self.writers.0.is_empty()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Conflicts {
+    places: Slab<Place>,
+    queues: Map<Key, Queue>,
+    /// Under total order, the one line in which all transactions stand.
+    everyone: Option<Line>,
+    /// Places to be looked at again.
+    woken: VecDeque<PlaceId>,
+}
+
+impl Conflicts {
+    pub fn new(order: Order) -> Self {
+        let everyone = (order == Order::Total).then(Line::default);
+        Self { places: Slab::new(), queues: Map::default(), everyone, woken: VecDeque::new() }
+    }
+
+    pub fn enter(&mut self, holder: Holder, claims: Vec<(Key, Claim)>, floor: Stamp) -> PlaceId {
+        let id = self.places.vacant_key();
+        for (key, claim) in &claims {
+            let queue = self.queues.entry(key.clone()).or_default();
+            if let Claim::Count(swing) = claim {
+                if let (None, [(_, first)]) = (&queue.reach, &queue.counters.0[..]) {
+                    queue.reach = Some(Box::new([self.places[*first].swing(key)].into_iter().collect()));
+                }
+                queue.reach.iter_mut().for_each(|reach| reach.add(swing));
+            }
+            queue.line(claim).insert((floor, id));
+        }
+        if let (Some(everyone), Holder::Transaction(_)) = (&mut self.everyone, holder) {
+            everyone.insert((floor, id));
+        }
+        self.places.insert(Place {
+            holder,
+            claims,
+            floor,
+            exposed: false,
+            blocker: None,
+            waiters: Vec::new(),
+        })
+    }
+
+    pub fn leave(&mut self, id: PlaceId) {
+        self.release_waiters(id);
+        let place = self.places.remove(id);
+        for (key, claim) in place.claims {
+            let std::collections::hash_map::Entry::Occupied(mut entry) = self.queues.entry(key) else {
+                unreachable!("a claimed key has a queue")
+            };
+            let queue = entry.get_mut();
+            queue.line(&claim).remove((place.floor, id));
+            queue.exposed_writers -= u32::from(place.exposed && claim != Claim::Read);
+            if queue.is_empty() {
+                entry.remove();
+            } else if let (Some(reach), Claim::Count(swing)) = (&mut queue.reach, &claim) {
+                reach.remove(swing);
+            }
+        }
+        if let (Some(everyone), Holder::Transaction(_)) = (&mut self.everyone, place.holder) {
+            everyone.remove((place.floor, id));
+        }
+    }
+
+    /// Moves a transaction to its final stamp, which may put it behind some that wait for it.
+    pub fn settle(&mut self, id: PlaceId, stamp: Stamp) {
+        let place = &mut self.places[id];
+        let old = std::mem::replace(&mut place.floor, stamp);
+        if old == stamp {
+            return;
+        }
+        let reorder = |line: &mut Line| {
+            line.remove((old, id));
+            line.insert((stamp, id));
+        };
+        for (key, claim) in &place.claims {
+            reorder(self.queues.get_mut(key).expect("a claimed key has a queue").line(claim));
+        }
+        self.everyone.iter_mut().for_each(reorder);
+        self.release_waiters(id);
+    }
+
+    /// Notes that a transaction may commit without another word from this leader, so reads must wait for it.
+    pub fn expose(&mut self, id: PlaceId) {
+        let place = &mut self.places[id];
+        if !std::mem::replace(&mut place.exposed, true) {
+            for (key, _) in place.claims.iter().filter(|(_, claim)| *claim != Claim::Read) {
+                self.queues.get_mut(key).expect("a claimed key has a queue").exposed_writers += 1;
+            }
+        }
+    }
+
+    pub fn has_exposed_writer(&self, key: &Key) -> bool {
+        self.queues.get(key).is_some_and(|queue| queue.exposed_writers > 0)
+    }
+
+    /// Whether the place's holder may go ahead at `stamp`. If not, it is woken when that may have changed.
+    pub fn may_pass(&mut self, id: PlaceId, stamp: Stamp, view: &impl View, cx: &mut Context) -> bool {
+        let blocker = self.find_blocker(id, stamp, view, cx);
+        if std::mem::replace(&mut self.places[id].blocker, blocker) != blocker
+            && let Some(blocker) = blocker
+        {
+            self.places[blocker].waiters.push(id);
+            cx.mark(Mark::Waited);
+        }
+        blocker.is_none()
+    }
+
+    /// Waiting for the latest of those ahead makes a queue of n cost n wake-ups, not n².
+    fn find_blocker(&self, id: PlaceId, stamp: Stamp, view: &impl View, cx: &mut Context) -> Option<PlaceId> {
+        let place = &self.places[id];
+        let ahead = |line: &Line| line.up_to(stamp).find(|&other| other != id);
+        if let (Some(everyone), Holder::Transaction(_)) = (&self.everyone, place.holder)
+            && let Some(blocker) = ahead(everyone)
+        {
+            return Some(blocker);
+        }
+        place.claims.iter().find_map(|(key, claim)| {
+            let queue = &self.queues[key];
+            ahead(&queue.writers).or_else(|| match claim {
+                Claim::Read => ahead(&queue.counters),
+                Claim::Write => ahead(&queue.counters).or_else(|| ahead(&queue.readers)),
+                Claim::Count(own) => ahead(&queue.readers).or_else(|| {
+                    let blocker = ahead(&queue.counters)?;
+                    let value = view.get(key);
+                    // All counters together are known without looking at each, and nearly always suffice.
+                    let passes = queue.reach.as_ref().is_some_and(|all| all.is_settled(value.as_ref(), own))
+                        || {
+                            let swings =
+                                queue.counters.up_to(stamp).map(|other| self.places[other].swing(key));
+                            swings.collect::<Reach>().is_settled(value.as_ref(), own)
+                        };
+                    cx.mark(if passes { Mark::CounterPassed } else { Mark::CounterWaited });
+                    (!passes).then_some(blocker)
+                }),
+            })
+        })
+    }
+
+    fn release_waiters(&mut self, id: PlaceId) {
+        for waiter in std::mem::take(&mut self.places[id].waiters) {
+            if let Some(place) = self.places.get_mut(waiter).filter(|place| place.blocker == Some(id)) {
+                place.blocker = None;
+                self.woken.push_back(waiter);
+            }
+        }
+    }
+
+    pub fn wake(&mut self, id: PlaceId) {
+        self.woken.push_back(id);
+    }
+
+    /// The next place to be looked at again. Looking at one too often does no harm.
+    pub fn poll_woken(&mut self) -> Option<(PlaceId, Holder)> {
+        std::iter::from_fn(|| self.woken.pop_front()).find_map(|id| Some((id, self.places.get(id)?.holder)))
+    }
+
+    pub fn holder(&self, id: PlaceId) -> Holder {
+        self.places[id].holder
+    }
+
+    pub fn waits_for(&self, id: PlaceId) -> Option<PlaceId> {
+        self.places.get(id)?.blocker
+    }
+
+    /// Every place that waits.
+    pub fn waiters(&self) -> Vec<PlaceId> {
+        self.places.iter().filter(|(_, place)| place.blocker.is_some()).map(|(id, _)| id).collect()
+    }
+
+    /// Whether one of the two is sure to have to wait for the other.
+    pub fn collide(&self, a: PlaceId, b: PlaceId) -> bool {
+        let collides = |(key, claim): &(Key, Claim)| match (claim, self.places[b].claim(key)) {
+            (_, None) | (Claim::Read, Some(Claim::Read)) | (Claim::Count(_), Some(Claim::Count(_))) => false,
+            (_, Some(_)) => true,
+        };
+        self.everyone.is_some() || self.places[a].claims.iter().any(collides)
+    }
+}
+
+impl Place {
+    fn claim(&self, key: &Key) -> Option<&Claim> {
+        self.claims.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|at| &self.claims[at].1)
+    }
+
+    fn swing(&self, key: &Key) -> &Swing {
+        let Some(Claim::Count(swing)) = self.claim(key) else {
+            unreachable!("only counters stand in that line")
+        };
+        swing
+    }
+}

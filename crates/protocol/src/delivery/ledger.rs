@@ -1,0 +1,180 @@
+//! What the committed log says about transactions. Every replica keeps the same ledger, and hands the
+//! deliveries in it to its store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skein_data::planted::{Bug, planted};
+use skein_data::{Part, ShardId, Stamp, TokenWindow, View, Write};
+
+use crate::{Block, Checkpoint, Decision, Destinations, Horizon, NodeId, Outcome, Position, TxnId};
+
+/// One entry of a shard's log. This is a stored format: add variants only at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Entry {
+    /// The shard bids a stamp for a transaction.
+    Propose(TxnId, Proposed),
+    /// The transaction takes effect here, after all that were delivered before it.
+    Deliver(TxnId, Arc<Decision>),
+    /// The transaction is refused.
+    Abandon(TxnId),
+    /// Some ended transactions need no longer be remembered; see `forgetting`.
+    Forget {
+        /// What delegates are done with.
+        horizons: Vec<Horizon>,
+        /// Transactions whose end all their other destinations hold.
+        ended_everywhere: Vec<TxnId>,
+        /// The shard's time.
+        window: TokenWindow,
+    },
+}
+
+impl Entry {
+    /// The entries of a block.
+    pub fn all_in(block: &Block) -> impl Iterator<Item = Self> {
+        let mut rest = &block.payload[..];
+        std::iter::from_fn(move || {
+            if rest.is_empty() {
+                return None;
+            }
+            let entry;
+            (entry, rest) = postcard::take_from_bytes(rest).expect("a checksummed block holds whole entries");
+            Some(entry)
+        })
+    }
+}
+
+/// A part, and what its shard's leader fixed for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposed {
+    /// The shard's bid.
+    pub stamp: Stamp,
+    /// All the transaction's shards.
+    pub destinations: Destinations,
+    /// This shard's share.
+    pub part: Arc<Part>,
+    /// The time that the part sees.
+    pub window: TokenWindow,
+}
+
+/// A committed delivery, for the store.
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    /// The transaction.
+    pub id: TxnId,
+    /// What was proposed for it here.
+    pub proposed: Proposed,
+    /// What was decided.
+    pub decision: Arc<Decision>,
+}
+
+impl Delivery {
+    /// Certifies the part once more, against a store that has all earlier deliveries, and returns its writes.
+    ///
+    /// # Panics
+    ///
+    /// If the verdict is not the one that the shard voted. The replica's data must then be wrong.
+    pub fn apply(&self, store: &impl View) -> Vec<Write> {
+        let Self { id, proposed, decision } = self;
+        let applied =
+            skein_data::apply(&proposed.part, proposed.window, decision.stamp, &decision.verdicts, store);
+        let own = proposed.destinations.iter().position(|&shard| shard == proposed.stamp.shard);
+        let voted = own.map(|own| &decision.verdicts[own]);
+        assert_eq!(
+            Some(&applied.verdict),
+            voted,
+            "this replica's verdict on {id:?} differs from its shard's vote"
+        );
+        applied.writes
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    /// The ledger reflects the log up to here.
+    pub position: Position,
+    pub open: BTreeMap<TxnId, Proposed>,
+    pub ended: BTreeMap<TxnId, Ended>,
+    horizons: BTreeMap<NodeId, Horizon>,
+    pub window: TokenWindow,
+    /// The largest counter of any stamp in the log.
+    pub highest: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ended {
+    pub outcome: Outcome,
+    /// The other destinations, for as long as any of them might still chase it.
+    pub others: Destinations,
+}
+
+impl Ledger {
+    pub fn from_checkpoint(checkpoint: &Checkpoint) -> Self {
+        postcard::from_bytes(&checkpoint.ledger).expect("a checksummed checkpoint holds a ledger")
+    }
+
+    pub fn checkpoint(&self) -> Checkpoint {
+        let floors = self.open.values().map(|proposed| proposed.window.floor_ms);
+        Checkpoint {
+            position: self.position,
+            ledger: postcard::to_stdvec(self).expect("a ledger can be encoded").into(),
+            token_floor_ms: floors.fold(self.window.floor_ms, u64::min),
+        }
+    }
+
+    /// Whether the transaction's delegate is done with it. If so, it will never be proposed from now on.
+    pub fn is_released(&self, id: TxnId) -> bool {
+        self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id))
+    }
+
+    /// Takes in the log's next block.
+    pub fn absorb(&mut self, block: &Block, shard: ShardId, deliveries: &mut Vec<Delivery>) {
+        self.position = Position { ballot: block.ballot, index: self.position.index + 1 };
+        for entry in Entry::all_in(block) {
+            match entry {
+                Entry::Propose(id, proposed) => {
+                    self.highest = self.highest.max(proposed.stamp.counter);
+                    self.window = proposed.window;
+                    assert!(self.open.insert(id, proposed).is_none(), "{id:?} was proposed twice");
+                }
+                Entry::Deliver(id, decision) => {
+                    let proposed = self.open.remove(&id).expect("only what was proposed is delivered");
+                    self.highest = self.highest.max(decision.stamp.counter);
+                    let others =
+                        proposed.destinations.iter().copied().filter(|&other| other != shard).collect();
+                    self.ended.insert(id, Ended { outcome: Outcome::Decided(decision.clone()), others });
+                    deliveries.push(Delivery { id, proposed, decision });
+                }
+                Entry::Abandon(id) => {
+                    self.open.remove(&id);
+                    let old = self
+                        .ended
+                        .insert(id, Ended { outcome: Outcome::Refused, others: Destinations::new() });
+                    assert!(old.is_none(), "{id:?} ended twice");
+                }
+                Entry::Forget { horizons, ended_everywhere, window } => {
+                    self.window = window;
+                    self.forget(horizons, &ended_everywhere);
+                }
+            }
+        }
+    }
+
+    fn forget(&mut self, horizons: Vec<Horizon>, ended_everywhere: &[TxnId]) {
+        for horizon in horizons {
+            if self.horizons.get(&horizon.next.delegate).is_none_or(|old| horizon.is_after(old)) {
+                self.horizons.insert(horizon.next.delegate, horizon);
+            }
+        }
+        for id in ended_everywhere {
+            if let Some(ended) = self.ended.get_mut(id) {
+                ended.others.clear();
+            }
+        }
+        self.ended.retain(|&id, ended| {
+            let released = self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id));
+            !(released && (ended.others.is_empty() || planted(Bug::ForgetBeforeOthersEnd)))
+        });
+    }
+}

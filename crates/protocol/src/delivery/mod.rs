@@ -1,0 +1,185 @@
+//! What a shard does with its part of a transaction.
+//!
+//! The [`Leader`] takes a part through three steps:
+//!
+//! 1. It **proposes** a stamp above its clock, to its followers and the other destinations at once
+//!    ([`proposing`]).
+//! 2. With a proposal from every destination, it waits for the conflicting transactions that may come first
+//!    ([`conflicts`], [`counters`]), certifies the part, and **votes** ([`voting`]).
+//! 3. With the outcome, it **delivers**: it logs the decision, and acts on it at once ([`overlay`]).
+//!
+//! Every replica then applies the deliveries in the order of the log ([`ledger`], [`applying`]). A transaction
+//! that makes no progress is chased or abandoned ([`abandoning`]); one that has ended is in time forgotten
+//! ([`forgetting`]). Reads of one shard bypass the log ([`reads`]).
+//!
+//! This is strictly serializable for the reason that two-phase locking is. A vote keeps conflicting
+//! transactions from voting until it is delivered, so at the moment of a transaction's last vote it holds all
+//! its keys, and that moment lies between the client's request and the answer. The stamps only see to it that
+//! all shards grant their votes in one order, so there is no deadlock to detect.
+
+mod abandoning;
+mod applying;
+mod conflicts;
+mod counters;
+mod forgetting;
+mod ledger;
+mod overlay;
+mod proposing;
+mod reads;
+mod voting;
+
+use std::collections::VecDeque;
+
+pub(crate) use applying::Applying;
+pub(crate) use ledger::Ledger;
+pub use ledger::{Delivery, Entry, Proposed};
+use skein_data::{Map, Stamp, View};
+
+use self::conflicts::{Conflicts, Holder, PlaceId};
+use self::forgetting::Forgetting;
+use self::overlay::Overlay;
+use self::reads::Reads;
+use crate::context::Context;
+use crate::group::Group;
+use crate::multicast::{Directory, Learner};
+use crate::time::Backoff;
+use crate::{Ballot, Index, NodeId, Outcome, Request, TxnId, Vote};
+
+/// The rest of the replica, as its leader uses it.
+pub(crate) struct Parts<'a> {
+    pub group: &'a mut Group,
+    pub ledger: &'a Ledger,
+    pub learner: &'a mut Learner,
+    pub directory: &'a mut Directory,
+    pub cx: &'a mut Context,
+}
+
+/// A leader whose start a majority holds, and whose store has caught up with that. All of this is lost when it
+/// steps down; its successor rebuilds what matters from the ledger.
+#[derive(Clone, Debug)]
+pub(crate) struct Leader {
+    ballot: Ballot,
+    /// Its next proposal lies above this, and so above every stamp that it has voted for.
+    clock: u64,
+    open: Map<TxnId, Open>,
+    conflicts: Conflicts,
+    overlay: Overlay,
+    /// Transactions whose end it has logged, until the ledger has that too. `None` is an abandon that a majority
+    /// does not hold yet, and that may therefore still come to nothing.
+    ending: Map<TxnId, Option<Outcome>>,
+    ending_in_order: VecDeque<(Index, TxnId)>,
+    reads: Reads,
+    forgetting: Forgetting,
+}
+
+/// A transaction that is proposed and has not ended.
+#[derive(Clone, Debug)]
+struct Open {
+    proposed: Proposed,
+    /// A prefix of the log that contains the proposal.
+    index: Index,
+    /// The clock that the replicas were told to save for it.
+    reserved: u64,
+    place: PlaceId,
+    /// An earlier leader proposed it, and may have voted on it.
+    inherited: bool,
+    /// The largest proposal, once all are in.
+    stamp: Option<Stamp>,
+    is_final: bool,
+    vote: Option<Vote>,
+    outcome: Option<Outcome>,
+    /// It is never voted on or delivered again, but keeps its place until a majority holds the abandon.
+    abandoned: bool,
+    opened_us: u64,
+    /// When it was last voted on, or else opened.
+    progress_us: u64,
+    chase: Backoff,
+}
+
+impl Leader {
+    pub fn new(start: Index, parts: &mut Parts) -> Self {
+        let mut leader = Self {
+            ballot: parts.group.promised(),
+            clock: parts.group.clock().max(parts.ledger.highest),
+            open: Map::default(),
+            conflicts: Conflicts::new(parts.cx.settings.order),
+            overlay: Overlay::default(),
+            ending: Map::default(),
+            ending_in_order: VecDeque::new(),
+            reads: Reads::default(),
+            forgetting: Forgetting::new(parts.ledger.window, parts.cx),
+        };
+        for (&id, proposed) in &parts.ledger.open {
+            leader.inherit(id, proposed.clone(), start, parts);
+        }
+        leader
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        self.ballot
+    }
+
+    /// Whether anything is waiting that [`Leader::sweep`] should look at.
+    pub fn is_busy(&self) -> bool {
+        !self.open.is_empty() || !self.reads.is_empty()
+    }
+
+    pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, parts: &mut Parts) {
+        match request {
+            Request::Part { id, destinations, part } => self.on_part(id, destinations, part, parts),
+            Request::Read(id, part) => self.on_read(id, part, store, parts),
+            Request::Chase(id) => self.on_chase(from, id, parts),
+            Request::TooOld(id) => self.on_too_old(id, parts),
+            Request::Release(horizon) => self.forgetting.on_release(horizon),
+            Request::AskEnded(ids) => forgetting::answer_ended(from, ids, parts),
+            Request::Ended(ids) => self.forgetting.on_ended(from.shard, ids),
+        }
+    }
+
+    /// Takes every step that has become possible, and returns whether there was any.
+    pub fn run(&mut self, store: &impl View, parts: &mut Parts) -> bool {
+        let mut ran = false;
+        while let Some((place, holder)) = self.conflicts.poll_woken() {
+            match holder {
+                Holder::Transaction(id) => self.step(id, store, parts),
+                Holder::Reads => self.step_reads(place, store, parts),
+            }
+            ran = true;
+        }
+        ran
+    }
+
+    /// Acts on what the majority, the ledger and the store have taken in since the last call.
+    pub fn catch_up(&mut self, applied: Index, parts: &mut Parts) {
+        self.overlay.prune(applied);
+        let absorbed = parts.ledger.position.index;
+        while let Some((_, id)) = self.ending_in_order.pop_front_if(|(index, _)| *index <= absorbed) {
+            if let Some(None) = self.ending.remove(&id) {
+                self.finish_abandoning(id, parts);
+            }
+        }
+        self.answer_confirmed_reads(parts);
+    }
+
+    /// Acts on the timers.
+    pub fn sweep(&mut self, parts: &mut Parts) {
+        self.chase_overdue(parts);
+        self.clear_the_way(parts);
+        self.sweep_reads(parts);
+        self.forgetting.sweep(parts);
+    }
+
+    /// Logs a transaction's end, which `outcome` gives if it is certain already. Returns the entry's block.
+    fn log_end(&mut self, id: TxnId, entry: &Entry, outcome: Option<Outcome>, parts: &mut Parts) -> Index {
+        let index = parts.group.append(entry, parts.cx);
+        self.ending.insert(id, outcome);
+        self.ending_in_order.push_back((index, id));
+        index
+    }
+
+    fn close(&mut self, id: TxnId) -> Option<Open> {
+        let open = self.open.remove(&id)?;
+        self.conflicts.leave(open.place);
+        Some(open)
+    }
+}

@@ -1,0 +1,129 @@
+//! Reads of one shard, which write nothing to the log.
+//!
+//! A transaction can be acknowledged to its client as soon as this shard has voted on it, before the leader
+//! hears the outcome. So a read is evaluated at an instant when no writer of its keys has a vote out. If there is
+//! one, the read takes a place in the order like a transaction, and writers that come later wait for it, so it
+//! cannot starve. Reads of the same keys share a place: however many there are, a hot key's writers are held up
+//! once in a round.
+//!
+//! Only *after* that does a majority confirm that the leader still leads. The other way round would not do: a
+//! deposed leader goes on learning outcomes from other shards, so what it has is not even an old truth.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use skein_data::planted::{Bug, planted};
+use skein_data::{Claim, Key, Map, Part, Stamp, TokenWindow, Verdict, View};
+
+use super::{Holder, Leader, Parts, PlaceId};
+use crate::{Mark, Message, TxnId};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reads {
+    /// Reads that wait for writers, by their sorted keys.
+    waiting: Map<Vec<Key>, Party>,
+    /// The keys and the stamp of each party that has a place.
+    placed: Map<PlaceId, (Vec<Key>, Stamp)>,
+    waiting_count: usize,
+    /// Evaluated reads, and the round that confirms each.
+    evaluated: VecDeque<(u64, TxnId, Verdict)>,
+}
+
+/// The waiting reads of one set of keys.
+#[derive(Clone, Debug, Default)]
+struct Party {
+    /// Each with the time at which it came.
+    reads: Vec<(TxnId, Arc<Part>, u64)>,
+    /// It has given up its place, and takes a new one at this time.
+    yielded_until_us: Option<u64>,
+}
+
+impl Reads {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+}
+
+impl Leader {
+    pub(super) fn on_read(&mut self, id: TxnId, part: Arc<Part>, store: &impl View, parts: &mut Parts) {
+        // The delegate asks again, or refuses.
+        if self.reads.waiting_count.max(self.reads.evaluated.len()) >= parts.cx.settings.limits.open {
+            return;
+        }
+        if !part.steps.iter().any(|step| self.conflicts.has_exposed_writer(&step.key)) {
+            return self.evaluate(id, &part, store, parts);
+        }
+        let keys: Vec<_> = part.claims().into_iter().map(|(key, _)| key).collect();
+        if !self.reads.waiting.contains_key(&keys) {
+            self.place_reads(keys.clone(), parts);
+        }
+        self.reads.waiting.entry(keys).or_default().reads.push((id, part, parts.cx.now_us));
+        self.reads.waiting_count += 1;
+    }
+
+    /// The stamp lies above that of every vote cast so far, and no writer above it votes before the reads are done.
+    fn place_reads(&mut self, keys: Vec<Key>, parts: &mut Parts) {
+        let stamp = self.next_stamp(parts);
+        let claims = keys.iter().map(|key| (key.clone(), Claim::Read)).collect();
+        let place = self.conflicts.enter(Holder::Reads, claims, stamp);
+        self.conflicts.wake(place);
+        self.reads.placed.insert(place, (keys, stamp));
+        parts.cx.mark(Mark::ReadQueued);
+    }
+
+    fn unplace_reads(&mut self, place: PlaceId) -> Vec<Key> {
+        self.conflicts.leave(place);
+        self.reads.placed.remove(&place).expect("the place is held by reads").0
+    }
+
+    pub(super) fn step_reads(&mut self, place: PlaceId, store: &impl View, parts: &mut Parts) {
+        let (keys, stamp) = &self.reads.placed[&place];
+        let clear = !keys.iter().any(|key| self.conflicts.has_exposed_writer(key));
+        if clear || self.conflicts.may_pass(place, *stamp, &self.overlay.over(store), parts.cx) {
+            let keys = self.unplace_reads(place);
+            for (id, part, _) in self.reads.waiting.remove(&keys).unwrap_or_default().reads {
+                self.reads.waiting_count -= 1;
+                self.evaluate(id, &part, store, parts);
+            }
+        }
+    }
+
+    /// Lets writers pass reads that wait for a stalled transaction.
+    pub(super) fn yield_reads(&mut self, place: PlaceId, parts: &mut Parts) {
+        let keys = self.unplace_reads(place);
+        let until_us = parts.cx.now_us + 2 * parts.cx.settings.timing.patience_us;
+        self.reads.waiting.entry(keys).or_default().yielded_until_us = Some(until_us);
+        parts.cx.mark(Mark::ReadYielded);
+    }
+
+    pub(super) fn sweep_reads(&mut self, parts: &mut Parts) {
+        let (now_us, refuse_us) = (parts.cx.now_us, parts.cx.settings.timing.refuse_us);
+        let mut returning = Vec::new();
+        self.reads.waiting_count = 0;
+        self.reads.waiting.retain(|keys, party| {
+            party.reads.retain(|(.., came_us)| now_us - came_us < refuse_us);
+            self.reads.waiting_count += party.reads.len();
+            let is_wanted = !party.reads.is_empty() || party.yielded_until_us.is_none();
+            if is_wanted && party.yielded_until_us.take_if(|until_us| now_us >= *until_us).is_some() {
+                returning.push(keys.clone());
+            }
+            is_wanted
+        });
+        returning.into_iter().for_each(|keys| self.place_reads(keys, parts));
+    }
+
+    fn evaluate(&mut self, id: TxnId, part: &Part, store: &impl View, parts: &mut Parts) {
+        let verdict = skein_data::certify(part, TokenWindow::default(), &self.overlay.over(store));
+        let round = if planted(Bug::ReadUnconfirmed) { 0 } else { parts.group.hurry() };
+        self.reads.evaluated.push_back((round, id, verdict));
+    }
+
+    pub(super) fn answer_confirmed_reads(&mut self, parts: &mut Parts) {
+        let confirmed = parts.group.confirmed_round(parts.cx);
+        while let Some((_, id, verdict)) =
+            self.reads.evaluated.pop_front_if(|(round, ..)| *round <= confirmed)
+        {
+            parts.cx.send(id.delegate, Message::ReadReply(id, verdict));
+        }
+    }
+}

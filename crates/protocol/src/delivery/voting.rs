@@ -1,0 +1,95 @@
+//! Voting on a transaction, and delivering it.
+
+use std::sync::Arc;
+
+use skein_data::planted::{Bug, planted};
+use skein_data::{Stamp, View};
+
+use super::{Entry, Leader, Parts};
+use crate::multicast::Learned;
+use crate::{Decision, Event, Evidence, Mark, Outcome, TxnId, Vote};
+
+impl Leader {
+    pub fn on_learned(&mut self, id: TxnId, learned: &Learned, parts: &mut Parts) {
+        let Some(open) = self.open.get_mut(&id).filter(|open| !open.abandoned && open.outcome.is_none())
+        else {
+            return;
+        };
+        self.conflicts.wake(open.place);
+        if let Learned::Outcome(outcome) = learned {
+            open.outcome = Some(outcome.clone());
+        }
+        let (stamp, is_final) = match learned {
+            Learned::Tentative(stamp) if !open.is_final => (*stamp, false),
+            Learned::Final(stamp) => (*stamp, true),
+            Learned::Outcome(Outcome::Decided(decision)) => (decision.stamp, true),
+            Learned::Tentative(_) | Learned::Outcome(Outcome::Refused) => return,
+        };
+        (open.stamp, open.is_final) = (Some(stamp), is_final);
+        if is_final || planted(Bug::TentativeStampIsKnown) {
+            self.conflicts.settle(open.place, stamp);
+        }
+        // From now on this leader proposes nothing below the stamp. Nor will a later one, once a majority has
+        // saved its clock.
+        self.clock = self.clock.max(stamp.counter);
+        if !is_final && stamp.counter > open.reserved {
+            let audience = parts.audience(id, &open.proposed.destinations);
+            open.reserved = parts.reserve(stamp, &audience);
+        }
+    }
+
+    /// Votes on a transaction, delivers it or drops it, if its turn has come.
+    pub(super) fn step(&mut self, id: TxnId, store: &impl View, parts: &mut Parts) {
+        let open = &self.open[&id];
+        if open.abandoned {
+            return;
+        }
+        if open.outcome == Some(Outcome::Refused) {
+            self.close(id);
+            self.log_end(id, &Entry::Abandon(id), Some(Outcome::Refused), parts);
+            return;
+        }
+        let Some(stamp) = open.stamp else { return };
+        // A vote that nobody else needs gains nothing by being early, and would make reads wait.
+        if !open.is_final && open.proposed.destinations.len() == 1 && id.delegate == parts.cx.me {
+            return;
+        }
+        // Whoever has had its turn keeps it: nothing can come before it any more.
+        let had_turn = open.vote.as_ref().is_some_and(|vote| vote.stamp == stamp);
+        if !had_turn && !self.conflicts.may_pass(open.place, stamp, &self.overlay.over(store), parts.cx) {
+            return;
+        }
+        match open.outcome.clone() {
+            Some(Outcome::Decided(decision)) => self.deliver(id, decision, store, parts),
+            _ if had_turn || (open.vote.is_some() && planted(Bug::NoRevote)) => {}
+            _ => self.vote(id, stamp, store, parts),
+        }
+    }
+
+    fn vote(&mut self, id: TxnId, stamp: Stamp, store: &impl View, parts: &mut Parts) {
+        let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
+        let verdict =
+            skein_data::certify(&open.proposed.part, open.proposed.window, &self.overlay.over(store));
+        let vote = Vote { id, ballot: self.ballot, stamp, verdict };
+        if open.vote.replace(vote.clone()).is_some() {
+            parts.cx.mark(Mark::Revoted);
+        }
+        open.progress_us = parts.cx.now_us;
+        if !planted(Bug::ReadIgnoresVoted) {
+            self.conflicts.expose(open.place);
+        }
+        parts.publish(&parts.audience(id, &open.proposed.destinations), Evidence::Vote(vote));
+    }
+
+    fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, parts: &mut Parts) {
+        let proposed = self.close(id).expect("only an open transaction is delivered").proposed;
+        let Decision { stamp, verdicts } = &*decision;
+        let applied =
+            skein_data::apply(&proposed.part, proposed.window, *stamp, verdicts, &self.overlay.over(store));
+        parts.cx.trace(|| Event::Delivered(id, *stamp));
+        // Nobody waits for this entry: the proposals that a majority holds already determine the outcome.
+        let index =
+            self.log_end(id, &Entry::Deliver(id, decision.clone()), Some(Outcome::Decided(decision)), parts);
+        self.overlay.write(index, applied.writes);
+    }
+}

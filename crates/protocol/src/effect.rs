@@ -1,0 +1,85 @@
+//! What a replica asks of its host.
+
+use std::fmt;
+
+use skein_data::{Answer, ShardId, Stamp};
+
+use crate::{Ballot, Checkpoint, Delivery, Index, Message, NodeId, Outcome, Save, TxnId};
+
+/// The host's name for a client's request.
+pub type Ticket = u64;
+
+/// One thing for the host to do. `Apply`, `Checkpoint` and the installing of a snapshot must happen in the
+/// order asked; everything else may take its time.
+#[derive(Clone, Debug)]
+pub enum Effect {
+    /// Send a message to another node.
+    Send(NodeId, Message),
+    /// Make this durable, then call [`handle_saved`](crate::Replica::handle_saved).
+    Save(Save),
+    /// Apply these to the store in order, then call [`handle_applied`](crate::Replica::handle_applied).
+    Apply {
+        /// The log up to here is then applied.
+        index: Index,
+        /// The transactions delivered since the last `Apply`.
+        deliveries: Vec<Delivery>,
+    },
+    /// Save the store as it now is, atomically with this, then call
+    /// [`handle_checkpointed`](crate::Replica::handle_checkpointed).
+    Checkpoint(Checkpoint),
+    /// Copy a peer's last checkpoint and data, and install them if they lie past `beyond`. Whatever comes of
+    /// it, call [`handle_snapshot`](crate::Replica::handle_snapshot).
+    FetchSnapshot {
+        /// The peer.
+        from: NodeId,
+        /// How far this replica's own store reaches.
+        beyond: Index,
+    },
+    /// Answer a client.
+    Reply(Ticket, Result<Answer, Refusal>),
+    /// Something to log or to check.
+    Report(Event),
+}
+
+/// Why a request was not, and never will be, carried out. The client may send it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Refusal {
+    /// This replica is catching up after a start.
+    Recovering,
+    /// This replica has too much to do.
+    Overloaded,
+    /// No leader of this shard answers.
+    Unreachable(ShardId),
+    /// It waited too long for other transactions.
+    Blocked,
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Recovering => f.write_str("this node is catching up with its peers"),
+            Self::Overloaded => f.write_str("this node is overloaded"),
+            Self::Unreachable(shard) => write!(f, "shard {shard} is unreachable"),
+            Self::Blocked => f.write_str("a shard is overloaded, or a key is held by a stalled transaction"),
+        }
+    }
+}
+
+/// A step worth telling of. Those that name a transaction come only with [`Settings::trace`](crate::Settings).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The replica has caught up after its start, and takes part.
+    Recovered,
+    /// It has won an election.
+    Elected(Ballot),
+    /// It has stopped leading under this ballot.
+    SteppedDown(Ballot),
+    /// As delegate, it has sent out a request under this id.
+    Multicast(TxnId, Ticket),
+    /// It has learned a final stamp.
+    Final(TxnId, Stamp),
+    /// It has learned an outcome.
+    Learned(TxnId, Outcome),
+    /// As leader, it has delivered a transaction.
+    Delivered(TxnId, Stamp),
+}

@@ -1,0 +1,97 @@
+//! Bringing a replica that lags up to date, and deciding how much log to keep for it.
+//!
+//! The one that lags pulls, a message at a time, so it sets its own pace. If the blocks that it needs are
+//! gone, its host copies a snapshot of a peer's store, and the pulling goes on from there.
+
+use super::{Group, Log, Role};
+use crate::context::Context;
+use crate::{Block, Effect, GroupMessage, Index, Mark, NodeId, Position};
+
+impl Group {
+    pub(super) fn on_fetch(
+        &mut self,
+        from: NodeId,
+        after: [Position; 2],
+        nonce: Option<u64>,
+        cx: &mut Context,
+    ) {
+        match &mut self.role {
+            _ if nonce.is_some() => {}
+            Role::Leader(leader) => leader.hear(from, cx),
+            _ => return,
+        }
+        let answer = match (after.into_iter().find(|&position| self.log.holds(position)), nonce) {
+            (Some(after), None) => GroupMessage::Append(self.append_after(after, cx)),
+            (Some(after), Some(nonce)) => {
+                let blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
+                GroupMessage::Blocks { nonce, after, blocks, tail: self.log.tail(), commit: self.commit }
+            }
+            (None, _) if after[1].index < self.log.base().index => {
+                self.lending_until_us = cx.now_us + 4 * cx.settings.timing.quorum_us;
+                GroupMessage::TooFarBehind
+            }
+            (None, _) => return,
+        };
+        cx.send(from, answer);
+    }
+
+    /// Takes blocks from a more recent log, and returns how far the two are now known to match.
+    pub(super) fn splice(&mut self, after: Position, blocks: Vec<Block>, cx: &mut Context) -> Option<Index> {
+        if self.awaiting_snapshot {
+            return None;
+        }
+        let spliced = self.log.splice(after, blocks)?;
+        if let Some(index) = spliced.cut_to {
+            assert!(index >= self.commit, "block {} was committed, and is being overwritten", index + 1);
+            self.saving.cut_to(index);
+            cx.mark(Mark::LogTruncated);
+        }
+        Some(spliced.matched)
+    }
+
+    pub(super) fn on_too_far_behind(&mut self, from: NodeId, cx: &mut Context) {
+        if !self.awaiting_snapshot && !self.aspires() {
+            self.awaiting_snapshot = true;
+            cx.emit(Effect::FetchSnapshot { from, beyond: self.commit });
+        }
+    }
+
+    /// Whether the store may be replaced at any moment, so that nothing must be applied to it.
+    pub fn awaits_snapshot(&self) -> bool {
+        self.awaiting_snapshot
+    }
+
+    pub fn on_snapshot(&mut self, installed: Option<Position>, cx: &mut Context) {
+        assert!(std::mem::take(&mut self.awaiting_snapshot), "a snapshot came unasked");
+        if let Some(position) = installed {
+            self.adopt_checkpoint(position);
+            cx.mark(Mark::SnapshotInstalled);
+        }
+    }
+
+    /// Squares the log with a store that is saved at `position`.
+    pub(super) fn adopt_checkpoint(&mut self, position: Position) {
+        if !self.log.holds(position) {
+            self.log = Log::starting_at(position);
+            self.saving.reset_to(position.index);
+        }
+        self.commit = self.commit.max(position.index);
+        self.on_checkpointed(position.index);
+    }
+
+    pub fn on_checkpointed(&mut self, index: Index) {
+        self.checkpointed = self.checkpointed.max(index);
+    }
+
+    /// Drops the blocks that the store has saved, unless a peer needs them and there is room to keep them.
+    pub(super) fn trim(&mut self, cx: &Context) {
+        let lending = cx.now_us < self.lending_until_us;
+        let room_bytes = cx.settings.limits.retained_bytes * if lending { 4 } else { 1 };
+        while self.log.base().index < self.checkpointed.min(self.saving.handed())
+            && ((self.log.base().index < self.everyone_holds && !lending)
+                || self.log.bytes_after(0) > room_bytes)
+        {
+            self.log.trim_one();
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Choosing a leader.
+//!
+//! A follower that misses its leader first *canvasses*: it asks whether its peers miss the leader too, which
+//! changes nothing. Only with a majority's support does it *campaign*, under a new ballot. It wins with the
+//! promises of a majority whose logs are no more recent than its own, so its log has every block that a
+//! majority ever held; and it starts from the largest of their clocks, so it proposes above every stamp that
+//! ever became final.
+//!
+//! No randomness is needed. If two campaign at once their ballots differ, and the lower promises the higher.
+
+use skein_data::planted::{Bug, planted};
+
+use super::{Group, Role};
+use crate::context::Context;
+use crate::{Ballot, GroupMessage, Mark, NodeId, Position};
+
+#[derive(Clone, Debug)]
+pub(super) struct Candidate {
+    since_us: u64,
+    prepare_us: u64,
+    /// The peers that have promised, one bit each.
+    promisers: u8,
+}
+
+/// Whether these peers and the replica itself are a majority.
+fn is_majority(peers: u8, cx: &Context) -> bool {
+    peers.count_ones() as usize + 1 >= cx.settings.majority()
+}
+
+impl Group {
+    /// Acts at once on news that a peer's process is gone, instead of waiting out its silence.
+    pub fn on_peer_lost(&mut self, peer: NodeId, cx: &Context) {
+        if let Role::Follower(follower) = &mut self.role
+            && self.hard.promised.owner == Some(peer.replica)
+        {
+            (follower.canvass_us, follower.loyal_until_us) = (cx.now_us, 0);
+        }
+    }
+
+    fn is_fit_to_lead(&self, cx: &Context) -> bool {
+        !self.awaiting_snapshot && !self.saving.hangs(cx)
+    }
+
+    pub(super) fn tick_follower(&mut self, cx: &mut Context) {
+        let fit = self.is_fit_to_lead(cx);
+        let Role::Follower(follower) = &mut self.role else { return };
+        if cx.now_us < follower.canvass_us {
+            return;
+        }
+        follower.canvass_us = cx.now_us + cx.settings.timing.probe_us;
+        follower.supporters = Some(0);
+        if fit && is_majority(0, cx) {
+            self.campaign(cx);
+        } else if fit {
+            cx.peers().for_each(|peer| cx.send(peer, GroupMessage::Canvass { tail: self.log.tail() }));
+        }
+    }
+
+    pub(super) fn on_canvass(&mut self, from: NodeId, tail: Position, cx: &mut Context) {
+        let supports = match &self.role {
+            Role::Follower(follower) => {
+                let free =
+                    cx.now_us >= follower.loyal_until_us || self.hard.promised.owner == Some(from.replica);
+                free && tail >= self.log.tail()
+            }
+            Role::Candidate(_) => tail > self.log.tail(),
+            Role::Leader(_) | Role::Recovering(_) => false,
+        };
+        if supports {
+            cx.send(from, GroupMessage::Support { promised: self.hard.promised });
+        }
+    }
+
+    pub(super) fn on_support(&mut self, from: NodeId, promised: Ballot, cx: &mut Context) {
+        let Role::Follower(follower) = &mut self.role else { return };
+        let Some(supporters) = &mut follower.supporters else { return };
+        *supporters |= 1 << from.replica;
+        if is_majority(*supporters, cx) && self.is_fit_to_lead(cx) {
+            self.hard.promised = self.hard.promised.max(promised);
+            self.campaign(cx);
+        }
+    }
+
+    pub(super) fn on_take_over(&mut self, ballot: Ballot, cx: &mut Context) {
+        if ballot == self.hard.promised && self.is_fit_to_lead(cx) {
+            self.campaign(cx);
+        }
+    }
+
+    pub(super) fn campaign(&mut self, cx: &mut Context) {
+        cx.mark(Mark::Campaigned);
+        self.hard.promised = self.hard.promised.next_for(cx.me.replica);
+        self.role = Role::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, promisers: 0 });
+        self.tick_candidate(cx);
+    }
+
+    pub(super) fn tick_candidate(&mut self, cx: &mut Context) {
+        let Role::Candidate(candidate) = &mut self.role else { return };
+        if is_majority(candidate.promisers, cx) {
+            self.lead(cx);
+        } else if cx.now_us - candidate.since_us > cx.settings.timing.quorum_us {
+            self.step_down(cx);
+        } else if cx.now_us >= candidate.prepare_us {
+            candidate.prepare_us = cx.now_us + cx.settings.timing.heartbeat_us;
+            let prepare = GroupMessage::Prepare { ballot: self.hard.promised, tail: self.log.tail() };
+            cx.peers().for_each(|peer| self.saving.send_after(peer, prepare.clone()));
+        }
+    }
+
+    pub(super) fn on_prepare(&mut self, from: NodeId, ballot: Ballot, tail: Position, cx: &mut Context) {
+        if ballot < self.hard.promised {
+            return cx.send(from, GroupMessage::Stale(self.hard.promised));
+        }
+        self.observe(ballot, cx);
+        let promise = GroupMessage::Promise { ballot, clock: self.hard.clock, tail: self.log.tail() };
+        self.saving.send_after(from, promise);
+        let Role::Follower(follower) = &mut self.role else { unreachable!("two candidates share a ballot") };
+        if tail >= self.log.tail() {
+            follower.stay_loyal(cx);
+        } else if !follower.has_leader() {
+            // This promise is of no use to the candidate, and this replica would make a better one.
+            follower.canvass_us = follower.canvass_us.min(cx.now_us + cx.settings.timing.probe_us);
+        }
+    }
+
+    pub(super) fn on_promise(
+        &mut self,
+        from: NodeId,
+        ballot: Ballot,
+        clock: u64,
+        tail: Position,
+        cx: &mut Context,
+    ) {
+        let Role::Candidate(candidate) = &mut self.role else { return };
+        if ballot == self.hard.promised && (tail <= self.log.tail() || planted(Bug::IgnorePromisedLogs)) {
+            candidate.promisers |= 1 << from.replica;
+            if !planted(Bug::IgnorePromisedClocks) {
+                self.hard.clock = self.hard.clock.max(clock);
+            }
+            self.tick_candidate(cx);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! The follower's side of replication: take the leader's blocks and clock, save them, and ack.
+
+use super::lead::add_listeners;
+use super::{Group, Log, Role};
+use crate::context::Context;
+use crate::{Ack, Append, GroupMessage, HardState, Index, Mark, Message, NodeId};
+
+/// All of this is relative to the promised ballot, and starts afresh when that changes.
+#[derive(Clone, Debug)]
+pub(super) struct Follower {
+    /// The log matches the leader's up to here.
+    matched: Index,
+    /// The leader's latest round.
+    round: u64,
+    /// Who, besides the leader, is owed an ack, if one is due.
+    ack_due: Option<Vec<NodeId>>,
+    /// No blocks are asked for again before then.
+    fetch_us: u64,
+    /// When it next canvasses, unless it hears from a leader or a worthy candidate first.
+    pub canvass_us: u64,
+    /// Until then it stands by that leader or candidate, and supports no other.
+    pub loyal_until_us: u64,
+    /// The peers that support its canvass, one bit each, while it canvasses.
+    pub supporters: Option<u8>,
+}
+
+impl Follower {
+    pub fn new(cx: &Context) -> Self {
+        let canvass_us = cx.now_us + cx.settings.timing.election_us;
+        Self {
+            matched: 0,
+            round: 0,
+            ack_due: None,
+            fetch_us: 0,
+            canvass_us,
+            loyal_until_us: 0,
+            supporters: None,
+        }
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.round > 0 && self.supporters.is_none()
+    }
+
+    pub fn wake_us(&self) -> u64 {
+        self.canvass_us
+    }
+
+    /// Puts off any thought of an election.
+    pub fn stay_loyal(&mut self, cx: &Context) {
+        self.canvass_us = cx.now_us + cx.settings.timing.election_us;
+        // A little sooner, so that the first follower to canvass does not find the others still loyal.
+        self.loyal_until_us = self.canvass_us - cx.settings.timing.election_us / 8;
+        self.supporters = None;
+    }
+
+    pub fn ack(&mut self, hard: HardState, log: &Log, me: NodeId, out: &mut Vec<(NodeId, Message)>) {
+        // Before the leader's start is matched, a majority could hold a block that a later leader overwrites.
+        let started = self.matched >= log.base().index && log.position(self.matched).ballot == hard.promised;
+        let Some(replica) = hard.promised.owner.filter(|_| started) else { return };
+        let Some(listeners) = self.ack_due.take() else { return };
+        let ack = Ack { ballot: hard.promised, index: self.matched, clock: hard.clock, round: self.round };
+        out.extend([NodeId { replica, ..me }].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))));
+    }
+}
+
+impl Group {
+    pub(super) fn on_append(&mut self, from: NodeId, append: Append, cx: &mut Context) {
+        if append.ballot < self.hard.promised {
+            return cx.send(from, GroupMessage::Stale(self.hard.promised));
+        }
+        self.observe(append.ballot, cx);
+        let congested = self.is_congested(cx);
+        let matched = if congested { None } else { self.splice(append.after, append.blocks, cx) };
+        self.raise(append.clock, append.listeners);
+
+        let Role::Follower(follower) = &mut self.role else { unreachable!("two leaders share a ballot") };
+        follower.stay_loyal(cx);
+        follower.round = follower.round.max(append.round);
+        if let Some(matched) = matched.filter(|&matched| matched > follower.matched) {
+            (follower.matched, follower.fetch_us) = (matched, 0);
+        }
+        self.commit = self.commit.max(append.commit.min(follower.matched));
+        self.everyone_holds = append.everyone_holds;
+
+        if follower.matched < append.tail && cx.now_us >= follower.fetch_us && !congested {
+            follower.fetch_us = cx.now_us + 2 * cx.settings.timing.retry_us;
+            let shared = self.log.position(follower.matched.max(self.commit));
+            cx.mark(Mark::GapFetched);
+            cx.send(from, GroupMessage::Fetch { after: [self.log.tail(), shared], nonce: None });
+        }
+    }
+
+    /// Raises a follower's clock, and has it ack to the leader and to `listeners`.
+    pub fn raise(&mut self, clock: u64, listeners: Vec<NodeId>) {
+        if let Role::Follower(follower) = &mut self.role {
+            self.hard.clock = self.hard.clock.max(clock);
+            add_listeners(follower.ack_due.get_or_insert_default(), listeners);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The leader's side of replication: gather entries into blocks, push them, and count the acks.
+//!
+//! The leader pushes each block once, to every follower alike. A follower that missed something asks for it
+//! (see [`catch_up`](super::catch_up)), so a slow or dead one costs the leader nothing.
+
+use serde::Serialize;
+
+use super::{Group, Role};
+use crate::context::Context;
+use crate::{Ack, Append, Block, Event, GroupMessage, HardState, Index, MAX_REPLICAS, Mark, Message};
+use crate::{NodeId, Position};
+
+#[derive(Clone, Debug)]
+pub(super) struct Leader {
+    /// Its first block. Those before it are inherited.
+    start: Index,
+    /// The entries of the block that comes next.
+    draft: Vec<u8>,
+    /// The clock that the next round has everybody save.
+    clock: u64,
+    /// Who, outside the group, waits for the next round's acks.
+    listeners: Vec<NodeId>,
+    /// Somebody waits for the next round.
+    urgent: bool,
+    /// The last round sent, when it was sent, and the end of the log at the time.
+    round: u64,
+    sent_us: u64,
+    sent: Index,
+    /// The last round for which somebody waited.
+    urgent_round: u64,
+    /// Who is owed this replica's own ack, if one is due.
+    ack_due: Option<Vec<NodeId>>,
+    replicas: [Progress; MAX_REPLICAS],
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Progress {
+    matched: Index,
+    round: u64,
+    heard_us: u64,
+}
+
+impl Leader {
+    pub fn wake_us(&self, cx: &Context) -> u64 {
+        let timing = &cx.settings.timing;
+        match self.urgent {
+            // With nothing in flight there is nothing to be gained by waiting.
+            true if self.confirmed_round(cx) >= self.urgent_round => 0,
+            true => self.sent_us + timing.pace_us,
+            false => self.sent_us + timing.heartbeat_us,
+        }
+    }
+
+    fn confirmed_round(&self, cx: &Context) -> u64 {
+        cx.majority_of(self.replicas.map(|replica| replica.round))
+    }
+
+    pub fn hear(&mut self, from: NodeId, cx: &Context) {
+        self.replicas[usize::from(from.replica)].heard_us = cx.now_us;
+    }
+
+    /// The leader's own ack, which like any other waits for the disk.
+    pub fn ack(&mut self, hard: HardState, me: NodeId, out: &mut Vec<(NodeId, Message)>) {
+        let ack = Ack { ballot: hard.promised, index: self.sent, clock: hard.clock, round: self.round };
+        if let Some(listeners) = self.ack_due.take() {
+            out.extend([me].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))));
+        }
+    }
+}
+
+impl Group {
+    pub(super) fn lead(&mut self, cx: &mut Context) {
+        let sent = self.log.tail().index;
+        self.log.push(Block { ballot: self.hard.promised, payload: Default::default() });
+        self.role = Role::Leader(Leader {
+            start: sent + 1,
+            draft: Vec::new(),
+            clock: self.hard.clock,
+            listeners: Vec::new(),
+            urgent: true,
+            round: 0,
+            sent_us: cx.now_us,
+            sent,
+            urgent_round: 0,
+            ack_due: None,
+            replicas: [Progress { heard_us: cx.now_us, ..Progress::default() }; MAX_REPLICAS],
+        });
+        cx.mark(Mark::Elected);
+        cx.report(Event::Elected(self.hard.promised));
+    }
+
+    /// The index of this leader's first block, if it leads.
+    pub fn start(&self) -> Option<Index> {
+        if let Role::Leader(leader) = &self.role { Some(leader.start) } else { None }
+    }
+
+    fn leader(&mut self) -> &mut Leader {
+        let Role::Leader(leader) = &mut self.role else { panic!("only a leader writes to the log") };
+        leader
+    }
+
+    /// Adds an entry to the log, and returns its block. Unless hurried, the block waits for a heartbeat.
+    pub fn append(&mut self, entry: &impl Serialize, cx: &Context) -> Index {
+        let index = self.log.tail().index + 1;
+        let leader = self.leader();
+        postcard::to_io(entry, &mut leader.draft).expect("entries can be encoded");
+        if leader.draft.len() as u64 >= cx.settings.limits.block_bytes {
+            leader.urgent = true;
+            self.seal();
+        }
+        index
+    }
+
+    fn seal(&mut self) {
+        let draft = &mut self.leader().draft;
+        if !draft.is_empty() {
+            let payload = bytes::Bytes::copy_from_slice(draft);
+            draft.clear();
+            self.log.push(Block { ballot: self.hard.promised, payload });
+        }
+    }
+
+    /// Has the next round sent soon, and returns its number.
+    pub fn hurry(&mut self) -> u64 {
+        let leader = self.leader();
+        leader.urgent = true;
+        leader.round + 1
+    }
+
+    /// Has the next round sent soon, raise the replicas' clocks to at least `clock`, and be acked to `listeners`
+    /// as well.
+    pub fn reserve(&mut self, clock: u64, listeners: &[NodeId]) {
+        let leader = self.leader();
+        (leader.clock, leader.urgent) = (leader.clock.max(clock), true);
+        add_listeners(&mut leader.listeners, listeners.iter().copied());
+    }
+
+    /// The last round in which a majority still followed this leader.
+    pub fn confirmed_round(&mut self, cx: &Context) -> u64 {
+        self.leader().confirmed_round(cx)
+    }
+
+    /// Whether the majority, the disk or the store is so far behind that new work should be refused.
+    pub fn is_backlogged(&self, cx: &Context) -> bool {
+        self.is_congested(cx) || self.log.bytes_after(self.commit) > cx.settings.limits.backlog_bytes
+    }
+
+    /// Sends the next round, if it is due.
+    pub(super) fn replicate(&mut self, cx: &mut Context) {
+        if !matches!(&self.role, Role::Leader(leader) if cx.now_us >= leader.wake_us(cx)) {
+            return;
+        }
+        self.seal();
+        let tail = self.log.tail().index;
+        let leader = self.leader();
+        leader.round += 1;
+        leader.sent_us = cx.now_us;
+        if std::mem::take(&mut leader.urgent) {
+            leader.urgent_round = leader.round;
+        }
+        let own = &mut leader.replicas[usize::from(cx.me.replica)];
+        (own.round, own.heard_us) = (leader.round, cx.now_us);
+        let listeners = std::mem::take(&mut leader.listeners);
+        add_listeners(leader.ack_due.get_or_insert_default(), listeners.iter().copied());
+        let (mut sent, clock) = (std::mem::replace(&mut leader.sent, tail), leader.clock);
+        self.hard.clock = self.hard.clock.max(clock);
+        loop {
+            let append =
+                Append { listeners: listeners.clone(), ..self.append_after(self.log.position(sent), cx) };
+            sent += append.blocks.len() as u64;
+            cx.peers().for_each(|peer| cx.send(peer, GroupMessage::Append(append.clone())));
+            if sent == tail {
+                break;
+            }
+        }
+    }
+
+    /// A message with as many of the blocks after `after` as fit.
+    pub(super) fn append_after(&mut self, after: Position, cx: &Context) -> Append {
+        let leader = self.leader();
+        let (tail, round) = (leader.sent, leader.round);
+        let mut blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
+        // A block must not get ahead of the round that carries its clock.
+        blocks.truncate(tail.saturating_sub(after.index) as usize);
+        Append {
+            ballot: self.hard.promised,
+            after,
+            blocks,
+            tail,
+            commit: self.commit,
+            everyone_holds: self.everyone_holds,
+            clock: self.hard.clock,
+            round,
+            listeners: Vec::new(),
+        }
+    }
+
+    pub fn on_ack(&mut self, from: NodeId, ack: Ack, cx: &Context) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        if ack.ballot != self.hard.promised {
+            return;
+        }
+        leader.hear(from, cx);
+        let progress = &mut leader.replicas[usize::from(from.replica)];
+        progress.matched = progress.matched.max(ack.index);
+        progress.round = progress.round.max(ack.round);
+        let matched = leader.replicas.map(|replica| replica.matched);
+        self.commit = self.commit.max(cx.majority_of(matched));
+        self.everyone_holds = matched.into_iter().take(cx.settings.replicas.into()).min().unwrap_or(0);
+    }
+
+    pub(super) fn tick_leader(&mut self, cx: &mut Context) {
+        self.leader().hear(cx.me, cx);
+        let heard_us = cx.majority_of(self.leader().replicas.map(|replica| replica.heard_us));
+        if cx.now_us - heard_us > cx.settings.timing.quorum_us {
+            cx.mark(Mark::QuorumLost);
+            self.step_down(cx);
+        } else if self.saving.hangs(cx) && !self.hand_over(cx) {
+            self.step_down(cx);
+        }
+    }
+
+    /// Stops leading in favour of the follower that is furthest along. False if there is none to be had.
+    pub fn hand_over(&mut self, cx: &mut Context) -> bool {
+        let Role::Leader(leader) = &mut self.role else { return false };
+        let progress = |peer: &NodeId| leader.replicas[usize::from(peer.replica)];
+        let alive = |peer: &NodeId| {
+            progress(peer).matched > 0 && cx.now_us - progress(peer).heard_us < cx.settings.timing.election_us
+        };
+        let Some(heir) = cx.peers().filter(alive).max_by_key(|peer| progress(peer).matched) else {
+            return false;
+        };
+        // The heir needs the whole log to be elected, so send the rest of it now.
+        (leader.urgent, leader.urgent_round) = (true, 0);
+        self.replicate(cx);
+        cx.send(heir, GroupMessage::TakeOver(self.hard.promised));
+        cx.mark(Mark::HandedOver);
+        self.step_down(cx);
+        true
+    }
+}
+
+pub(super) fn add_listeners(listeners: &mut Vec<NodeId>, more: impl IntoIterator<Item = NodeId>) {
+    for listener in more {
+        if let Err(at) = listeners.binary_search(&listener) {
+            listeners.insert(at, listener);
+        }
+    }
+}

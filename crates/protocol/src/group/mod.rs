@@ -1,0 +1,188 @@
+//! One shard's replicas agree on a log and a clock.
+//!
+//! This is multi-Paxos with a stable leader, in which the most recent log wins an election. To it the log's
+//! blocks are opaque bytes. It differs from the textbook in three ways:
+//!
+//! - A **clock** is replicated beside the log. An ack says "my clock is at least this", and a new leader
+//!   starts above the clocks of those who elected it. That is all that Skeen's algorithm needs from Paxos:
+//!   once a majority has acked a clock of S, no leader of this shard will ever again propose below S.
+//! - Acks go not only to the leader but to **listeners** outside the shard, who thus learn that a block is
+//!   safe as early as the leader does.
+//! - A replica does not trust its disk after a start. It **recovers** from its peers first.
+//!
+//! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
+
+mod catch_up;
+mod election;
+mod follow;
+mod lead;
+mod log;
+mod recovery;
+mod saving;
+
+use self::election::Candidate;
+use self::follow::Follower;
+use self::lead::Leader;
+pub(crate) use self::log::Log;
+use self::recovery::Recovery;
+use self::saving::Saving;
+use crate::context::Context;
+use crate::{Ballot, Event, GroupMessage, HardState, Index, NodeId, Position, Stored};
+
+/// One replica's share in its shard's agreement.
+#[derive(Clone, Debug)]
+pub(crate) struct Group {
+    /// May be ahead of the disk. Whatever depends on it goes out through [`Saving`].
+    hard: HardState,
+    log: Log,
+    role: Role,
+    saving: Saving,
+    /// A majority holds the log up to here.
+    commit: Index,
+    /// Every replica does up to here, as far as the leader has said.
+    everyone_holds: Index,
+    /// The store has saved everything up to here.
+    checkpointed: Index,
+    /// The log is frozen, and the replica stands for no election, until its host is done with a snapshot.
+    awaiting_snapshot: bool,
+    /// Until then a peer is thought to be copying a snapshot, and will need the log that follows it.
+    lending_until_us: u64,
+    /// The round of the fence with which this replica recovered.
+    incarnation: Option<u32>,
+}
+
+#[derive(Clone, Debug)]
+enum Role {
+    Recovering(Recovery),
+    Follower(Follower),
+    Candidate(Candidate),
+    Leader(Leader),
+}
+
+impl Group {
+    /// Starts recovering from what the log and the store's last checkpoint hold.
+    pub fn new(stored: Stored, checkpoint: Position, nonce: u64) -> Self {
+        let mut log = Log::starting_at(stored.base);
+        stored.blocks.into_iter().for_each(|block| log.push(block));
+        assert!(log.base().index <= checkpoint.index, "the log was trimmed past the store's checkpoint");
+        let mut group = Self {
+            hard: stored.hard,
+            saving: Saving::new(&log, stored.hard),
+            log,
+            role: Role::Recovering(Recovery::new(nonce)),
+            commit: 0,
+            everyone_holds: 0,
+            checkpointed: 0,
+            awaiting_snapshot: false,
+            lending_until_us: 0,
+            incarnation: None,
+        };
+        group.adopt_checkpoint(checkpoint);
+        group
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn commit(&self) -> Index {
+        self.commit
+    }
+
+    pub fn promised(&self) -> Ballot {
+        self.hard.promised
+    }
+
+    pub fn clock(&self) -> u64 {
+        self.hard.clock
+    }
+
+    /// `None` while it is recovering.
+    pub fn incarnation(&self) -> Option<u32> {
+        self.incarnation
+    }
+
+    /// The ballot of the leader that this replica is or follows.
+    pub fn known_leader(&self) -> Option<Ballot> {
+        match &self.role {
+            Role::Leader(_) => Some(self.hard.promised),
+            Role::Follower(follower) if follower.has_leader() => Some(self.hard.promised),
+            _ => None,
+        }
+    }
+
+    /// Whether it leads, or may be about to.
+    pub fn aspires(&self) -> bool {
+        matches!(self.role, Role::Leader(_) | Role::Candidate(_))
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: GroupMessage, cx: &mut Context) {
+        match message {
+            GroupMessage::Recover { nonce, fence } => self.on_recover(from, nonce, fence, cx),
+            GroupMessage::Standing { nonce, hard, tail } => self.on_standing(from, nonce, hard, tail, cx),
+            GroupMessage::Fetch { after, nonce } => self.on_fetch(from, after, nonce, cx),
+            GroupMessage::Blocks { nonce, after, blocks, tail, commit } => {
+                self.on_blocks(nonce, after, blocks, tail, commit, cx);
+            }
+            GroupMessage::TooFarBehind => self.on_too_far_behind(from, cx),
+            _ if matches!(self.role, Role::Recovering(_)) => {}
+            GroupMessage::Append(append) => self.on_append(from, append, cx),
+            GroupMessage::Canvass { tail } => self.on_canvass(from, tail, cx),
+            GroupMessage::Support { promised } => self.on_support(from, promised, cx),
+            GroupMessage::Prepare { ballot, tail } => self.on_prepare(from, ballot, tail, cx),
+            GroupMessage::Promise { ballot, clock, tail } => self.on_promise(from, ballot, clock, tail, cx),
+            GroupMessage::Stale(ballot) => self.observe(ballot, cx),
+            GroupMessage::TakeOver(ballot) => self.on_take_over(ballot, cx),
+        }
+    }
+
+    /// Acts on the timers.
+    pub fn tick(&mut self, cx: &mut Context) {
+        match self.role {
+            Role::Recovering(_) => self.tick_recovery(cx),
+            Role::Follower(_) => self.tick_follower(cx),
+            Role::Candidate(_) => self.tick_candidate(cx),
+            Role::Leader(_) => self.tick_leader(cx),
+        }
+        self.trim(cx);
+    }
+
+    /// Sends and saves whatever has gathered.
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.replicate(cx);
+        self.save(cx);
+    }
+
+    /// When [`Group::tick`] or [`Group::flush`] next has something to do.
+    pub fn wake_us(&self, cx: &Context) -> u64 {
+        match &self.role {
+            Role::Recovering(_) | Role::Candidate(_) => cx.now_us + cx.settings.timing.probe_us,
+            Role::Follower(follower) => follower.wake_us(),
+            Role::Leader(leader) => leader.wake_us(cx),
+        }
+    }
+
+    /// Takes note of a ballot in this shard. If it is higher than the one promised, all work under that ends.
+    pub fn observe(&mut self, ballot: Ballot, cx: &mut Context) {
+        if ballot <= self.hard.promised {
+            return;
+        }
+        let led = matches!(self.role, Role::Leader(_));
+        if !matches!(self.role, Role::Recovering(_)) {
+            self.step_down(cx);
+        }
+        self.hard.promised = ballot;
+        // A fence is no rival: it only says that a peer restarted.
+        if led && ballot.owner.is_none() {
+            self.campaign(cx);
+        }
+    }
+
+    /// Becomes a follower that has yet to hear from a leader.
+    fn step_down(&mut self, cx: &mut Context) {
+        if matches!(self.role, Role::Leader(_)) {
+            cx.report(Event::SteppedDown(self.hard.promised));
+        }
+        self.role = Role::Follower(Follower::new(cx));
+    }
+}

@@ -1,0 +1,221 @@
+//! Coming back after a start.
+//!
+//! A replica cannot tell from its disk whether that is old or was wiped, so it may have forgotten acks and
+//! promises that others still count on. It therefore takes no part until it has done three things:
+//!
+//! 1. Asked every peer for its ballot, and picked a **fence** above them all.
+//! 2. Had every peer promise the fence. Every ballot under which it may have acked is now dead, so a
+//!    forgotten ack can no longer pair up with a later one.
+//! 3. Taken the largest ballot and clock among their answers, and copied a log at least as recent as theirs.
+//!
+//! The peers elect a leader above the fence and carry on while it copies. They answer even when they are
+//! recovering themselves, so a shard survives a power cut of all its replicas, with one bad disk among them.
+
+use skein_data::planted::{Bug, planted};
+
+use super::{Follower, Group, Role};
+use crate::context::Context;
+use crate::{
+    Ballot, Block, Event, GroupMessage, HardState, Index, MAX_REPLICAS, Mark, NodeId, Position, Waiting,
+};
+
+#[derive(Clone, Debug)]
+pub(super) struct Recovery {
+    /// Fresh for every round of questions.
+    nonce: u64,
+    /// `None` in the first round.
+    fence: Option<Ballot>,
+    answers: [Option<(HardState, Position)>; MAX_REPLICAS],
+    /// When the next question or fetch is due.
+    ask_us: u64,
+    /// When this round began, or the copying last made progress.
+    progress_us: u64,
+    /// The log matches that of the peer being copied up to here.
+    matched: Index,
+    /// An operator has said to go on without the peers that do not answer.
+    vouched: bool,
+}
+
+impl Recovery {
+    pub fn new(nonce: u64) -> Self {
+        let answers = [None; MAX_REPLICAS];
+        Self { nonce, fence: None, answers, ask_us: 0, progress_us: 0, matched: 0, vouched: false }
+    }
+
+    fn next_round(&mut self, fence: Option<Ballot>, cx: &Context) {
+        let fresh = Self::new(self.nonce.wrapping_add(1));
+        *self = Self { fence, progress_us: cx.now_us, vouched: self.vouched, ..fresh };
+    }
+
+    fn silent_peers(&self, cx: &Context) -> Vec<NodeId> {
+        cx.peers().filter(|peer| self.answers[usize::from(peer.replica)].is_none()).collect()
+    }
+
+    fn has_heard_enough(&self, cx: &Context) -> bool {
+        let silent = self.silent_peers(cx).len();
+        let waited = cx.now_us - self.progress_us > cx.settings.timing.quorum_us;
+        silent == 0 || (self.vouched && waited) || (silent == 1 && planted(Bug::RestartAsksOnePeer))
+    }
+
+    fn states(&self) -> impl Iterator<Item = (HardState, Position)> {
+        self.answers.iter().flatten().copied()
+    }
+
+    /// The peer whose log must be copied, if any is more recent than `tail`.
+    fn source(&self, tail: Position, cx: &Context) -> Option<NodeId> {
+        let tail_of = |peer: &NodeId| self.answers[usize::from(peer.replica)].map(|(_, tail)| tail);
+        cx.peers().max_by_key(tail_of).filter(|peer| tail_of(peer) > Some(tail))
+    }
+
+    fn is_due(&mut self, interval_us: u64, cx: &Context) -> bool {
+        let due = cx.now_us >= self.ask_us;
+        if due {
+            self.ask_us = cx.now_us + interval_us;
+        }
+        due
+    }
+}
+
+impl Group {
+    /// What the replica is waiting for, if it is recovering.
+    pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
+        let Role::Recovering(recovery) = &self.role else { return None };
+        Some(match recovery.source(self.log.tail(), cx) {
+            _ if self.awaiting_snapshot => Waiting::Snapshot,
+            _ if !recovery.has_heard_enough(cx) => Waiting::Peers(recovery.silent_peers(cx)),
+            Some(peer) if recovery.fence.is_some() => Waiting::Log(peer),
+            _ if !self.is_trustworthy(recovery, cx) => Waiting::Operator,
+            _ => Waiting::Peers(Vec::new()),
+        })
+    }
+
+    /// Goes on without the peers that do not answer. False if it is not recovering.
+    pub fn vouch(&mut self) -> bool {
+        let Role::Recovering(recovery) = &mut self.role else { return false };
+        recovery.vouched = true;
+        true
+    }
+
+    /// Whether the disks that answered must, between them, have every block that a majority ever held.
+    fn is_trustworthy(&self, recovery: &Recovery, cx: &Context) -> bool {
+        let whole = recovery.states().filter(|(hard, _)| hard.whole).count() + usize::from(self.hard.whole);
+        whole >= cx.settings.majority() || self.is_newborn(recovery) || recovery.vouched
+    }
+
+    fn is_newborn(&self, recovery: &Recovery) -> bool {
+        self.log.tail().index == 0 && recovery.states().all(|(_, tail)| tail.index == 0)
+    }
+
+    pub(super) fn tick_recovery(&mut self, cx: &mut Context) {
+        let Role::Recovering(recovery) = &self.role else { return };
+        if planted(Bug::RestartTrustsDisk) {
+            let round = self.hard.promised.round + (recovery.nonce % 1_000) as u32;
+            return self.finish_recovery(round, cx);
+        }
+        let (trustworthy, newborn) = (self.is_trustworthy(recovery, cx), self.is_newborn(recovery));
+        let Role::Recovering(recovery) = &mut self.role else { return };
+        let timing = cx.settings.timing.clone();
+        let stuck = cx.now_us - recovery.progress_us > 2 * timing.quorum_us && !self.awaiting_snapshot;
+
+        if !recovery.has_heard_enough(cx) {
+            if recovery.is_due(timing.heartbeat_us, cx) {
+                let question = GroupMessage::Recover { nonce: recovery.nonce, fence: recovery.fence };
+                recovery.silent_peers(cx).into_iter().for_each(|peer| cx.send(peer, question.clone()));
+            }
+        } else if !trustworthy {
+            if stuck {
+                recovery.next_round(recovery.fence, cx);
+            }
+        } else if let Some(fence) = recovery.fence {
+            match recovery.source(self.log.tail(), cx) {
+                None if !self.awaiting_snapshot => self.finish_recovery(fence.round, cx),
+                Some(_) if stuck => recovery.next_round(Some(fence), cx),
+                Some(peer) if recovery.is_due(2 * timing.retry_us, cx) => {
+                    let shared =
+                        self.log.position(recovery.matched.max(self.commit).min(self.log.tail().index));
+                    cx.send(
+                        peer,
+                        GroupMessage::Fetch { after: [self.log.tail(), shared], nonce: Some(recovery.nonce) },
+                    );
+                }
+                _ => {}
+            }
+        } else {
+            let highest =
+                recovery.states().map(|(hard, _)| hard.promised).fold(self.hard.promised, Ballot::max);
+            // Where the disks may know nothing of earlier rounds, the wall clock keeps this incarnation apart
+            // from those that other shards remember.
+            let floor = if newborn || recovery.vouched { (cx.wall_us / 1_000_000) as u32 } else { 0 };
+            recovery.next_round(Some(Ballot { round: floor.max(highest.round + 1), owner: None }), cx);
+            self.tick_recovery(cx);
+        }
+    }
+
+    fn finish_recovery(&mut self, incarnation: u32, cx: &mut Context) {
+        let Role::Recovering(recovery) = &self.role else { return };
+        for (hard, _) in recovery.states() {
+            self.hard.promised = self.hard.promised.max(hard.promised);
+            self.hard.clock = self.hard.clock.max(hard.clock);
+        }
+        self.hard.promised =
+            self.hard.promised.max(recovery.fence.unwrap_or_default()).max(self.log.tail().ballot);
+        self.hard.whole = true;
+        self.incarnation = Some(incarnation);
+        let mut follower = Follower::new(cx);
+        // With a head start the first replica leads a new shard, so the config decides where leaders begin.
+        if cx.me.replica == 0 {
+            follower.canvass_us = cx.now_us;
+        }
+        self.role = Role::Follower(follower);
+        cx.report(Event::Recovered);
+    }
+
+    pub(super) fn on_recover(&mut self, from: NodeId, nonce: u64, fence: Option<Ballot>, cx: &mut Context) {
+        self.observe(fence.unwrap_or_default(), cx);
+        self.saving
+            .send_after(from, GroupMessage::Standing { nonce, hard: self.hard, tail: self.log.tail() });
+    }
+
+    pub(super) fn on_standing(
+        &mut self,
+        from: NodeId,
+        nonce: u64,
+        hard: HardState,
+        tail: Position,
+        cx: &Context,
+    ) {
+        if let Role::Recovering(recovery) = &mut self.role
+            && recovery.nonce == nonce
+            && recovery.answers[usize::from(from.replica)].is_none()
+        {
+            recovery.answers[usize::from(from.replica)] = Some((hard, tail));
+            if recovery.has_heard_enough(cx) {
+                recovery.ask_us = 0;
+            }
+        }
+    }
+
+    pub(super) fn on_blocks(
+        &mut self,
+        nonce: u64,
+        after: Position,
+        blocks: Vec<Block>,
+        tail: Position,
+        commit: Index,
+        cx: &mut Context,
+    ) {
+        // Only a more recent log may overwrite this one, for only that is sure to have its committed blocks.
+        let wanted = matches!(&self.role, Role::Recovering(recovery) if recovery.nonce == nonce);
+        if !wanted || tail <= self.log.tail() || self.is_congested(cx) {
+            return;
+        }
+        let Some(matched) = self.splice(after, blocks, cx) else { return };
+        self.commit = self.commit.max(commit.min(matched));
+        if let Role::Recovering(recovery) = &mut self.role
+            && matched != recovery.matched
+        {
+            (recovery.matched, recovery.progress_us, recovery.ask_us) = (matched, cx.now_us, 0);
+            cx.mark(Mark::RecoveryCopied);
+        }
+    }
+}

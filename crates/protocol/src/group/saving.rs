@@ -1,0 +1,105 @@
+//! Getting the log and the hard state to disk, and holding back what depends on them until they are there.
+//!
+//! One save is under way at a time, and the next takes all that has gathered meanwhile. So the slower the
+//! disk, the larger the batches.
+
+use skein_data::planted::{Bug, planted};
+
+use super::{Group, Log, Role};
+use crate::context::Context;
+use crate::{Effect, HardState, Index, Message, NodeId, Receipt, Save};
+
+#[derive(Clone, Debug)]
+pub(super) struct Saving {
+    /// The hard state last given to the disk.
+    hard: HardState,
+    /// What the disk was given matches the log up to here.
+    handed: Index,
+    /// What the disk was given is of no more use.
+    reset: bool,
+    busy_since_us: Option<u64>,
+    /// To be sent once the present state is saved.
+    deferred: Vec<(NodeId, Message)>,
+}
+
+impl Saving {
+    pub fn new(log: &Log, hard: HardState) -> Self {
+        Self { hard, handed: log.tail().index, reset: false, busy_since_us: None, deferred: Vec::new() }
+    }
+
+    pub fn handed(&self) -> Index {
+        self.handed
+    }
+
+    pub fn cut_to(&mut self, index: Index) {
+        self.handed = self.handed.min(index);
+    }
+
+    pub fn reset_to(&mut self, index: Index) {
+        (self.handed, self.reset) = (index, true);
+    }
+
+    /// Sends `message` once the present state is saved. It replaces any like it that is still waiting, which
+    /// bounds the queue while a disk hangs.
+    pub fn send_after(&mut self, to: NodeId, message: crate::GroupMessage) {
+        let kind = std::mem::discriminant(&message);
+        self.deferred.retain(|(waiting_for, waiting)| {
+            *waiting_for != to
+                || !matches!(waiting, Message::Group(old) if std::mem::discriminant(old) == kind)
+        });
+        self.deferred.push((to, message.into()));
+    }
+
+    /// Whether the disk has been at one save for so long that the replica should not lead.
+    pub fn hangs(&self, cx: &Context) -> bool {
+        self.busy_since_us.is_some_and(|since_us| cx.now_us - since_us > cx.settings.timing.quorum_us)
+    }
+}
+
+impl Group {
+    /// Starts the next save, unless one is under way.
+    pub(super) fn save(&mut self, cx: &mut Context) {
+        if self.saving.busy_since_us.is_some() {
+            return;
+        }
+        let mut messages = std::mem::take(&mut self.saving.deferred);
+        match &mut self.role {
+            Role::Follower(follower) => follower.ack(self.hard, &self.log, cx.me, &mut messages),
+            Role::Leader(leader) => leader.ack(self.hard, cx.me, &mut messages),
+            Role::Recovering(_) | Role::Candidate(_) => {}
+        }
+        let saving = &mut self.saving;
+        let changed = saving.reset || saving.hard != self.hard || saving.handed < self.log.tail().index;
+        if !changed || planted(Bug::AckBeforeSave) {
+            messages.drain(..).for_each(|(to, message)| cx.send(to, message));
+        }
+        if changed {
+            cx.emit(Effect::Save(Save {
+                hard: self.hard,
+                base: self.log.base(),
+                after: self.log.position(saving.handed),
+                blocks: self.log.blocks_after(saving.handed, u64::MAX),
+                reset: saving.reset,
+                receipt: Receipt(messages),
+            }));
+            *saving = Saving { busy_since_us: Some(cx.now_us), ..Saving::new(&self.log, self.hard) };
+        }
+    }
+
+    pub fn on_saved(&mut self, receipt: Receipt, cx: &mut Context) {
+        assert!(self.saving.busy_since_us.take().is_some(), "a receipt came for no save");
+        receipt.0.into_iter().for_each(|(to, message)| cx.send(to, message));
+    }
+
+    /// Whether the disk or the store is so far behind that the log must not grow.
+    pub(super) fn is_congested(&self, cx: &Context) -> bool {
+        let limits = &cx.settings.limits;
+        self.log.bytes_after(self.saving.handed) > limits.backlog_bytes
+            || self.log.bytes_between(self.checkpointed, self.commit) > self.unflushed_limit_bytes(cx)
+    }
+
+    /// Room for the checkpoint that is gathering, for those being written, and for a backlog.
+    pub(super) fn unflushed_limit_bytes(&self, cx: &Context) -> u64 {
+        4 * cx.settings.limits.checkpoint_bytes + 2 * cx.settings.limits.backlog_bytes
+    }
+}

@@ -1,0 +1,67 @@
+//! Counters on the rare branches. Operators see them as metrics; the simulator proves that it reaches them.
+
+macro_rules! marks {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// A branch that a healthy, quiet cluster seldom takes.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Mark { $($(#[$doc])* $name,)* }
+
+        impl Mark {
+            /// Every mark, in the order of their numbers.
+            pub const ALL: &[Mark] = &[$(Mark::$name,)*];
+        }
+    };
+}
+
+marks! {
+    /// A replica stood for election.
+    Campaigned,
+    /// A replica won an election.
+    Elected,
+    /// A leader gave up because no majority answered.
+    QuorumLost,
+    /// A leader asked a follower to succeed it.
+    HandedOver,
+    /// A replica dropped blocks that a deposed leader had sent.
+    LogTruncated,
+    /// A follower found a gap in its log.
+    GapFetched,
+    /// A recovering replica copied blocks from a peer.
+    RecoveryCopied,
+    /// A replica installed a snapshot.
+    SnapshotInstalled,
+    /// A new leader inherited a transaction of several shards.
+    Inherited,
+    /// A leader voted again, because a transaction's stamp had changed.
+    Revoted,
+    /// A transaction or a read waited for one that it conflicts with.
+    Waited,
+    /// An add passed others because no condition's answer could change.
+    CounterPassed,
+    /// An add waited because some condition's answer could change.
+    CounterWaited,
+    /// A read took a place in the order, because a writer had been voted on.
+    ReadQueued,
+    /// A read gave up its place to writers.
+    ReadYielded,
+    /// A leader chased a transaction.
+    Chased,
+    /// A leader abandoned a transaction of which it had no record.
+    AbandonedUnknown,
+    /// A leader abandoned a transaction that had waited too long.
+    AbandonedOverdue,
+    /// A leader abandoned a transaction to let others pass.
+    AbandonedInTheWay,
+    /// A leader abandoned a transaction that another shard will never propose.
+    AbandonedTooOld,
+    /// A leader abandoned a transaction on arrival, because it had too much to do.
+    AbandonedOverloaded,
+    /// A part arrived that its delegate was already done with.
+    LatePartIgnored,
+    /// A delegate sent a part again.
+    Resent,
+    /// A delegate tried a refused transaction again.
+    Retried,
+    /// A replica began to doubt a shard's leader.
+    Doubted,
+}

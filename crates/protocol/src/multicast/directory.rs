@@ -1,0 +1,155 @@
+//! Who leads each shard, as far as this node knows.
+//!
+//! Nothing is broadcast. A node learns leaders from the messages that it gets anyway, and asks a shard's
+//! replicas only when it is waiting for that shard and has come to **doubt** its leader.
+
+use std::collections::BTreeSet;
+
+use skein_data::ShardId;
+
+use crate::context::Context;
+use crate::{Ballot, Mark, Message, NodeId};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Directory {
+    shards: Vec<Listing>,
+    /// The shards that are awaited or doubted, so that a sweep need not look at the others.
+    watched: BTreeSet<ShardId>,
+    /// The shards to which messages should be sent again, for they may have gone to the wrong replica.
+    found: Vec<ShardId>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Listing {
+    /// The highest ballot known to have had a leader.
+    ballot: Ballot,
+    state: State,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum State {
+    #[default]
+    Trusted,
+    /// Something was sent, and the leader has said nothing since.
+    Awaited { since_us: u64 },
+    /// `lost` says that messages are known not to have reached a leader.
+    Doubted { since_us: u64, probe_us: u64, lost: bool },
+}
+
+impl Directory {
+    pub fn new(shards: u16) -> Self {
+        Self { shards: vec![Listing::default(); shards.into()], watched: BTreeSet::new(), found: Vec::new() }
+    }
+
+    /// The best guess at a shard's leader.
+    pub fn leader(&self, shard: ShardId) -> NodeId {
+        NodeId { shard, replica: self.shards[usize::from(shard)].ballot.owner.unwrap_or(0) }
+    }
+
+    /// Sends a shard's leader something to which it is expected to answer.
+    pub fn ask(&mut self, shard: ShardId, message: impl Into<Message>, cx: &mut Context) {
+        cx.send(self.leader(shard), message);
+        self.expect(shard, cx);
+    }
+
+    /// Notes that word from a shard's leader is expected.
+    pub fn expect(&mut self, shard: ShardId, cx: &Context) {
+        let listing = &mut self.shards[usize::from(shard)];
+        if matches!(listing.state, State::Trusted) {
+            listing.state = State::Awaited { since_us: cx.now_us };
+            self.watched.insert(shard);
+        }
+    }
+
+    /// For how long the shard has been without a leader that answers, if it is.
+    pub fn doubted_us(&self, shard: ShardId, cx: &Context) -> Option<u64> {
+        match self.shards[usize::from(shard)].state {
+            State::Doubted { since_us, .. } => Some(cx.now_us - since_us),
+            _ => None,
+        }
+    }
+
+    /// Whether the shard's leader is known to be gone, and no new one has been found.
+    pub fn is_lost(&self, shard: ShardId) -> bool {
+        matches!(self.shards[usize::from(shard)].state, State::Doubted { lost: true, .. })
+    }
+
+    /// Takes note of a sign of life from the leader of `ballot`.
+    pub fn confirm(&mut self, shard: ShardId, ballot: Ballot) {
+        self.learn(shard, ballot);
+        let listing = &mut self.shards[usize::from(shard)];
+        if ballot == listing.ballot
+            && let State::Doubted { lost: true, .. } = std::mem::take(&mut listing.state)
+        {
+            self.found.push(shard);
+        }
+    }
+
+    /// Takes note of a sign of life that names no ballot.
+    pub fn hear(&mut self, from: NodeId) {
+        let is_leader = from == self.leader(from.shard);
+        let listing = &mut self.shards[usize::from(from.shard)];
+        if is_leader && matches!(listing.state, State::Awaited { .. }) {
+            listing.state = State::Trusted;
+        }
+    }
+
+    /// Takes note that `ballot` has, or had, a leader.
+    pub fn learn(&mut self, shard: ShardId, ballot: Ballot) {
+        let listing = &mut self.shards[usize::from(shard)];
+        if ballot > listing.ballot {
+            *listing = Listing { ballot, state: State::Trusted };
+            self.found.push(shard);
+        }
+    }
+
+    /// Takes note that messages to `node` have not reached a leader.
+    pub fn lose(&mut self, node: NodeId, cx: &mut Context) {
+        if node == self.leader(node.shard) {
+            self.doubt(node.shard, true, cx);
+        }
+    }
+
+    fn doubt(&mut self, shard: ShardId, is_lost: bool, cx: &mut Context) {
+        match &mut self.shards[usize::from(shard)].state {
+            State::Doubted { lost, .. } => *lost |= is_lost,
+            state => {
+                *state = State::Doubted { since_us: cx.now_us, probe_us: cx.now_us, lost: is_lost };
+                self.watched.insert(shard);
+                cx.mark(Mark::Doubted);
+            }
+        }
+    }
+
+    /// A shard whose leader has newly been found.
+    pub fn poll_found(&mut self) -> Option<ShardId> {
+        self.found.pop()
+    }
+
+    pub fn is_watching(&self) -> bool {
+        !self.watched.is_empty()
+    }
+
+    pub fn sweep(&mut self, cx: &mut Context) {
+        for shard in std::mem::take(&mut self.watched) {
+            if let State::Awaited { since_us } = self.shards[usize::from(shard)].state
+                && cx.now_us - since_us > cx.settings.timing.retry_us
+            {
+                self.doubt(shard, false, cx);
+            }
+            match &mut self.shards[usize::from(shard)].state {
+                State::Trusted => continue,
+                State::Doubted { since_us, probe_us, .. } if cx.now_us >= *probe_us => {
+                    // Often while a failover is to be expected, then ever more rarely.
+                    let timing = &cx.settings.timing;
+                    let interval_us =
+                        ((cx.now_us - *since_us) / 16).min(timing.election_us).max(timing.probe_us);
+                    *probe_us = cx.now_us + interval_us;
+                    cx.replicas_of(shard).for_each(|node| cx.send(node, Message::WhoLeads));
+                }
+                State::Awaited { .. } | State::Doubted { .. } => {}
+            }
+            self.watched.insert(shard);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Turning one shard's acks into what a majority of it holds.
+
+use crate::context::Context;
+use crate::{Ack, Ballot, Held, MAX_REPLICAS};
+
+/// The acks of the highest ballot heard of. Older ones would still be true, but that ballot's leader repeats
+/// whatever is unfinished, so they are not needed.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Quorum {
+    held: Held,
+    indexes: [u64; MAX_REPLICAS],
+    clocks: [u64; MAX_REPLICAS],
+}
+
+impl Quorum {
+    pub fn held(&self) -> Held {
+        self.held
+    }
+
+    /// Returns whether a majority is now known to hold more.
+    pub fn add_ack(&mut self, replica: u8, ack: Ack, cx: &Context) -> bool {
+        if !self.enter(ack.ballot) {
+            return false;
+        }
+        let at = usize::from(replica);
+        self.indexes[at] = self.indexes[at].max(ack.index);
+        self.clocks[at] = self.clocks[at].max(ack.clock);
+        // The two majorities may differ. Each alone meets the majority that elects any later leader.
+        let (index, clock) = (cx.majority_of(self.indexes), cx.majority_of(self.clocks));
+        self.add_held(Held { ballot: ack.ballot, index, clock })
+    }
+
+    /// Returns whether a majority is now known to hold more.
+    pub fn add_held(&mut self, held: Held) -> bool {
+        let grew = self.enter(held.ballot) && (held.index > self.held.index || held.clock > self.held.clock);
+        if grew {
+            self.held.index = self.held.index.max(held.index);
+            self.held.clock = self.held.clock.max(held.clock);
+        }
+        grew
+    }
+
+    fn enter(&mut self, ballot: Ballot) -> bool {
+        if ballot > self.held.ballot {
+            *self = Self { held: Held { ballot, ..Held::default() }, ..Self::default() };
+        }
+        ballot == self.held.ballot
+    }
+}

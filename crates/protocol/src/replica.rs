@@ -1,0 +1,343 @@
+//! One node's whole protocol state, and the interface through which its host drives it.
+
+use std::collections::VecDeque;
+
+use skein_data::{ShardId, Transaction, View};
+
+use crate::context::Context;
+use crate::delegate::Delegate;
+use crate::delivery::{Applying, Leader, Parts};
+use crate::group::Group;
+use crate::multicast::{Directory, Learned, Learner};
+use crate::time::Stopwatch;
+use crate::{Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Receipt, Request, Role, Settings};
+use crate::{Status, Stored, Ticket};
+
+/// One replica of one shard, which is also the delegate of its own clients.
+///
+/// The `handle_*` methods only take note. After any number of them the host calls [`Replica::advance`], and then
+/// takes the effects from [`Replica::poll_effect`]. The more it hands over at once, the larger the batches.
+#[derive(Clone, Debug)]
+pub struct Replica {
+    cx: Context,
+    stopwatch: Stopwatch,
+    inbox: VecDeque<Input>,
+    group: Group,
+    applying: Applying,
+    learner: Learner,
+    directory: Directory,
+    delegate: Delegate,
+    leader: Option<Leader>,
+    /// Requests for the leader that this replica is, or may be about to become.
+    lobby: VecDeque<(NodeId, Request)>,
+    sweep_us: u64,
+    tidy_us: u64,
+}
+
+#[derive(Clone, Debug)]
+enum Input {
+    Submit(Ticket, Transaction),
+    Message(NodeId, Message),
+    Unsent(NodeId, Message),
+    PeerLost(NodeId),
+    Saved(Receipt),
+}
+
+impl Replica {
+    /// Starts from what the log holds and from the store's last checkpoint, if it has one. The store must be
+    /// exactly as it was at that checkpoint. `nonce` must be random.
+    pub fn new(
+        me: NodeId,
+        settings: Settings,
+        stored: Stored,
+        checkpoint: Option<&Checkpoint>,
+        nonce: u64,
+        now: Now,
+    ) -> Self {
+        let shards = settings.slots.shards();
+        let applying = Applying::new(checkpoint);
+        Self {
+            cx: Context::new(me, settings, now.wall_us),
+            stopwatch: Stopwatch::new(now),
+            inbox: VecDeque::new(),
+            group: Group::new(stored, applying.ledger().position, nonce),
+            applying,
+            learner: Learner::new(shards),
+            directory: Directory::new(shards),
+            delegate: Delegate::default(),
+            leader: None,
+            lobby: VecDeque::new(),
+            sweep_us: 0,
+            tidy_us: 0,
+        }
+    }
+
+    /// A client wants a transaction or a read done. Exactly one [`Effect::Reply`] follows, in time.
+    pub fn handle_request(&mut self, ticket: Ticket, transaction: Transaction) {
+        self.inbox.push_back(Input::Submit(ticket, transaction));
+    }
+
+    /// A message has come from another node of this cluster.
+    pub fn handle_message(&mut self, from: NodeId, message: Message) {
+        self.inbox.push_back(Input::Message(from, message));
+    }
+
+    /// The host gives back a message of which no byte has left this node, or ever will. It need not.
+    pub fn handle_unsent(&mut self, to: NodeId, message: Message) {
+        self.inbox.push_back(Input::Unsent(to, message));
+    }
+
+    /// A connection with `peer` broke or was refused. This is only a hint, which makes failover faster.
+    pub fn handle_peer_lost(&mut self, peer: NodeId) {
+        self.inbox.push_back(Input::PeerLost(peer));
+    }
+
+    /// An [`Effect::Save`] is durable.
+    pub fn handle_saved(&mut self, receipt: Receipt) {
+        self.inbox.push_back(Input::Saved(receipt));
+    }
+
+    /// The store shows every [`Effect::Apply`] up to `index`.
+    pub fn handle_applied(&mut self, index: Index) {
+        self.applying.on_applied(index);
+    }
+
+    /// The [`Effect::Checkpoint`] at `index` is durable.
+    pub fn handle_checkpointed(&mut self, index: Index) {
+        self.group.on_checkpointed(index);
+    }
+
+    /// An [`Effect::FetchSnapshot`] is over: the store is now durably at this checkpoint, or else unchanged.
+    pub fn handle_snapshot(&mut self, installed: Option<&Checkpoint>) {
+        self.group.on_snapshot(installed.map(|checkpoint| checkpoint.position), &mut self.cx);
+        if installed.is_some() {
+            self.applying = Applying::new(installed);
+        }
+    }
+
+    /// Asks for a checkpoint ahead of time, say because the store holds too much in memory.
+    pub fn request_checkpoint(&mut self) {
+        self.applying.want_checkpoint();
+    }
+
+    /// Passes the lead to a follower. False if it does not lead, or no follower can take over.
+    pub fn hand_over(&mut self) -> bool {
+        self.group.hand_over(&mut self.cx)
+    }
+
+    /// Has a recovering replica go on without the peers that do not answer, which may lose commits. False if it
+    /// is not recovering.
+    pub fn vouch(&mut self) -> bool {
+        self.group.vouch()
+    }
+
+    /// Asks every shard who leads it, so that [`Replica::leader_of`] is up to date a round trip later.
+    pub fn survey_leaders(&mut self) {
+        for shard in 0..self.cx.settings.slots.shards() {
+            self.cx.replicas_of(shard).for_each(|node| self.cx.send(node, Message::WhoLeads));
+        }
+    }
+
+    /// Does all that can be done now. `store` must show every applied index that has been reported, and may be
+    /// further along. Returns the monotonic time at which to call this again if nothing comes in before.
+    pub fn advance(&mut self, now: Now, store: &impl View) -> u64 {
+        (self.cx.now_us, self.cx.wall_us) = (self.stopwatch.read(now), now.wall_us);
+        while let Some(input) = self.inbox.pop_front() {
+            self.take_in(input);
+        }
+        self.group.tick(&mut self.cx);
+        self.work(store);
+        if self.cx.now_us >= self.sweep_us {
+            self.sweep();
+            self.work(store);
+        }
+        self.group.flush(&mut self.cx);
+        while !self.cx.loopback.is_empty() {
+            self.work(store);
+            self.group.flush(&mut self.cx);
+        }
+
+        let busy = self.delegate.is_busy()
+            || self.directory.is_watching()
+            || self.leader.as_ref().is_some_and(Leader::is_busy);
+        let sweep_us = if busy { self.sweep_us } else { u64::MAX };
+        self.stopwatch.set_alarm(self.group.wake_us(&self.cx).min(sweep_us))
+    }
+
+    /// The next thing for the host to do.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.cx.effects.pop_front()
+    }
+
+    /// The replica's best guess at a shard's leader.
+    pub fn leader_of(&self, shard: ShardId) -> NodeId {
+        self.directory.leader(shard)
+    }
+
+    /// How often each rare branch was taken.
+    pub fn marks(&self) -> impl Iterator<Item = (Mark, u64)> {
+        Mark::ALL.iter().copied().zip(self.cx.marks)
+    }
+
+    /// The replica's state in a few numbers.
+    pub fn status(&self) -> Status {
+        let role = match self.group.waiting(&self.cx) {
+            Some(waiting) => Role::Recovering(waiting),
+            None if self.leader.is_some() => Role::Leader,
+            None => Role::Follower,
+        };
+        Status {
+            role,
+            ballot: self.group.promised(),
+            log_index: self.group.log().tail().index,
+            log_bytes: self.group.log().bytes_after(0),
+            commit_index: self.group.commit(),
+            applied_index: self.applying.applied(),
+            open_transactions: self.applying.ledger().open.len(),
+            remembered_transactions: self.applying.ledger().ended.len(),
+            requests: self.delegate.requests(),
+        }
+    }
+
+    fn take_in(&mut self, input: Input) {
+        let cx = &mut self.cx;
+        match input {
+            Input::Submit(ticket, transaction) => {
+                self.delegate.submit(ticket, transaction, &mut self.directory, cx)
+            }
+            Input::Message(from, message) => self.receive(from, message),
+            Input::Saved(receipt) => self.group.on_saved(receipt, cx),
+            Input::Unsent(to, message) => {
+                self.directory.lose(to, cx);
+                if let Message::Request(Request::Part { id, .. }) = message {
+                    self.delegate.on_unsent(id, to.shard, cx);
+                }
+            }
+            Input::PeerLost(peer) => {
+                self.directory.lose(peer, cx);
+                if peer.shard == cx.me.shard {
+                    self.group.on_peer_lost(peer, cx);
+                }
+            }
+        }
+    }
+
+    fn receive(&mut self, from: NodeId, message: Message) {
+        let cx = &mut self.cx;
+        let is_peer = from.shard == cx.me.shard;
+        match message {
+            Message::Group(message) if is_peer => self.group.receive(from, message, cx),
+            Message::Group(_) => {}
+            Message::Ack(ack) => {
+                if is_peer {
+                    self.group.observe(ack.ballot, cx);
+                    self.group.on_ack(from, ack, cx);
+                }
+                self.learner.hear_ack(from, ack, cx);
+            }
+            Message::Evidence(evidence) => {
+                if let Some(ballot) = evidence.ballot() {
+                    self.directory.confirm(from.shard, ballot);
+                    if is_peer {
+                        self.group.observe(ballot, cx);
+                    }
+                }
+                self.directory.hear(from);
+                self.learner.hear(from.shard, evidence, cx);
+            }
+            Message::Request(request) => {
+                self.directory.hear(from);
+                if self.lobby.len() < 2 * cx.settings.limits.open {
+                    self.lobby.push_back((from, request));
+                }
+            }
+            Message::Raise { clock, listeners } => self.group.raise(clock, listeners),
+            Message::ReadReply(id, verdict) => {
+                self.directory.hear(from);
+                self.delegate.on_read_reply(id, verdict, cx);
+            }
+            Message::WhoLeads => {
+                if let Some(leader) = &self.leader {
+                    cx.send(from, Message::Leading(leader.ballot()));
+                }
+            }
+            Message::Leading(ballot) => self.directory.confirm(from.shard, ballot),
+            Message::NotLeader(followed) => {
+                self.directory.learn(from.shard, followed.unwrap_or_default());
+                self.directory.lose(from, cx);
+            }
+        }
+    }
+
+    /// Passes work between the parts until none has any left.
+    fn work(&mut self, store: &impl View) {
+        loop {
+            while let Some(message) = self.cx.loopback.pop_front() {
+                self.receive(self.cx.me, message);
+            }
+            self.applying.advance(&self.group, &mut self.cx);
+            self.follow_group();
+
+            let Self { cx, group, applying, learner, directory, delegate, leader, lobby, .. } = self;
+            let mut parts = Parts { group, ledger: applying.ledger(), learner, directory, cx };
+            while let Some(shard) = parts.directory.poll_found() {
+                // Parts first: a chase that overtook its part would get the transaction refused.
+                delegate.on_leader_found(shard, parts.directory, parts.cx);
+                leader.iter().for_each(|leader| leader.on_leader_found(shard, &mut parts));
+            }
+            if let Some(leader) = leader {
+                leader.catch_up(applying.applied(), &mut parts);
+                lobby.drain(..).for_each(|(from, request)| leader.receive(from, request, store, &mut parts));
+            }
+            loop {
+                while let Some((id, learned)) = parts.learner.poll() {
+                    leader.iter_mut().for_each(|leader| leader.on_learned(id, &learned, &mut parts));
+                    if let Learned::Outcome(outcome) = learned {
+                        delegate.on_outcome(id, &outcome, parts.cx);
+                    }
+                }
+                if !leader.as_mut().is_some_and(|leader| leader.run(store, &mut parts)) {
+                    break;
+                }
+            }
+            if self.cx.loopback.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Starts and stops leading as the group does, and turns away what only a leader could serve.
+    fn follow_group(&mut self) {
+        let Self { cx, group, applying, learner, directory, .. } = self;
+        self.delegate.set_incarnation(group.incarnation());
+        let start = group.start();
+        self.leader.take_if(|leader| start.is_none() || leader.ballot() != group.promised());
+        if let Some(start) = start.filter(|&start| self.leader.is_none() && applying.applied() >= start) {
+            directory.confirm(cx.me.shard, group.promised());
+            let mut parts = Parts { group, ledger: applying.ledger(), learner, directory, cx };
+            self.leader = Some(Leader::new(start, &mut parts));
+        }
+        if let Some(ballot) = group.known_leader() {
+            directory.learn(cx.me.shard, ballot);
+        }
+        if !group.aspires() {
+            let mut askers: Vec<_> = self.lobby.drain(..).map(|(from, _)| from).collect();
+            askers.dedup();
+            askers.into_iter().for_each(|asker| cx.send(asker, Message::NotLeader(group.known_leader())));
+        }
+    }
+
+    fn sweep(&mut self) {
+        let Self { cx, group, applying, learner, directory, .. } = self;
+        self.sweep_us = cx.now_us + cx.settings.timing.sweep_us;
+        directory.sweep(cx);
+        self.delegate.sweep(directory, cx);
+        if cx.now_us >= self.tidy_us {
+            self.tidy_us = cx.now_us + cx.settings.timing.quorum_us;
+            learner.tidy(cx);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.sweep(&mut Parts { group, ledger: applying.ledger(), learner, directory, cx });
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The cluster's shape, and the timers and bounds that follow from it.
+
+use skein_data::SlotMap;
+
+/// The most replicas that a shard can have.
+pub const MAX_REPLICAS: usize = 5;
+
+const MS: u64 = 1_000;
+
+/// Which transactions wait for one another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// Only those that conflict.
+    ConflictAware,
+    /// All that share a shard. One stalled shard soon stalls them all; this is kept to show the difference.
+    Total,
+}
+
+/// All that a replica is told about its cluster.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The shards and their slots.
+    pub slots: SlotMap,
+    /// The number of replicas in each shard.
+    pub replicas: u8,
+    /// Which transactions wait for one another.
+    pub order: Order,
+    /// How long tokens are kept.
+    pub keep_tokens_ms: u64,
+    /// How far past its proposals a leader has its followers save their clocks. With 0 it does not, and they
+    /// hear the other shards' proposals themselves.
+    pub reservation_us: u64,
+    /// Whether to report the [`Event`](crate::Event)s of single transactions.
+    pub trace: bool,
+    /// The timers.
+    pub timing: Timing,
+    /// The bounds on queues.
+    pub limits: Limits,
+}
+
+impl Settings {
+    /// The usual settings, for a network that takes about `delay_us` one way.
+    pub fn new(slots: SlotMap, replicas: u8, delay_us: u64) -> Self {
+        assert!((1..=MAX_REPLICAS).contains(&replicas.into()), "a shard has 1 to {MAX_REPLICAS} replicas");
+        Self {
+            slots,
+            replicas,
+            order: Order::Total,
+            keep_tokens_ms: 3_600_000,
+            reservation_us: 0,
+            trace: false,
+            timing: Timing::for_delay(delay_us),
+            limits: Limits::default(),
+        }
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        usize::from(self.replicas) / 2 + 1
+    }
+}
+
+/// The timers. Wrong values cost time, never a right answer.
+#[derive(Clone, Debug)]
+pub struct Timing {
+    /// While one block is still unacknowledged, a leader collects entries this long before it sends the next.
+    pub pace_us: u64,
+    /// The longest that a leader stays silent.
+    pub heartbeat_us: u64,
+    /// A follower that hears nothing for this long looks for a new leader.
+    pub election_us: u64,
+    /// A leader or candidate that no majority answers for this long gives up. So does one whose disk hangs.
+    pub quorum_us: u64,
+    /// How often a question is repeated on whose answer a whole shard waits.
+    pub probe_us: u64,
+    /// How long to wait for an answer before asking again, or doubting the leader that was asked.
+    pub retry_us: u64,
+    /// How long a transaction may wait on another shard before it is got out of others' way.
+    pub patience_us: u64,
+    /// How long a request is held and retried before it is refused.
+    pub refuse_us: u64,
+    /// How often waiting transactions are looked over.
+    pub sweep_us: u64,
+    /// How often ended transactions are forgotten.
+    pub forget_us: u64,
+}
+
+impl Timing {
+    fn for_delay(delay_us: u64) -> Self {
+        Self {
+            pace_us: MS,
+            heartbeat_us: 25 * MS,
+            election_us: 150 * MS + 4 * delay_us,
+            quorum_us: 1_000 * MS + 8 * delay_us,
+            probe_us: 10 * MS + 2 * delay_us,
+            retry_us: 50 * MS + 8 * delay_us,
+            patience_us: 12 * MS + 5 * delay_us,
+            refuse_us: 700 * MS + 24 * delay_us,
+            sweep_us: 3 * MS,
+            forget_us: 500 * MS,
+        }
+    }
+}
+
+/// The bounds on queues.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// The most requests that a delegate works on at once.
+    pub requests: usize,
+    /// The most bytes in them.
+    pub request_bytes: usize,
+    /// The most undelivered transactions, and the most waiting reads, at a leader.
+    pub open: usize,
+    /// The size at which a block, or a message of blocks, is cut.
+    pub block_bytes: u64,
+    /// How far the log may run ahead of the disk, the majority or the store before new work is refused.
+    pub backlog_bytes: u64,
+    /// The log between two checkpoints.
+    pub checkpoint_bytes: u64,
+    /// The log kept for a replica that lags. Beyond this it needs a snapshot.
+    pub retained_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            requests: 32_768,
+            request_bytes: 256 << 20,
+            open: 32_768,
+            block_bytes: 1 << 20,
+            backlog_bytes: 64 << 20,
+            checkpoint_bytes: 32 << 20,
+            retained_bytes: 256 << 20,
+        }
+    }
+}

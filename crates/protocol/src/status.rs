@@ -1,0 +1,67 @@
+//! What a replica tells an operator about itself.
+
+use std::fmt;
+
+use crate::{Ballot, Index, NodeId};
+
+/// A replica's state in a few numbers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// What it does for its shard.
+    pub role: Role,
+    /// The ballot that it has promised.
+    pub ballot: Ballot,
+    /// The end of its log.
+    pub log_index: Index,
+    /// The bytes of log that it keeps.
+    pub log_bytes: u64,
+    /// How much of the log it knows a majority to hold.
+    pub commit_index: Index,
+    /// How much of the log its store reflects.
+    pub applied_index: Index,
+    /// Transactions proposed in its log that have not ended.
+    pub open_transactions: usize,
+    /// Ended transactions that it has not yet forgotten.
+    pub remembered_transactions: usize,
+    /// Requests that it works on as a delegate.
+    pub requests: usize,
+}
+
+/// What a replica does for its shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It leads, and serves.
+    Leader,
+    /// It takes part, but does not serve as leader.
+    Follower,
+    /// It has started, and takes no part yet.
+    Recovering(Waiting),
+}
+
+/// What a recovering replica is waiting for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Waiting {
+    /// These peers have not answered.
+    Peers(Vec<NodeId>),
+    /// It is copying the log of a peer.
+    Log(NodeId),
+    /// It is copying a snapshot.
+    Snapshot,
+    /// Most of the shard's disks are empty, so commits may be lost. Only an operator can accept that.
+    Operator,
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Peers(peers) => {
+                write!(f, "waiting for {peers:?} to answer; if a peer is gone for good, see `skein vouch`")
+            }
+            Self::Log(peer) => write!(f, "copying the log of {peer:?}"),
+            Self::Snapshot => f.write_str("copying a snapshot"),
+            Self::Operator => f.write_str(
+                "most of this shard's disks were lost, and commits may be with them; restore one, or see `skein vouch`",
+            ),
+        }
+    }
+}

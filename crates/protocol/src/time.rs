@@ -1,0 +1,68 @@
+//! Time as the host reports it, and as the timers see it.
+
+/// The host's clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// From any origin; never goes back.
+    pub monotonic_us: u64,
+    /// Unix time. It may be wrong, and may jump.
+    pub wall_us: u64,
+}
+
+/// How late a wake-up may be before the replica takes itself to have been stalled.
+const STALL_US: u64 = 20_000;
+
+/// The time that this replica was awake to see.
+///
+/// A process that was paused, or a machine that stood still, would otherwise find all its timers expired at
+/// once and blame everybody else.
+#[derive(Clone, Debug)]
+pub(crate) struct Stopwatch {
+    host_us: u64,
+    awake_us: u64,
+    wake_us: u64,
+}
+
+impl Stopwatch {
+    pub fn new(now: Now) -> Self {
+        Self { host_us: now.monotonic_us, awake_us: 0, wake_us: 0 }
+    }
+
+    /// Moves on to `now`, and returns the time awake.
+    pub fn read(&mut self, now: Now) -> u64 {
+        let elapsed_us = now.monotonic_us.saturating_sub(self.host_us);
+        self.host_us += elapsed_us;
+        self.awake_us = (self.awake_us + elapsed_us).min(self.wake_us.max(self.awake_us) + STALL_US);
+        self.awake_us
+    }
+
+    /// Notes when the next timer is due, and returns that moment on the host's clock.
+    pub fn set_alarm(&mut self, wake_us: u64) -> u64 {
+        self.wake_us = wake_us;
+        self.host_us + wake_us.saturating_sub(self.awake_us)
+    }
+}
+
+/// A question that is repeated at growing intervals.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Backoff {
+    due_us: u64,
+    interval_us: u64,
+}
+
+impl Backoff {
+    const LONGEST_US: u64 = 1_000_000;
+
+    pub fn new(now_us: u64, interval_us: u64) -> Self {
+        Self { due_us: now_us + interval_us, interval_us }
+    }
+
+    /// Whether it is time to ask again; if so, the next interval is longer.
+    pub fn fire(&mut self, now_us: u64) -> bool {
+        let due = now_us >= self.due_us;
+        if due {
+            *self = Self::new(now_us, (2 * self.interval_us).min(Self::LONGEST_US.max(self.interval_us)));
+        }
+        due
+    }
+}
