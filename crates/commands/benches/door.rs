@@ -7,6 +7,10 @@ use bytes::Bytes;
 use skein_commands::{Member, NodeInfo, Request, Session};
 use skein_data::{Answer, Op, Output, ShardId, SlotMap};
 
+/// The allocator that nodes run with.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const ROUNDS: usize = 15;
 const BOOKINGS_PER_READ: usize = 20;
 const PACKET_BYTES: usize = 1_460;
