@@ -90,6 +90,7 @@ pub(crate) fn integer(word: &[u8]) -> Result<i64, Error> {
 }
 
 /// Whether `word` is `keyword`, in any case.
+#[inline]
 pub(crate) fn is(word: &[u8], keyword: &str) -> bool {
     word.eq_ignore_ascii_case(keyword.as_bytes())
 }

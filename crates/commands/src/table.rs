@@ -2,12 +2,10 @@
 
 use std::sync::LazyLock;
 
-use skein_data::Map;
-
 use crate::Args;
 use crate::error::Error;
 use crate::family::{Context, cluster, conditions, connection, describe, keys, server, strings};
-use crate::plan::Plan;
+use crate::plan::{Plan, is};
 use crate::reply::Shape;
 
 /// Adds a command's steps to a plan. The arity has been checked.
@@ -185,15 +183,20 @@ pub(crate) fn all() -> impl Iterator<Item = (&'static str, &'static Command)> {
 pub(crate) fn find(name: &[u8]) -> Option<&'static Command> {
     static NOT_YET: LazyLock<Vec<Command>> =
         LazyLock::new(|| PLANNED.split(' ').map(|name| Command::new(name, -1, Action::NotYet, "")).collect());
-    static BY_NAME: LazyLock<Map<u128, &Command>> = LazyLock::new(|| {
-        let commands = all().map(|(_, command)| command).chain(NOT_YET.iter());
-        commands.map(|command| (pack(command.name.as_bytes()).expect("names are short"), command)).collect()
+    // A few comparisons of lengths and letters take less time than hashing the name.
+    static BY_INITIAL: LazyLock<[Vec<&Command>; INITIALS]> = LazyLock::new(|| {
+        let mut lists = [const { Vec::new() }; INITIALS];
+        for command in all().map(|(_, command)| command).chain(NOT_YET.iter()) {
+            lists[initial(command.name.as_bytes())].push(command);
+        }
+        lists
     });
-    BY_NAME.get(&pack(name)?).copied()
+    BY_INITIAL[initial(name)].iter().copied().find(|command| is(name, command.name))
 }
 
-/// A short name as one number, whatever its case.
-fn pack(name: &[u8]) -> Option<u128> {
-    let shift_in = |packed: u128, byte: &u8| packed << 8 | u128::from(byte.to_ascii_lowercase());
-    (name.len() < size_of::<u128>()).then(|| name.iter().fold(1, shift_in))
+/// Upper and lower case are this far apart in ASCII, so both give the same remainder.
+const INITIALS: usize = 32;
+
+fn initial(name: &[u8]) -> usize {
+    name.first().map_or(0, |&letter| usize::from(letter) % INITIALS)
 }

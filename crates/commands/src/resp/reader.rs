@@ -197,9 +197,15 @@ impl Reader {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn bulk_header(input: &[u8]) -> Result<Option<(usize, usize)>, ProtocolError> {
+    let digit = |byte: &u8| usize::from(byte - b'0');
     match input {
+        // Nearly every word is this short.
+        [b'$', ones @ b'0'..=b'9', b'\r', b'\n', ..] => Ok(Some((digit(ones), 4))),
+        [b'$', tens @ b'0'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
+            Ok(Some((10 * digit(tens) + digit(ones), 5)))
+        }
         [] => Ok(None),
         [b'$', ..] => header(input, 0..CREDIBLE_BULK_BYTES + 1, ProtocolError::BulkLength),
         [other, ..] => Err(ProtocolError::NotBulk(*other)),
@@ -207,7 +213,6 @@ fn bulk_header(input: &[u8]) -> Result<Option<(usize, usize)>, ProtocolError> {
 }
 
 /// Reads a line such as `$12`: the length that it gives (0 if negative), and the bytes that it takes.
-#[inline]
 fn header(
     input: &[u8],
     allowed: Range<i64>,
