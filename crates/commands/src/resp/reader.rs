@@ -95,28 +95,7 @@ impl Reader {
         Ok(Some(Frame { words: self.words.iter().map(|word| &text[word.clone()]).collect(), oversized }))
     }
 
-    #[cfg(feature = "library-parser")]
-    fn array_by_library(&mut self) -> Result<Option<Found>, ProtocolError> {
-        use redis_protocol::resp2::{decode::decode_range, types::RangeFrame};
-
-        self.forget_understood();
-        let decoded = decode_range(self.input.unread()).or(Err(ProtocolError::ArrayLength))?;
-        let Some((frame, length)) = decoded else { return Ok(None) };
-        let RangeFrame::Array(words) = frame else { return Err(ProtocolError::ArrayLength) };
-        for word in words {
-            let RangeFrame::BulkString((start, end)) = word else { return Err(ProtocolError::BulkLength) };
-            self.words.push(start..end);
-        }
-        self.cursor = length;
-        Ok(Some(Found::InInput))
-    }
-
     fn find(&mut self) -> Result<Option<Found>, ProtocolError> {
-        #[cfg(feature = "library-parser")]
-        if matches!(self.state, State::BetweenRequests) && self.input.unread().get(self.cursor) == Some(&b'*')
-        {
-            return self.array_by_library();
-        }
         loop {
             let advanced = match self.state {
                 State::BetweenRequests => self.begin()?,
