@@ -1,0 +1,78 @@
+//! What can go wrong with a disk, sorted by what the node should do about it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// A failure of storage.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Something saved earlier is missing or fails its checksum. Discard the folder and rebuild from peers.
+    #[error("{path} is damaged ({what}); this node must discard its data and rebuild from its peers")]
+    Corrupt {
+        /// The file or folder.
+        path: PathBuf,
+        /// What is wrong with it.
+        what: String,
+    },
+    /// There is no room. Nothing is lost, and the same call may be made again.
+    #[error("the disk that holds {path} is full; free some space and the node will carry on")]
+    DiskFull {
+        /// The file that could not grow.
+        path: PathBuf,
+    },
+    /// The operating system failed us. After a failed sync nobody knows what the disk holds, so stop.
+    #[error("cannot use {path}: {source}; check the disk and its permissions, then restart the node")]
+    Io {
+        /// The file or folder.
+        path: PathBuf,
+        /// What the system said.
+        source: io::Error,
+    },
+    /// The folder is not this node's to use. It has not been touched.
+    #[error("cannot use the data folder {path}: {why}")]
+    Refused {
+        /// The folder.
+        path: PathBuf,
+        /// The reason, and what to do.
+        why: String,
+    },
+    /// A snapshot's stream broke or was garbled. The local disk is fine: start the transfer again.
+    #[error("a snapshot's transfer failed: {0}")]
+    Transfer(#[source] io::Error),
+}
+
+impl Error {
+    pub(crate) fn corrupt(path: &Path, what: impl Into<String>) -> Self {
+        Self::Corrupt { path: path.to_owned(), what: what.into() }
+    }
+}
+
+/// Turns a lower layer's error into ours, naming the file.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T> At<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        use io::ErrorKind::{NotFound, QuotaExceeded, StorageFull, UnexpectedEof};
+        self.map_err(|source| match source.kind() {
+            StorageFull | QuotaExceeded => Error::DiskFull { path: path.to_owned() },
+            // We open only files that we know we made, and read only what we know we wrote.
+            NotFound => Error::corrupt(path, "it is missing"),
+            UnexpectedEof => Error::corrupt(path, "it is cut short"),
+            _ => Error::Io { path: path.to_owned(), source },
+        })
+    }
+}
+
+impl<T> At<T> for lsm_tree::Result<T> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        self.or_else(|error| match error {
+            // `InvalidInput` is a seek to where a damaged trailer points.
+            lsm_tree::Error::Io(source) if source.kind() != io::ErrorKind::InvalidInput => {
+                Err(source).at(path)
+            }
+            other => Err(Error::corrupt(path, format!("{other:?}"))),
+        })
+    }
+}

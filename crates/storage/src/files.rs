@@ -1,0 +1,77 @@
+//! Small files that are replaced atomically, and large ones that are handled gently.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::error::{At, Error};
+
+/// The most that background work writes before it waits for the disk. The log's next save may queue
+/// behind that much, and no more.
+pub(crate) const BURST_BYTES: usize = 1 << 20;
+
+/// Makes the creation, renaming and removal of the files in `folder` durable.
+pub(crate) fn sync_folder(folder: &Path) -> Result<(), Error> {
+    // Never `DiskFull`, which promises that nothing has changed: a rename may or may not have lasted.
+    File::open(folder)
+        .and_then(|file| file.sync_all())
+        .map_err(|source| Error::Io { path: folder.to_owned(), source })
+}
+
+/// Gives `folder/name` these contents, durably. A crash leaves the old contents or the new.
+pub(crate) fn replace(folder: &Path, name: &str, contents: &[u8]) -> Result<(), Error> {
+    let draft = folder.join(format!("{name}.new"));
+    let mut file = File::create(&draft).at(&draft)?;
+    file.write_all(contents).and_then(|()| file.sync_all()).at(&draft)?;
+    fs::rename(&draft, folder.join(name)).at(&draft)?;
+    sync_folder(folder)
+}
+
+/// Encodes `value`, followed by a checksum.
+pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(value).expect("plain data can be encoded");
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes
+}
+
+/// Undoes [`seal`], unless the bytes have changed.
+pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| postcard::from_bytes(body).ok())?
+}
+
+/// Reads a file that holds one sealed value.
+pub(crate) fn read_sealed<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    unseal(&fs::read(path).at(path)?).ok_or_else(|| Error::corrupt(path, "its checksum is wrong"))
+}
+
+/// The path of a numbered file.
+pub(crate) fn numbered(folder: &Path, number: u64, extension: &str) -> PathBuf {
+    folder.join(format!("{number:08}.{extension}"))
+}
+
+/// Removes the numbered files that are not `wanted`: what a crash left half made or half removed.
+pub(crate) fn remove_strays(folder: &Path, wanted: impl Fn(u64) -> bool) -> Result<(), Error> {
+    for entry in fs::read_dir(folder).at(folder)? {
+        let path = entry.at(folder)?.path();
+        let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+        if number.is_some_and(|number| !wanted(number)) {
+            remove(&path);
+        }
+    }
+    Ok(())
+}
+
+/// Removes a file that nothing refers to. A failure only wastes space until the next start.
+pub(crate) fn remove(path: &Path) {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            tracing::warn!(path = %path.display(), %error, "cannot remove a file that is no longer needed");
+        }
+        _ => {}
+    }
+}

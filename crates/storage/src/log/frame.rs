@@ -1,0 +1,114 @@
+//! One save, as it lies on disk.
+//!
+//! ```text
+//! magic | six header fields | body length | body checksum | header checksum | body | zeros to a whole page
+//! ```
+//!
+//! All before the body are little-endian `u64`s. The checksums are seeded with a random salt of the log's
+//! own, so that no client can store a value that recovery would take for a frame.
+
+use serde::{Deserialize, Serialize};
+use skein_protocol::{Block, HardState, Position};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::segment::{PAGE_BYTES, Pages};
+
+const MAGIC: u64 = u64::from_le_bytes(*b"skeinlg1");
+const WORDS: usize = 10;
+const HEADER_BYTES: usize = WORDS * 8;
+/// The most that a body takes beside its blocks.
+const BODY_OVERHEAD: usize = 128;
+/// The most that a block takes beside its payload.
+pub(super) const BLOCK_OVERHEAD: usize = 32;
+
+/// A frame's place among the others.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Header {
+    /// Counts frames.
+    pub number: u64,
+    /// Whether the frame changes the blocks. If so it is edit number `end_edit - 1`.
+    pub is_edit: bool,
+    /// The log's blocks come from the edits `first_edit..end_edit`.
+    pub first_edit: u64,
+    pub end_edit: u64,
+    /// The log's blocks are those after `base_index`, up to and including `last_index`.
+    pub base_index: u64,
+    pub last_index: u64,
+}
+
+/// What a frame says. It is written from borrowed blocks and read into owned ones.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Body<Blocks = Vec<Block>> {
+    pub hard: HardState,
+    pub base: Position,
+    pub after_index: u64,
+    pub blocks: Blocks,
+}
+
+/// A frame whose header is sound. Its body may not be.
+pub(super) struct Frame<'a> {
+    pub header: Header,
+    /// The body, unless it is cut short or fails its checksum.
+    pub body: Option<&'a [u8]>,
+}
+
+/// Lays out a frame in `buffer`. The body's blocks must take no more than `blocks_bytes`.
+pub(super) fn encode<'a>(
+    buffer: &'a mut Pages,
+    salt: u64,
+    header: Header,
+    body: &Body<impl Serialize>,
+    blocks_bytes: usize,
+) -> &'a [u8] {
+    let pages = buffer.get(HEADER_BYTES + BODY_OVERHEAD + blocks_bytes);
+    let body =
+        postcard::to_slice(body, &mut pages[HEADER_BYTES..]).expect("the buffer has room for the body");
+    let (body_bytes, body_checksum) = (body.len(), xxh3_64_with_seed(body, salt));
+    let Header { number, is_edit, first_edit, end_edit, base_index, last_index } = header;
+    let words = [
+        MAGIC,
+        number,
+        is_edit.into(),
+        first_edit,
+        end_edit,
+        base_index,
+        last_index,
+        body_bytes as u64,
+        body_checksum,
+    ];
+    let (checked, checksum) = pages[..HEADER_BYTES].split_at_mut(HEADER_BYTES - 8);
+    checked.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+    checksum.copy_from_slice(&xxh3_64_with_seed(checked, salt).to_le_bytes());
+    let frame = &mut pages[..frame_bytes(body_bytes)];
+    frame[HEADER_BYTES + body_bytes..].fill(0);
+    frame
+}
+
+/// The frame that `bytes` begin with, if any.
+pub(super) fn decode(bytes: &[u8], salt: u64) -> Option<Frame<'_>> {
+    let (head, rest) = bytes.split_at_checked(HEADER_BYTES)?;
+    let words: [u64; WORDS] = std::array::from_fn(|at| u64::from_le_bytes(head.as_chunks().0[at]));
+    let [
+        magic,
+        number,
+        is_edit,
+        first_edit,
+        end_edit,
+        base_index,
+        last_index,
+        length,
+        body_checksum,
+        checksum,
+    ] = words;
+    if magic != MAGIC || checksum != xxh3_64_with_seed(&head[..HEADER_BYTES - 8], salt) {
+        return None;
+    }
+    let header = Header { number, is_edit: is_edit != 0, first_edit, end_edit, base_index, last_index };
+    let body = rest.get(..length as usize).filter(|body| xxh3_64_with_seed(body, salt) == body_checksum);
+    Some(Frame { header, body })
+}
+
+/// The room that a frame takes.
+pub(super) fn frame_bytes(body_bytes: usize) -> usize {
+    (HEADER_BYTES + body_bytes).next_multiple_of(PAGE_BYTES)
+}

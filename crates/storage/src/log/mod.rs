@@ -1,0 +1,175 @@
+//! The log: what the protocol must not forget.
+//!
+//! Each save becomes one *frame*, written with one system call that returns once the frame is durable.
+//! A frame starts on a page of its own, so a write that is torn by a power cut cannot harm an earlier one.
+//!
+//! Frames go into *segments*: files whose blocks have been written before, first with zeros and later with
+//! frames that are no longer needed. Overwriting changes no metadata, so the file system has nothing to
+//! sync but the frame itself.
+//!
+//! Where a frame lies means nothing. Frames that change the blocks are *edits*, and are numbered; the newest
+//! frame says which edits are needed to put the log together again (see [`recover`]). A segment that holds
+//! none of those is reused, so a replica that saves nothing but its clock does not fill its disk.
+
+mod frame;
+mod pool;
+mod recover;
+mod segment;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use skein_protocol::{Block, Save, Stored};
+
+use self::frame::{Body, Header};
+use self::pool::Pool;
+use self::segment::{Pages, Segment};
+use crate::Error;
+
+/// A replica's log on disk.
+pub struct Log {
+    folder: PathBuf,
+    salt: u64,
+    /// The header of the newest frame.
+    newest: Header,
+    /// For each edit that recovery would need, oldest first: the index at which it left the log's end.
+    edits: VecDeque<u64>,
+    /// The segment being written, and where its next frame goes.
+    current: Segment,
+    offset: u64,
+    /// Earlier segments that hold some of `edits`.
+    filled: Vec<Segment>,
+    pool: Pool,
+    buffer: Pages,
+    health: Health,
+    written_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Health {
+    Good,
+    /// The last write found no room. The next must go to the same place, to cover what it left behind.
+    Full,
+    Poisoned,
+}
+
+impl Log {
+    /// Makes an empty log in an empty folder.
+    pub(crate) fn create(folder: &Path) -> Result<(), Error> {
+        let (salt, mut segment) = Pool::create(folder)?;
+        let Stored { hard, base, .. } = Stored::default();
+        let body = Body { hard, base, after_index: 0, blocks: Vec::<Block>::new() };
+        segment.write(0, frame::encode(&mut Pages::default(), salt, Header::default(), &body, 0))
+    }
+
+    /// Reads the log in `folder`.
+    pub(crate) fn open(folder: &Path) -> Result<(Self, Stored), Error> {
+        let (pool, mut segments) = Pool::open(folder)?;
+        let found = recover::recover(folder, pool.salt(), &mut segments)?;
+        let current = segments.swap_remove(found.segment_at);
+        let mut log = Self {
+            folder: folder.to_owned(),
+            salt: pool.salt(),
+            newest: found.newest,
+            edits: found.edits,
+            current,
+            offset: found.end_offset,
+            filled: segments,
+            pool,
+            buffer: Pages::default(),
+            health: Health::Good,
+            written_bytes: 0,
+        };
+        log.recycle();
+        Ok((log, found.stored))
+    }
+
+    /// Carries out `save`, and returns once it is durable. A crash leaves all of it or none.
+    ///
+    /// After [`Error::DiskFull`] the same save may be tried again. After any other error all saves fail.
+    pub fn save(&mut self, save: &Save) -> Result<(), Error> {
+        if self.health == Health::Poisoned {
+            let source = io::Error::other("an earlier write to the log failed");
+            return Err(Error::Io { path: self.folder.clone(), source });
+        }
+        let header = self.next_header(save);
+        let blocks = &save.blocks;
+        let payload_bytes = blocks.iter().map(|block| block.payload.len() + frame::BLOCK_OVERHEAD).sum();
+        let body = Body { hard: save.hard, base: save.base, after_index: save.after.index, blocks };
+        let frame = frame::encode(&mut self.buffer, self.salt, header, &body, payload_bytes);
+        let frame_bytes = frame.len() as u64;
+
+        // With no spare at hand the current segment grows. That is slower, but never waits for another thread.
+        if self.health == Health::Good
+            && self.offset + frame_bytes > self.current.bytes()
+            && let Some(spare) = self.pool.take()
+        {
+            self.filled.push(std::mem::replace(&mut self.current, spare));
+            self.offset = 0;
+        }
+        let written = self.current.write(self.offset, frame);
+        self.health = match written {
+            Ok(()) => Health::Good,
+            Err(Error::DiskFull { .. }) => Health::Full,
+            Err(_) => Health::Poisoned,
+        };
+        written?;
+        self.offset += frame_bytes;
+        self.written_bytes += frame_bytes;
+        self.advance(header);
+        Ok(())
+    }
+
+    /// The bytes written since the log was opened, padding included. A small save takes a whole page, so
+    /// this, and not the size of the blocks, is what tells when a checkpoint is due.
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
+    fn next_header(&self, save: &Save) -> Header {
+        let (old, reset, blocks) = (self.newest, save.reset, save.blocks.len() as u64);
+        let (base_index, after_index) = (save.base.index, save.after.index);
+        let last_index = after_index + blocks;
+        if reset {
+            assert_eq!(base_index, after_index, "a log that is reset starts at its base");
+        } else {
+            assert!(after_index <= old.last_index, "a save leaves no gap");
+            assert!(old.base_index <= base_index.min(after_index), "what was dropped stays dropped");
+            assert!(base_index <= last_index, "the base lies within the log");
+        }
+        let is_edit = reset || blocks > 0 || after_index < old.last_index;
+        let end_edit = old.end_edit + u64::from(is_edit);
+        let first_edit = if last_index == base_index {
+            end_edit
+        } else if after_index <= base_index {
+            old.end_edit
+        } else {
+            old.first_edit + self.edits.iter().take_while(|&&end| end <= base_index).count() as u64
+        };
+        Header { number: old.number + 1, is_edit, first_edit, end_edit, base_index, last_index }
+    }
+
+    /// Takes note of a frame that has become durable.
+    fn advance(&mut self, header: Header) {
+        if header.is_edit {
+            self.edits.push_back(header.last_index);
+            self.current.end_edit = header.end_edit;
+        }
+        self.edits.drain(..(header.first_edit - self.newest.first_edit) as usize);
+        self.newest = header;
+        self.recycle();
+        if self.offset > self.current.bytes() / 2 {
+            self.pool.expect_demand();
+        }
+    }
+
+    fn recycle(&mut self) {
+        let first_edit = self.newest.first_edit;
+        for segment in self.filled.extract_if(.., |segment| segment.end_edit <= first_edit) {
+            self.pool.give_back(segment);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Keeps a spare segment ready, so that a save never waits for one to be made or removed.
+//!
+//! The pool starts with one small segment, and doubles while the log outgrows it. The file `segments` lists
+//! those that exist: a segment is listed before it is used and struck off before it is removed, so a listed
+//! segment that is missing has been lost.
+
+use std::hash::{BuildHasher, RandomState};
+use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use super::segment::Segment;
+use crate::{Error, files};
+
+const LIST: &str = "segments";
+const FIRST_SEGMENT_BYTES: u64 = 256 << 10;
+const MAX_SEGMENT_BYTES: u64 = 16 << 20;
+/// Spares beyond this are removed. It is more than a checkpoint frees, so a steady load removes none.
+const MAX_SPARE_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 128 << 20 };
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct List {
+    salt: u64,
+    numbers: Vec<u64>,
+}
+
+impl List {
+    fn save(&self, folder: &Path) -> Result<(), Error> {
+        files::replace(folder, LIST, &files::seal(self))
+    }
+}
+
+/// The segments that are not in use.
+pub(super) struct Pool {
+    folder: PathBuf,
+    list: List,
+    next_number: u64,
+    next_bytes: u64,
+    spares: Vec<Segment>,
+    /// The one change to the list that is under way. It yields the segment that it made, if any.
+    chore: Option<JoinHandle<Result<Option<Segment>, Error>>>,
+    failed_at: Option<Instant>,
+}
+
+impl Pool {
+    /// Starts a pool in an empty folder. Returns the log's salt and its first segment.
+    pub fn create(folder: &Path) -> Result<(u64, Segment), Error> {
+        let segment = Segment::create(folder, 0, FIRST_SEGMENT_BYTES)?;
+        let list = List { salt: RandomState::new().hash_one(folder), numbers: vec![0] };
+        list.save(folder)?;
+        Ok((list.salt, segment))
+    }
+
+    /// Opens the pool, with all its segments handed out.
+    pub fn open(folder: &Path) -> Result<(Self, Vec<Segment>), Error> {
+        let list: List = files::read_sealed(&folder.join(LIST))?;
+        // The list that we read may be newer than the one that a power cut would leave.
+        files::sync_folder(folder)?;
+        files::remove_strays(folder, |number| list.numbers.contains(&number))?;
+        let segments: Vec<_> =
+            list.numbers.iter().map(|&number| Segment::open(folder, number)).collect::<Result<_, _>>()?;
+        let pool = Self {
+            folder: folder.to_owned(),
+            next_number: list.numbers.iter().max().map_or(0, |number| number + 1),
+            next_bytes: (FIRST_SEGMENT_BYTES << segments.len().min(16)).min(MAX_SEGMENT_BYTES),
+            list,
+            spares: Vec::new(),
+            chore: None,
+            failed_at: None,
+        };
+        Ok((pool, segments))
+    }
+
+    pub fn salt(&self) -> u64 {
+        self.list.salt
+    }
+
+    /// A spare, if one is ready.
+    pub fn take(&mut self) -> Option<Segment> {
+        self.finish_chore();
+        self.spares.pop()
+    }
+
+    /// Takes back a segment whose frames are no longer needed.
+    pub fn give_back(&mut self, segment: Segment) {
+        self.spares.push(segment);
+    }
+
+    /// Starts making a spare if there is none, or removing some if there are too many.
+    pub fn expect_demand(&mut self) {
+        self.finish_chore();
+        if self.chore.is_some() || self.failed_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_FAILURE) {
+            return;
+        }
+        self.spares.sort_unstable_by_key(Segment::bytes);
+        if self.spares.is_empty() {
+            self.grow();
+        } else if self.spares[1..].iter().map(Segment::bytes).sum::<u64>() >= MAX_SPARE_BYTES {
+            self.shrink();
+        }
+    }
+
+    /// Waits for the chore, so that a test does not depend on its speed.
+    #[cfg(test)]
+    pub fn settle(&mut self) {
+        while self.chore.is_some() {
+            thread::sleep(Duration::from_millis(1));
+            self.finish_chore();
+        }
+    }
+
+    fn grow(&mut self) {
+        let (number, bytes, mut list) = (self.next_number, self.next_bytes, self.list.clone());
+        self.next_number += 1;
+        self.start_chore(move |folder| {
+            list.numbers.push(number);
+            let made = Segment::create(folder, number, bytes).and_then(|segment| {
+                files::sync_folder(folder)?;
+                list.save(folder).map(|()| Some(segment))
+            });
+            if let Err(Error::DiskFull { .. }) = made {
+                files::remove(&Segment::path(folder, number));
+            }
+            made
+        });
+    }
+
+    /// Removes the smallest spare.
+    fn shrink(&mut self) {
+        let number = self.spares.remove(0).number();
+        self.list.numbers.retain(|&listed| listed != number);
+        let list = self.list.clone();
+        self.start_chore(move |folder| {
+            list.save(folder)?;
+            files::remove(&Segment::path(folder, number));
+            Ok(None)
+        });
+    }
+
+    fn start_chore(&mut self, chore: impl FnOnce(&Path) -> Result<Option<Segment>, Error> + Send + 'static) {
+        let folder = self.folder.clone();
+        match thread::Builder::new().name("log-pool".into()).spawn(move || chore(&folder)) {
+            Ok(thread) => self.chore = Some(thread),
+            Err(source) => self.fail(&Error::Io { path: self.folder.clone(), source }),
+        }
+    }
+
+    fn finish_chore(&mut self) {
+        let Some(thread) = self.chore.take_if(|thread| thread.is_finished()) else { return };
+        match thread.join().expect("a chore does not panic") {
+            Ok(None) => {}
+            Ok(Some(segment)) => {
+                self.list.numbers.push(segment.number());
+                self.next_bytes = (2 * self.next_bytes).min(MAX_SEGMENT_BYTES);
+                self.spares.push(segment);
+            }
+            Err(error) => self.fail(&error),
+        }
+    }
+
+    /// Nothing saved depends on a chore. If the disk is really full or broken, a save will find out.
+    fn fail(&mut self, error: &Error) {
+        if self.failed_at.replace(Instant::now()).is_none() {
+            tracing::warn!(%error, "cannot prepare the log's next segment; saves will be slower");
+        }
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        // Whoever opens the folder next must have it alone.
+        if let Some(thread) = self.chore.take() {
+            drop(thread.join());
+        }
+    }
+}

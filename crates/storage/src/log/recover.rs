@@ -1,0 +1,111 @@
+//! Puts the log together from its frames, and tells a torn tail from damage.
+//!
+//! Every page of every segment is looked at. The sound frame with the highest number is the log's end.
+//! Saves happen one at a time, so only the frame right after it can have been torn by a crash; that one was
+//! never acknowledged, and is ignored. A trace of any later frame, or the lack of any edit that the end
+//! depends on, is damage.
+//!
+//! Damage to the very last frames that leaves no such trace looks like a crash that came earlier. No disk
+//! can rule that out, which is why a restarted replica asks its peers before it takes part.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs;
+use std::path::Path;
+
+use skein_protocol::Stored;
+
+use super::frame::{self, Body, Header};
+use super::segment::{PAGE_BYTES, Segment};
+use crate::error::{At, Error};
+
+/// The state of a log that has been read.
+pub(super) struct Recovered {
+    pub stored: Stored,
+    pub newest: Header,
+    /// The index at which each needed edit left the log's end.
+    pub edits: VecDeque<u64>,
+    /// Which of the segments holds the newest frame, and where that frame ends.
+    pub segment_at: usize,
+    pub end_offset: u64,
+}
+
+/// A sound frame.
+struct Found {
+    header: Header,
+    body: Body,
+    segment_at: usize,
+    end_offset: u64,
+}
+
+/// The frames found so far.
+#[derive(Default)]
+struct Survey {
+    /// By their numbers.
+    sound: BTreeMap<u64, Found>,
+    /// The highest number in any header, whatever the state of its body.
+    highest_number: u64,
+}
+
+/// Reads the log, and tells each segment which edits it holds.
+pub(super) fn recover(folder: &Path, salt: u64, segments: &mut [Segment]) -> Result<Recovered, Error> {
+    let mut survey = Survey::default();
+    for (at, segment) in segments.iter_mut().enumerate() {
+        let path = Segment::path(folder, segment.number());
+        let bytes = fs::read(&path).at(&path)?;
+        segment.end_edit = survey.scan(&bytes, salt, at).map_err(|what| Error::corrupt(&path, what))?;
+    }
+    survey.replay().map_err(|what| Error::corrupt(folder, what))
+}
+
+impl Survey {
+    /// Collects a segment's frames. Returns a number above that of all its edits.
+    fn scan(&mut self, bytes: &[u8], salt: u64, segment_at: usize) -> Result<u64, String> {
+        let (mut offset, mut end_edit) = (0, 0);
+        while offset < bytes.len() {
+            let frame = frame::decode(&bytes[offset..], salt);
+            self.highest_number = self.highest_number.max(frame.as_ref().map_or(0, |f| f.header.number));
+            let Some((header, body)) = frame.and_then(|frame| Some((frame.header, frame.body?))) else {
+                offset += PAGE_BYTES;
+                continue;
+            };
+            offset += frame::frame_bytes(body.len());
+            if header.is_edit {
+                end_edit = end_edit.max(header.end_edit);
+            }
+            let number = header.number;
+            let body = postcard::from_bytes(body).map_err(|_| format!("frame {number} makes no sense"))?;
+            let found = Found { header, body, segment_at, end_offset: offset as u64 };
+            if self.sound.insert(number, found).is_some() {
+                return Err(format!("frame {number} is there twice"));
+            }
+        }
+        Ok(end_edit)
+    }
+
+    fn replay(self) -> Result<Recovered, String> {
+        let (_, end) = self.sound.last_key_value().ok_or("it has no sound frame")?;
+        let (newest, segment_at, end_offset) = (end.header, end.segment_at, end.end_offset);
+        if self.highest_number > newest.number + 1 {
+            return Err(format!("frame {} is lost, and was not the last", newest.number + 1));
+        }
+        let mut stored = Stored { hard: end.body.hard, base: end.body.base, blocks: Vec::new() };
+        let mut edits = VecDeque::new();
+        let needed = |found: &Found| found.header.is_edit && found.header.end_edit > newest.first_edit;
+        for Found { header, body, .. } in self.sound.into_values().filter(needed) {
+            edits.push_back(header.last_index);
+            if header.end_edit != newest.first_edit + edits.len() as u64 {
+                return Err(format!("a frame before frame {} is lost", header.number));
+            }
+            stored.blocks.truncate(body.after_index.saturating_sub(newest.base_index) as usize);
+            let dropped = newest.base_index.saturating_sub(body.after_index) as usize;
+            stored.blocks.extend(body.blocks.into_iter().skip(dropped));
+        }
+        if newest.first_edit + edits.len() as u64 != newest.end_edit {
+            return Err(format!("a frame before frame {} is lost", newest.number));
+        }
+        if newest.base_index + stored.blocks.len() as u64 != newest.last_index {
+            return Err(format!("its blocks do not end at {}", newest.last_index));
+        }
+        Ok(Recovered { stored, newest, edits, segment_at, end_offset })
+    }
+}

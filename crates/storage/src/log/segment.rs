@@ -1,0 +1,106 @@
+//! One file of the log, written past the page cache.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use crate::error::{At, Error};
+use crate::files::{self, BURST_BYTES};
+
+/// The largest physical sector in common use, and so the least that can be written without touching more.
+pub(super) const PAGE_BYTES: usize = 4096;
+
+/// A buffer that has grown past this for one large save is not kept.
+const MAX_KEPT_BUFFER_BYTES: usize = 4 << 20;
+
+#[cfg(target_os = "linux")]
+const DIRECT: Option<i32> = Some(libc::O_DIRECT | libc::O_DSYNC);
+#[cfg(not(target_os = "linux"))]
+const DIRECT: Option<i32> = None;
+
+/// Memory that is aligned as direct I/O demands.
+#[derive(Default)]
+pub(super) struct Pages(Vec<u8>);
+
+impl Pages {
+    /// Whole pages, at least `bytes` long. They hold zeros, or what was last put there.
+    pub fn get(&mut self, bytes: usize) -> &mut [u8] {
+        let bytes = bytes.next_multiple_of(PAGE_BYTES);
+        let needed = bytes + PAGE_BYTES;
+        if !(needed..=MAX_KEPT_BUFFER_BYTES.max(2 * needed)).contains(&self.0.len()) {
+            self.0 = vec![0; needed.next_power_of_two()];
+        }
+        let start = self.0.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        &mut self.0[start..start + bytes]
+    }
+}
+
+/// An open segment.
+pub(super) struct Segment {
+    number: u64,
+    path: PathBuf,
+    file: File,
+    /// Whether a write is durable when it returns. If not, a sync must follow.
+    direct: bool,
+    bytes: u64,
+    /// Every edit in the segment has a number below this.
+    pub end_edit: u64,
+}
+
+impl Segment {
+    pub fn path(folder: &Path, number: u64) -> PathBuf {
+        files::numbered(folder, number, "segment")
+    }
+
+    /// Makes a segment of zeros. Merely reserving its blocks would leave the first write to each of them
+    /// with metadata to sync.
+    pub fn create(folder: &Path, number: u64, bytes: u64) -> Result<Self, Error> {
+        let path = Self::path(folder, number);
+        File::create(&path).at(&path)?;
+        let mut segment = Self::open(folder, number)?;
+        let mut zeros = Pages::default();
+        while segment.bytes < bytes {
+            segment.write(segment.bytes, zeros.get(BURST_BYTES.min((bytes - segment.bytes) as usize)))?;
+        }
+        Ok(segment)
+    }
+
+    pub fn open(folder: &Path, number: u64) -> Result<Self, Error> {
+        let path = Self::path(folder, number);
+        let open = |flags| OpenOptions::new().write(true).custom_flags(flags).open(&path);
+        let (file, direct) = match DIRECT.map(open) {
+            Some(Ok(file)) => (file, true),
+            Some(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => return Err(error).at(&path),
+            _ => (open(0).at(&path)?, false),
+        };
+        // A killed process may have left a frame that can be read but is not durable yet.
+        file.sync_all().at(&path)?;
+        let bytes = file.metadata().at(&path)?.len();
+        Ok(Self { number, path, file, direct, bytes, end_edit: 0 })
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Sends writes to another file, and returns the one that they went to.
+    #[cfg(test)]
+    pub fn divert(&mut self, file: File) -> File {
+        std::mem::replace(&mut self.file, file)
+    }
+
+    /// Writes whole pages durably, growing the file if it must.
+    pub fn write(&mut self, offset: u64, pages: &[u8]) -> Result<(), Error> {
+        self.file.write_all_at(pages, offset).at(&self.path)?;
+        if !self.direct {
+            self.file.sync_data().at(&self.path)?;
+        }
+        self.bytes = self.bytes.max(offset + pages.len() as u64);
+        Ok(())
+    }
+}

@@ -1,0 +1,220 @@
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use proptest::prelude::*;
+use skein_protocol::{Ballot, HardState, Position};
+use tempfile::TempDir;
+
+use super::segment::PAGE_BYTES;
+use super::*;
+
+/// A log beside a model of what it should hold.
+struct Rig {
+    log: Log,
+    model: Stored,
+    folder: TempDir,
+}
+
+fn position(index: u64) -> Position {
+    Position { ballot: Ballot::default(), index }
+}
+
+impl Rig {
+    fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        Log::create(folder.path()).unwrap();
+        let (log, model) = Log::open(folder.path()).unwrap();
+        assert_eq!(model, Stored::default());
+        Self { log, model, folder }
+    }
+
+    fn last(&self) -> u64 {
+        self.model.base.index + self.model.blocks.len() as u64
+    }
+
+    fn try_save(&mut self, base: u64, after: u64, sizes: &[usize], reset: bool) -> Result<(), Error> {
+        let hard = HardState { clock: self.model.hard.clock + 1, ..HardState::default() };
+        let ballot = Ballot { round: hard.clock as u32, owner: Some(0) };
+        let block = |&size| Block { ballot, payload: vec![hard.clock as u8 | 1; size].into() };
+        let save = Save::new(hard, position(base), position(after), sizes.iter().map(block).collect(), reset);
+        self.log.save(&save)?;
+        let old_base = if reset { base } else { self.model.base.index };
+        let mut blocks = std::mem::take(&mut self.model.blocks);
+        blocks.truncate((after - old_base) as usize);
+        blocks.extend(save.blocks);
+        self.model = Stored { hard, base: save.base, blocks: blocks.split_off((base - old_base) as usize) };
+        Ok(())
+    }
+
+    fn append(&mut self, sizes: &[usize]) {
+        self.try_save(self.model.base.index, self.last(), sizes, false).unwrap();
+        self.log.pool.settle();
+    }
+
+    /// Closes the log, lets `harm` at its folder, and opens it again.
+    fn reopen(self, harm: impl FnOnce(&Path)) -> Result<Self, Error> {
+        drop(self.log);
+        harm(self.folder.path());
+        let (log, stored) = Log::open(self.folder.path())?;
+        assert_eq!(stored, self.model);
+        Ok(Self { log, ..self })
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        let sizes = fs::read_dir(self.folder.path()).unwrap().map(|entry| entry.unwrap().metadata());
+        sizes.map(|metadata| metadata.map_or(0, |metadata| metadata.len())).sum()
+    }
+}
+
+fn overwrite(folder: &Path, segment: u64, offset: usize, bytes: &[u8]) {
+    let file = File::options().write(true).open(Segment::path(folder, segment)).unwrap();
+    file.write_all_at(bytes, offset as u64).unwrap();
+}
+
+fn is_corrupt(opened: Result<Rig, Error>) -> bool {
+    matches!(opened, Err(Error::Corrupt { .. }))
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Save { cut: u64, trim: u64, sizes: Vec<usize> },
+    Reset { base: u64, sizes: Vec<usize> },
+    Reopen,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let sizes = || prop::collection::vec(prop_oneof![3 => 0..200_usize, 1 => 0..300_000_usize], 0..4);
+    let rarely = |most| prop_oneof![3 => Just(0), 1 => 0..most];
+    prop_oneof![
+        16 => (rarely(4_u64), rarely(10), sizes()).prop_map(|(cut, trim, sizes)| Step::Save { cut, trim, sizes }),
+        1 => (0..50_u64, sizes()).prop_map(|(base, sizes)| Step::Reset { base, sizes }),
+        3 => Just(Step::Reopen),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn a_reopened_log_holds_what_was_saved(steps in prop::collection::vec(step(), 0..80)) {
+        let mut rig = Rig::new();
+        for step in steps {
+            match step {
+                Step::Save { cut, trim, sizes } => {
+                    let after = rig.last().saturating_sub(cut).max(rig.model.base.index);
+                    let base = (rig.model.base.index + trim).min(after + sizes.len() as u64);
+                    rig.try_save(base, after, &sizes, false).unwrap();
+                }
+                Step::Reset { base, sizes } => rig.try_save(base, base, &sizes, true).unwrap(),
+                Step::Reopen => rig = rig.reopen(|_| ()).unwrap(),
+            }
+        }
+        rig.reopen(|_| ()).unwrap();
+    }
+}
+
+#[test]
+fn a_torn_save_is_undone_whichever_of_its_pages_arrived() {
+    for arrived in 0..0b111 {
+        let mut rig = Rig::new();
+        rig.append(&[100]);
+        let before = rig.model.clone();
+        rig.append(&[2 * PAGE_BYTES + 100]);
+        rig.model = before;
+        let tear = |folder: &Path| {
+            for page in (0..3).filter(|page| arrived & (1 << page) == 0) {
+                overwrite(folder, 0, (2 + page) * PAGE_BYTES, &[0; PAGE_BYTES]);
+            }
+        };
+        let mut rig = rig.reopen(tear).unwrap();
+        rig.append(&[7]);
+        rig.reopen(|_| ()).unwrap();
+    }
+}
+
+#[test]
+fn damage_before_the_tail_is_never_cut_off() {
+    // Frame n is on page n. Offset 8 is in its header, and 120 in its body.
+    for (page, offset) in [(1, 8), (1, 120), (2, 8), (2, 120)] {
+        let mut rig = Rig::new();
+        (0..3).for_each(|_| rig.append(&[100]));
+        assert!(is_corrupt(rig.reopen(|folder| overwrite(folder, 0, page * PAGE_BYTES + offset, &[0xfe]))));
+    }
+}
+
+#[test]
+fn damage_before_a_torn_tail_is_noticed_too() {
+    let mut rig = Rig::new();
+    (0..3).for_each(|_| rig.append(&[100]));
+    let harm =
+        |folder: &Path| (2..=3).for_each(|page| overwrite(folder, 0, page * PAGE_BYTES + 120, &[0xfe]));
+    assert!(is_corrupt(rig.reopen(harm)));
+}
+
+#[test]
+fn the_loss_of_any_file_is_noticed() {
+    for lost in 0..5 {
+        let mut rig = Rig::new();
+        (0..20).for_each(|_| rig.append(&[100_000]));
+        let remove = |folder: &Path| {
+            let mut paths: Vec<_> =
+                fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+            paths.sort();
+            assert_eq!(paths.len(), 5);
+            fs::remove_file(&paths[lost]).unwrap();
+        };
+        assert!(is_corrupt(rig.reopen(remove)));
+    }
+}
+
+#[test]
+fn a_log_that_is_trimmed_stops_growing() {
+    let mut rig = Rig::new();
+    for _ in 0..400 {
+        rig.try_save(rig.last().saturating_sub(4), rig.last(), &[50_000], false).unwrap();
+        rig.log.pool.settle();
+    }
+    assert!(rig.disk_bytes() < 4 << 20);
+    rig.reopen(|_| ()).unwrap();
+}
+
+#[test]
+fn saves_of_the_clock_alone_take_no_lasting_room() {
+    let mut rig = Rig::new();
+    rig.append(&[100]);
+    (0..1100).for_each(|_| rig.append(&[]));
+    assert!(rig.disk_bytes() < 4 << 20);
+    rig.reopen(|_| ()).unwrap();
+}
+
+#[test]
+fn a_log_that_was_once_long_gives_its_room_back() {
+    let mut rig = Rig::new();
+    (0..40).for_each(|_| rig.append(&[1 << 20]));
+    for _ in 0..40 {
+        rig.try_save(rig.last(), rig.last(), &[1 << 20], false).unwrap();
+        rig.log.pool.settle();
+    }
+    assert!(rig.disk_bytes() < 34 << 20, "{}", rig.disk_bytes());
+    rig.reopen(|_| ()).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_save_that_found_the_disk_full_can_be_repeated() {
+    let mut rig = Rig::new();
+    let real = rig.log.current.divert(File::options().write(true).open("/dev/full").unwrap());
+    assert!(matches!(rig.try_save(0, 0, &[100], false), Err(Error::DiskFull { .. })));
+    rig.log.current.divert(real);
+    rig.append(&[100]);
+    rig.reopen(|_| ()).unwrap();
+}
+
+#[test]
+fn any_other_failure_is_final() {
+    let mut rig = Rig::new();
+    let real = rig.log.current.divert(File::open("/dev/null").unwrap());
+    assert!(matches!(rig.try_save(0, 0, &[100], false), Err(Error::Io { .. })));
+    rig.log.current.divert(real);
+    assert!(matches!(rig.try_save(0, 0, &[100], false), Err(Error::Io { .. })));
+}

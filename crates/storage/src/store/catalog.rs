@@ -1,0 +1,197 @@
+//! Who may change the layout, and when.
+//!
+//! Three locks, taken in this order, so that nobody on a booking's path waits for a disk:
+//!
+//! - `editing` is held across the saving of a layout, by background threads and by an install;
+//! - `work` guards the queue of checkpoints, and is held for moments;
+//! - `layout` is held by readers, just long enough to clone a pointer.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex, RwLock};
+use skein_data::Space;
+use skein_protocol::Checkpoint;
+
+use super::layout::Layout;
+use super::memory::{Frozen, Memory};
+use super::run::Run;
+use crate::Error;
+
+const MAX_PENDING_CHECKPOINTS: usize = 2;
+
+/// Is told of each durable checkpoint, and of the error that stops the store.
+pub(crate) type Listener = Box<dyn Fn(Result<u64, Error>) + Send + Sync>;
+
+/// A checkpoint that is not durable yet.
+pub(super) struct Pending {
+    pub checkpoint: Checkpoint,
+    pub rows: Frozen,
+}
+
+pub(super) struct Catalog {
+    folder: PathBuf,
+    listener: Listener,
+    editing: Mutex<()>,
+    work: Mutex<Work>,
+    changed: Condvar,
+    layout: RwLock<Arc<Layout>>,
+}
+
+#[derive(Default)]
+struct Work {
+    /// Oldest first. Each stays until it is durable.
+    pending: VecDeque<Arc<Pending>>,
+    /// The ids of merges that have ended, for the flusher to collect.
+    ended_merges: Vec<u64>,
+    stopped: bool,
+}
+
+/// What the flusher should do next.
+pub(super) enum Task {
+    Flush(Arc<Pending>),
+    Collect(u64),
+    Stop,
+}
+
+impl Catalog {
+    pub fn new(folder: &Path, layout: Layout, listener: Listener) -> Self {
+        Self {
+            folder: folder.to_owned(),
+            listener,
+            editing: Mutex::default(),
+            work: Mutex::default(),
+            changed: Condvar::new(),
+            layout: RwLock::new(Arc::new(layout)),
+        }
+    }
+
+    /// The saved layout.
+    pub fn layout(&self) -> Arc<Layout> {
+        self.layout.read().clone()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.work.lock().has_room()
+    }
+
+    pub fn wait_for_room(&self) {
+        self.changed.wait_while(&mut self.work.lock(), |work| !work.has_room());
+    }
+
+    pub fn enqueue(&self, checkpoint: Checkpoint, rows: Frozen) {
+        self.update(|work| work.pending.push_back(Arc::new(Pending { checkpoint, rows })));
+    }
+
+    pub fn end_merge(&self, id: u64) {
+        self.update(|work| work.ended_merges.push(id));
+    }
+
+    /// Sleeps until there is something to do.
+    pub fn next_task(&self, may_flush: bool) -> Task {
+        let mut work = self.work.lock();
+        loop {
+            if work.stopped {
+                return Task::Stop;
+            } else if let Some(id) = work.ended_merges.pop() {
+                return Task::Collect(id);
+            } else if let Some(pending) = work.pending.front().filter(|_| may_flush) {
+                return Task::Flush(pending.clone());
+            }
+            self.changed.wait(&mut work);
+        }
+    }
+
+    /// Sleeps for `pause`, or until the store stops.
+    pub fn pause(&self, pause: Duration) {
+        self.changed.wait_while_for(&mut self.work.lock(), |work| !work.stopped, pause);
+    }
+
+    pub fn stopped(&self) -> bool {
+        self.work.lock().stopped
+    }
+
+    pub fn stop(&self) {
+        self.update(|work| work.stopped = true);
+    }
+
+    /// Stops the store, and says why.
+    pub fn fail(&self, error: Error) {
+        tracing::error!(%error, "the store has stopped saving");
+        self.stop();
+        (self.listener)(Err(error));
+    }
+
+    /// Makes a checkpoint durable, given the runs that hold its rows, unless an install has dropped it.
+    pub fn commit_flush(
+        &self,
+        pending: &Arc<Pending>,
+        runs: Vec<(Space, Run)>,
+        memory: &Memory,
+    ) -> Result<(), Error> {
+        let _editing = self.editing.lock();
+        if !self.work.lock().pending.front().is_some_and(|front| Arc::ptr_eq(front, pending)) {
+            return Ok(());
+        }
+        let mut layout = Layout::clone(&self.layout());
+        layout.checkpoint = pending.checkpoint.clone();
+        for (space, run) in runs {
+            layout.runs_mut(space).insert(0, run);
+        }
+        self.publish(layout)?;
+        memory.retire();
+        self.update(|work| drop(work.pending.pop_front()));
+        (self.listener)(Ok(pending.checkpoint.position.index));
+        Ok(())
+    }
+
+    /// Saves the layout as `edit` leaves it, if that returns true. Returns the same.
+    pub fn commit_edit(&self, edit: impl FnOnce(&mut Layout) -> bool) -> Result<bool, Error> {
+        let _editing = self.editing.lock();
+        let mut layout = Layout::clone(&self.layout());
+        if !edit(&mut layout) {
+            return Ok(false);
+        }
+        self.publish(layout).map(|()| true)
+    }
+
+    /// Replaces the whole store.
+    pub fn install(&self, layout: Layout, memory: &Memory) -> Result<(), Error> {
+        let _editing = self.editing.lock();
+        self.publish(layout)?;
+        memory.clear();
+        self.update(|work| work.pending.clear());
+        Ok(())
+    }
+
+    /// Saves `layout`, and then shows it to readers.
+    fn publish(&self, layout: Layout) -> Result<(), Error> {
+        let saved = layout.save(&self.folder);
+        match saved {
+            Ok(()) => self.layout().tables().for_each(|table| table.set_listed(false)),
+            Err(Error::DiskFull { .. }) => return saved,
+            // The disk may hold either layout, so the tables of both must stay.
+            Err(_) => self.stop(),
+        }
+        layout.tables().for_each(|table| table.set_listed(true));
+        saved?;
+        let old = mem::replace(&mut *self.layout.write(), Arc::new(layout));
+        // Frees filters, which readers should not wait for.
+        drop(old);
+        Ok(())
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Work)) {
+        change(&mut self.work.lock());
+        self.changed.notify_all();
+    }
+}
+
+impl Work {
+    fn has_room(&self) -> bool {
+        self.stopped || self.pending.len() < MAX_PENDING_CHECKPOINTS
+    }
+}

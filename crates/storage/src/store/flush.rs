@@ -1,0 +1,138 @@
+//! The store's one standing worker. It writes checkpoints to disk, and starts a thread for each merge.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use skein_data::{Space, slot_of};
+
+use super::catalog::{Pending, Task};
+use super::layout::SPACES;
+use super::merge::Merge;
+use super::run::{Run, RunWriter};
+use super::{Store, encoding, policy};
+use crate::error::{At, Error};
+
+/// A merge of old runs takes minutes, and must not hold up those of new ones.
+const MAX_MERGES_PER_SPACE: usize = 3;
+/// With this many runs in a space, flushes wait for merges, so that reads cannot slow down without end.
+const MAX_RUNS: usize = 48;
+const PAUSE_WHEN_FULL: Duration = Duration::from_millis(500);
+
+struct Flusher<'a> {
+    store: &'a Arc<Store>,
+    merges: Vec<Merging>,
+    /// Whether the last flush found the disk full.
+    disk_full: bool,
+}
+
+/// A merge under way.
+struct Merging {
+    id: u64,
+    space: Space,
+    /// The ids of its inputs and its output.
+    runs: Vec<u64>,
+    thread: JoinHandle<Result<(), Error>>,
+}
+
+/// Works until the store stops.
+pub(super) fn run(store: &Arc<Store>) {
+    let mut flusher = Flusher { store, merges: Vec::new(), disk_full: false };
+    if let Err(error) = flusher.work() {
+        store.catalog.fail(error);
+    }
+    for merge in flusher.merges {
+        if let Ok(Err(error @ (Error::Corrupt { .. } | Error::Io { .. }))) = merge.thread.join() {
+            store.catalog.fail(error);
+        }
+    }
+}
+
+impl Flusher<'_> {
+    fn work(&mut self) -> Result<(), Error> {
+        self.start_merges()?;
+        loop {
+            let outcome = match self.store.catalog.next_task(!self.swamped()) {
+                Task::Stop => return Ok(()),
+                Task::Flush(pending) => self.flush(&pending),
+                Task::Collect(id) => self.collect(id),
+            };
+            match outcome {
+                Ok(()) => self.start_merges()?,
+                // A flush stays in the queue. A merge is planned anew after the next flush.
+                Err(error @ Error::DiskFull { .. }) => {
+                    if !std::mem::replace(&mut self.disk_full, true) {
+                        tracing::error!(%error, "the store cannot save, and will keep trying");
+                    }
+                    self.store.catalog.pause(PAUSE_WHEN_FULL);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn swamped(&self) -> bool {
+        let layout = self.store.catalog.layout();
+        self.merges.iter().any(|merge| layout.runs(merge.space).len() >= MAX_RUNS)
+    }
+
+    fn flush(&mut self, pending: &Arc<Pending>) -> Result<(), Error> {
+        let runs = self.write_runs(pending)?;
+        self.store.catalog.commit_flush(pending, runs, &self.store.memory)?;
+        if std::mem::take(&mut self.disk_full) {
+            tracing::info!("the store has room on its disk again");
+        }
+        Ok(())
+    }
+
+    fn write_runs(&self, pending: &Pending) -> Result<Vec<(Space, Run)>, Error> {
+        let rows = pending.rows.iter().flat_map(|rows| rows.iter());
+        let mut rows: Vec<_> = rows.map(|row| (row.space, slot_of(row.name), row.name, row.value)).collect();
+        rows.sort_unstable_by_key(|&(space, slot, name, _)| (space, slot, name));
+        let mut runs = Vec::new();
+        for rows in rows.chunk_by(|a, b| a.0 == b.0) {
+            let space = rows[0].0;
+            let mut writer = RunWriter::new(&self.store.shelf, space);
+            for &(_, slot, name, value) in rows {
+                writer.add(encoding::table_key(slot, name)[..].into(), value.into())?;
+            }
+            writer.finish_table()?;
+            runs.push((space, writer.run));
+        }
+        Ok(runs)
+    }
+
+    fn collect(&mut self, id: u64) -> Result<(), Error> {
+        let at =
+            self.merges.iter().position(|merge| merge.id == id).expect("only a merge that began can end");
+        self.merges.swap_remove(at).thread.join().expect("a merge does not panic")
+    }
+
+    fn start_merges(&mut self) -> Result<(), Error> {
+        let layout = self.store.catalog.layout();
+        for space in SPACES {
+            if self.merges.iter().filter(|merge| merge.space == space).count() >= MAX_MERGES_PER_SPACE {
+                continue;
+            }
+            let runs = layout.runs(space);
+            let busy = |run: &Run| self.merges.iter().any(|merge| merge.runs.contains(&run.id));
+            let floor_ms = layout.checkpoint.token_floor_ms;
+            let shapes: Vec<_> = runs.iter().map(|run| policy::Shape::of(run, busy(run), floor_ms)).collect();
+            if let Some(chosen) = policy::choose(&shapes) {
+                self.start(space, Merge::new(&layout, space, chosen))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, space: Space, merge: Merge) -> Result<(), Error> {
+        let (id, runs, store) = (merge.id(), merge.run_ids(), self.store.clone());
+        let thread = thread::Builder::new().name("store-merge".into()).spawn(move || {
+            let outcome = merge.run(&store);
+            store.catalog.end_merge(id);
+            outcome
+        });
+        self.merges.push(Merging { id, space, runs, thread: thread.at(self.store.shelf.folder())? });
+        Ok(())
+    }
+}

@@ -1,0 +1,151 @@
+//! The store's upper floor: rows that are not on disk yet, and rows that were read from it lately.
+//!
+//! Keys are spread over stripes, each behind a lock of its own that is held for one lookup at a time.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::mem;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use skein_data::{Key, Record};
+
+use super::encoding;
+use super::rows::{Hashed, Rows};
+
+const STRIPES: usize = 32;
+/// A larger cache of rows would no longer fit in the processor's, and slow every lookup that misses it.
+const MAX_CACHE_BYTES: u64 = 8 << 20;
+
+/// The writes between two checkpoints: one map from each stripe.
+pub(super) type Frozen = Vec<Arc<Rows>>;
+
+pub(super) struct Memory {
+    stripes: Box<[Stripe]>,
+    /// Seeded at random, because clients choose the keys.
+    hasher: foldhash::quality::RandomState,
+    generation_bytes: usize,
+}
+
+/// Aligned so that two stripes' locks share no cache line.
+#[derive(Default)]
+#[repr(align(128))]
+struct Stripe(Mutex<Layers>);
+
+#[derive(Default)]
+struct Layers {
+    /// Written since the last checkpoint.
+    active: Rows,
+    /// On their way to the disk, newest first.
+    frozen: VecDeque<Arc<Rows>>,
+    /// The cache, absent keys included. When `young` is full it becomes `old`, and `old` is forgotten; a row
+    /// that is found in `old` is copied to `young`. Neither holds a key that `active` or `frozen` holds.
+    young: Rows,
+    old: Rows,
+    /// Counts the times that written rows have left memory.
+    departures: u64,
+}
+
+/// A key that was not in memory.
+pub(super) struct Miss<'a> {
+    key: Hashed<'a>,
+    stripe: &'a Stripe,
+    departures: u64,
+}
+
+impl Memory {
+    pub fn new(cache_bytes: u64) -> Self {
+        Self {
+            stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
+            hasher: foldhash::quality::RandomState::default(),
+            generation_bytes: cache_bytes.min(MAX_CACHE_BYTES) as usize / STRIPES / 2,
+        }
+    }
+
+    /// Shows the key's encoded record to `read`, if it is in memory.
+    pub fn get<'a, T>(&'a self, key: &'a Key, read: impl FnOnce(&[u8]) -> T) -> Result<T, Miss<'a>> {
+        let (key, stripe) = self.locate(key);
+        let layers = &mut *stripe.0.lock();
+        if let Some(value) = layers.young.get(key).or_else(|| layers.written(key)) {
+            return Ok(read(value));
+        }
+        let Some(value) = layers.old.get(key) else {
+            return Err(Miss { key, stripe, departures: layers.departures });
+        };
+        if layers.young.bytes() + value.len() <= self.generation_bytes {
+            layers.young.put(key, |buffer| buffer.extend_from_slice(value));
+        }
+        Ok(read(value))
+    }
+
+    /// Caches what the disk held for a key, unless the key may have been written since it was missed.
+    pub fn fill(&self, miss: Miss<'_>, value: &[u8]) {
+        if value.len() > self.generation_bytes {
+            return;
+        }
+        let layers = &mut *miss.stripe.0.lock();
+        if layers.departures != miss.departures || layers.written(miss.key).is_some() {
+            return;
+        }
+        if layers.young.bytes() + value.len() > self.generation_bytes {
+            mem::swap(&mut layers.young, &mut layers.old);
+            layers.young.clear();
+        }
+        layers.young.put(miss.key, |buffer| buffer.extend_from_slice(value));
+    }
+
+    /// Sets or removes a key. Returns the memory that this took.
+    pub fn put(&self, key: &Key, record: Option<&Record>) -> usize {
+        let (key, stripe) = self.locate(key);
+        let layers = &mut *stripe.0.lock();
+        layers.young.remove(key);
+        layers.old.remove(key);
+        let before = layers.active.bytes();
+        layers.active.put(key, |buffer| {
+            if let Some(record) = record {
+                encoding::encode_record(record, buffer);
+            }
+        });
+        layers.active.bytes() - before
+    }
+
+    /// Sets the active rows aside. They stay readable until they are [`retire`](Self::retire)d.
+    pub fn freeze(&self) -> Frozen {
+        let freeze = |stripe: &Stripe| {
+            let layers = &mut *stripe.0.lock();
+            let next = Rows::sized_like(&layers.active);
+            let rows = Arc::new(mem::replace(&mut layers.active, next));
+            layers.frozen.push_front(rows.clone());
+            rows
+        };
+        self.stripes.iter().map(freeze).collect()
+    }
+
+    /// Lets go of the oldest frozen rows, which readers must by now be able to find on disk.
+    pub fn retire(&self) {
+        for stripe in &self.stripes {
+            let layers = &mut *stripe.0.lock();
+            layers.frozen.pop_back();
+            layers.departures += 1;
+        }
+    }
+
+    /// Forgets everything.
+    pub fn clear(&self) {
+        for stripe in &self.stripes {
+            let layers = &mut *stripe.0.lock();
+            *layers = Layers { departures: layers.departures + 1, ..Layers::default() };
+        }
+    }
+
+    fn locate<'a>(&'a self, key: &'a Key) -> (Hashed<'a>, &'a Stripe) {
+        let hash = self.hasher.hash_one(key);
+        (Hashed { key, hash: hash as u32 }, &self.stripes[(hash >> 32) as usize % STRIPES])
+    }
+}
+
+impl Layers {
+    fn written(&self, key: Hashed<'_>) -> Option<&[u8]> {
+        self.active.get(key).or_else(|| self.frozen.iter().find_map(|rows| rows.get(key)))
+    }
+}

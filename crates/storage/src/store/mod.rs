@@ -1,0 +1,170 @@
+//! The store: a shard's keys and values, as a log-structured merge tree without a log.
+//!
+//! ```text
+//!  write ──▶ memory: active rows ──checkpoint──▶ frozen rows ──flush──▶ disk: a new run ──merge──▶ older runs
+//!  get   ──▶ active rows, frozen rows, cached rows, then each run from the newest to the oldest
+//! ```
+//!
+//! A *table* is an immutable sorted file with its own index, Bloom filter and checksums; tables and their
+//! block cache are the `lsm-tree` crate's. A *run* is a sequence of tables that do not overlap. The *layout*
+//! lists the runs and the checkpoint that they add up to. It is the only thing that is ever replaced, so a
+//! checkpoint, a merge and the arrival of a snapshot are all atomic in the same way, and a reader never
+//! waits for any of them.
+
+mod catalog;
+mod encoding;
+mod flush;
+mod layout;
+mod memory;
+mod merge;
+mod policy;
+mod rows;
+mod run;
+mod snapshot;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use skein_data::{Key, Record, Write};
+use skein_protocol::Checkpoint;
+
+use self::catalog::{Catalog, Listener};
+use self::layout::Layout;
+use self::memory::Memory;
+pub use self::snapshot::Staged;
+use self::table::Shelf;
+use crate::error::{At, Error};
+
+/// The part of the memory budget, as a divisor, that goes to cached rows. They serve repeated lookups;
+/// for the rest, blocks hold more records in a byte.
+const ROW_CACHE_SHARE: u64 = 16;
+
+/// What the readers, the writer and the background threads share.
+struct Store {
+    memory: Memory,
+    catalog: Catalog,
+    shelf: Arc<Shelf>,
+}
+
+/// Makes an empty store in an empty folder.
+pub(crate) fn create(folder: &Path) -> Result<(), Error> {
+    Layout::default().save(folder)
+}
+
+/// Opens the store in `folder` at its last checkpoint.
+pub(crate) fn open(
+    folder: &Path,
+    memory_bytes: u64,
+    listener: Listener,
+) -> Result<(Reader, Writer, Checkpoint), Error> {
+    let row_cache_bytes = memory_bytes / ROW_CACHE_SHARE;
+    let shelf = Shelf::new(folder, memory_bytes - row_cache_bytes)?;
+    let layout = Layout::load(&shelf)?;
+    let checkpoint = layout.checkpoint.clone();
+    let catalog = Catalog::new(folder, layout, listener);
+    let store = Arc::new(Store { memory: Memory::new(row_cache_bytes), catalog, shelf });
+    let flusher = thread::Builder::new().name("store-flush".into());
+    let flusher = flusher.spawn({
+        let store = store.clone();
+        move || flush::run(&store)
+    });
+    let writer = Writer { store: store.clone(), flusher: Some(flusher.at(folder)?), dirty_bytes: 0 };
+    Ok((Reader { store }, writer, checkpoint))
+}
+
+/// Reads the store, from any thread.
+#[derive(Clone)]
+pub struct Reader {
+    store: Arc<Store>,
+}
+
+impl Reader {
+    /// The record under `key`, as of every [`Writer::write`] that has returned.
+    ///
+    /// A token from before a durable checkpoint's floor may or may not still be found.
+    pub fn get(&self, key: &Key) -> Result<Option<Record>, Error> {
+        let Store { memory, catalog, shelf } = &*self.store;
+        let decode = |value: &[u8]| encoding::decode_record(value, shelf.folder());
+        let miss = match memory.get(key, decode) {
+            Ok(found) => return found,
+            Err(miss) => miss,
+        };
+        let value = catalog.layout().get(key)?;
+        let value = value.as_deref().unwrap_or(encoding::ABSENT);
+        memory.fill(miss, value);
+        decode(value)
+    }
+
+    /// Whether [`get`](Self::get) would answer without touching a file. It is a hint: a `get` usually makes
+    /// it true for a while, but not for a value that is too large to cache.
+    pub fn cached(&self, key: &Key) -> bool {
+        let Err(miss) = self.store.memory.get(key, |_| ()) else { return true };
+        let absent = self.store.catalog.layout().surely_lacks(key);
+        if absent {
+            self.store.memory.fill(miss, encoding::ABSENT);
+        }
+        absent
+    }
+
+    /// The size of the store's tables.
+    pub fn disk_bytes(&self) -> u64 {
+        self.store.catalog.layout().tables().map(|table| table.bytes()).sum()
+    }
+}
+
+/// Changes the store. Dropping it gives up whatever is not durable yet, as a crash would.
+pub struct Writer {
+    store: Arc<Store>,
+    flusher: Option<JoinHandle<()>>,
+    dirty_bytes: u64,
+}
+
+impl Writer {
+    /// Makes the changes in memory. A concurrent reader may see some before the others.
+    pub fn write(&mut self, writes: Vec<Write>) {
+        for (key, record) in &writes {
+            self.dirty_bytes += self.store.memory.put(key, record.as_ref()) as u64;
+        }
+    }
+
+    /// The memory taken by the writes since the last checkpoint. Only a checkpoint frees it.
+    pub fn dirty_bytes(&self) -> u64 {
+        self.dirty_bytes
+    }
+
+    /// Starts saving all writes so far together with `checkpoint`, atomically.
+    ///
+    /// Returns at once, unless two earlier checkpoints are still being saved.
+    pub fn checkpoint(&mut self, checkpoint: Checkpoint) {
+        self.store.catalog.wait_for_room();
+        self.store.catalog.enqueue(checkpoint, self.store.memory.freeze());
+        self.dirty_bytes = 0;
+    }
+
+    /// Whether [`checkpoint`](Self::checkpoint) would return at once.
+    pub fn can_checkpoint(&self) -> bool {
+        self.store.catalog.has_room()
+    }
+
+    /// Replaces everything with a snapshot, durably. Checkpoints that were still being saved are dropped,
+    /// and not reported. Until this returns, readers may see the old store for some keys and the new for
+    /// others. After [`Error::DiskFull`] nothing has changed.
+    pub fn install(&mut self, staged: Staged) -> Result<(), Error> {
+        self.store.catalog.install(staged.into_layout(&self.store.shelf), &self.store.memory)?;
+        self.dirty_bytes = 0;
+        Ok(())
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.store.catalog.stop();
+        if let Some(flusher) = self.flusher.take() {
+            drop(flusher.join());
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! A hash map from keys to encoded records, in two allocations however many it holds.
+//!
+//! Copying rows into one buffer costs less than allocating for each, frees them all at once, makes their
+//! size exact, and keeps no network buffer alive through a slice of it.
+
+use hashbrown::HashTable;
+use skein_data::{Key, Space};
+
+/// A row begins with its space, its name's length and its value's length.
+const HEAD_BYTES: usize = 1 + 4 + 4;
+
+/// A key with its hash.
+#[derive(Clone, Copy)]
+pub(super) struct Hashed<'a> {
+    pub key: &'a Key,
+    pub hash: u32,
+}
+
+/// A key and its encoded record.
+pub(super) struct Row<'a> {
+    pub space: Space,
+    pub name: &'a [u8],
+    pub value: &'a [u8],
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    hash: u32,
+    offset: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Rows {
+    index: HashTable<Entry>,
+    /// Rows are only appended. One that is replaced or removed stays, unindexed.
+    buffer: Vec<u8>,
+}
+
+impl Rows {
+    /// An empty map with room for as much as `other` holds.
+    pub fn sized_like(other: &Self) -> Self {
+        Self {
+            index: HashTable::with_capacity(other.index.len()),
+            buffer: Vec::with_capacity(other.buffer.len()),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        // The index is, on average, two thirds full.
+        self.buffer.len() + self.index.len() * (size_of::<Entry>() + 1) * 3 / 2
+    }
+
+    pub fn get(&self, key: Hashed<'_>) -> Option<&[u8]> {
+        let entry = self.index.find(widen(key.hash), |entry| entry.is(key, &self.buffer))?;
+        Some(entry.row(&self.buffer).value)
+    }
+
+    /// Sets `key` to whatever `encode` appends to the buffer that it is given.
+    pub fn put(&mut self, key: Hashed<'_>, encode: impl FnOnce(&mut Vec<u8>)) {
+        let Self { index, buffer } = self;
+        let start = buffer.len();
+        buffer.push((key.key.space == Space::Token).into());
+        buffer.extend_from_slice(&(key.key.name.len() as u32).to_le_bytes());
+        buffer.extend_from_slice(&[0; 4]);
+        buffer.extend_from_slice(&key.key.name);
+        let value_start = buffer.len();
+        encode(buffer);
+        let value_bytes = (buffer.len() - value_start) as u32;
+        buffer[start + 5..start + HEAD_BYTES].copy_from_slice(&value_bytes.to_le_bytes());
+
+        let offset = u32::try_from(start).expect("a checkpoint comes long before 4 GiB of rows");
+        index
+            .entry(widen(key.hash), |entry| entry.is(key, buffer), |entry| widen(entry.hash))
+            .insert(Entry { hash: key.hash, offset });
+    }
+
+    pub fn remove(&mut self, key: Hashed<'_>) {
+        if let Ok(entry) = self.index.find_entry(widen(key.hash), |entry| entry.is(key, &self.buffer)) {
+            entry.remove();
+        }
+    }
+
+    /// Forgets every row, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.index.clear();
+        self.buffer.clear();
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
+        self.index.iter().map(|entry| entry.row(&self.buffer))
+    }
+}
+
+impl Entry {
+    fn row(self, buffer: &[u8]) -> Row<'_> {
+        let (head, rest) = buffer[self.offset as usize..].split_at(HEAD_BYTES);
+        let length =
+            |at: usize| u32::from_le_bytes([head[at], head[at + 1], head[at + 2], head[at + 3]]) as usize;
+        let (name, rest) = rest.split_at(length(1));
+        Row { space: if head[0] == 0 { Space::Data } else { Space::Token }, name, value: &rest[..length(5)] }
+    }
+
+    fn is(self, key: Hashed<'_>, buffer: &[u8]) -> bool {
+        self.hash == key.hash && {
+            let row = self.row(buffer);
+            row.space == key.key.space && row.name == key.key.name
+        }
+    }
+}
+
+/// The table takes its bucket from a hash's lowest bits and its tag from the highest.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}

@@ -1,0 +1,139 @@
+//! Snapshots: a copy of the store at a checkpoint, for a replica that the log can no longer bring up to date.
+//!
+//! ```text
+//! magic | format | the listing's length | the listing, with its checksum | each table's file, as it is
+//! ```
+//!
+//! The listing has each file's size and checksum. Both ends check them: the sender learns that its disk is
+//! damaged, and the receiver that the transfer was. Received files go straight into the store's folder, where
+//! they are strays until one replacement of the layout makes them the store.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use skein_protocol::Checkpoint;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::Reader;
+use super::layout::Layout;
+use super::table::{Facts, Shelf, Table};
+use crate::data_dir::FORMAT;
+use crate::error::{At, Error};
+use crate::files::{self, BURST_BYTES};
+
+const MAGIC: [u8; 8] = *b"skeinsnp";
+const MAX_LISTING_BYTES: u64 = 1 << 30;
+
+/// A snapshot that has arrived whole. Dropping it removes its files.
+pub struct Staged {
+    layout: Layout,
+    shelf: Arc<Shelf>,
+}
+
+impl Staged {
+    /// The checkpoint that the snapshot stands for.
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.layout.checkpoint
+    }
+
+    pub(super) fn into_layout(self, shelf: &Arc<Shelf>) -> Layout {
+        assert!(Arc::ptr_eq(&self.shelf, shelf), "a snapshot is installed in the store that staged it");
+        self.layout
+    }
+}
+
+impl Reader {
+    /// Sends the store as of its last durable checkpoint, which it returns, at no more than `bytes_per_s`.
+    /// Writes and merges go on meanwhile.
+    pub fn export(&self, mut sink: impl Write, bytes_per_s: u64) -> Result<Checkpoint, Error> {
+        let layout = self.store.catalog.layout();
+        let listing = files::seal(&layout.listing());
+        let head = [&MAGIC[..], &FORMAT.to_le_bytes(), &(listing.len() as u64).to_le_bytes(), &listing];
+        sink.write_all(&head.concat()).map_err(Error::Transfer)?;
+
+        // Each table is let go once it is sent, so that one that has been merged away can be removed.
+        let (checkpoint, tables) = (layout.checkpoint.clone(), layout.tables().cloned().collect::<Vec<_>>());
+        drop(layout);
+        let mut due = Instant::now();
+        for table in tables {
+            let path = &table.file.path;
+            let mut file = File::open(path).at(path)?;
+            let send = |chunk: &[u8]| {
+                thread::sleep(due.saturating_duration_since(Instant::now()));
+                due =
+                    Instant::now() + Duration::from_secs_f64(chunk.len() as f64 / bytes_per_s.max(1) as f64);
+                sink.write_all(chunk).map_err(Error::Transfer)
+            };
+            if !copy(table.facts, |chunk| file.read_exact(chunk).at(path), send)? {
+                return Err(Error::corrupt(path, "its checksum is wrong"));
+            }
+        }
+        sink.flush().map_err(Error::Transfer)?;
+        Ok(checkpoint)
+    }
+
+    /// Receives a snapshot beside the live store, for [`Writer::install`](super::Writer::install). Reads
+    /// nothing past the snapshot's end.
+    pub fn stage(&self, mut source: impl Read) -> Result<Staged, Error> {
+        let shelf = self.store.shelf.clone();
+        let listing = read_listing(&mut source).map_err(Error::Transfer)?;
+        let listing =
+            files::unseal(&listing).ok_or_else(|| Error::Transfer(garbled("its listing is garbled")))?;
+        let layout = Layout::from_listing(listing, |_, facts| {
+            let table = shelf.new_file();
+            let path = &table.path;
+            let mut file = File::create_new(path).at(path)?;
+            let receive = |chunk: &mut [u8]| source.read_exact(chunk).map_err(Error::Transfer);
+            if !copy(facts, receive, |chunk| file.write_all(chunk).and_then(|()| file.sync_data()).at(path))?
+            {
+                return Err(Error::Transfer(garbled("a table is garbled")));
+            }
+            Table::open(table, facts)
+        })?;
+        files::sync_folder(shelf.folder())?;
+        Ok(Staged { layout, shelf })
+    }
+}
+
+fn read_listing(source: &mut impl Read) -> io::Result<Vec<u8>> {
+    if read_array(source)? != MAGIC || read_array(source)? != FORMAT.to_le_bytes() {
+        return Err(garbled("it is not in this version's format; run the same version on every node"));
+    }
+    let bytes = u64::from_le_bytes(read_array(source)?);
+    if bytes > MAX_LISTING_BYTES {
+        return Err(garbled("its listing is too long"));
+    }
+    let mut listing = Vec::new();
+    source.take(bytes).read_to_end(&mut listing)?;
+    Ok(listing)
+}
+
+fn read_array<const N: usize>(source: &mut impl Read) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    source.read_exact(&mut bytes).map(|()| bytes)
+}
+
+/// Moves a table's file a chunk at a time. Returns whether its checksum was right.
+fn copy(
+    facts: Facts,
+    mut read: impl FnMut(&mut [u8]) -> Result<(), Error>,
+    mut write: impl FnMut(&[u8]) -> Result<(), Error>,
+) -> Result<bool, Error> {
+    let mut buffer = vec![0; facts.bytes.min(BURST_BYTES as u64) as usize];
+    let (mut left_bytes, mut hasher) = (facts.bytes, Xxh3Default::new());
+    while left_bytes > 0 {
+        let chunk = &mut buffer[..left_bytes.min(BURST_BYTES as u64) as usize];
+        read(chunk)?;
+        hasher.update(chunk);
+        write(chunk)?;
+        left_bytes -= chunk.len() as u64;
+    }
+    Ok(hasher.digest128() == facts.checksum)
+}
+
+fn garbled(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
