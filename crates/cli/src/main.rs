@@ -1,5 +1,7 @@
 //! The `skein` command. Each subcommand has a file of its own, with its arguments and its printing.
 
+mod bench;
+mod demo;
 mod down;
 mod fault;
 mod interrupt;
@@ -20,6 +22,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "skein", version)]
 enum Command {
+    /// Start a cluster, sell tickets, kill a leader, audit, write a report, and clean up
+    Demo(demo::Args),
     /// Run a cluster on this machine, one process for each node
     Up(up::Args),
     /// Stop a cluster on this machine, keeping its data
@@ -30,12 +34,16 @@ enum Command {
     Fault(fault::Args),
     /// Let a recovering replica go on without peers that are gone for good (can lose data)
     Vouch(vouch::Args),
+    /// Run the booking workload against a cluster, and audit it
+    Bench(bench::Args),
 }
 
 fn main() -> ExitCode {
     let command = Command::parse();
     raise_open_files_limit();
     let result = match command {
+        Command::Demo(args) => demo::run(args),
+        Command::Bench(args) => bench::run(args),
         Command::Up(args) => up::run(args),
         Command::Down(args) => down::run(args),
         Command::Status(args) => status::run(args),

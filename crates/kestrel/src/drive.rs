@@ -1,0 +1,198 @@
+//! Offering the traffic: open loop, on a few threads called lanes.
+//!
+//! A lane has its own trains, runtime and client, and shares nothing with the others but the tally. It starts
+//! each booking when it is due, whatever has become of the earlier ones; a lane that falls behind cannot hide
+//! that, because the wait runs from the intended start.
+
+mod booking;
+mod pool;
+mod side;
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use cpu_time::ThreadTime;
+use futures_util::future::join_all;
+use skein_client::{Client, Map};
+use tokio::task::{LocalSet, spawn_local};
+use tokio::time::{sleep, sleep_until, timeout_at};
+
+use crate::audit::Violation;
+use crate::plan::{Micros, SECOND};
+use crate::railway::{Railway, TRAINS_PER_SHARD};
+use crate::record::{FareChange, Record, TrainRecord};
+use crate::report::count;
+use crate::threads::{Tell, cores, on_threads, runtime, ticking};
+use crate::traffic::Arrivals;
+use crate::{Error, Style, Traffic, Worker};
+use pool::Pool;
+
+/// How long after the run a request may take to end before its outcome counts as unknown.
+const DRAIN: Duration = Duration::from_secs(60);
+/// Requests a second that one lane sends with time to spare.
+const LANE_REQUESTS_PER_S: usize = 80_000;
+
+/// The run's clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Clock {
+    pub start: Instant,
+}
+
+impl Clock {
+    pub fn now(self) -> Micros {
+        self.start.elapsed().as_micros() as Micros
+    }
+
+    pub fn instant(self, at: Micros) -> Instant {
+        self.start + Duration::from_micros(at.into())
+    }
+
+    pub fn block_until(self, at: Micros) {
+        std::thread::sleep(self.instant(at).saturating_duration_since(Instant::now()));
+    }
+
+    pub async fn reach(self, at: Micros) {
+        sleep_until(self.instant(at).into()).await;
+    }
+}
+
+/// What this process's lanes have done so far.
+#[derive(Debug, Default)]
+struct Tally {
+    ended: AtomicU64,
+    booked: AtomicU64,
+    over_bound: AtomicU64,
+}
+
+/// Offers this worker's part of the traffic, starting at `clock`'s zero.
+pub(crate) fn drive(
+    railway: &Arc<Railway>,
+    map: &Map,
+    worker: Worker,
+    clock: Clock,
+    tell: Tell,
+) -> Result<Record, Error> {
+    let mine = railway.part_of_all(worker.index, worker.count);
+    let lanes = lane_count(railway, worker);
+    let tally = Arc::new(Tally::default());
+    let run_lane = |lane: usize| {
+        let trains = railway.part_of(mine.clone(), lane, lanes);
+        let client = Client::new(map.clone());
+        let lane = Lane::new(railway.clone(), client, clock, tally.clone(), trains);
+        let began = ThreadTime::now();
+        let runtime = runtime().build().map_err(Error::Runtime)?;
+        let mut record = LocalSet::new().block_on(&runtime, Rc::new(lane).run());
+        record.cpu_us = began.elapsed().as_micros() as u64;
+        Ok(record)
+    };
+    let mut before = [0; 3];
+    let line = || {
+        let now = [&tally.ended, &tally.booked, &tally.over_bound].map(|counter| counter.load(Relaxed));
+        let [ended, booked, over] = [0, 1, 2].map(|at| now[at] - before[at]);
+        before = now;
+        let (elapsed, all) = ((clock.now() + SECOND / 2) / SECOND, railway.plan.duration.as_secs());
+        let percent = 100.0 * over as f64 / ended.max(1) as f64;
+        format!("{elapsed:>3} of {all} s: {:>7} booked a second, {percent:.2}% over 50 ms", count(booked))
+    };
+    ticking(tell, line, || on_threads(lanes, run_lane)).map(Record::merge)
+}
+
+/// As few lanes as will do, because fewer lanes send fewer and fuller packets.
+fn lane_count(railway: &Railway, worker: Worker) -> usize {
+    let plan = &railway.plan;
+    let requests = match plan.traffic {
+        Traffic::ReadHeavy => 6,
+        Traffic::Surge => 4,
+        _ => 2,
+    };
+    // Without ASYNC every request has packets of its own.
+    let weight = if plan.style == Style::Skein { 1 } else { 3 };
+    (plan.rate as usize * requests * weight).div_ceil(worker.count * LANE_REQUESTS_PER_S).min(cores())
+}
+
+struct Lane {
+    railway: Arc<Railway>,
+    client: Client,
+    pool: Pool,
+    clock: Clock,
+    tally: Arc<Tally>,
+    trains: Range<usize>,
+    record: RefCell<Record>,
+    open_tasks: Cell<usize>,
+}
+
+impl Lane {
+    fn new(
+        railway: Arc<Railway>,
+        client: Client,
+        clock: Clock,
+        tally: Arc<Tally>,
+        trains: Range<usize>,
+    ) -> Self {
+        let blank = |train: usize| {
+            let loaded = FareChange { fare: railway.fare(train, 0), sent_us: 0, acknowledged_us: 0 };
+            TrainRecord { train, attempts: Vec::new(), fares: vec![loaded] }
+        };
+        let record = Record { trains: trains.clone().map(blank).collect(), lanes: 1, ..Record::default() };
+        let pool = Pool::new(railway.shards());
+        Self { railway, client, pool, clock, tally, trains, record: record.into(), open_tasks: 0.into() }
+    }
+
+    async fn run(self: Rc<Self>) -> Record {
+        let arrivals = Arrivals::new(&self.railway, self.trains.clone());
+        self.warm_up().await;
+        side::start(&self);
+        for (train, booking) in arrivals {
+            self.pace(booking.due_us).await;
+            let lane = self.clone();
+            self.spawn(async move { lane.book(train, booking).await });
+        }
+        let given_up_at = self.clock.start + self.railway.plan.duration + DRAIN;
+        while self.open_tasks.get() > 0 && Instant::now() < given_up_at {
+            sleep(Duration::from_millis(10)).await;
+        }
+        self.record.take()
+    }
+
+    /// Finds this lane's leaders before the start, so that the first bookings do not pay for that.
+    async fn warm_up(&self) {
+        let one_per_shard =
+            self.trains.clone().filter(|&t| t == self.trains.start || t % TRAINS_PER_SHARD == 0);
+        let fare = |train: usize| self.railway.keys.fare(self.railway.trains[train].tag);
+        let reads = join_all(one_per_shard.map(|train| self.client.get(fare(train))));
+        let _ = timeout_at(self.clock.start.into(), reads).await;
+        self.clock.reach(0).await;
+    }
+
+    /// Returns once `due_us` has come. The timer ticks in milliseconds, which batches the arrivals of each.
+    async fn pace(&self, due_us: Micros) {
+        if due_us > self.clock.now() {
+            self.clock.reach(due_us).await;
+        } else {
+            // Lets a lane that has fallen behind attend to its replies now and then.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    /// Starts a task that the lane waits for before it ends.
+    fn spawn(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
+        self.open_tasks.update(|open| open + 1);
+        let lane = self.clone();
+        spawn_local(async move {
+            task.await;
+            lane.open_tasks.update(|open| open - 1);
+        });
+    }
+
+    fn with_train<T>(&self, train: usize, change: impl FnOnce(&mut TrainRecord) -> T) -> T {
+        change(&mut self.record.borrow_mut().trains[train - self.trains.start])
+    }
+
+    fn report(&self, violation: Violation, detail: impl FnOnce() -> String) {
+        self.record.borrow_mut().findings.add(violation, detail);
+    }
+}

@@ -1,0 +1,68 @@
+//! Plain connections, pooled the way an application server pools them.
+
+use std::cell::RefCell;
+
+use skein_client::{Client, Connection, DEFAULT_PATIENCE, Error};
+use skein_data::ShardId;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+/// The most that one lane keeps open to one shard.
+const MOST_CONNECTIONS: usize = 256;
+
+pub(super) struct Pool {
+    shards: Vec<ShardPool>,
+}
+
+struct ShardPool {
+    vacancies: Semaphore,
+    idle: RefCell<Vec<Connection>>,
+}
+
+/// A connection on loan. Unless it is given back it is closed, which is right after any mishap.
+pub(super) struct Lease<'a> {
+    pub connection: Connection,
+    pool: &'a ShardPool,
+    _vacancy: SemaphorePermit<'a>,
+}
+
+impl Pool {
+    pub fn new(shards: u16) -> Self {
+        let empty = |_| ShardPool { vacancies: Semaphore::new(MOST_CONNECTIONS), idle: RefCell::default() };
+        Self { shards: (0..shards).map(empty).collect() }
+    }
+
+    /// A connection to whoever `client` believes to lead `shard`.
+    pub async fn lease(&self, client: &Client, shard: ShardId) -> Result<Lease<'_>, Error> {
+        let pool = &self.shards[usize::from(shard)];
+        let lease = async {
+            let vacancy = pool.vacancies.acquire().await.expect("the semaphore is never closed");
+            let connection = pool.connect(client, shard).await?;
+            Ok(Lease { connection, pool, _vacancy: vacancy })
+        };
+        timeout(DEFAULT_PATIENCE, lease).await.map_err(|_| Error::Refused("no connection is free".into()))?
+    }
+}
+
+impl ShardPool {
+    async fn connect(&self, client: &Client, shard: ShardId) -> Result<Connection, Error> {
+        let leader = client.leader(shard);
+        let idle = std::iter::from_fn(|| self.idle.borrow_mut().pop()).find(|idle| idle.address() == leader);
+        if let Some(connection) = idle {
+            return Ok(connection);
+        }
+        if let Ok(connection) = Connection::open(leader).await {
+            return Ok(connection);
+        }
+        // The leader is gone. Any read of the shard makes the client find the next.
+        let keys = (0u32..).map(|number| number.to_string());
+        client.mget(keys.filter(|key| client.map().shard_of(key.as_bytes()) == shard).take(1)).await?;
+        Connection::open(client.leader(shard)).await
+    }
+}
+
+impl Lease<'_> {
+    pub fn give_back(self) {
+        self.pool.idle.borrow_mut().push(self.connection);
+    }
+}

@@ -1,0 +1,153 @@
+//! Breaking a local cluster at the planned moment, and mending it afterwards.
+
+use std::thread;
+use std::time::Duration;
+
+use skein_cluster::Fault::{Cut, Heal, Kill, Pause, Restart, Resume, Wipe};
+use skein_cluster::{ClusterStatus, Config, LocalCluster, Role};
+use skein_data::ShardId;
+
+use crate::drive::Clock;
+use crate::numbers::{Demand, Event};
+use crate::plan::{AFTERMATH, Micros, SECOND};
+use crate::railway::Railway;
+use crate::threads::{Progress, Tell, on_threads};
+use crate::{Error, Fault};
+
+const STUTTER: Micros = 200_000;
+/// How long before a blow its victim is looked up, so that the looking does not delay it.
+const AIMING: Micros = 300_000;
+
+type Action = skein_cluster::Fault;
+
+pub(crate) struct Saboteur<'a> {
+    cluster: &'a LocalCluster,
+    fault: Fault,
+}
+
+impl<'a> Saboteur<'a> {
+    pub fn new(cluster: &'a LocalCluster, fault: Fault) -> Result<Self, Error> {
+        if cluster.config().replicas() == 1 && !matches!(fault, Fault::ShardDown | Fault::CrashAll) {
+            return Err(Error::Plan("this fault needs followers; use a cluster with --replicas 3".into()));
+        }
+        Ok(Self { cluster, fault })
+    }
+
+    /// Returns what it did, once the cluster has been mended.
+    pub fn strike(self, railway: &Railway, clock: Clock, tell: Tell) -> Result<Vec<Event>, Error> {
+        let scene = Scene { cluster: self.cluster, shard: railway.busiest_shard(), clock, tell };
+        let from_us = railway.plan.onset(self.fault.span());
+        let (to_us, end_us) = (from_us + self.fault.span(), railway.plan.duration_us());
+        match self.fault {
+            Fault::Kill | Fault::FollowerKill => {
+                let victim = scene.aim(self.fault == Fault::Kill, from_us)?;
+                let killed = scene.blow(from_us, &victim, &[Kill], "killed")?;
+                clock.block_until(end_us + SECOND);
+                scene.apply(&victim.nodes, &[Restart])?;
+                Ok(vec![killed])
+            }
+            Fault::Pause | Fault::FollowerPause => {
+                let victim = scene.aim(self.fault == Fault::Pause, from_us)?;
+                let paused = scene.blow(from_us, &victim, &[Pause], "paused")?;
+                Ok(vec![paused, scene.blow(to_us, &victim, &[Resume], "resumed")?])
+            }
+            Fault::Cut => {
+                let victim = scene.aim(true, from_us)?;
+                let cut = scene.blow(from_us, &victim, &[Cut], "cut off")?;
+                Ok(vec![cut, scene.blow(to_us, &victim, &[Heal], "reconnected")?])
+            }
+            Fault::FollowerWipe => {
+                let victim = scene.aim(false, from_us)?;
+                let wiped = scene.blow(from_us, &victim, &[Kill, Wipe, Restart], "wiped")?;
+                // The rebuild may take any time, and none of it may show.
+                Ok(vec![Event { until_us: end_us, ..wiped }])
+            }
+            Fault::Stutter => scene.stutter(from_us, to_us).map(|event| vec![event]),
+            Fault::ShardDown => {
+                let victim = scene.all_of(Some(scene.shard), Demand::Outage);
+                let down = Event { until_us: to_us, ..scene.blow(from_us, &victim, &[Kill], "killed")? };
+                let back = scene.blow(to_us, &victim, &[Restart], "restarted")?;
+                Ok(vec![down, Event { demand: Demand::Contained, ..back }])
+            }
+            Fault::CrashAll => {
+                let victim = scene.all_of(None, Demand::Nothing);
+                let crash = scene.blow(from_us, &victim, &[Kill, Restart], "killed and restarted")?;
+                Ok(vec![Event { until_us: to_us + AFTERMATH, ..crash }])
+            }
+            Fault::Outside => Ok(Vec::new()),
+        }
+    }
+}
+
+struct Scene<'a> {
+    cluster: &'a LocalCluster,
+    shard: ShardId,
+    clock: Clock,
+    tell: Tell<'a>,
+}
+
+struct Victim {
+    name: String,
+    nodes: Vec<String>,
+    shard: Option<ShardId>,
+    demand: Demand,
+}
+
+impl Scene<'_> {
+    /// The busiest shard's leader, or one of its followers, as of shortly before `at_us`.
+    fn aim(&self, at_leader: bool, at_us: Micros) -> Result<Victim, Error> {
+        self.clock.block_until(at_us - AIMING);
+        let whole = self.cluster.config();
+        let config = Config { shards: vec![whole.shards[usize::from(self.shard)].clone()], ..whole.clone() };
+        let (role, demand) =
+            if at_leader { (Role::Leader, Demand::Failover) } else { (Role::Follower, Demand::Unnoticed) };
+        for _ in 0..50 {
+            let status = ClusterStatus::fetch(&config, ClusterStatus::PATIENCE)?;
+            if let Some(node) = status.nodes().find(|node| node.role == Some(role)) {
+                let (name, nodes) = (format!("{role} {}", node.id), vec![node.id.clone()]);
+                return Ok(Victim { name, nodes, shard: Some(self.shard), demand });
+            }
+            thread::sleep(Duration::from_millis(20));
+        }
+        Err(Error::Plan(format!("shard {} has no {role} to strike; see `skein status`", self.shard)))
+    }
+
+    /// Every node of a shard, or of the cluster.
+    fn all_of(&self, shard: Option<ShardId>, demand: Demand) -> Victim {
+        let nodes = self.cluster.config().nodes().filter(|(place, _)| shard.is_none_or(|s| s == place.shard));
+        let name = shard.map_or("every node".into(), |shard| format!("all of shard {shard}"));
+        Victim { name, nodes: nodes.map(|(_, node)| node.id.clone()).collect(), shard, demand }
+    }
+
+    fn blow(&self, at_us: Micros, victim: &Victim, actions: &[Action], verb: &str) -> Result<Event, Error> {
+        self.clock.block_until(at_us);
+        let at_us = self.clock.now();
+        self.apply(&victim.nodes, &actions[..1])?;
+        let event = Event {
+            surely_us: self.clock.now(),
+            ..Event::new(format!("{} {verb}", victim.name), victim.shard, at_us, victim.demand)
+        };
+        self.apply(&victim.nodes, &actions[1..])?;
+        (self.tell)(Progress::Note(format!("At {:.1} s: {}.", f64::from(at_us) / 1e6, event.what)));
+        Ok(event)
+    }
+
+    /// Does each of `actions` to all of `nodes` at once.
+    fn apply(&self, nodes: &[String], actions: &[Action]) -> Result<(), Error> {
+        actions.iter().try_for_each(|&action| match nodes {
+            [node] => Ok(self.cluster.fault(action, node)?),
+            _ => on_threads(nodes.len(), |node| Ok(self.cluster.fault(action, &nodes[node])?)).map(drop),
+        })
+    }
+
+    fn stutter(&self, from_us: Micros, to_us: Micros) -> Result<Event, Error> {
+        for at_us in (from_us..to_us).step_by(SECOND as usize) {
+            let victim = self.aim(true, at_us)?;
+            let paused = self.blow(at_us, &victim, &[Pause], "paused for 200 ms")?;
+            self.clock.block_until(paused.at_us + STUTTER);
+            self.apply(&victim.nodes, &[Resume])?;
+        }
+        let what = "leader paused for 200 ms once a second".into();
+        Ok(Event { until_us: to_us, ..Event::new(what, Some(self.shard), from_us, Demand::Contained) })
+    }
+}

@@ -1,0 +1,111 @@
+//! The names of things in the database.
+//!
+//! Every key of a run starts with the run's random name, so that each run has fresh data on a cluster that
+//! has been used before. The name stands outside the `{tag}`, and so has no say in where a key lives. Only
+//! the archive, which nothing changes, is shared between runs.
+
+use smallvec::SmallVec;
+
+/// A key or a short value, built without allocating.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Name(SmallVec<[u8; 64]>);
+
+impl Name {
+    pub fn text(mut self, text: &str) -> Self {
+        self.0.extend_from_slice(text.as_bytes());
+        self
+    }
+
+    pub fn number(self, number: impl itoa::Integer) -> Self {
+        self.text(itoa::Buffer::new().format(number))
+    }
+
+    pub fn of(number: impl itoa::Integer) -> Self {
+        Self::default().number(number)
+    }
+}
+
+impl AsRef<[u8]> for Name {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl std::fmt::Display for Name {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.escape_ascii().fmt(f)
+    }
+}
+
+pub(crate) const SEATS_PER_DEPARTURE: u32 = 1_000;
+pub(crate) const PAGES_PER_RIDER: u64 = 16;
+/// Holds how many archive pages earlier runs have loaded.
+pub(crate) const ARCHIVE_MARK: &str = "past:pages";
+
+/// The keys of one run. Trains and riders are known by the number that is their tag.
+#[derive(Clone, Debug)]
+pub(crate) struct Keys {
+    prefix: String,
+}
+
+impl Keys {
+    pub fn new(run: u32) -> Self {
+        Self { prefix: format!("{run:08x}:") }
+    }
+
+    fn tagged(&self, kind: &str, tag: u32) -> Name {
+        Name::default().text(&self.prefix).text(kind).text("{").number(tag).text("}")
+    }
+
+    pub fn fare(&self, train: u32) -> Name {
+        self.tagged("fare:", train)
+    }
+
+    /// `seat` counts through the train's departures.
+    pub fn seat(&self, train: u32, seat: u32) -> Name {
+        let (departure, number) = (seat / SEATS_PER_DEPARTURE, seat % SEATS_PER_DEPARTURE);
+        self.tagged("seat:", train).text(":").number(departure).text(":").number(number)
+    }
+
+    pub fn sold(&self, train: u32, departure: u32) -> Name {
+        self.tagged("sold:", train).text(":").number(departure)
+    }
+
+    pub fn booking(&self, train: u32, id: u32) -> Name {
+        self.tagged("booking:", train).text(":").number(id)
+    }
+
+    /// A booking that starts again does so under a new token.
+    pub fn token(&self, train: u32, id: u32, round: u8) -> Name {
+        let first = self.tagged("", train).text(":").number(id);
+        if round == 0 { first } else { first.text(".").number(round) }
+    }
+
+    pub fn wallet(&self, rider: u32) -> Name {
+        self.tagged("wallet:", rider)
+    }
+
+    pub fn points(&self, rider: u32) -> Name {
+        self.tagged("points:", rider)
+    }
+
+    /// The hot counter that every booking adds to.
+    pub fn total(&self, tag: u32) -> Name {
+        self.tagged("total:", tag)
+    }
+
+    /// The hot counter that every booking draws on.
+    pub fn stock(&self, tag: u32) -> Name {
+        self.tagged("stock:", tag)
+    }
+
+    pub fn page(page: u64) -> Name {
+        let (rider, number) = (page / PAGES_PER_RIDER, page % PAGES_PER_RIDER);
+        Name::default().text("past:{").number(rider).text("}:").number(number)
+    }
+}
+
+/// Reads a value that should be a number.
+pub(crate) fn parse<T: std::str::FromStr>(value: Option<&bytes::Bytes>) -> Option<T> {
+    str::from_utf8(value?).ok()?.parse().ok()
+}

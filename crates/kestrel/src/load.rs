@@ -1,0 +1,99 @@
+//! Filling the database before a run, with `MSET`s that each stay on one shard.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use skein_client::{Client, Command, Map};
+use skein_data::ShardId;
+
+use crate::Error;
+use crate::keys::{ARCHIVE_MARK, Keys, Name, PAGES_PER_RIDER, parse};
+use crate::railway::{PAGE_BYTES, Railway, STOCK};
+use crate::report::{bytes, count};
+use crate::threads::{Tell, batches, block_on, on_shards, ticking};
+
+const RIDERS_PER_BATCH: usize = 500;
+const PAGES_PER_BATCH: usize = 64;
+/// For each shard: enough to keep its leader busy while earlier batches are being saved.
+const BATCHES_IN_FLIGHT: usize = 4;
+
+/// Loads everything that lives on `shards`, except for archive that an earlier run left there.
+pub(crate) fn load(railway: &Railway, map: &Map, shards: &[ShardId], tell: Tell) -> Result<(), Error> {
+    let pages = archived_pages(map)?..railway.plan.archive_pages();
+    let pages_of = |shard: ShardId| {
+        let riders = pages.start / PAGES_PER_RIDER..pages.end.div_ceil(PAGES_PER_RIDER);
+        let riders = riders.filter(move |&rider| railway.slots.shard_of(Name::of(rider).as_ref()) == shard);
+        riders
+            .flat_map(|rider| rider * PAGES_PER_RIDER..(rider + 1) * PAGES_PER_RIDER)
+            .filter(|p| pages.contains(p))
+    };
+    let all_riders: usize = shards.iter().map(|&shard| railway.riders[usize::from(shard)].len()).sum();
+    let all_pages = pages.end.saturating_sub(pages.start) * shards.len() as u64 / u64::from(railway.shards());
+    let (riders_done, pages_done) = (AtomicU64::new(0), AtomicU64::new(0));
+    let line = || {
+        let riders =
+            format!("loading: {} of {} riders", count(riders_done.load(Relaxed)), count(all_riders as u64));
+        let [done, all] = [pages_done.load(Relaxed), all_pages].map(|pages| bytes(pages * PAGE_BYTES as u64));
+        if all_pages == 0 { riders } else { format!("{riders}, {done} of {all} of archive") }
+    };
+    let load_shard = async |client: &Client, shard: ShardId| {
+        client.write(timetable(railway, shard)).await?;
+        let riders = railway.riders[usize::from(shard)].chunks(RIDERS_PER_BATCH);
+        write_all(client, riders.map(|riders| (accounts(railway, riders), riders.len())), &riders_done)
+            .await?;
+        let pages = batches(pages_of(shard), PAGES_PER_BATCH);
+        write_all(client, pages.map(|pages| (archive(&pages), pages.len())), &pages_done).await
+    };
+    ticking(tell, line, || on_shards(map, shards, load_shard)).map(drop)
+}
+
+/// Once every shard is loaded: leaves word for later runs of how much archive there is, and returns that.
+pub(crate) fn mark_archive(railway: &Railway, map: &Map) -> Result<u64, Error> {
+    let (before, now) = (archived_pages(map)?, railway.plan.archive_pages());
+    if now > before {
+        on_shards(map, &[0], async |client, _| Ok(client.set(ARCHIVE_MARK, Name::of(now)).await?))?;
+    }
+    Ok(before.max(now) * PAGE_BYTES as u64)
+}
+
+fn archived_pages(map: &Map) -> Result<u64, Error> {
+    let client = Client::new(map.clone()).with_patience(std::time::Duration::from_secs(30));
+    block_on(async { Ok(parse(client.get(ARCHIVE_MARK).await?.as_ref()).unwrap_or(0)) })
+}
+
+async fn write_all(
+    client: &Client,
+    batches: impl Iterator<Item = (Command, usize)>,
+    done: &AtomicU64,
+) -> Result<(), Error> {
+    let write = async |(command, items)| {
+        client.write(command).await?;
+        done.fetch_add(items as u64, Relaxed);
+        Ok(())
+    };
+    stream::iter(batches).map(Ok).try_for_each_concurrent(BATCHES_IN_FLIGHT, write).await
+}
+
+/// A shard's fares, and the stock if it lives there.
+fn timetable(railway: &Railway, shard: ShardId) -> Command {
+    let fares = railway.trains_of(shard).fold(Command::new("MSET"), |command, train| {
+        command.key(railway.keys.fare(railway.trains[train].tag)).integer(railway.fare(train, 0).into())
+    });
+    match railway.hot_tags().map(|[_, tag]| railway.keys.stock(tag)) {
+        Some(stock) if railway.slots.shard_of(stock.as_ref()) == shard => fares.key(stock).integer(STOCK),
+        _ => fares,
+    }
+}
+
+fn accounts(railway: &Railway, riders: &[u32]) -> Command {
+    riders.iter().fold(Command::new("MSET"), |command, &rider| {
+        let command = command.key(railway.keys.wallet(rider)).integer(railway.opening_balance(rider));
+        command.key(railway.keys.points(rider)).integer(0)
+    })
+}
+
+fn archive(pages: &[u64]) -> Command {
+    pages
+        .iter()
+        .fold(Command::new("MSET"), |command, &page| command.key(Keys::page(page)).arg(Railway::page(page)))
+}

@@ -1,0 +1,114 @@
+//! Watching the nodes during a run: what they use, and what happens to them.
+
+use std::collections::HashMap;
+
+use serde::Serialize;
+use skein_cluster::{ClusterStatus, Config, Delivery, NodeStatus, Role, ShardStatus};
+
+use crate::drive::Clock;
+use crate::numbers::{Demand, Event};
+use crate::plan::{AFTERMATH, Micros, SECOND};
+use crate::{Error, Fault, Plan};
+
+/// A large cluster is asked less often, so that the asking stays a negligible part of its load.
+const QUESTIONS_PER_S: usize = 250;
+
+/// What a result was measured on.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Setup {
+    /// How many shards.
+    pub shards: usize,
+    /// How many replicas each has.
+    pub replicas: usize,
+    /// The distinct hosts among the nodes' addresses.
+    pub machines: usize,
+    /// The cores of all those machines.
+    pub cores: u64,
+    /// The memory of all those machines.
+    pub memory_bytes: u64,
+    /// The most that all nodes together had resident.
+    pub peak_rss_bytes: u64,
+    /// The median time of a sync of the log during the run.
+    pub sync_ms: f64,
+    /// The delay injected one way on every link.
+    pub delay_ms: f64,
+    /// Which transactions wait for one another.
+    pub delivery: Delivery,
+    /// The riders that were loaded.
+    pub riders: u32,
+    /// The archive that the database held.
+    pub archive_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Observed {
+    pub setup: Setup,
+    pub cpu_us: u64,
+    pub elections: u64,
+    pub events: Vec<Event>,
+}
+
+/// Watches from the run's start to its end. A node that is killed takes with it the processor time that it
+/// used since it was last asked.
+pub(crate) fn watch(config: &Config, plan: &Plan, clock: Clock) -> Result<Observed, Error> {
+    let period = SECOND as usize * config.nodes().count().div_ceil(QUESTIONS_PER_S);
+    let mut observed = Observed::default();
+    let mut latest = HashMap::<String, NodeStatus>::new();
+    let mut syncs_us = Vec::new();
+    let mut previous: Option<(Micros, ClusterStatus)> = None;
+    for due_us in (0..plan.duration_us()).step_by(period).chain([plan.duration_us()]) {
+        clock.block_until(due_us);
+        let asked_us = clock.now();
+        let status = ClusterStatus::fetch(config, ClusterStatus::PATIENCE)?;
+        let answers = || status.nodes().filter_map(|node| node.status.as_ref());
+        for now in answers() {
+            if let Some(before) = latest.insert(now.id.clone(), now.clone()) {
+                // Both counters start again from zero with the process.
+                let restarted = now.cpu_us < before.cpu_us || now.elections < before.elections;
+                let before = if restarted { NodeStatus::default() } else { before };
+                observed.cpu_us += now.cpu_us - before.cpu_us;
+                observed.elections += now.elections - before.elections;
+                syncs_us.push(now.save_us);
+            }
+        }
+        let rss_bytes = answers().map(|node| node.rss_bytes).sum();
+        observed.setup.peak_rss_bytes = observed.setup.peak_rss_bytes.max(rss_bytes);
+        if let Some((before_us, before)) = previous.filter(|_| plan.fault == Some(Fault::Outside)) {
+            let shards = before.shards.iter().zip(&status.shards);
+            observed
+                .events
+                .extend(shards.flat_map(|(before, now)| infer(before, now, before_us, clock.now())));
+        }
+        previous = Some((asked_us, status));
+    }
+    syncs_us.sort_unstable();
+    observed.setup.sync_ms = syncs_us.get(syncs_us.len() / 2).map_or(0.0, |&median| median as f64 / 1e3);
+    describe(&mut observed.setup, config, &latest);
+    Ok(observed)
+}
+
+fn describe(setup: &mut Setup, config: &Config, statuses: &HashMap<String, NodeStatus>) {
+    let answered = config.nodes().filter_map(|(_, node)| Some((&node.client.host, statuses.get(&node.id)?)));
+    let machines: HashMap<_, _> = answered.collect();
+    (setup.shards, setup.replicas, setup.machines) = (config.shards.len(), config.replicas(), machines.len());
+    setup.cores = machines.values().map(|status| status.cores).sum();
+    setup.memory_bytes = machines.values().map(|status| status.memory_bytes).sum();
+    (setup.delay_ms, setup.delivery) = (config.delay.as_secs_f64() * 1e3, config.delivery);
+}
+
+/// The faults that somebody must have injected into a shard, or ended, between two looks at it.
+fn infer(before: &ShardStatus, now: &ShardStatus, from_us: Micros, to_us: Micros) -> Vec<Event> {
+    let changes = before.nodes.iter().zip(&now.nodes).filter_map(|(was, is)| {
+        let (what, demand) = match (was.role, is.role) {
+            (Some(Role::Leader), Some(Role::Leader)) | (None, None) => return None,
+            (Some(Role::Leader), _) => (format!("leader {} lost", was.id), Demand::Failover),
+            (Some(_), None) => (format!("follower {} lost", was.id), Demand::Unnoticed),
+            (None, Some(_)) => (format!("{} back", was.id), Demand::Failover),
+            (Some(_), Some(_)) => return None,
+        };
+        let event = Event::new(what, Some(now.id), from_us, demand);
+        let stalls = was.role == Some(Role::Leader);
+        Some(Event { surely_us: to_us, until_us: to_us + AFTERMATH, starts_with_stall: stalls, ..event })
+    });
+    changes.collect()
+}

@@ -1,0 +1,260 @@
+//! From the record to the numbers, and the verdict on whether the rate held.
+
+mod event;
+mod series;
+
+use serde::Serialize;
+
+use crate::audit::Findings;
+use crate::monitor::{Observed, Setup};
+use crate::plan::{BOUND, Micros};
+use crate::railway::Railway;
+use crate::record::{Attempt, End, Record};
+use crate::{Fault, Style, Traffic};
+pub use event::EventReport;
+pub(crate) use event::{Demand, Event};
+pub use series::Bucket;
+
+/// Everything that a run found. It serializes to what `skein bench --json` writes.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// Whether the audit is clean and every bound was kept.
+    pub held: bool,
+    /// Each reason why the rate did not hold.
+    pub shortfalls: Vec<String>,
+    /// `clean`, or the violations.
+    pub audit: String,
+    /// Bookings acknowledged during the run, by its length.
+    pub committed_per_s: f64,
+    /// The same as in `waits`.
+    pub p99_ms: f64,
+    /// The same as in `cross_shard_waits`.
+    pub cross_shard_p99_ms: f64,
+    /// The processor time of all nodes, by the bookings committed.
+    pub server_cpu_us_per_booking: f64,
+    /// By the cores of the nodes' machines, busy or not.
+    pub committed_per_s_per_core: f64,
+    /// The processor time of the threads that offered the traffic, by the bookings offered.
+    pub generator_cpu_us_per_booking: f64,
+    /// How many threads that took.
+    pub generator_threads: usize,
+    /// Elections that nodes stood in during the run.
+    pub elections: u64,
+    /// Bookings offered each second.
+    pub rate: u32,
+    /// For how long.
+    pub duration_s: f64,
+    /// From which seed.
+    pub seed: u64,
+    /// What the riders did.
+    pub traffic: Traffic,
+    /// How they talked to the cluster.
+    pub client: Style,
+    /// What was made to go wrong.
+    pub fault: Option<Fault>,
+    /// On what.
+    pub setup: Setup,
+    /// Bookings offered. Each was booked, declined, or left unanswered.
+    pub offered: u64,
+    /// Bookings committed.
+    pub booked: u64,
+    /// Bookings declined over the seat or the wallet.
+    pub declined: u64,
+    /// Bookings refused, or with no answer at all.
+    pub unanswered: u64,
+    /// How often a booking started again under a new token.
+    pub restarts: u64,
+    /// The waits of all offered bookings.
+    pub waits: Waits,
+    /// The waits of those with keys on several shards.
+    pub cross_shard_waits: Waits,
+    /// How late the generator started bookings. This is part of their waits.
+    pub lateness: Waits,
+    /// The waits of reads of the hot counters.
+    pub counter_read_waits: Waits,
+    /// The waits of reads of the archive.
+    pub archive_read_waits: Waits,
+    /// Each fault and surge, and how the bookings fared under it.
+    pub events: Vec<EventReport>,
+    /// The audit in detail.
+    pub findings: Findings,
+    /// The shard by which `series` tells bystanders from the affected.
+    pub series_shard: u16,
+    /// The run in steps of 100 ms.
+    pub series: Vec<Bucket>,
+}
+
+/// A summary of some waits, from every one of them. A request with no answer counts as having waited
+/// [`NO_ANSWER_MS`](Self::NO_ANSWER_MS), a number so that no comparison can mistake it for a short wait.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Waits {
+    /// How many there are. With none, the rest is 0.
+    pub count: u64,
+    /// The median.
+    pub p50_ms: f64,
+    /// The least wait that 99% of them do not exceed.
+    pub p99_ms: f64,
+    /// The longest.
+    pub max_ms: f64,
+}
+
+impl Waits {
+    /// Longer than any run.
+    pub const NO_ANSWER_MS: f64 = crate::record::NEVER as f64 / 1e3;
+
+    fn of(waits_us: impl IntoIterator<Item = Micros>) -> Self {
+        let mut waits_us: Vec<_> = waits_us.into_iter().collect();
+        let count = waits_us.len();
+        let mut percentile = |percent: usize| match count {
+            0 => 0.0,
+            _ => ms(*waits_us.select_nth_unstable((count * percent).div_ceil(100) - 1).1),
+        };
+        Self { count: count as u64, p50_ms: percentile(50), p99_ms: percentile(99), max_ms: percentile(100) }
+    }
+
+    /// Says so if more than 1% are over `bound_us`.
+    fn shortfall(&self, whose: &str, bound_us: Micros) -> Option<String> {
+        let (p99, bound) = (crate::report::wait(self.p99_ms), crate::report::wait(ms(bound_us)));
+        (self.p99_ms > ms(bound_us)).then(|| format!("p99 of {whose} is {p99}, against a bound of {bound}"))
+    }
+}
+
+fn ms(micros: Micros) -> f64 {
+    f64::from(micros) / 1e3
+}
+
+/// A record, with the railway that gives it meaning.
+#[derive(Clone, Copy)]
+struct Bookings<'a> {
+    railway: &'a Railway,
+    record: &'a Record,
+}
+
+/// One booking, by its last attempt.
+#[derive(Clone, Copy)]
+struct Row<'a> {
+    railway: &'a Railway,
+    train: usize,
+    last: &'a Attempt,
+}
+
+impl<'a> Bookings<'a> {
+    fn rows(self) -> impl Iterator<Item = Row<'a>> {
+        self.record.last_attempts().map(move |(train, last)| Row { railway: self.railway, train, last })
+    }
+
+    fn count(self, wanted: impl Fn(&Row) -> bool) -> u64 {
+        self.rows().filter(wanted).count() as u64
+    }
+
+    fn waits(self, wanted: impl Fn(&Row) -> bool) -> Waits {
+        Waits::of(self.rows().filter(wanted).map(|row| row.last.wait_us()))
+    }
+}
+
+impl Row<'_> {
+    fn booked(&self) -> bool {
+        self.last.end == End::Booked
+    }
+
+    fn touches(&self, shard: u16) -> bool {
+        self.railway.shards_touched(self.train, &self.last.booking).any(|touched| touched == shard)
+    }
+
+    fn crosses_shards(&self) -> bool {
+        let home = self.railway.trains[self.train].shard;
+        self.railway.shards_touched(self.train, &self.last.booking).any(|touched| touched != home)
+    }
+}
+
+impl Report {
+    pub(crate) fn new(railway: &Railway, record: &Record, observed: Observed, findings: Findings) -> Self {
+        let (plan, bookings) = (&railway.plan, Bookings { railway, record });
+        let mut events: Vec<_> = observed.events.into_iter().map(|event| event.pinned(bookings)).collect();
+        events.extend(plan.surge().map(Event::surge));
+        events.sort_by_key(|event| event.at_us);
+        let series_shard = events.iter().find_map(|event| event.shard).unwrap_or(railway.busiest_shard());
+        let series = series::of(bookings, series_shard);
+        let (waits, cross_shard_waits) =
+            (bookings.waits(|_| true), bookings.waits(|row| row.crosses_shards()));
+        // A backlog that is worked off after the run does not count towards its rate.
+        let in_time = bookings.count(|row| row.booked() && row.last.ended_us <= plan.duration_us() + BOUND);
+        let committed_per_s = in_time as f64 / plan.duration.as_secs_f64();
+        let booked = bookings.count(|row| row.booked());
+        let unanswered = bookings.count(|row| matches!(row.last.end, End::Refused | End::Unknown));
+        let attempts: usize = record.trains.iter().map(|train| train.attempts.len()).sum();
+        let mut report = Self {
+            held: false,
+            shortfalls: Vec::new(),
+            audit: findings.summary(),
+            committed_per_s,
+            p99_ms: waits.p99_ms,
+            cross_shard_p99_ms: cross_shard_waits.p99_ms,
+            server_cpu_us_per_booking: observed.cpu_us as f64 / in_time.max(1) as f64,
+            committed_per_s_per_core: committed_per_s / observed.setup.cores.max(1) as f64,
+            generator_cpu_us_per_booking: record.cpu_us as f64 / waits.count.max(1) as f64,
+            generator_threads: record.lanes,
+            elections: observed.elections,
+            rate: plan.rate,
+            duration_s: plan.duration.as_secs_f64(),
+            seed: plan.seed,
+            traffic: plan.traffic,
+            client: plan.style,
+            fault: plan.fault,
+            setup: observed.setup,
+            offered: waits.count,
+            booked,
+            declined: waits.count - booked - unanswered,
+            unanswered,
+            restarts: attempts as u64 - waits.count,
+            waits,
+            cross_shard_waits,
+            lateness: Waits::of(record.lateness_us.iter().copied()),
+            counter_read_waits: Waits::of(record.counter_waits_us.iter().copied()),
+            archive_read_waits: Waits::of(record.archive_waits_us.iter().copied()),
+            events: events.iter().map(|event| event.report(bookings, &series)).collect(),
+            findings,
+            series_shard,
+            series,
+        };
+        report.shortfalls = report.find_shortfalls(bookings, &events);
+        report.held = report.shortfalls.is_empty();
+        report
+    }
+
+    /// Bookings under an event are judged by that event's bounds, and all others by the usual one.
+    fn find_shortfalls(&self, bookings: Bookings, events: &[Event]) -> Vec<String> {
+        let calm = |row: &Row| !events.iter().any(|event| event.covers(row));
+        let (all, crossing, when) = match events {
+            [] => (self.waits, self.cross_shard_waits, ""),
+            _ => (bookings.waits(calm), bookings.waits(|row| calm(row) && row.crosses_shards()), " in calm"),
+        };
+        let unseen = self.fault == Some(Fault::Outside) && events.iter().all(|event| event.shard.is_none());
+        let general = [
+            (!self.findings.violations.is_empty()).then(|| format!("the audit found {}", self.audit)),
+            unseen.then(|| "no fault was seen; inject one while the run goes on".into()),
+            all.shortfall(&format!("all bookings{when}"), BOUND),
+            crossing.shortfall(&format!("cross-shard bookings{when}"), BOUND),
+            self.counter_read_waits.shortfall("counter reads", BOUND),
+            self.archive_read_waits.shortfall("archive reads", BOUND),
+        ];
+        let under_events = self.events.iter().flat_map(|event| {
+            event.shortfalls.iter().map(|shortfall| format!("{}: {shortfall}", event.what))
+        });
+        general.into_iter().flatten().chain(under_events).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::NEVER;
+
+    #[test]
+    fn one_booking_in_a_hundred_may_go_unanswered_and_no_more() {
+        let waits = |unanswered| Waits::of((0..1_000).map(|n| if n < unanswered { NEVER } else { BOUND }));
+        assert_eq!(waits(10).shortfall("all", BOUND), None);
+        assert!(waits(11).shortfall("all", BOUND).is_some());
+        assert_eq!(waits(11).p99_ms, Waits::NO_ANSWER_MS);
+    }
+}

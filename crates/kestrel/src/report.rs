@@ -1,0 +1,156 @@
+//! A [`Report`] in words. The terminal and the web page say the same things, which are worded here.
+
+mod chart;
+mod page;
+
+use std::fmt;
+
+use clap::ValueEnum;
+use skein_cluster::Delivery;
+
+use crate::{EventReport, Report, Waits};
+
+/// A whole number, with its thousands marked.
+pub(crate) fn count(number: u64) -> String {
+    match number {
+        0..1_000 => number.to_string(),
+        _ => format!("{},{:03}", count(number / 1_000), number % 1_000),
+    }
+}
+
+pub(crate) fn bytes(bytes: u64) -> String {
+    bytesize::ByteSize(bytes).to_string()
+}
+
+pub(crate) fn wait(ms: f64) -> String {
+    match ms {
+        Waits::NO_ANSWER_MS.. => "no answer".into(),
+        1_000.0.. => format!("{:.2} s", ms / 1e3),
+        100.0.. => format!("{ms:.0} ms"),
+        _ => format!("{ms:.1} ms"),
+    }
+}
+
+fn p99(waits: &Waits) -> String {
+    if waits.count == 0 { "–".into() } else { wait(waits.p99_ms) }
+}
+
+fn spread(waits: &Waits) -> String {
+    format!("median {}, p99 {}, longest {}", wait(waits.p50_ms), wait(waits.p99_ms), wait(waits.max_ms))
+}
+
+fn plural(number: u64, noun: &str) -> String {
+    format!("{} {noun}{}", count(number), if number == 1 { "" } else { "s" })
+}
+
+fn option_name(value: impl ValueEnum) -> String {
+    value.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
+}
+
+impl Report {
+    fn verdict(&self) -> String {
+        let held = match (self.held, self.findings.violations.is_empty()) {
+            (true, _) => "held",
+            (false, true) => "did not hold",
+            (false, false) => "failed its audit",
+        };
+        format!("{} bookings a second for {} s: {held}", count(self.rate.into()), self.duration_s)
+    }
+
+    /// What was measured, as labels and sentences.
+    fn results(&self) -> Vec<(&'static str, String)> {
+        let [offered, booked, declined, unanswered, restarts] =
+            [self.offered, self.booked, self.declined, self.unanswered, self.restarts].map(count);
+        let (server_us, generator_us) = (self.server_cpu_us_per_booking, self.generator_cpu_us_per_booking);
+        let [per_s, per_core] =
+            [self.committed_per_s, self.committed_per_s_per_core].map(|n| count(n as u64));
+        let mut rows = vec![
+            ("committed", format!("{per_s} a second, {per_core} for each core")),
+            ("offered", format!("{offered}: {booked} booked, {declined} declined, {unanswered} unanswered")),
+            ("began again", restarts),
+        ];
+        let waits = [
+            ("all waits", &self.waits),
+            ("cross-shard", &self.cross_shard_waits),
+            ("counter reads", &self.counter_read_waits),
+            ("archive reads", &self.archive_read_waits),
+        ];
+        rows.extend(
+            waits.into_iter().filter(|(_, waits)| waits.count > 0).map(|(label, w)| (label, spread(w))),
+        );
+        let (threads, late) = (plural(self.generator_threads as u64, "thread"), wait(self.lateness.p99_ms));
+        rows.extend([
+            (
+                "servers",
+                format!("{server_us:.0} µs of CPU for each booking, {}", plural(self.elections, "election")),
+            ),
+            (
+                "generator",
+                format!("{generator_us:.1} µs of CPU for each booking on {threads}, p99 {late} late"),
+            ),
+        ]);
+        rows
+    }
+
+    /// What it was measured on.
+    fn conditions(&self) -> Vec<(&'static str, String)> {
+        let setup = &self.setup;
+        let order = if setup.delivery == Delivery::TotalOrder { "total order" } else { "conflict-aware" };
+        let (machines, cores) = (plural(setup.machines as u64, "machine"), plural(setup.cores, "core"));
+        let (memory, used) = (bytes(setup.memory_bytes), bytes(setup.peak_rss_bytes));
+        let archive = if setup.archive_bytes == 0 { "no".into() } else { bytes(setup.archive_bytes) };
+        let (traffic, client) = (option_name(self.traffic), option_name(self.client));
+        vec![
+            ("cluster", format!("{} × {} (shards × replicas), {order}", setup.shards, setup.replicas)),
+            ("hardware", format!("{machines}, {cores}, {memory} of memory ({used} used by nodes)")),
+            (
+                "delays",
+                format!("{} ms added to each link, {:.2} ms for a sync", setup.delay_ms, setup.sync_ms),
+            ),
+            ("data", format!("{} riders, {archive} archive", count(setup.riders.into()))),
+            ("traffic", format!("{traffic}, {client} client, seed {}", self.seed)),
+        ]
+    }
+}
+
+impl EventReport {
+    /// How the cluster came through, apart from the waits.
+    fn recovery(&self) -> String {
+        let per_s = count(self.committed_per_s as u64);
+        let mut text = match (self.commits_again_ms, self.recovered_ms) {
+            (Some(again), _) => {
+                format!("commits again after {}, longest stall {}", wait(again), wait(self.longest_stall_ms))
+            }
+            (None, Some(back)) => format!("{per_s} commits a second, back under 50 ms after {}", wait(back)),
+            (None, None) => format!("{per_s} commits a second, and no recovery"),
+        };
+        if self.refusals.count > 0 {
+            text += &format!(", {} refused (p99 after {})", count(self.refusals.count), p99(&self.refusals));
+        }
+        text
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (label, text) in self.conditions().into_iter().chain(self.results()) {
+            writeln!(f, "  {label:<14} {text}")?;
+        }
+        for event in &self.events {
+            let [bystanders, affected, everyone] =
+                [&event.bystanders, &event.affected, &event.everyone].map(p99);
+            writeln!(f, "  {:<14} {}: {}", format!("at {:.1} s", event.at_s), event.what, event.recovery())?;
+            writeln!(
+                f,
+                "  {:<14} p99 of bystanders {bystanders}, affected {affected}, everyone {everyone}",
+                ""
+            )?;
+        }
+        writeln!(f, "  {:<14} {}", "audit", self.audit)?;
+        for example in self.findings.violations.values().flat_map(|cases| &cases.examples) {
+            writeln!(f, "  {:<14} {example}", "")?;
+        }
+        writeln!(f, "\n{}.", self.verdict())?;
+        self.shortfalls.iter().try_for_each(|shortfall| writeln!(f, "  - {shortfall}"))
+    }
+}

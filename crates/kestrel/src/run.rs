@@ -1,0 +1,90 @@
+//! One run, from loading to the report.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use skein_client::Map;
+use skein_cluster::{Config, LocalCluster};
+
+use crate::audit::audit;
+use crate::drive::{Clock, drive};
+use crate::faults::Saboteur;
+use crate::load::{load, mark_archive};
+use crate::railway::Railway;
+use crate::report::count;
+use crate::threads::{Progress, Tell, block_on, join};
+use crate::workers::Crew;
+use crate::{Error, Fault, Plan, Report, Team, monitor};
+
+/// From "all loaded" to the first booking: time for the lanes to start and find their leaders.
+const RUN_UP: Duration = Duration::from_secs(1);
+
+/// The cluster to run against.
+#[derive(Clone, Copy, Debug)]
+pub enum Target<'a> {
+    /// One on this machine, into which faults can be injected.
+    Local(&'a LocalCluster),
+    /// Any other.
+    Remote(&'a Config),
+}
+
+impl<'a> Target<'a> {
+    fn config(self) -> &'a Config {
+        match self {
+            Self::Local(cluster) => cluster.config(),
+            Self::Remote(config) => config,
+        }
+    }
+
+    fn saboteur(self, fault: Option<Fault>) -> Result<Option<Saboteur<'a>>, Error> {
+        match (fault, self) {
+            (None | Some(Fault::Outside), _) => Ok(None),
+            (Some(fault), Self::Local(cluster)) => Saboteur::new(cluster, fault).map(Some),
+            (Some(_), Self::Remote(_)) => Err(Error::Plan(
+                "faults can be injected only with --dir; inject them yourself and give --fault outside"
+                    .into(),
+            )),
+        }
+    }
+}
+
+/// Loads fresh data, offers the traffic, and audits. In a `team`, only worker 0 gets a report.
+pub fn bench(target: Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> Result<Option<Report>, Error> {
+    plan.validate()?;
+    let (config, saboteur) = (target.config(), target.saboteur(plan.fault)?);
+    let map =
+        block_on(async { Ok(Map::fetch(config.nodes().map(|(_, node)| node.client.to_string())).await?) })?;
+    let crew = Crew::meet(team, plan)?;
+    let (worker, leads) = (crew.worker, crew.leads());
+    let railway = Arc::new(Railway::new(plan.clone(), map.shards(), crew.run)?);
+
+    let began = Instant::now();
+    let shards: Vec<_> = (0..map.shards()).skip(worker.index).step_by(worker.count).collect();
+    load(&railway, &map, &shards, tell)?;
+    crew.finish_loading()?;
+    let archive_bytes = if leads { mark_archive(&railway, &map)? } else { 0 };
+    let (riders, took_s) = (count(railway.rider_count().into()), began.elapsed().as_secs_f64());
+    tell(Progress::Note(format!("Loaded {riders} riders in {took_s:.1} s. The sale opens.")));
+    crew.start_together()?;
+
+    let clock = Clock { start: Instant::now() + RUN_UP };
+    let (record, observed, events) = thread::scope(|scope| {
+        let observed = leads.then(|| scope.spawn(|| monitor::watch(config, plan, clock)));
+        let saboteur = saboteur.filter(|_| leads);
+        let events = saboteur.map(|saboteur| scope.spawn(|| saboteur.strike(&railway, clock, tell)));
+        (drive(&railway, &map, worker, clock, tell), observed.map(join), events.map(join))
+    });
+    let (Some(record), Some(mut observed)) = (crew.pool(record?)?, observed.transpose()?) else {
+        return Ok(None);
+    };
+    observed.events.extend(events.transpose()?.into_iter().flatten());
+    observed.setup.riders = railway.rider_count();
+    observed.setup.archive_bytes = archive_bytes;
+
+    let began = Instant::now();
+    let findings = audit(&railway, &map, &record, tell)?;
+    let (keys, took_s) = (count(findings.keys_checked), began.elapsed().as_secs_f64());
+    tell(Progress::Note(format!("Audited {keys} keys in {took_s:.1} s.")));
+    Ok(Some(Report::new(&railway, &record, observed, findings)))
+}

@@ -1,0 +1,158 @@
+//! Driving one run from several machines.
+//!
+//! Every worker is started with the same plan. Worker 0 listens, and each of the others keeps one TCP
+//! connection to it, over which four pieces of data pass:
+//!
+//! ```text
+//! worker i   its number and plan ─▶            loaded ─▶              its record ─▶
+//! worker 0                 ◀─ the run's name             ◀─ all loaded              audits and reports
+//! ```
+//!
+//! The run starts a fixed time after "all loaded", so the machines' clocks need not agree.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::str::FromStr;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::record::Record;
+use crate::{Error, Plan};
+
+/// How long the workers of a run may take to find each other.
+const MEETING: Duration = Duration::from_secs(120);
+const POLL: Duration = Duration::from_millis(50);
+
+/// One of the processes that share a run, written `index/count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, serde::Deserialize)]
+pub struct Worker {
+    pub(crate) index: usize,
+    pub(crate) count: usize,
+}
+
+impl Worker {
+    pub(crate) const ALONE: Self = Self { index: 0, count: 1 };
+}
+
+impl FromStr for Worker {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(index, count): (&str, &str)| {
+            Some(Self { index: index.parse().ok()?, count: count.parse().ok()? })
+        };
+        let worker = text.split_once('/').and_then(parse).filter(|worker| worker.index < worker.count);
+        worker.ok_or("give this worker's number, from 0, and the number of workers, such as 2/8")
+    }
+}
+
+/// A worker's place in a run that several drive.
+#[derive(Clone, Debug)]
+pub struct Team {
+    /// Which one this is.
+    pub worker: Worker,
+    /// Where worker 0 listens for the others, as `host:port`.
+    pub gather: String,
+}
+
+/// This worker's connections to the others.
+pub(crate) struct Crew {
+    pub worker: Worker,
+    /// The random name that makes the run's keys fresh.
+    pub run: u32,
+    /// To everybody else for worker 0; to worker 0 for the rest.
+    streams: Vec<TcpStream>,
+}
+
+impl Crew {
+    pub fn meet(team: Option<&Team>, plan: &Plan) -> Result<Self, Error> {
+        let run = fastrand::u32(..);
+        match team {
+            None => Ok(Self { worker: Worker::ALONE, run, streams: Vec::new() }),
+            Some(team) if team.worker.index == 0 => Self::gather(team, plan, run).map_err(Error::Workers),
+            Some(team) => Self::join(team, plan).map_err(Error::Workers),
+        }
+    }
+
+    pub fn leads(&self) -> bool {
+        self.worker.index == 0
+    }
+
+    fn gather(team: &Team, plan: &Plan, run: u32) -> io::Result<Self> {
+        let listener = TcpListener::bind(&team.gather)?;
+        listener.set_nonblocking(true)?;
+        let mut missing: Vec<_> =
+            (1..team.worker.count).map(|index| Worker { index, ..team.worker }).collect();
+        let mut streams = Vec::new();
+        while !missing.is_empty() {
+            let absent = |_| io::Error::other(format!("worker {} did not come", missing[0].index));
+            let (stream, _) = keep_trying(|| listener.accept()).map_err(absent)?;
+            stream.set_nonblocking(false)?;
+            let (worker, theirs): (Worker, Plan) = receive(&stream)?;
+            let place = missing.iter().position(|&expected| expected == worker).filter(|_| theirs == *plan);
+            let stranger = || io::Error::other(format!("{worker:?} came twice, or with other options"));
+            missing.remove(place.ok_or_else(stranger)?);
+            streams.push(stream);
+        }
+        streams.iter().try_for_each(|stream| send(stream, &run))?;
+        Ok(Self { worker: team.worker, run, streams })
+    }
+
+    fn join(team: &Team, plan: &Plan) -> io::Result<Self> {
+        let stream = keep_trying(|| TcpStream::connect(&team.gather))?;
+        send(&stream, &(team.worker, plan))?;
+        Ok(Self { worker: team.worker, run: receive(&stream)?, streams: vec![stream] })
+    }
+
+    /// The first half of the barrier before the run: returns, at worker 0, once all have loaded.
+    pub fn finish_loading(&self) -> Result<(), Error> {
+        self.pass_signal(!self.leads())
+    }
+
+    /// The second half: returns at every worker at the same moment, give or take one message delay.
+    pub fn start_together(&self) -> Result<(), Error> {
+        self.pass_signal(self.leads())
+    }
+
+    fn pass_signal(&self, sending: bool) -> Result<(), Error> {
+        let pass = |stream| if sending { send(stream, &()) } else { receive(stream) };
+        self.streams.iter().try_for_each(pass).map_err(Error::Workers)
+    }
+
+    /// Gives worker 0 the record of the whole run, and the others nothing.
+    pub fn pool(self, mine: Record) -> Result<Option<Record>, Error> {
+        if !self.leads() {
+            return send(&self.streams[0], &mine).map(|()| None).map_err(Error::Workers);
+        }
+        let theirs =
+            self.streams.iter().map(receive).collect::<io::Result<Vec<_>>>().map_err(Error::Workers)?;
+        Ok(Some(Record::merge(theirs.into_iter().chain([mine]))))
+    }
+}
+
+fn keep_trying<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if began.elapsed() < MEETING => sleep(POLL),
+            result => return result,
+        }
+    }
+}
+
+fn send(mut stream: &TcpStream, message: &impl Serialize) -> io::Result<()> {
+    let body = postcard::to_stdvec(message).map_err(io::Error::other)?;
+    stream.set_nodelay(true)?;
+    stream.write_all(&(body.len() as u64).to_le_bytes())?;
+    stream.write_all(&body)
+}
+
+fn receive<T: DeserializeOwned>(mut stream: &TcpStream) -> io::Result<T> {
+    let (mut length, mut body) = ([0; 8], Vec::new());
+    stream.read_exact(&mut length)?;
+    stream.take(u64::from_le_bytes(length)).read_to_end(&mut body)?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}
