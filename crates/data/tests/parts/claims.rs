@@ -1,0 +1,84 @@
+//! A claim must cover all that a part does, or transactions would pass each other that do not commute.
+
+use proptest::prelude::*;
+use skein_data::{Claim, Condition, Key, Op, Part, Swing, Token, TokenUse, Transaction};
+
+use crate::{Database, any_database, any_transaction, set, transaction};
+
+fn claims(Transaction { steps, token }: Transaction) -> Vec<(Key, Claim)> {
+    Part { steps, token }.claims()
+}
+
+fn claim(ops: &[Op]) -> Claim {
+    let mut claims = claims(transaction(ops.iter().map(|op| ("a", op.clone()))));
+    assert_eq!(claims.len(), 1);
+    claims.remove(0).1
+}
+
+fn counter_ops() -> impl Strategy<Value = Vec<Op>> {
+    let op = prop_oneof![
+        (-3..4_i64).prop_map(Op::Add),
+        (-9..10_i64).prop_map(|bound| Op::Require(Condition::AtLeast(bound))),
+        (-9..10_i64).prop_map(|bound| Op::Require(Condition::AtMost(bound))),
+    ];
+    prop::collection::vec(op, 1..4)
+}
+
+#[test]
+fn only_adds_and_bounds_make_a_counter_claim() {
+    let at_least = Op::Require(Condition::AtLeast(5));
+    let swing = Swing { down: -5, up: 2, thresholds: [5].into() };
+    assert_eq!(claim(&[at_least.clone(), Op::Add(-5), Op::Add(2)]), Claim::Count(swing));
+    assert_eq!(claim(&[Op::Get, Op::Require(Condition::Exists), Op::Version]), Claim::Read);
+    for ops in
+        [[Op::Add(1), Op::Get], [Op::Exists, at_least], [Op::Increment(1), Op::Add(1)], [set(1), Op::Get]]
+    {
+        assert_eq!(claim(&ops), Claim::Write);
+    }
+}
+
+#[test]
+fn a_token_is_claimed_apart_from_the_key_of_its_name() {
+    let token = Some(Token { key: Key::token("a"), sent_ms: None, purpose: TokenUse::Outcome });
+    let claims = claims(Transaction { token, ..transaction([("a", Op::Get)]) });
+    assert_eq!(claims, [(Key::data("a"), Claim::Read), (Key::token("a"), Claim::Write)]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2_000))]
+
+    #[test]
+    fn what_is_only_claimed_for_reading_is_not_changed(before in any_database(), part in any_transaction()) {
+        let mut after = before.clone();
+        after.run(part.clone());
+        let claims = claims(part);
+        for key in ["a", "b", "c"].map(Key::data) {
+            let may_change = claims.iter().any(|(claimed, claim)| *claimed == key && *claim != Claim::Read);
+            prop_assert!(may_change || before.records.get(&key) == after.records.get(&key));
+        }
+    }
+
+    /// Versions are compared too: a new leader may deliver the two in the other order.
+    #[test]
+    fn counter_claims_commute_when_no_threshold_is_within_reach(
+        start in prop::option::of(-9..10_i64),
+        ops in [counter_ops(), counter_ops()],
+    ) {
+        let swings = ops.each_ref().map(|ops| match claim(ops) {
+            Claim::Count(swing) => swing,
+            other => panic!("{ops:?} claim {other:?}"),
+        });
+        let now = i128::from(start.unwrap_or(0));
+        let (low, high) = swings.iter().fold((now, now), |(low, high), swing| (low + swing.down, high + swing.up));
+        if swings.iter().flat_map(|swing| &swing.thresholds).any(|&at| low < at && at <= high) {
+            return Ok(());
+        }
+        let mut forward = Database::default();
+        forward.run(transaction(start.map(|start| ("a", set(start)))));
+        let mut backward = forward.clone();
+        let [x, y] = ops.map(|ops| transaction(ops.into_iter().map(|op| ("a", op))));
+        let answers = (forward.run(x.clone()), forward.run(y.clone()));
+        prop_assert_eq!((answers.1, answers.0), (backward.run(y), backward.run(x)));
+        prop_assert_eq!(forward.records, backward.records);
+    }
+}

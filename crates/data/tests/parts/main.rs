@@ -1,0 +1,98 @@
+//! Certifying and applying parts, on a database that is one map.
+
+mod claims;
+mod steps;
+mod tokens;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use proptest::sample::select;
+use skein_data::{
+    Answer, Condition, Key, Op, Record, SlotMap, Stamp, Step, TokenWindow, Transaction, apply, certify,
+};
+
+#[derive(Clone, Debug, Default)]
+struct Database {
+    records: BTreeMap<Key, Record>,
+    window: TokenWindow,
+    clock: u64,
+}
+
+impl Database {
+    /// Runs a transaction with the keys `b`, `c` and `a` on three different shards.
+    fn run(&mut self, transaction: Transaction) -> Answer {
+        self.run_on(3, transaction)
+    }
+
+    fn run_on(&mut self, shards: u16, transaction: Transaction) -> Answer {
+        self.clock += 1;
+        let stamp = Stamp { counter: self.clock, shard: 0 };
+        let parts = transaction.cut(&SlotMap::even(shards));
+        let verdicts: Vec<_> =
+            parts.iter().map(|(_, part)| certify(part, self.window, &self.records)).collect();
+        for ((_, part), voted) in parts.iter().zip(&verdicts) {
+            let applied = apply(part, self.window, stamp, &verdicts, &self.records);
+            assert_eq!(applied.verdict, *voted, "a replica would stop here");
+            assert!(part.writes() || applied.writes.is_empty());
+            for (key, record) in applied.writes {
+                self.records.remove(&key);
+                self.records.extend(record.map(|record| (key, record)));
+            }
+        }
+        Answer::of(&verdicts)
+    }
+
+    fn record(&self, name: &'static str) -> Option<&Record> {
+        self.records.get(&Key::data(name))
+    }
+
+    fn integer(&self, name: &'static str) -> Option<i64> {
+        self.record(name)?.integer()
+    }
+}
+
+fn transaction(ops: impl IntoIterator<Item = (&'static str, Op)>) -> Transaction {
+    let step = |(position, (name, op))| Step { position, key: Key::data(name), op };
+    Transaction { steps: (0..).zip(ops).map(step).collect(), token: None }
+}
+
+fn set(value: impl ToString) -> Op {
+    Op::Set(value.to_string().into())
+}
+
+fn any_op() -> impl Strategy<Value = Op> {
+    let value = || select(&["0", "1", "x", "9223372036854775807"]).prop_map(Bytes::from);
+    let condition = || {
+        prop_oneof![
+            select(&[Condition::Exists, Condition::Absent, Condition::Unchanged(None)]),
+            value().prop_map(Condition::Equals),
+            value().prop_map(Condition::Differs),
+            (-2..3_i64).prop_map(Condition::AtLeast),
+            (-2..3_i64).prop_map(Condition::AtMost),
+        ]
+    };
+    prop_oneof![
+        4 => select(&[Op::Get, Op::Exists, Op::Length, Op::Version, Op::Delete]),
+        1 => condition().prop_map(Op::Guard),
+        2 => condition().prop_map(Op::Require),
+        3 => value().prop_map(Op::Set),
+        1 => (condition(), value()).prop_map(|(condition, value)| Op::SetIf(condition, value)),
+        1 => value().prop_map(Op::Append),
+        1 => (-2..3_i64).prop_map(Op::Increment),
+        3 => (-2..3_i64).prop_map(Op::Add),
+    ]
+}
+
+fn any_transaction() -> impl Strategy<Value = Transaction> {
+    prop::collection::vec((select(&["a", "b", "c"]), any_op()), 1..6).prop_map(transaction)
+}
+
+fn any_database() -> impl Strategy<Value = Database> {
+    prop::collection::vec(any_transaction(), 0..8).prop_map(|history| {
+        let mut database = Database::default();
+        history.into_iter().for_each(|transaction| _ = database.run(transaction));
+        database
+    })
+}

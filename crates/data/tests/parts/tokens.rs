@@ -1,0 +1,96 @@
+//! A token's transaction runs at most once, whatever the clocks say.
+
+use proptest::prelude::*;
+use skein_data::{Answer, Key, Op, Rejection, Token, TokenUse, TokenWindow, Transaction};
+
+use crate::{Database, any_database, any_transaction, transaction};
+
+const COMMITTED: Answer = Answer::Committed(Vec::new());
+const CLOSED: Answer = Answer::Rejected(Rejection::Conflict);
+
+/// The token is named like the key `b`, and lives on its shard.
+fn with_token(purpose: TokenUse, sent_ms: Option<u64>, transaction: Transaction) -> Transaction {
+    Transaction { token: Some(Token { key: Key::token("b"), sent_ms, purpose }), ..transaction }
+}
+
+fn add_once(fingerprint: u64, sent_ms: Option<u64>) -> Transaction {
+    with_token(TokenUse::Once { fingerprint }, sent_ms, transaction([("a", Op::Add(1))]))
+}
+
+fn outcome(sent_ms: Option<u64>) -> Transaction {
+    with_token(TokenUse::Outcome, sent_ms, Transaction::default())
+}
+
+#[test]
+fn other_commands_cannot_use_a_token_or_spoil_it() {
+    let mut database = Database::default();
+    assert_eq!(database.run(add_once(1, None)), COMMITTED);
+    assert_eq!(database.run(add_once(2, None)), Answer::TokenMisused);
+    assert_eq!(database.run(add_once(1, None)), COMMITTED);
+    assert_eq!((database.integer("a"), database.record("b")), (Some(1), None));
+}
+
+#[test]
+fn asking_for_the_outcome_closes_an_unseen_token() {
+    let mut database = Database::default();
+    for late in [outcome(None), add_once(1, None), add_once(2, None), outcome(None)] {
+        assert_eq!(database.run(late), CLOSED);
+    }
+    assert_eq!(database.record("a"), None);
+}
+
+#[test]
+fn a_token_is_kept_until_the_floor_passes_it() {
+    let mut database = Database { window: TokenWindow { now_ms: 100, floor_ms: 0 }, ..Database::default() };
+    database.run(add_once(1, Some(90)));
+
+    database.window = TokenWindow { now_ms: 200, floor_ms: 100 };
+    assert_eq!(database.run(add_once(1, Some(90))), COMMITTED);
+
+    database.window.floor_ms = 101;
+    assert_eq!(database.run(add_once(1, Some(90))), Answer::TokenExpired);
+    assert_eq!(database.run(outcome(Some(90))), Answer::TokenExpired);
+    assert_eq!(database.integer("a"), Some(1));
+
+    // Without `SENT` a forgotten token looks new, whether or not the store has dropped it.
+    assert_eq!(database.run(add_once(1, None)), COMMITTED);
+    assert_eq!(database.integer("a"), Some(2));
+}
+
+proptest! {
+    #[test]
+    fn a_resend_gets_the_first_answer_and_changes_nothing(
+        mut database in any_database(),
+        first in any_transaction(),
+        meanwhile in any_transaction(),
+    ) {
+        let once = with_token(TokenUse::Once { fingerprint: 1 }, None, first);
+        let answer = database.run(once.clone());
+        database.run(meanwhile);
+        let before = database.records.clone();
+        prop_assert_eq!(&database.run(once), &answer);
+        prop_assert_eq!(&database.run(outcome(None)), &answer);
+        prop_assert_eq!(database.records, before);
+    }
+
+    #[test]
+    fn with_sent_no_clock_makes_it_run_twice_or_be_denied(
+        sent_ms in 0..60_u64,
+        attempts in prop::collection::vec((0..60_u64, 0..15_u64, any::<bool>(), any::<bool>()), 1..12),
+    ) {
+        let mut database = Database::default();
+        for (now_ms, floor_rise_ms, sweep, ask) in attempts {
+            let floor_ms = database.window.floor_ms + floor_rise_ms;
+            database.window = TokenWindow { now_ms, floor_ms };
+            if sweep {
+                database.records.retain(|_, record| record.deadline_ms.is_none_or(|kept| kept >= floor_ms));
+            }
+            let answer = database.run(if ask { outcome(Some(sent_ms)) } else { add_once(1, Some(sent_ms)) });
+            match database.integer("a") {
+                None => prop_assert!(answer == CLOSED || answer == Answer::TokenExpired),
+                Some(1) => prop_assert!(answer == COMMITTED || answer == Answer::TokenExpired),
+                Some(runs) => prop_assert!(false, "it ran {runs} times"),
+            }
+        }
+    }
+}
