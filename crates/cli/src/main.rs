@@ -5,6 +5,7 @@ mod demo;
 mod down;
 mod fault;
 mod interrupt;
+mod node;
 mod status;
 mod target;
 mod up;
@@ -32,6 +33,8 @@ enum Command {
     Status(status::Args),
     /// Break or mend one node of a cluster on this machine
     Fault(fault::Args),
+    /// Run one server of a real deployment
+    Node(node::Args),
     /// Let a recovering replica go on without peers that are gone for good (can lose data)
     Vouch(vouch::Args),
     /// Run the booking workload against a cluster, and audit it
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
         Command::Down(args) => down::run(args),
         Command::Status(args) => status::run(args),
         Command::Fault(args) => fault::run(args),
+        Command::Node(args) => node::run(args),
         Command::Vouch(args) => vouch::run(args),
     };
     match result {

@@ -164,6 +164,14 @@ impl Replica {
         self.stopwatch.set_alarm(self.group.wake_us(&self.cx).min(sweep_us))
     }
 
+    /// Whether anything waits for [`Replica::handle_applied`]. Otherwise the host may report at its leisure.
+    pub fn awaits_store(&self) -> bool {
+        let taking_over =
+            self.leader.is_none() && self.group.start().is_some_and(|start| start <= self.group.commit());
+        taking_over
+            || (self.applying.ledger().position.index < self.group.commit() && !self.group.awaits_snapshot())
+    }
+
     /// The next thing for the host to do.
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.cx.effects.pop_front()

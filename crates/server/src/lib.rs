@@ -1,7 +1,32 @@
-//! One Skein node.
+//! One Skein node: the protocol's [`Replica`](skein_protocol::Replica), given sockets, disks and clocks.
+//!
+//! ```text
+//!  clients ──▶ net::clients ─┐                     ┌─▶ disk::saver    the log: one durable write at a time
+//!                            ├─▶ event_loop ───────┤
+//!  peers ────▶ net::peers ───┘   (owns the replica)└─▶ disk::applier  the store: deliveries and checkpoints
+//!
+//!  the calling thread: net::handshake (listening, dialling), http, signals
+//! ```
+//!
+//! The event loop is the only thread that touches the replica. It takes all the input there is, lets the replica
+//! work once, and then writes once to each socket that has something to say. So batches grow by themselves with
+//! the load, and cost nothing when the node is idle. Whatever can block is done by other threads, which report
+//! back through the loop's [`mailbox`].
 
+mod clock;
 mod config;
+mod disk;
+mod error;
+mod event_loop;
+mod http;
+mod mailbox;
+mod metrics;
+mod net;
+mod node;
+mod run;
 mod status;
 
 pub use config::{Address, ClusterId, Config, ConfigError, Delivery, NodeConfig, Place, ShardConfig};
+pub use error::Error;
+pub use run::run;
 pub use status::{NodeStatus, Role};

@@ -20,13 +20,29 @@ pub enum Role {
     Recovering,
 }
 
-impl fmt::Display for Role {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
+impl Role {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
             Self::Leader => "leader",
             Self::Follower => "follower",
             Self::Recovering => "recovering",
-        })
+        }
+    }
+}
+
+impl From<&skein_protocol::Role> for Role {
+    fn from(role: &skein_protocol::Role) -> Self {
+        match role {
+            skein_protocol::Role::Leader => Self::Leader,
+            skein_protocol::Role::Follower => Self::Follower,
+            skein_protocol::Role::Recovering(_) => Self::Recovering,
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
     }
 }
 

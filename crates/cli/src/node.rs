@@ -1,0 +1,42 @@
+//! `skein node`: one server.
+
+use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::Context;
+use skein_server::Config;
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster's config, the same on every node
+    #[arg(long, value_name = "cluster.toml")]
+    config: PathBuf,
+    /// Which of its nodes this is
+    #[arg(long, value_name = "NODE")]
+    id: String,
+    /// The folder for this node's data; made if need be
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let filter = EnvFilter::try_from_env("SKEIN_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let colour = std::io::stderr().is_terminal();
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(colour).init();
+    match skein_server::run(Config::load(&args.config)?, &args.id, &args.data) {
+        // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
+        Err(error) if error.is_damage() => {
+            tracing::error!("{error}");
+            let mut words = std::env::args_os();
+            let failure = Command::new(std::env::current_exe()?)
+                .arg0(words.next().unwrap_or_default())
+                .args(words)
+                .exec();
+            Err(failure).context("cannot restart; start the node again, and it will rebuild from its peers")
+        }
+        result => Ok(result?),
+    }
+}

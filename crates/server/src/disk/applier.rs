@@ -1,0 +1,56 @@
+//! The thread that changes the store. It alone does, in the order in which the replica asked.
+
+use std::sync::atomic::{AtomicU64, Ordering::Release};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use skein_protocol::{Checkpoint, Delivery, Index};
+use skein_storage::{Error, Staged, Writer};
+
+use super::Store;
+use crate::mailbox::Mail;
+
+/// No client waits for this thread, so it lets work gather instead of being woken for every block.
+const NAP: Duration = Duration::from_millis(4);
+
+/// Small entries can make large writes. This bounds the memory that they take.
+const DIRTY_BYTES: u64 = 128 << 20;
+
+pub(super) enum Job {
+    Apply(Index, Vec<Delivery>),
+    Checkpoint(Checkpoint),
+    Install(Staged),
+}
+
+pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>, applied: &AtomicU64) {
+    let node = &store.node;
+    while let Ok(first) = jobs.recv() {
+        for job in std::iter::once(first).chain(jobs.try_iter()) {
+            match job {
+                Job::Apply(index, deliveries) => {
+                    let was_dirty = writer.dirty_bytes() > DIRTY_BYTES;
+                    deliveries.into_iter().for_each(|delivery| writer.write(delivery.apply(store)));
+                    applied.store(index, Release);
+                    if !was_dirty && writer.dirty_bytes() > DIRTY_BYTES {
+                        node.mailbox.post(Mail::CheckpointWanted);
+                    }
+                }
+                Job::Checkpoint(checkpoint) => writer.checkpoint(checkpoint),
+                Job::Install(staged) => {
+                    let checkpoint = staged.checkpoint().clone();
+                    let installed = match writer.install(staged) {
+                        Ok(()) => Some(checkpoint),
+                        Err(error @ Error::DiskFull { .. }) => {
+                            tracing::error!("{error}");
+                            None
+                        }
+                        Err(error) => node.halt(error),
+                    };
+                    node.mailbox.post(Mail::Snapshot(installed));
+                }
+            }
+        }
+        thread::sleep(NAP);
+    }
+}

@@ -1,0 +1,86 @@
+//! The threads that do the replica's disk work, so that the event loop need not wait for it.
+//!
+//! Their queues are bounded by the replica, which has one save under way at a time and gives the store only so much
+//! more than it has reported applied.
+
+mod applier;
+mod saver;
+pub(crate) mod snapshot;
+
+use std::sync::atomic::{AtomicU64, Ordering::Acquire};
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
+
+use skein_data::{Key, Record, View};
+use skein_protocol::{Checkpoint, Delivery, Index, NodeId, Save};
+use skein_storage::{Log, Reader, Writer};
+
+use self::applier::Job;
+use crate::node::Node;
+
+pub(crate) struct Disk {
+    store: Store,
+    saves: mpsc::Sender<Save>,
+    jobs: mpsc::Sender<Job>,
+    applied: Arc<AtomicU64>,
+}
+
+/// The store as certifying sees it. A read that fails stops the node, for it has no right answer.
+#[derive(Clone)]
+struct Store {
+    node: Arc<Node>,
+    reader: Reader,
+}
+
+impl View for Store {
+    fn get(&self, key: &Key) -> Option<Record> {
+        self.reader.get(key).unwrap_or_else(|error| self.node.halt(error))
+    }
+}
+
+impl View for Disk {
+    fn get(&self, key: &Key) -> Option<Record> {
+        self.store.get(key)
+    }
+}
+
+impl Disk {
+    pub fn start(node: &Arc<Node>, log: Log, reader: Reader, writer: Writer) -> io::Result<Self> {
+        let store = Store { node: node.clone(), reader };
+        let (saves, save_queue) = mpsc::channel();
+        let (jobs, job_queue) = mpsc::channel();
+        let applied = Arc::new(AtomicU64::new(0));
+        let (node, view, progress) = (node.clone(), store.clone(), applied.clone());
+        thread::Builder::new().name("saver".into()).spawn(move || saver::run(&node, log, &save_queue))?;
+        thread::Builder::new()
+            .name("applier".into())
+            .spawn(move || applier::run(&view, writer, &job_queue, &progress))?;
+        Ok(Self { store, saves, jobs, applied })
+    }
+
+    /// How much of the log the store shows.
+    pub fn applied(&self) -> Index {
+        self.applied.load(Acquire)
+    }
+
+    pub fn save(&self, save: Save) {
+        self.saves.send(save).expect("the saver outlives the event loop");
+    }
+
+    pub fn apply(&self, index: Index, deliveries: Vec<Delivery>) {
+        self.give(Job::Apply(index, deliveries));
+    }
+
+    pub fn checkpoint(&self, checkpoint: Checkpoint) {
+        self.give(Job::Checkpoint(checkpoint));
+    }
+
+    pub fn fetch_snapshot(&self, from: NodeId, beyond: Index) {
+        let (store, jobs) = (self.store.clone(), self.jobs.clone());
+        self.store.node.runtime.spawn(snapshot::fetch(store, from, beyond, jobs));
+    }
+
+    fn give(&self, job: Job) {
+        self.jobs.send(job).expect("the applier outlives the event loop");
+    }
+}

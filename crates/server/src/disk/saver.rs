@@ -1,0 +1,54 @@
+//! The thread that writes the log.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use skein_protocol::Save;
+use skein_storage::{Error, Log};
+
+use crate::mailbox::Mail;
+use crate::node::Node;
+
+const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
+
+/// A small save takes a whole page, so under light load the files grow far faster than the blocks in them.
+const WRITTEN_BETWEEN_CHECKPOINTS_BYTES: u64 = 64 << 20;
+
+pub(super) fn run(node: &Node, mut log: Log, saves: &mpsc::Receiver<Save>) {
+    let (mut base, mut written_bytes) = (0, 0);
+    for save in saves {
+        let started = Instant::now();
+        save_when_there_is_room(node, &mut log, &save);
+        let took_us = started.elapsed().as_micros() as u64;
+        node.save_us.store((15 * node.save_us.load(Relaxed) + took_us) / 16, Relaxed);
+
+        let trimmed = std::mem::replace(&mut base, save.base.index) != base;
+        node.mailbox.post(Mail::Saved(save.done()));
+        let due = log.written_bytes() - written_bytes > WRITTEN_BETWEEN_CHECKPOINTS_BYTES;
+        if trimmed || due {
+            written_bytes = log.written_bytes();
+        }
+        if due {
+            node.mailbox.post(Mail::CheckpointWanted);
+        }
+    }
+}
+
+/// While this waits the replica acks nothing, so its shard goes on without it, or else refuses.
+fn save_when_there_is_room(node: &Node, log: &mut Log, save: &Save) {
+    for attempt in 0_u64.. {
+        match log.save(save) {
+            Ok(()) if attempt == 0 => return,
+            Ok(()) => return tracing::info!("the disk has room again"),
+            Err(error @ Error::DiskFull { .. }) => {
+                if attempt % 50 == 0 {
+                    tracing::error!("{error}");
+                }
+                thread::sleep(RETRY_WHEN_FULL);
+            }
+            Err(error) => node.halt(error),
+        }
+    }
+}

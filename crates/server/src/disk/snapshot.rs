@@ -1,0 +1,95 @@
+//! Copying a peer's store, over a connection of its own so that the shard's messages do not queue behind it.
+
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use skein_protocol::{Index, NodeId};
+use skein_storage::{Error, Reader, Staged};
+use tokio::task::spawn_blocking;
+
+use super::{Job, Store};
+use crate::mailbox::Mail;
+use crate::net::handshake::{self, Purpose};
+use crate::node::Node;
+
+/// Fast enough to rebuild a replica in minutes, and slow enough to leave the disks to the log.
+const BYTES_PER_S: u64 = 200 << 20;
+
+/// A transfer that stands still for this long is given up, and begun again with whichever peer leads by then.
+const SILENCE: Duration = Duration::from_secs(5);
+
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
+
+pub(super) async fn fetch(store: Store, from: NodeId, beyond: Index, jobs: mpsc::Sender<Job>) {
+    let node = store.node.clone();
+    let peer = &node.config_of(from).id;
+    tracing::info!(peer, "too far behind for the log; copying a snapshot");
+    match stage(store, from).await {
+        Ok(staged) if staged.checkpoint().position.index > beyond => {
+            tracing::info!(peer, index = staged.checkpoint().position.index, "copied a snapshot");
+            return drop(jobs.send(Job::Install(staged)));
+        }
+        Ok(_) => {}
+        Err(error @ (Error::Transfer(_) | Error::DiskFull { .. })) => tracing::warn!(peer, "{error}"),
+        Err(error) => return drop(node.ending.send(Err(error.into()))),
+    }
+    tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+    node.mailbox.post(Mail::Snapshot(None));
+}
+
+async fn stage(store: Store, from: NodeId) -> Result<Staged, Error> {
+    let stream = handshake::dial(&store.node, from, Purpose::Snapshot).await.map_err(Error::Transfer)?;
+    let transfer = Transfer::new(store.node, stream).map_err(Error::Transfer)?;
+    spawn_blocking(move || store.reader.stage(transfer))
+        .await
+        .map_err(|error| Error::Transfer(error.into()))?
+}
+
+/// Sends this node's last checkpoint to a peer that asked for it.
+pub(crate) fn lend(node: Arc<Node>, reader: Reader, stream: TcpStream) {
+    spawn_blocking(move || {
+        let transfer = Transfer::new(node.clone(), stream).map_err(Error::Transfer);
+        match transfer.and_then(|transfer| reader.export(transfer, BYTES_PER_S)) {
+            Ok(checkpoint) => tracing::info!(index = checkpoint.position.index, "sent a snapshot"),
+            Err(error @ Error::Transfer(_)) => tracing::warn!("{error}"),
+            Err(error) => drop(node.ending.send(Err(error.into()))),
+        }
+    });
+}
+
+/// A blocking stream that fails when the peer falls silent or this node is cut off.
+struct Transfer {
+    node: Arc<Node>,
+    stream: TcpStream,
+}
+
+impl Transfer {
+    fn new(node: Arc<Node>, stream: TcpStream) -> io::Result<Self> {
+        stream.set_nonblocking(false)?;
+        stream.set_read_timeout(Some(SILENCE))?;
+        stream.set_write_timeout(Some(SILENCE))?;
+        Ok(Self { node, stream })
+    }
+
+    fn stream(&mut self) -> io::Result<&mut TcpStream> {
+        if self.node.is_cut() { Err(io::ErrorKind::NetworkUnreachable.into()) } else { Ok(&mut self.stream) }
+    }
+}
+
+impl Read for Transfer {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.stream()?.read(buffer)
+    }
+}
+
+impl Write for Transfer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.stream()?.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

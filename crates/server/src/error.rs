@@ -1,0 +1,39 @@
+//! Why a node stops.
+
+use std::io;
+use std::net::SocketAddr;
+
+use crate::ConfigError;
+
+/// Why a node could not start, or could not go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The config is unusable.
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    /// One of its ports could not be had.
+    #[error(
+        "cannot listen on {address}: {cause}; stop whatever uses that port, or change `{setting}` in the config"
+    )]
+    Listen {
+        /// Which port.
+        setting: &'static str,
+        /// Its address.
+        address: SocketAddr,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// Its disk failed it.
+    #[error(transparent)]
+    Storage(#[from] skein_storage::Error),
+    /// The operating system denied it a thread, a poller or the like.
+    #[error("the system refused a resource: {0}; check the limits on open files and threads")]
+    System(#[from] io::Error),
+}
+
+impl Error {
+    /// Whether the node found its data damaged. It has marked it so, and if started again rebuilds from its peers.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Storage(skein_storage::Error::Corrupt { .. }))
+    }
+}

@@ -1,0 +1,133 @@
+//! The thread that owns the replica.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use skein_protocol::{Effect, Event, Replica};
+
+use crate::clock::{self, Clock};
+use crate::disk::Disk;
+use crate::mailbox::Mail;
+use crate::metrics::Readings;
+use crate::net::{Clients, Peers, Token};
+use crate::node::Node;
+
+/// How stale `/status` and `/metrics` may be on a busy node.
+const PUBLISH_US: u64 = 5_000;
+
+/// How often the store's progress is looked at while the replica waits for it. Otherwise nobody is woken for it.
+const STORE_POLL_US: u64 = 500;
+
+/// How long a leader that was asked to stop stays on after handing over, to vote for its heir and to finish
+/// its clients' requests.
+const FAREWELL_US: u64 = 100_000;
+
+pub(crate) struct EventLoop {
+    node: Arc<Node>,
+    replica: Replica,
+    disk: Disk,
+    clients: Clients,
+    peers: Peers,
+    poll: mio::Poll,
+    mail: mpsc::Receiver<Mail>,
+    clock: Clock,
+    publish_us: u64,
+    stop_us: u64,
+}
+
+impl EventLoop {
+    pub fn new(
+        node: Arc<Node>,
+        replica: Replica,
+        disk: Disk,
+        poll: mio::Poll,
+        mail: mpsc::Receiver<Mail>,
+        clock: Clock,
+    ) -> io::Result<Self> {
+        let clients = Clients::new(node.clone(), poll.registry().try_clone()?);
+        let peers = Peers::new(node.clone(), poll.registry().try_clone()?);
+        Ok(Self { node, replica, disk, clients, peers, poll, mail, clock, publish_us: 0, stop_us: u64::MAX })
+    }
+
+    pub fn run(mut self) {
+        clock::sharpen_timers();
+        let mut events = mio::Events::with_capacity(1024);
+        while self.clock.monotonic_us() < self.stop_us {
+            let wake_us = self.turn(&events).min(self.stop_us);
+            let timeout = Duration::from_micros(wake_us.saturating_sub(self.clock.monotonic_us()));
+            clock::wait(&mut self.poll, &mut events, timeout).unwrap_or_else(|error| self.node.halt(error));
+        }
+        let _ = self.node.ending.send(Ok(()));
+    }
+
+    /// Takes all input, lets the replica work, and gives out all output. Returns when to do so again.
+    fn turn(&mut self, events: &mio::Events) -> u64 {
+        let now_us = self.clock.monotonic_us();
+        for event in events {
+            match event.token().into() {
+                Token::Mailbox => {}
+                Token::Client(key) => self.clients.on_ready(key, event),
+                Token::Peer(key) => self.peers.on_ready(key, event),
+            }
+        }
+        while let Ok(mail) = self.mail.try_recv() {
+            self.open(mail, now_us);
+        }
+        self.replica.handle_applied(self.disk.applied());
+        self.peers.receive(&mut self.replica);
+        self.clients.receive(&mut self.replica, now_us);
+
+        let replica_us = self.replica.advance(self.clock.now(), &self.disk);
+        while let Some(effect) = self.replica.poll_effect() {
+            self.carry_out(effect, now_us);
+        }
+
+        let now_us = self.clock.monotonic_us();
+        let peers_us = self.peers.flush(now_us);
+        let clients_us = self.clients.flush(now_us);
+        if now_us >= self.publish_us {
+            self.publish_us = now_us + PUBLISH_US;
+            *self.node.readings() =
+                Readings::take(&self.replica, self.peers.traffic(), self.clients.traffic());
+        }
+        let store_us = if self.replica.awaits_store() { now_us + STORE_POLL_US } else { u64::MAX };
+        replica_us.min(peers_us).min(clients_us).min(store_us)
+    }
+
+    fn open(&mut self, mail: Mail, now_us: u64) {
+        match mail {
+            Mail::Saved(receipt) => self.replica.handle_saved(receipt),
+            Mail::Checkpointed(index) => self.replica.handle_checkpointed(index),
+            Mail::CheckpointWanted => self.replica.request_checkpoint(),
+            Mail::Snapshot(installed) => self.replica.handle_snapshot(installed.as_ref()),
+            Mail::ClientAccepted(stream) => self.clients.adopt(stream),
+            Mail::PeerAccepted(peer, stream) => self.peers.on_accepted(peer, stream),
+            Mail::PeerDialled(peer, stream) => self.peers.on_dialled(peer, stream, now_us),
+            Mail::Vouch(reply) => drop(reply.send(self.replica.vouch())),
+            Mail::Stop => {
+                let farewell_us =
+                    if self.replica.hand_over() { FAREWELL_US + 8 * self.node.delay_us() } else { 0 };
+                self.stop_us = self.stop_us.min(now_us + farewell_us);
+                tracing::info!("stopping");
+            }
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect, now_us: u64) {
+        match effect {
+            Effect::Send(to, message) => self.peers.send(to, message, now_us),
+            Effect::Reply(ticket, answer) => self.clients.reply(ticket, answer),
+            Effect::Save(save) => self.disk.save(save),
+            Effect::Apply { index, deliveries } => self.disk.apply(index, deliveries),
+            Effect::Checkpoint(checkpoint) => self.disk.checkpoint(checkpoint),
+            Effect::FetchSnapshot { from, beyond } => self.disk.fetch_snapshot(from, beyond),
+            Effect::Report(Event::Recovered) => tracing::info!("caught up with its peers"),
+            Effect::Report(Event::Elected(ballot)) => tracing::info!(ballot = ballot.number(), "elected"),
+            Effect::Report(Event::SteppedDown(ballot)) => {
+                tracing::info!(ballot = ballot.number(), "stepped down")
+            }
+            Effect::Report(event) => tracing::trace!(target: "skein::transactions", "{event:?}"),
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! The port for operators and their tools.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use axum::extract::{Path, State};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use prometheus_client::registry::Registry;
+use skein_protocol::Mark;
+use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
+use tokio::net::TcpListener;
+use tokio::sync::oneshot;
+
+use crate::mailbox::Mail;
+use crate::metrics::Metrics;
+use crate::node::Node;
+use crate::{NodeStatus, Role};
+
+type Shared = State<Arc<Node>>;
+
+pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
+    let router = Router::new()
+        .route("/status", get(async |State(node): Shared| Json(status(&node))))
+        .route("/config", get(async |State(node): Shared| Json(node.config.clone())))
+        .route("/health", get(health))
+        .route("/metrics", get(metrics))
+        .route("/vouch", post(vouch))
+        .route("/fault/{fault}", post(fault))
+        .with_state(node);
+    if let Err(error) = axum::serve(listener, router).await {
+        tracing::error!("the HTTP port has stopped: {error}");
+    }
+}
+
+fn status(node: &Node) -> NodeStatus {
+    let mut status = NodeStatus {
+        cluster: node.config.cluster,
+        id: node.config_of(node.me).id.clone(),
+        shard: node.me.shard,
+        save_us: node.save_us.load(Relaxed),
+        ..machine()
+    };
+    let readings = node.readings();
+    let Some(replica) = &readings.status else { return status };
+    if let skein_protocol::Role::Recovering(waiting) = &replica.role {
+        status.waiting = Some(waiting.to_string());
+    }
+    NodeStatus {
+        role: Role::from(&replica.role),
+        ballot: replica.ballot.number(),
+        log_index: replica.log_index,
+        applied_index: replica.applied_index,
+        open_transactions: replica.open_transactions as u64,
+        elections: readings.marks[Mark::Campaigned as usize].1,
+        ..status
+    }
+}
+
+/// A status with only what the operating system knows.
+fn machine() -> NodeStatus {
+    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    let (mut system, pid) = (System::new(), sysinfo::Pid::from_u32(std::process::id()));
+    system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
+    let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
+    NodeStatus {
+        cpu_us: cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000,
+        rss_bytes: system.process(pid).map_or(0, sysinfo::Process::memory),
+        cores: std::thread::available_parallelism().map_or(0, |cores| cores.get() as u64),
+        memory_bytes: system.total_memory(),
+        ..NodeStatus::default()
+    }
+}
+
+async fn health(State(node): Shared) -> impl IntoResponse {
+    match node.readings().status.as_ref().map(|status| &status.role) {
+        None => (StatusCode::SERVICE_UNAVAILABLE, "starting\n".to_owned()),
+        Some(skein_protocol::Role::Recovering(waiting)) => {
+            (StatusCode::SERVICE_UNAVAILABLE, format!("{waiting}\n"))
+        }
+        Some(_) => (StatusCode::OK, "ok\n".to_owned()),
+    }
+}
+
+async fn metrics(State(node): Shared) -> impl IntoResponse {
+    let (mut registry, mut text) = (Registry::default(), String::new());
+    registry.register_collector(Box::new(Metrics(node)));
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+async fn vouch(State(node): Shared) -> impl IntoResponse {
+    let (reply, recovering) = oneshot::channel();
+    node.mailbox.post(Mail::Vouch(reply));
+    if recovering.await != Ok(true) {
+        return (StatusCode::CONFLICT, "this node is not recovering, so there is nothing to vouch for\n");
+    }
+    tracing::warn!("an operator has vouched for this disk; going on without the peers that do not answer");
+    (StatusCode::OK, "ok\n")
+}
+
+async fn fault(State(node): Shared, Path(fault): Path<String>) -> impl IntoResponse {
+    if !node.config.fault_injection {
+        return (StatusCode::FORBIDDEN, "fault injection is off in this cluster's config\n");
+    }
+    match fault.as_str() {
+        "cut" | "heal" => node.cut.store(fault == "cut", Relaxed),
+        _ => return (StatusCode::NOT_FOUND, "the faults are `cut` and `heal`\n"),
+    }
+    (StatusCode::OK, "ok\n")
+}

@@ -1,0 +1,271 @@
+//! Clients' connections: bytes to and from their [`Session`]s, and requests to and from the replica.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use skein_commands::{Request, Session};
+use skein_data::Answer;
+use skein_protocol::{Refusal, Replica, Ticket};
+use slab::Slab;
+
+use super::Token;
+use super::delay::DelayLine;
+use super::socket::{READ_BYTES, Socket};
+use crate::node::{Node, Portrait};
+
+const MAX_CLIENTS: usize = 10_000;
+
+/// The most that waits between a session and its socket, in either direction. Beyond this the session's own limits
+/// take over, and stop the reading.
+const IN_TRANSIT_BYTES: usize = 1 << 20;
+
+/// How long the shards are given to say who leads them, besides the network's delay.
+const SURVEY_US: u64 = 20_000;
+
+/// A connection's key, and its socket's serial number.
+type Address = (usize, u64);
+
+pub(crate) struct Clients {
+    node: Arc<Node>,
+    registry: mio::Registry,
+    clients: Slab<Client>,
+    /// The requests that the replica has, by its ticket.
+    tickets: Slab<(Address, skein_commands::Ticket)>,
+    /// Those that may have input to read or requests to make, and those that may have output.
+    to_poll: Vec<usize>,
+    to_flush: Vec<usize>,
+    /// Empty input is the end of the stream.
+    delayed_input: DelayLine<(Address, Vec<u8>)>,
+    delayed_output: DelayLine<(Address, Vec<u8>)>,
+    /// Requests for the map, and when each is to be answered.
+    surveys: VecDeque<(u64, Address, skein_commands::Ticket)>,
+    buffer: Box<[u8]>,
+    traffic: ClientTraffic,
+}
+
+struct Client {
+    socket: Socket,
+    session: Session,
+    delayed_input_bytes: usize,
+    input_ended: bool,
+    /// Whether it stands in `to_poll`, and in `to_flush`.
+    polling: bool,
+    flushing: bool,
+}
+
+/// Counts since the start.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ClientTraffic {
+    pub connections_opened: u64,
+    pub connections: usize,
+    pub answered: u64,
+    pub refused: u64,
+}
+
+impl Client {
+    fn wants_to_read(&self) -> bool {
+        self.socket.readable
+            && !self.input_ended
+            && self.session.wants_input()
+            && self.delayed_input_bytes < IN_TRANSIT_BYTES
+    }
+
+    fn take_input(&mut self, bytes: &[u8]) {
+        if bytes.is_empty() { self.session.end_input() } else { self.session.receive(bytes) }
+    }
+}
+
+impl Clients {
+    pub fn new(node: Arc<Node>, registry: mio::Registry) -> Self {
+        Self {
+            delayed_input: DelayLine::new(node.delay_us()),
+            delayed_output: DelayLine::new(node.delay_us()),
+            node,
+            registry,
+            clients: Slab::new(),
+            tickets: Slab::new(),
+            to_poll: Vec::new(),
+            to_flush: Vec::new(),
+            surveys: VecDeque::new(),
+            buffer: vec![0; READ_BYTES].into(),
+            traffic: ClientTraffic::default(),
+        }
+    }
+
+    pub fn traffic(&self) -> ClientTraffic {
+        ClientTraffic { connections: self.clients.len(), ..self.traffic }
+    }
+
+    pub fn adopt(&mut self, stream: TcpStream) {
+        let key = self.clients.vacant_key();
+        self.traffic.connections_opened += 1;
+        let serial = self.traffic.connections_opened;
+        let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Client(key), serial) else { return };
+        if self.clients.len() >= MAX_CLIENTS {
+            return drop(socket.write(b"-ERR max number of clients reached\r\n"));
+        }
+        let session = Session::new(serial);
+        let (input_ended, polling, flushing) = (false, false, false);
+        self.clients.insert(Client {
+            socket,
+            session,
+            delayed_input_bytes: 0,
+            input_ended,
+            polling,
+            flushing,
+        });
+        self.poll_soon(key);
+    }
+
+    pub fn on_ready(&mut self, key: usize, event: &mio::event::Event) {
+        if let Some(client) = self.clients.get_mut(key) {
+            client.socket.on_ready(event);
+            self.poll_soon(key);
+        }
+    }
+
+    fn find(&mut self, (key, serial): Address) -> Option<&mut Client> {
+        self.clients.get_mut(key).filter(|client| client.socket.serial == serial)
+    }
+
+    fn poll_soon(&mut self, key: usize) {
+        if !std::mem::replace(&mut self.clients[key].polling, true) {
+            self.to_poll.push(key);
+        }
+    }
+
+    fn flush_soon(&mut self, key: usize) {
+        if !std::mem::replace(&mut self.clients[key].flushing, true) {
+            self.to_flush.push(key);
+        }
+    }
+
+    /// Reads what has come in, and gives the replica the requests in it.
+    pub fn receive(&mut self, replica: &mut Replica, now_us: u64) {
+        while let Some((address, bytes)) = self.delayed_input.pop(now_us) {
+            if let Some(client) = self.find(address) {
+                client.delayed_input_bytes -= bytes.len();
+                client.take_input(&bytes);
+                self.poll_soon(address.0);
+            }
+        }
+        while let Some((_, address, ticket)) = self.surveys.pop_front_if(|(due_us, ..)| *due_us <= now_us) {
+            let node = self.node.clone();
+            if let Some(client) = self.find(address) {
+                client.session.leaders_found(ticket, &Portrait { node: &node, replica });
+                self.poll_soon(address.0);
+            }
+        }
+        for key in std::mem::take(&mut self.to_poll) {
+            if !self.clients.get_mut(key).is_some_and(|client| std::mem::take(&mut client.polling)) {
+                continue;
+            }
+            if self.read(key, now_us).is_err() {
+                self.clients.remove(key);
+                continue;
+            }
+            self.submit(key, replica, now_us);
+            self.flush_soon(key);
+        }
+    }
+
+    fn read(&mut self, key: usize, now_us: u64) -> io::Result<()> {
+        let client = &mut self.clients[key];
+        if !client.wants_to_read() {
+            return Ok(());
+        }
+        let bytes = client.socket.read(&mut self.buffer)?;
+        client.input_ended = bytes.is_none();
+        match bytes.unwrap_or_default() {
+            [] if !client.input_ended => {}
+            bytes if self.delayed_input.is_off() => client.take_input(bytes),
+            bytes => {
+                client.delayed_input_bytes += bytes.len();
+                self.delayed_input.push(((key, client.socket.serial), bytes.to_vec()), now_us);
+            }
+        }
+        Ok(())
+    }
+
+    fn submit(&mut self, key: usize, replica: &mut Replica, now_us: u64) {
+        let Client { socket, session, .. } = &mut self.clients[key];
+        let address = (key, socket.serial);
+        while let Some((ticket, request)) = session.poll_request(&Portrait { node: &self.node, replica }) {
+            match request {
+                Request::Run(transaction) => {
+                    replica.handle_request(self.tickets.insert((address, ticket)) as Ticket, transaction);
+                }
+                Request::FindLeaders => {
+                    // Whoever asks while a survey is under way shares it.
+                    let due_us = self.surveys.back().map(|(due_us, ..)| *due_us).unwrap_or_else(|| {
+                        replica.survey_leaders();
+                        now_us + SURVEY_US + 2 * self.node.delay_us()
+                    });
+                    self.surveys.push_back((due_us, address, ticket));
+                }
+            }
+        }
+    }
+
+    pub fn reply(&mut self, ticket: Ticket, answer: Result<Answer, Refusal>) {
+        *if answer.is_ok() { &mut self.traffic.answered } else { &mut self.traffic.refused } += 1;
+        let (address, ticket) = self.tickets.remove(ticket as usize);
+        if let Some(client) = self.find(address) {
+            client.session.complete(ticket, answer);
+            self.poll_soon(address.0);
+            self.flush_soon(address.0);
+        }
+    }
+
+    /// Writes what has gathered, and returns when there is next something to do.
+    pub fn flush(&mut self, now_us: u64) -> u64 {
+        while let Some((address, bytes)) = self.delayed_output.pop(now_us) {
+            let Some(client) = self.find(address) else { continue };
+            client.socket.delayed_bytes -= bytes.len();
+            match client.socket.write(&bytes) {
+                Ok(()) => self.flush_soon(address.0),
+                Err(_) => drop(self.clients.remove(address.0)),
+            }
+        }
+        while let Some(key) = self.to_flush.pop() {
+            if !self.clients.get_mut(key).is_some_and(|client| std::mem::take(&mut client.flushing)) {
+                continue;
+            }
+            let written = self.write(key, now_us);
+            let Client { socket, session, .. } = &self.clients[key];
+            if written.is_err()
+                || (session.is_closing() && session.output().len() + socket.backlog_bytes() == 0)
+            {
+                self.clients.remove(key);
+            } else if self.clients[key].wants_to_read() {
+                self.poll_soon(key);
+            }
+        }
+        let survey_us = self.surveys.front().map_or(u64::MAX, |(due_us, ..)| *due_us);
+        let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us()).min(survey_us);
+        if self.to_poll.is_empty() { due_us } else { now_us }
+    }
+
+    fn write(&mut self, key: usize, now_us: u64) -> io::Result<()> {
+        let Client { socket, session, .. } = &mut self.clients[key];
+        socket.write(&[])?;
+        let output = session.output();
+        if output.is_empty() || socket.backlog_bytes() >= IN_TRANSIT_BYTES {
+            return Ok(());
+        }
+        if self.delayed_output.is_off() {
+            socket.write(output)?;
+        } else {
+            socket.delayed_bytes += output.len();
+            self.delayed_output.push(((key, socket.serial), output.to_vec()), now_us);
+        }
+        let was_paused = output.len() >= skein_commands::limits::PAUSE_OUTPUT_BYTES;
+        session.consume(output.len());
+        if was_paused {
+            self.poll_soon(key);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,32 @@
+//! The delay that stands in for a network when all nodes share a machine.
+
+use std::collections::VecDeque;
+
+/// Holds each item for a fixed time.
+pub(super) struct DelayLine<T> {
+    delay_us: u64,
+    items: VecDeque<(u64, T)>,
+}
+
+impl<T> DelayLine<T> {
+    pub fn new(delay_us: u64) -> Self {
+        Self { delay_us, items: VecDeque::new() }
+    }
+
+    pub fn is_off(&self) -> bool {
+        self.delay_us == 0
+    }
+
+    pub fn push(&mut self, item: T, now_us: u64) {
+        self.items.push_back((now_us + self.delay_us, item));
+    }
+
+    pub fn pop(&mut self, now_us: u64) -> Option<T> {
+        self.items.pop_front_if(|(due_us, _)| *due_us <= now_us).map(|(_, item)| item)
+    }
+
+    /// When the next item is due.
+    pub fn due_us(&self) -> u64 {
+        self.items.front().map_or(u64::MAX, |(due_us, _)| *due_us)
+    }
+}

@@ -1,0 +1,127 @@
+//! Messages on the wire. A frame is all that one node had for another in one turn:
+//!
+//! ```text
+//! length: u32 | CRC-32 of the rest: u32 | message | message | …
+//! ```
+
+use std::io;
+
+use skein_protocol::Message;
+
+const HEADER_BYTES: usize = 8;
+
+/// Far more than the limits on transactions lead to.
+const MAX_FRAME_BYTES: usize = 1 << 30;
+
+/// A buffer that has grown past this is not kept for the next frame.
+const KEPT_BYTES: usize = 1 << 20;
+
+/// The frame being gathered.
+#[derive(Default)]
+pub(super) struct Framer(Vec<u8>);
+
+impl Framer {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn push(&mut self, message: &Message) {
+        if self.0.is_empty() {
+            self.0.resize(HEADER_BYTES, 0);
+        }
+        postcard::to_io(message, &mut self.0).expect("messages can be encoded");
+    }
+
+    /// Shows the finished frame, which is empty if there were no messages, and starts the next.
+    pub fn finish<T>(&mut self, take: impl FnOnce(&[u8]) -> T) -> T {
+        if let Some((header, body)) = self.0.split_first_chunk_mut::<HEADER_BYTES>() {
+            header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+            header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+        }
+        let taken = take(&self.0);
+        self.0.clear();
+        self.0.shrink_to(KEPT_BYTES);
+        taken
+    }
+}
+
+/// The start of a frame whose end has not come yet.
+#[derive(Default)]
+pub(super) struct Deframer(Vec<u8>);
+
+impl Deframer {
+    /// Takes bytes from the stream, and gives up every message that they complete.
+    pub fn receive(&mut self, bytes: &[u8], deliver: impl FnMut(Message)) -> io::Result<()> {
+        if self.0.is_empty() {
+            self.0.extend_from_slice(decode(bytes, deliver)?);
+        } else {
+            self.0.extend_from_slice(bytes);
+            let used = self.0.len() - decode(&self.0, deliver)?.len();
+            if used > 0 {
+                self.0.drain(..used);
+                self.0.shrink_to(KEPT_BYTES);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Decodes the whole frames at the start of `bytes`, and returns the rest.
+fn decode(mut bytes: &[u8], mut deliver: impl FnMut(Message)) -> io::Result<&[u8]> {
+    let garbled = |what| io::Error::new(io::ErrorKind::InvalidData, what);
+    while let Some((&[a, b, c, d, crc @ ..], rest)) = bytes.split_first_chunk::<HEADER_BYTES>() {
+        let length = u32::from_le_bytes([a, b, c, d]) as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(garbled("a frame is too long"));
+        }
+        let Some((mut body, rest)) = rest.split_at_checked(length) else { break };
+        if crc32fast::hash(body) != u32::from_le_bytes(crc) {
+            return Err(garbled("a frame fails its checksum"));
+        }
+        while !body.is_empty() {
+            let message;
+            (message, body) =
+                postcard::take_from_bytes(body).map_err(|_| garbled("a message cannot be read"))?;
+            deliver(message);
+        }
+        bytes = rest;
+    }
+    Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn two_frames() -> (Vec<Message>, Vec<u8>) {
+        let messages =
+            vec![Message::WhoLeads, Message::NotLeader(None), Message::Leading(Default::default())];
+        let (mut framer, mut stream) = (Framer::default(), Vec::new());
+        for batch in messages.chunks(2) {
+            batch.iter().for_each(|message| framer.push(message));
+            framer.finish(|frame| stream.extend_from_slice(frame));
+        }
+        (messages, stream)
+    }
+
+    #[test]
+    fn messages_survive_being_cut_anywhere() {
+        let (messages, stream) = two_frames();
+        for size in 1..=stream.len() {
+            let (mut deframer, mut received) = (Deframer::default(), Vec::new());
+            stream.chunks(size).for_each(|chunk| deframer.receive(chunk, |got| received.push(got)).unwrap());
+            assert_eq!(received, messages);
+        }
+    }
+
+    #[test]
+    fn no_flipped_bit_changes_a_message() {
+        let (messages, stream) = two_frames();
+        for bit in 0..8 * stream.len() {
+            let (mut garbled, mut received) = (stream.clone(), Vec::new());
+            garbled[bit / 8] ^= 1 << (bit % 8);
+            let _ = Deframer::default().receive(&garbled, |got| received.push(got));
+            assert!(received.len() < messages.len() && messages.starts_with(&received));
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! Links to other nodes. One is opened when there is something to send, and then serves both directions.
+//!
+//! A link promises nothing: the protocol copes with loss. So when a peer is slow, its messages are dropped rather
+//! than queued without bound.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use skein_data::Map;
+use skein_protocol::{Message, NodeId, Replica};
+use slab::Slab;
+
+use super::Token;
+use super::delay::DelayLine;
+use super::frame::{Deframer, Framer};
+use super::handshake::{self, Purpose};
+use super::socket::{READ_BYTES, Socket};
+use crate::mailbox::Mail;
+use crate::node::Node;
+
+/// The most that waits for one peer.
+const BACKLOG_BYTES: usize = 32 << 20;
+
+/// The most messages that wait for a dial.
+const DIALLING_MESSAGES: usize = 4096;
+
+const REDIAL_US: u64 = 20_000;
+
+pub(crate) struct Peers {
+    node: Arc<Node>,
+    registry: mio::Registry,
+    links: Map<NodeId, Link>,
+    connections: Slab<Connection>,
+    readable: Vec<usize>,
+    writable: Vec<usize>,
+    delayed: DelayLine<(usize, u64, Vec<u8>)>,
+    /// For the replica: messages that never left, and peers that are gone.
+    unsent: Vec<(NodeId, Message)>,
+    lost: Vec<NodeId>,
+    buffer: Box<[u8]>,
+    traffic: PeerTraffic,
+}
+
+enum Link {
+    Dialling(Vec<Message>),
+    /// Messages go out over this connection.
+    Up(usize),
+    Down {
+        redial_us: u64,
+    },
+}
+
+struct Connection {
+    peer: NodeId,
+    dialled: bool,
+    socket: Socket,
+    framer: Framer,
+    deframer: Deframer,
+}
+
+/// Counts since the start.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct PeerTraffic {
+    pub received: BTreeMap<&'static str, u64>,
+    pub frames_sent: u64,
+    pub bytes_sent: u64,
+    pub dropped: u64,
+    pub connections_opened: u64,
+    pub connections: usize,
+}
+
+impl Peers {
+    pub fn new(node: Arc<Node>, registry: mio::Registry) -> Self {
+        Self {
+            delayed: DelayLine::new(node.delay_us()),
+            node,
+            registry,
+            links: Map::default(),
+            connections: Slab::new(),
+            readable: Vec::new(),
+            writable: Vec::new(),
+            unsent: Vec::new(),
+            lost: Vec::new(),
+            buffer: vec![0; READ_BYTES].into(),
+            traffic: PeerTraffic::default(),
+        }
+    }
+
+    pub fn traffic(&self) -> PeerTraffic {
+        PeerTraffic { connections: self.connections.len(), ..self.traffic.clone() }
+    }
+
+    pub fn on_ready(&mut self, key: usize, event: &mio::event::Event) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        connection.socket.on_ready(event);
+        if connection.socket.readable && !self.readable.contains(&key) {
+            self.readable.push(key);
+        }
+        if event.is_writable() && connection.socket.backlog_bytes() > connection.socket.delayed_bytes {
+            self.writable.push(key);
+        }
+    }
+
+    pub fn on_accepted(&mut self, peer: NodeId, stream: TcpStream) {
+        self.adopt(peer, stream, false);
+    }
+
+    pub fn on_dialled(&mut self, peer: NodeId, stream: Option<TcpStream>, now_us: u64) {
+        stream.into_iter().for_each(|stream| self.adopt(peer, stream, true));
+        if let Some(Link::Dialling(waiting)) = self.links.get_mut(&peer) {
+            self.unsent.extend(waiting.drain(..).map(|message| (peer, message)));
+            self.links.insert(peer, Link::Down { redial_us: now_us + REDIAL_US });
+        }
+    }
+
+    fn adopt(&mut self, peer: NodeId, stream: TcpStream, dialled: bool) {
+        let key = self.connections.vacant_key();
+        self.traffic.connections_opened += 1;
+        let socket =
+            match Socket::new(stream, &self.registry, Token::Peer(key), self.traffic.connections_opened) {
+                Ok(socket) => socket,
+                Err(error) => return tracing::warn!("cannot use a peer's connection: {error}"),
+            };
+        let (framer, deframer) = Default::default();
+        self.connections.insert(Connection { peer, dialled, socket, framer, deframer });
+        self.readable.push(key);
+        // If both sides dialled, both settle on the lower one's connection. Otherwise the newest is the best.
+        if let Some(&Link::Up(old)) = self.links.get(&peer)
+            && self.connections[old].dialled != dialled
+            && dialled != (self.node.me < peer)
+        {
+            return;
+        }
+        if let Some(Link::Dialling(waiting)) = self.links.insert(peer, Link::Up(key)) {
+            waiting.iter().for_each(|message| self.connections[key].framer.push(message));
+            self.writable.push(key);
+        }
+    }
+
+    pub fn send(&mut self, to: NodeId, message: Message, now_us: u64) {
+        if self.node.is_cut() || !self.node.knows(to) {
+            return;
+        }
+        match self.links.get_mut(&to) {
+            Some(&mut Link::Up(key)) => {
+                let Connection { socket, framer, .. } = &mut self.connections[key];
+                if socket.backlog_bytes() + framer.len() > BACKLOG_BYTES {
+                    self.traffic.dropped += 1;
+                    return self.unsent.push((to, message));
+                }
+                if framer.len() == 0 {
+                    self.writable.push(key);
+                }
+                framer.push(&message);
+            }
+            Some(Link::Dialling(waiting)) if waiting.len() < DIALLING_MESSAGES => waiting.push(message),
+            Some(Link::Dialling(_)) => self.unsent.push((to, message)),
+            Some(Link::Down { redial_us }) if now_us < *redial_us => self.unsent.push((to, message)),
+            Some(Link::Down { .. }) | None => {
+                self.links.insert(to, Link::Dialling(vec![message]));
+                self.node.runtime.spawn(dial(self.node.clone(), to));
+            }
+        }
+    }
+
+    /// Gives the replica what has come in.
+    pub fn receive(&mut self, replica: &mut Replica) {
+        let cut = self.node.is_cut();
+        for key in std::mem::take(&mut self.readable) {
+            let Some(Connection { peer, socket, deframer, .. }) = self.connections.get_mut(key) else {
+                continue;
+            };
+            let result = socket.read(&mut self.buffer).and_then(|bytes| {
+                deframer.receive(bytes.ok_or(io::ErrorKind::UnexpectedEof)?, |message| {
+                    if !cut {
+                        *self.traffic.received.entry(message.kind()).or_default() += 1;
+                        replica.handle_message(*peer, message);
+                    }
+                })
+            });
+            match result {
+                Ok(()) if socket.readable => self.readable.push(key),
+                Ok(()) => {}
+                Err(error) => self.close(key, &error),
+            }
+        }
+        self.unsent.drain(..).for_each(|(to, message)| replica.handle_unsent(to, message));
+        self.lost.drain(..).filter(|_| !cut).for_each(|peer| replica.handle_peer_lost(peer));
+    }
+
+    /// Writes what has gathered, and returns when there is next something to do.
+    pub fn flush(&mut self, now_us: u64) -> u64 {
+        while let Some((key, serial, frame)) = self.delayed.pop(now_us) {
+            let Some(Connection { socket, .. }) = self.connections.get_mut(key) else { continue };
+            if socket.serial == serial {
+                socket.delayed_bytes -= frame.len();
+                socket.write(&frame).unwrap_or_else(|error| self.close(key, &error));
+            }
+        }
+        while let Some(key) = self.writable.pop() {
+            let Some(Connection { socket, framer, .. }) = self.connections.get_mut(key) else { continue };
+            let result = framer.finish(|frame| {
+                self.traffic.frames_sent += u64::from(!frame.is_empty());
+                self.traffic.bytes_sent += frame.len() as u64;
+                if self.delayed.is_off() || frame.is_empty() {
+                    return socket.write(frame);
+                }
+                socket.delayed_bytes += frame.len();
+                self.delayed.push((key, socket.serial, frame.to_vec()), now_us);
+                socket.write(&[])
+            });
+            result.unwrap_or_else(|error| self.close(key, &error));
+        }
+        let idle = self.readable.is_empty() && self.unsent.is_empty() && self.lost.is_empty();
+        if idle { self.delayed.due_us() } else { now_us }
+    }
+
+    fn close(&mut self, key: usize, error: &io::Error) {
+        let peer = self.connections.remove(key).peer;
+        if error.kind() == io::ErrorKind::InvalidData {
+            tracing::warn!(peer = self.node.config_of(peer).id, "dropped a link: {error}");
+        }
+        if matches!(self.links.get(&peer), Some(&Link::Up(used)) if used == key) {
+            self.links.remove(&peer);
+            self.lost.push(peer);
+        }
+    }
+}
+
+async fn dial(node: Arc<Node>, peer: NodeId) {
+    let result = handshake::dial(&node, peer, Purpose::Messages).await;
+    if let Err(error) = &result
+        && error.kind() == io::ErrorKind::PermissionDenied
+    {
+        let config = node.config_of(peer);
+        tracing::warn!(peer = config.id, address = %config.peer, "was turned away: {error}");
+        // Asking again soon would only fill the log.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+    node.mailbox.post(Mail::PeerDialled(peer, result.ok()));
+}

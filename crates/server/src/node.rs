@@ -1,0 +1,114 @@
+//! What all threads of a node share.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use skein_commands::{Member, NodeInfo};
+use skein_data::{ShardId, SlotMap};
+use skein_protocol::{NodeId, Order, Replica, Settings};
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::mailbox::Mailbox;
+use crate::metrics::Readings;
+use crate::{Config, Delivery, Error, NodeConfig, Place, Role};
+
+pub(crate) struct Node {
+    pub config: Config,
+    pub me: NodeId,
+    pub mailbox: Mailbox,
+    /// Runs the tasks that listen and dial.
+    pub runtime: tokio::runtime::Handle,
+    /// Its traffic with other nodes is being dropped, as an injected fault.
+    pub cut: AtomicBool,
+    /// How long a save has taken lately.
+    pub save_us: AtomicU64,
+    pub readings: Mutex<Readings>,
+    /// Ends [`run`](crate::run).
+    pub ending: UnboundedSender<Result<(), Error>>,
+}
+
+impl Node {
+    /// The config of any node, which must be one of this cluster's.
+    pub fn config_of(&self, node: NodeId) -> &NodeConfig {
+        self.config.node(Place { shard: node.shard, replica: node.replica })
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        usize::from(node.shard) < self.config.shards.len()
+            && usize::from(node.replica) < self.config.replicas()
+    }
+
+    pub fn is_cut(&self) -> bool {
+        self.cut.load(Relaxed)
+    }
+
+    pub fn delay_us(&self) -> u64 {
+        self.config.delay.as_micros() as u64
+    }
+
+    pub fn settings(&self) -> Settings {
+        let order = match self.config.delivery {
+            Delivery::ConflictAware => Order::ConflictAware,
+            Delivery::TotalOrder => Order::Total,
+        };
+        Settings {
+            order,
+            keep_tokens_ms: self.config.keep_tokens.as_millis() as u64,
+            trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
+            ..Settings::new(self.config.slot_map(), self.config.replicas() as u8, self.delay_us())
+        }
+    }
+
+    pub fn readings(&self) -> MutexGuard<'_, Readings> {
+        self.readings.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Ends the node. The calling thread has no right answer to go on with, so it goes no further.
+    pub fn halt(&self, error: impl Into<Error>) -> ! {
+        let _ = self.ending.send(Err(error.into()));
+        loop {
+            std::thread::park();
+        }
+    }
+}
+
+/// The node as `INFO` and `CLUSTER` show it.
+pub(crate) struct Portrait<'a> {
+    pub node: &'a Node,
+    pub replica: &'a Replica,
+}
+
+impl NodeInfo for Portrait<'_> {
+    fn id(&self) -> &str {
+        &self.node.config_of(self.node.me).id
+    }
+
+    fn role(&self) -> &str {
+        Role::from(&self.replica.status().role).name()
+    }
+
+    fn ballot(&self) -> u64 {
+        self.replica.status().ballot.number()
+    }
+
+    fn http_address(&self) -> String {
+        self.node.config_of(self.node.me).http.to_string()
+    }
+
+    fn slot_map(&self) -> SlotMap {
+        self.node.config.slot_map()
+    }
+
+    fn members(&self, shard: ShardId) -> Vec<Member> {
+        let nodes = self.node.config.shards[usize::from(shard)].nodes.iter();
+        let mut members: Vec<_> = nodes
+            .map(|node| Member {
+                id: node.id.clone(),
+                host: node.client.host.clone(),
+                port: node.client.port,
+            })
+            .collect();
+        members[..=self.replica.leader_of(shard).replica.into()].rotate_right(1);
+        members
+    }
+}

@@ -1,0 +1,106 @@
+//! Starting and stopping a node.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use skein_protocol::{NodeId, Replica};
+use skein_storage::{DataDir, Loaded};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc::unbounded_channel;
+
+use crate::clock::Clock;
+use crate::disk::Disk;
+use crate::event_loop::EventLoop;
+use crate::mailbox::{Mail, Mailbox};
+use crate::net::{Token, handshake};
+use crate::node::Node;
+use crate::{Address, Config, Error, http};
+
+/// Runs the node `id` on the folder `data`, until it gets SIGTERM or SIGINT or cannot go on. The process must end
+/// when this returns: the node's threads stop where they are, as in a crash, which it is built to survive.
+pub fn run(config: Config, id: &str, data: &Path) -> Result<(), Error> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(serve(config, id, data));
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve(config: Config, id: &str, data: &Path) -> Result<(), Error> {
+    let (place, own) = config.find(id)?;
+    let dir = DataDir::open(data, &config.cluster.to_string(), id)?;
+    let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
+    let http = listen("http", &own.http)?;
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+
+    let poll = mio::Poll::new()?;
+    let (mailbox, mail) = Mailbox::new(mio::Waker::new(poll.registry(), Token::Mailbox.into())?);
+    let (ending, mut ended) = unbounded_channel();
+    let node = Arc::new(Node {
+        me: NodeId { shard: place.shard, replica: place.replica },
+        config,
+        mailbox,
+        runtime: tokio::runtime::Handle::current(),
+        cut: false.into(),
+        save_us: 0.into(),
+        readings: Default::default(),
+        ending,
+    });
+
+    let Loaded { log, stored, reader, writer, checkpoint } = load(&dir, &node)?;
+    tracing::info!(id, checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), "started");
+    let clock = Clock::new();
+    let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
+    let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
+    let replica = Replica::new(node.me, node.settings(), stored, checkpoint, nonce, clock.now());
+    let disk = Disk::start(&node, log, reader.clone(), writer)?;
+    let event_loop = EventLoop::new(node.clone(), replica, disk, poll, mail, clock)?;
+    thread::Builder::new().name("event-loop".into()).spawn(move || event_loop.run())?;
+
+    tokio::spawn(handshake::accept_clients(node.clone(), clients));
+    tokio::spawn(handshake::accept_peers(node.clone(), peers, reader));
+    tokio::spawn(http::serve(node.clone(), http));
+    loop {
+        tokio::select! {
+            _ = terminate.recv() => node.mailbox.post(Mail::Stop),
+            _ = interrupt.recv() => node.mailbox.post(Mail::Stop),
+            Some(result) = ended.recv() => {
+                if result.as_ref().is_err_and(Error::is_damage) {
+                    dir.mark_damaged()?;
+                }
+                return result;
+            }
+        }
+    }
+}
+
+fn listen(setting: &'static str, address: &Address) -> Result<TcpListener, Error> {
+    let address = address.listen_on();
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(4096)
+    };
+    bind().map_err(|cause| Error::Listen { setting, address, cause })
+}
+
+/// Opens the log and the store. If they are damaged the node starts empty, and its peers fill it.
+fn load(dir: &DataDir, node: &Arc<Node>) -> Result<Loaded, Error> {
+    let load = || {
+        let node = node.clone();
+        dir.load(node.config.memory.as_u64(), move |result| match result {
+            Ok(index) => node.mailbox.post(Mail::Checkpointed(index)),
+            Err(error) => drop(node.ending.send(Err(error.into()))),
+        })
+    };
+    match load() {
+        Err(error @ skein_storage::Error::Corrupt { .. }) => {
+            tracing::error!("{error}");
+            dir.discard_damaged()?;
+            Ok(load()?)
+        }
+        result => Ok(result?),
+    }
+}
