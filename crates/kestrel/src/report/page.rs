@@ -1,5 +1,7 @@
 //! The report as one web page that needs no other file, no script and no network.
 
+use skein_chart::{STYLE, escape};
+
 use super::{chart, count, p99};
 use crate::{Report, Violation};
 
@@ -10,7 +12,7 @@ impl Report {
         let refused = if self.unanswered > 0 { r#"<span class="refused">refused</span>"# } else { "" };
         format!(
             include_str!("page.html"),
-            style = include_str!("page.css"),
+            style = STYLE,
             mood = mood(self.held),
             verdict = self.verdict(),
             shortfalls = shortfalls.collect::<String>(),
@@ -82,8 +84,4 @@ fn mood(good: bool) -> &'static str {
 
 fn table(rows: Vec<(&str, String)>) -> String {
     rows.iter().map(|(label, text)| format!("<tr><th>{label}</th><td>{}</td></tr>", escape(text))).collect()
-}
-
-pub(super) fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;")
 }
