@@ -1,6 +1,7 @@
 //! The `skein` command. Each subcommand has a file of its own, with its arguments and its printing.
 
 mod bench;
+mod check;
 mod demo;
 mod down;
 mod fault;
@@ -39,6 +40,8 @@ enum Command {
     Vouch(vouch::Args),
     /// Run the booking workload against a cluster, and audit it
     Bench(bench::Args),
+    /// Record what clients see while real nodes fail, and check it against the promises
+    Check(check::Args),
 }
 
 fn main() -> ExitCode {
@@ -53,6 +56,7 @@ fn main() -> ExitCode {
         Command::Fault(args) => fault::run(args),
         Command::Node(args) => node::run(args),
         Command::Vouch(args) => vouch::run(args),
+        Command::Check(args) => check::run(args),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,0 +1,48 @@
+//! What happens to real disks, done to the data folder of a stopped node.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use fastrand::Rng;
+use walkdir::WalkDir;
+
+/// Makes `to` a copy of the folder `from`, in place of whatever was there.
+pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    if to.exists() {
+        fs::remove_dir_all(to)?;
+    }
+    for entry in WalkDir::new(from) {
+        let entry = entry?;
+        let target = to.join(entry.path().strip_prefix(from).map_err(io::Error::other)?);
+        if entry.file_type().is_dir() {
+            fs::create_dir_all(target)?;
+        } else {
+            fs::copy(entry.path(), target)?;
+        }
+    }
+    Ok(())
+}
+
+/// Every file under `dir` that is not empty, in order of name.
+pub fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in WalkDir::new(dir).sort_by_file_name() {
+        let entry = entry?;
+        if entry.file_type().is_file() && entry.metadata()?.len() > 0 {
+            files.push(entry.into_path());
+        }
+    }
+    Ok(files)
+}
+
+/// Flips one bit of a file, and returns the offset of its byte. The zeros with which a file may be padded
+/// are spared, as damage there would mostly test nothing.
+pub fn flip_bit(path: &Path, rng: &mut Rng) -> io::Result<usize> {
+    let bytes = fs::read(path)?;
+    let offset = rng.usize(..=bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0));
+    let flipped = bytes.get(offset).ok_or(io::ErrorKind::UnexpectedEof)? ^ (1 << rng.u8(..8));
+    File::options().write(true).open(path)?.write_all_at(&[flipped], offset as u64)?;
+    Ok(offset)
+}

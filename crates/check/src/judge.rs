@@ -1,0 +1,37 @@
+//! Holds a record against the promises. Each judge is a pure function of the operations.
+
+mod answers;
+mod bookings;
+mod lists;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use crate::record::Operation;
+pub use lists::elle_history;
+
+/// A broken promise.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    /// What sort of thing went wrong.
+    pub kind: String,
+    /// What shows it. Operations are named by their ids in the record.
+    pub evidence: String,
+}
+
+impl Violation {
+    pub(crate) fn new(kind: &str, evidence: String) -> Self {
+        Self { kind: kind.to_owned(), evidence }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.kind, self.evidence)
+    }
+}
+
+pub fn judge(operations: &[Operation]) -> Vec<Violation> {
+    [answers::judge, lists::judge, bookings::judge].iter().flat_map(|judge| judge(operations)).collect()
+}

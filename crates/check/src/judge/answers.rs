@@ -1,0 +1,49 @@
+//! Outcomes are definite: each operation, taken alone, got one answer and kept it.
+
+use super::Violation;
+use crate::record::{Answer, Ending, Operation};
+use crate::workload::Intent;
+
+pub fn judge(operations: &[Operation]) -> Vec<Violation> {
+    let violation = |operation: &Operation| {
+        let answers: Vec<_> = operation.answers().collect();
+        Some(Violation::new(
+            flaw(operation, &answers)?,
+            format!("operation {} got {answers:?}", operation.id),
+        ))
+    };
+    operations.iter().filter_map(violation).collect()
+}
+
+fn flaw(operation: &Operation, answers: &[Answer]) -> Option<&'static str> {
+    let impossible = |answer: &Answer| match answer {
+        Answer::Declined(_) => !matches!(operation.intent, Intent::Book(_)),
+        answer => matches!(answer, Answer::Unexpected(_)),
+    };
+    let verdicts: Vec<_> = answers.iter().copied().filter(|answer| answer.is_verdict()).collect();
+    // With nothing watched, only an `OUTCOME` that closed the token explains a null.
+    let before_any_outcome = operation.exchanges.iter().take_while(|sent| sent.verb() != "OUTCOME").count();
+    let watches = matches!(operation.intent, Intent::Rewrite { .. });
+    if answers.iter().any(impossible) {
+        Some("unexpected reply")
+    } else if operation.ending() == Ending::Unknown {
+        Some("unknown outcome")
+    } else if verdicts.iter().any(|one| verdicts.iter().any(|other| !agree(*one, *other))) {
+        Some("changed answer")
+    } else if !watches && answers[..before_any_outcome].contains(&Answer::Conflict) {
+        Some("conflict with nothing")
+    } else {
+        None
+    }
+}
+
+/// `OUTCOME` says less than `EXEC` does, but may not say otherwise.
+fn agree(one: Answer, other: Answer) -> bool {
+    match (one, other) {
+        (Answer::Committed(Some(one)), Answer::Committed(Some(other))) => one == other,
+        (Answer::Committed(_), Answer::Committed(_)) => true,
+        (Answer::Committed(_), _) | (_, Answer::Committed(_)) => false,
+        (Answer::Aborted, _) | (_, Answer::Aborted) => true,
+        _ => one == other,
+    }
+}

@@ -1,0 +1,231 @@
+//! A check that cannot fail proves nothing. Each test here doctors an honest record with one lie that a
+//! broken cluster might tell, and expects the judges to name it.
+
+use skein_cluster::resp::Reply;
+use skein_data::SlotMap;
+
+use super::judge;
+use crate::record::{Exchange, Operation};
+use crate::workload::{Booking, Intent, SEATS, Step, Workload};
+
+/// A record in which each exchange ends before the next begins.
+struct Story {
+    workload: Workload,
+    operations: Vec<Operation>,
+    now_us: u64,
+}
+
+fn status(text: &str) -> Reply {
+    Reply::Status(text.into())
+}
+
+fn error(text: &str) -> Reply {
+    Reply::Error(text.into())
+}
+
+fn values(texts: &[&str]) -> Reply {
+    Reply::Array(
+        texts
+            .iter()
+            .map(|&text| if text.is_empty() { Reply::Null } else { Reply::Text(text.into()) })
+            .collect(),
+    )
+}
+
+fn committed(commands: usize) -> Reply {
+    Reply::Array(vec![status("OK"); commands + 1])
+}
+
+impl Story {
+    /// Lists 0 and 1 hold `1,2,` and `3,`. Operation 3 has seat 0, and has spent 200 from wallet 0.
+    fn honest() -> Self {
+        let mut story = Self { workload: Workload::new(SlotMap::even(3)), operations: Vec::new(), now_us: 0 };
+        story.append(&[(0, 1)]).exec(committed(1));
+        story.append(&[(0, 2), (1, 3)]).exec(committed(2));
+        story.read("1,2,", "3,");
+        story.book(0, 200).exec(committed(6));
+        story
+    }
+
+    fn begin(&mut self, intent: Intent) -> &mut Self {
+        let id = self.workload.next_id();
+        self.operations.push(Operation { id, client: id as usize, intent, exchanges: Vec::new() });
+        self
+    }
+
+    fn last(&mut self) -> &mut Operation {
+        self.operations.last_mut().unwrap()
+    }
+
+    fn exchange(&mut self, sent: Vec<String>, last: Reply) -> &mut Self {
+        let mut got = vec![status("QUEUED"); sent.len()];
+        got[0] = status("OK");
+        got[sent.len() - 1] = last;
+        self.now_us += 10;
+        let (began_us, ended_us) = (self.now_us, self.now_us + 5);
+        self.last().exchanges.push(Exchange { node: "s0a".into(), began_us, ended_us, sent, got });
+        self
+    }
+
+    fn found(&mut self, reply: Reply) -> &mut Self {
+        let intent = self.last().intent.clone();
+        self.exchange(self.workload.reads(&intent), reply)
+    }
+
+    fn exec(&mut self, reply: Reply) -> &mut Self {
+        let Operation { id, intent, .. } = self.last().clone();
+        self.exchange(self.workload.block(id, &intent, "").unwrap(), reply)
+    }
+
+    fn exec_unanswered(&mut self) -> &mut Self {
+        self.exec(Reply::Null).last().exchanges.last_mut().unwrap().got.pop();
+        self
+    }
+
+    fn outcome(&mut self, answer: &str) -> &mut Self {
+        self.exchange(vec!["OUTCOME token".into()], status(answer))
+    }
+
+    /// Makes the last operation begin before all others.
+    fn began_long_ago(&mut self) -> &mut Self {
+        self.last().exchanges[0].began_us = 1;
+        self
+    }
+
+    fn append(&mut self, elements: &[(u64, u64)]) -> &mut Self {
+        let steps = elements.iter().map(|&(list, element)| Step::Append { list, element }).collect();
+        self.begin(Intent::Transact { steps })
+    }
+
+    fn read(&mut self, first: &str, second: &str) -> &mut Self {
+        self.begin(Intent::Read { lists: vec![0, 1] }).found(values(&[first, second]))
+    }
+
+    fn book(&mut self, seat: usize, fare: i64) -> &mut Self {
+        self.begin(Intent::Book(Booking { departure: 0, seat, wallet: 0, fare }))
+    }
+
+    fn ledger(&mut self, seats: [&str; 2], [wallet, points, sold]: [&str; 3]) -> &mut Self {
+        let all = [&seats[..], &[""; SEATS - 2], &[wallet, "", "", points, sold]].concat();
+        self.begin(Intent::Ledger { departure: 0 }).found(values(&all))
+    }
+
+    #[track_caller]
+    fn is_caught_as(&self, kind: &str) {
+        let violations = judge(&self.operations);
+        assert!(violations.iter().any(|found| found.kind.starts_with(kind)), "{violations:#?}");
+    }
+}
+
+#[test]
+fn an_honest_record_passes() {
+    let mut story = Story::honest();
+    story.append(&[(0, 4)]).exec(error("TRYAGAIN busy"));
+    story.append(&[(0, 5)]).exec_unanswered().outcome("ABORTED").exec(Reply::Null);
+    story.append(&[(0, 6)]).exec_unanswered().outcome("COMMITTED").exec(committed(1));
+    story.begin(Intent::Rewrite { lists: vec![1], element: 7 }).found(values(&["3,"])).exec(committed(1));
+    story.read("1,2,6,", "3,7,");
+    story.read("1,", "").began_long_ago();
+    story.book(0, 20).exec(error("DECLINED 1 taken"));
+    story.book(1, 251).exec(error("DECLINED 2 too little"));
+    story.ledger(["3", ""], ["-200", "200", "1"]);
+    story.ledger(["", ""], ["", "", ""]).began_long_ago();
+    assert!(judge(&story.operations).is_empty(), "{:#?}", judge(&story.operations));
+}
+
+#[test]
+fn a_stale_read_is_caught_though_it_is_serializable() {
+    Story::honest().read("1,", "").is_caught_as("G-single-item-realtime");
+}
+
+#[test]
+fn a_lost_write_that_nobody_ever_saw_is_caught() {
+    Story::honest().append(&[(0, 4)]).exec(committed(1)).read("1,2,", "3,").is_caught_as("G-single");
+}
+
+#[test]
+fn half_a_transaction_is_caught() {
+    Story::honest().read("1,2,", "").began_long_ago().is_caught_as("G-single-item");
+}
+
+#[test]
+fn shards_that_disagree_on_the_order_are_caught() {
+    let mut story = Story::honest();
+    story.append(&[(0, 4), (1, 5)]).exec(committed(2));
+    story.append(&[(0, 6), (1, 7)]).exec(committed(2)).began_long_ago();
+    story.read("1,2,4,6,", "3,7,5,").is_caught_as("G0");
+}
+
+#[test]
+fn a_refused_or_aborted_write_that_lands_is_caught() {
+    Story::honest().append(&[(0, 4)]).exec(error("TRYAGAIN busy")).read("1,2,4,", "3,").is_caught_as("G1a");
+    Story::honest()
+        .append(&[(0, 4)])
+        .exec_unanswered()
+        .outcome("ABORTED")
+        .read("1,2,4,", "3,")
+        .is_caught_as("G1a");
+}
+
+#[test]
+fn a_resend_that_runs_twice_is_caught() {
+    let mut story = Story::honest();
+    story
+        .append(&[(0, 4)])
+        .exec_unanswered()
+        .exec(committed(1))
+        .read("1,2,4,4,", "3,")
+        .is_caught_as("duplicate");
+}
+
+#[test]
+fn a_value_that_nobody_wrote_is_caught() {
+    Story::honest().read("1,2,9,", "3,").is_caught_as("garbage");
+    Story::honest().read("1,2,\u{7}", "3,").is_caught_as("garbage");
+}
+
+#[test]
+fn a_watch_that_misses_a_change_is_caught() {
+    let mut story = Story::honest();
+    story.begin(Intent::Rewrite { lists: vec![1, 0], element: 4 }).found(values(&["3,", "1,"]));
+    story.exec(committed(1)).began_long_ago().is_caught_as("G-single-item");
+}
+
+#[test]
+fn an_indefinite_or_changing_answer_is_caught() {
+    Story::honest()
+        .book(1, 20)
+        .exec_unanswered()
+        .exec(error("TRYAGAIN busy"))
+        .is_caught_as("unknown outcome");
+    Story::honest().book(1, 20).exec(committed(6)).outcome("ABORTED").is_caught_as("changed answer");
+    Story::honest()
+        .book(0, 20)
+        .exec(error("DECLINED 1 taken"))
+        .exec(Reply::Null)
+        .is_caught_as("changed answer");
+    Story::honest().book(1, 20).exec(Reply::Null).is_caught_as("conflict with nothing");
+    Story::honest().book(1, 20).exec(error("ERR oops")).is_caught_as("unexpected reply");
+}
+
+#[test]
+fn a_condition_that_is_ignored_or_invented_is_caught() {
+    Story::honest().book(0, 20).exec(committed(6)).is_caught_as("seat sold twice");
+    Story::honest().book(1, 251).exec(committed(6)).is_caught_as("overdrawn wallet");
+    Story::honest().book(1, 20).exec(error("DECLINED 1 taken")).is_caught_as("false decline");
+    Story::honest().book(1, 250).exec(error("DECLINED 2 too little")).is_caught_as("false decline");
+    Story::honest().book(0, 251).exec(error("DECLINED 2 too little")).is_caught_as("false decline");
+}
+
+#[test]
+fn a_ledger_that_does_not_add_up_is_caught() {
+    Story::honest().ledger(["", ""], ["", "", ""]).is_caught_as("lost booking");
+    Story::honest().ledger(["3", ""], ["", "200", "1"]).is_caught_as("partial or doubled");
+    Story::honest().ledger(["3", ""], ["-400", "400", "2"]).is_caught_as("partial or doubled");
+    let mut story = Story::honest();
+    story.book(1, 20).exec(error("TRYAGAIN busy"));
+    story.ledger(["3", "4"], ["-220", "220", "2"]).is_caught_as("booking from nowhere");
+    let mut story = Story::honest();
+    story.book(1, 20).exec(committed(6));
+    story.ledger(["", "4"], ["-20", "20", "1"]).began_long_ago().is_caught_as("bookings out of order");
+}

@@ -1,0 +1,32 @@
+//! Faults against real processes, and what clients saw checked against the promises.
+//!
+//! One [`Round`] starts a fresh cluster. Clients append to lists and book seats over plain connections to
+//! arbitrary nodes, and write down all that they send and get. Meanwhile a nemesis kills,
+//! pauses and cuts off nodes, and wipes, ages and damages their disks. Then comes a calm, in which the cluster
+//! must heal, every open question must get its answer, and everything is read back.
+//!
+//! The judges see only the record. They know nothing of the protocol, and the one that decides on strict
+//! serializability is not ours: it is the `adya` crate, an implementation of Jepsen's Elle.
+
+mod client;
+pub mod disk;
+mod evidence;
+mod judge;
+mod load;
+mod nemesis;
+mod record;
+mod round;
+mod tally;
+mod timeline;
+mod workload;
+
+pub use judge::Violation;
+pub use load::Load;
+pub use nemesis::{Harm, Injury};
+pub use round::{Error, Findings, Progress, Round};
+pub use tally::Tally;
+
+/// A thread's result. Its panic becomes ours.
+fn joined<T>(result: std::thread::Result<T>) -> T {
+    result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,115 @@
+//! All the clients of one cluster, each on a thread of its own.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle, sleep};
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use skein_cluster::Config;
+
+use crate::client::{Client, Stage};
+use crate::record::{Clock, Operation};
+use crate::workload::Workload;
+use crate::{Violation, judge};
+
+const ROAMING_CLIENTS: usize = 32;
+const WITNESSES_PER_NODE: usize = 2;
+const FINAL_READERS: usize = 8;
+
+/// Recorded traffic. A [`Round`](crate::Round) runs it under random faults; a test can bring its own.
+pub struct Load {
+    stage: Arc<Stage>,
+    rng: Rng,
+    clients: Vec<JoinHandle<Vec<Operation>>>,
+}
+
+impl Load {
+    /// Starts the clients, on a cluster that has not had such a load before.
+    pub fn start(config: &Config, seed: u64) -> Self {
+        let stage = Stage {
+            config: config.clone(),
+            workload: Workload::new(config.slot_map()),
+            clock: Arc::new(Clock::start()),
+            commits: 0.into(),
+            winding_down: false.into(),
+            over: false.into(),
+        };
+        let mut load = Self { stage: Arc::new(stage), rng: Rng::with_seed(seed), clients: Vec::new() };
+        for _ in 0..ROAMING_CLIENTS {
+            load.add_client(|client| client.roam());
+        }
+        for (place, _) in config.nodes() {
+            (0..WITNESSES_PER_NODE).for_each(|_| load.add_client(move |client| client.witness(place)));
+        }
+        load
+    }
+
+    /// How many transactions have been acknowledged so far.
+    pub fn commits(&self) -> u64 {
+        self.stage.commits.load(Relaxed)
+    }
+
+    /// Lets the clients finish, reads everything back, and judges the record. The cluster must be serving.
+    pub fn audit(mut self, patience: Duration) -> Vec<Violation> {
+        let deadline = Instant::now() + patience;
+        let finishes = |load: &Self| {
+            while !load.is_idle() && Instant::now() < deadline {
+                sleep(Duration::from_millis(10));
+            }
+            load.is_idle()
+        };
+        self.wind_down();
+        let finished = finishes(&self) && {
+            self.read_everything();
+            finishes(&self)
+        };
+        let mut violations = judge::judge(&self.stop());
+        if !finished {
+            violations.push(Violation::new("stuck", format!("clients still waited after {patience:?}")));
+        }
+        violations
+    }
+
+    pub(crate) fn clock(&self) -> Arc<Clock> {
+        self.stage.clock.clone()
+    }
+
+    /// Has the clients begin nothing new.
+    pub(crate) fn wind_down(&self) {
+        self.stage.winding_down.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.clients.iter().all(JoinHandle::is_finished)
+    }
+
+    /// Starts clients that read all that may have been written.
+    pub(crate) fn read_everything(&mut self) {
+        let reads = self.stage.workload.read_everything();
+        for share in reads.chunks(reads.len().div_ceil(FINAL_READERS)).map(<[_]>::to_vec) {
+            self.add_client(move |client| client.insist(share.into_iter()));
+        }
+    }
+
+    /// Stops the clients where they are, and returns their record.
+    pub(crate) fn stop(&mut self) -> Vec<Operation> {
+        self.wind_down();
+        self.stage.over.store(true, Relaxed);
+        let mut operations: Vec<_> =
+            self.clients.drain(..).flat_map(|client| crate::joined(client.join())).collect();
+        operations.sort_by_key(|operation| operation.id);
+        operations
+    }
+
+    fn add_client(&mut self, run: impl FnOnce(Client) -> Vec<Operation> + Send + 'static) {
+        let (stage, number, rng) = (self.stage.clone(), self.clients.len(), self.rng.fork());
+        self.clients.push(thread::spawn(move || run(Client::new(&stage, number, rng))));
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

@@ -1,0 +1,192 @@
+//! One cluster's life: the storm, the calm, and the judgement.
+
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use skein_cluster::{ClusterStatus, LocalCluster, Ports, ShardStatus, Spec};
+
+use crate::nemesis::Nemesis;
+use crate::{Load, Tally, Violation, evidence, judge, timeline};
+
+/// How long the calm may take over any one thing before the cluster counts as stuck.
+const CALM_PATIENCE: Duration = Duration::from_secs(60);
+const TICK: Duration = Duration::from_millis(20);
+
+/// Why a round could not be run. What it finds wrong with the cluster is a [`Violation`] instead.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum Error {
+    #[error(transparent)]
+    Cluster(#[from] skein_cluster::Error),
+    #[error("cannot work on the check's files: {0}; see that the disk has room")]
+    Files(#[from] std::io::Error),
+}
+
+/// What to run.
+#[derive(Clone, Debug)]
+pub struct Round {
+    /// An empty folder, for the cluster and the evidence.
+    pub dir: PathBuf,
+    /// The cluster. It gets free ports if it names none.
+    pub spec: Spec,
+    /// How long the faults go on. The record is held in memory, so a long check is made of many rounds.
+    pub duration: Duration,
+    /// Decides the clients' and the nemesis's draws. Real processes never repeat their timing, though.
+    pub seed: u64,
+}
+
+/// How far a round has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// Time since the storm began.
+    pub elapsed: Duration,
+    /// Transactions acknowledged.
+    pub commits: u64,
+    /// Nodes hurt.
+    pub faults: usize,
+}
+
+/// What a round found.
+pub struct Findings {
+    /// The promises broken; none, if all is well.
+    pub violations: Vec<Violation>,
+    /// How much was tried.
+    pub tally: Tally,
+    /// Faults and waits over time, as a self-contained HTML page.
+    pub timeline: String,
+}
+
+impl Round {
+    /// Runs the round. If it finds a violation, it leaves its evidence in `dir`. `progress` is called
+    /// often, and can interrupt the round by returning false.
+    pub fn run(&self, mut progress: impl FnMut(Progress) -> bool) -> Result<Findings, Error> {
+        let nodes = usize::from(self.spec.shards.unwrap_or(3)) * usize::from(self.spec.replicas.unwrap_or(3));
+        let ports = Ports::reserve(nodes)?;
+        let spec = Spec { port: self.spec.port.or(Some(ports.first())), ..self.spec.clone() };
+        let cluster = LocalCluster::create(self.dir.join("cluster"), &spec)?;
+        let guard = cluster.guard()?;
+        cluster.start()?;
+
+        let mut rng = Rng::with_seed(self.seed);
+        let load = Load::start(cluster.config(), rng.u64(..));
+        let clock = load.clock();
+        let nemesis = Nemesis::new(&cluster, &clock, rng, self.dir.join("old-disks"));
+        let mut play =
+            Play { cluster: &cluster, load, nemesis, started: Instant::now(), progress: &mut progress };
+        let stuck = play.storm(self.duration).and_then(|()| play.calm());
+        let operations = play.load.stop();
+        let Nemesis { injuries, crashes: mut violations, .. } = play.nemesis;
+        match stuck {
+            Ok(()) => {}
+            Err(Halt::Interrupted) => return Err(skein_cluster::Error::Interrupted.into()),
+            Err(Halt::Failed(error)) => violations.push(Violation::new("cut short", error.to_string())),
+            Err(Halt::Stuck(what)) => violations.push(Violation::new("stuck", what)),
+        }
+        let last_status = cluster.status()?;
+        drop(guard);
+
+        violations.extend(judge::judge(&operations));
+        let tally = Tally::of(&operations, &injuries);
+        if tally.committed == 0 {
+            violations.push(Violation::new("stuck", "nothing committed, so nothing was tested".to_owned()));
+        }
+        let timeline = timeline::draw(cluster.config(), &operations, &injuries, &tally, &violations);
+        let findings = Findings { violations, tally, timeline };
+        if !findings.violations.is_empty() {
+            evidence::keep(&self.dir, &findings, &operations, &injuries, &last_status)?;
+        }
+        Ok(findings)
+    }
+}
+
+/// Why a round ended early. Unless the user asked for that, its record is judged all the same.
+enum Halt {
+    Failed(Error),
+    Stuck(String),
+    Interrupted,
+}
+
+impl<E: Into<Error>> From<E> for Halt {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+/// A round while it runs.
+struct Play<'a> {
+    cluster: &'a LocalCluster,
+    load: Load,
+    nemesis: Nemesis<'a>,
+    started: Instant,
+    progress: &'a mut dyn FnMut(Progress) -> bool,
+}
+
+impl Play<'_> {
+    fn storm(&mut self, duration: Duration) -> Result<(), Halt> {
+        while self.started.elapsed() < duration && self.nemesis.crashes.is_empty() {
+            self.nemesis.storm()?;
+            self.tick()?;
+        }
+        Ok(())
+    }
+
+    /// Everything must now finish. The data is read twice, the second time from other replicas, as a follower
+    /// whose copy has gone wrong shows it only when it leads.
+    fn calm(&mut self) -> Result<(), Halt> {
+        self.nemesis.calm()?;
+        self.wait_for("every node to take part again", |_, status| status.is_whole())?;
+        self.load.wind_down();
+        self.wait_for("every client to learn its outcome", |play, _| play.load.is_idle())?;
+        self.read_everything()?;
+        let status = self.wait_for("every open transaction to end", |_, status| {
+            let mut answers = status.nodes().filter_map(|node| node.status.as_ref());
+            status.is_whole() && answers.all(|node| node.open_transactions == 0)
+        })?;
+        self.nemesis.depose_leaders(&status)?;
+        if self.cluster.config().replicas() > 1 {
+            // A follower that only now finds its disk damaged cannot go on until the old leader is back.
+            self.wait_for("new leaders", |_, status| {
+                let lacks_two =
+                    |shard: &ShardStatus| shard.nodes.iter().filter(|node| !node.takes_part()).count() > 1;
+                status.shards.iter().all(|shard| shard.is_serving() || lacks_two(shard))
+            })?;
+        }
+        self.nemesis.calm()?;
+        self.read_everything()
+    }
+
+    fn read_everything(&mut self) -> Result<(), Halt> {
+        self.load.read_everything();
+        self.wait_for("the final reads", |play, _| play.load.is_idle()).map(drop)
+    }
+
+    fn tick(&mut self) -> Result<(), Halt> {
+        sleep(TICK);
+        let (commits, faults) = (self.load.commits(), self.nemesis.injuries.len());
+        let go_on = (self.progress)(Progress { elapsed: self.started.elapsed(), commits, faults });
+        if go_on { Ok(()) } else { Err(Halt::Interrupted) }
+    }
+
+    fn wait_for(
+        &mut self,
+        what: &str,
+        done: fn(&Self, &ClusterStatus) -> bool,
+    ) -> Result<ClusterStatus, Halt> {
+        let started = Instant::now();
+        loop {
+            self.nemesis.revive()?;
+            let status = self.cluster.status()?;
+            if done(self, &status) {
+                return Ok(status);
+            }
+            if started.elapsed() > CALM_PATIENCE || self.nemesis.crashes.len() > 10 {
+                let problem =
+                    status.first_problem().unwrap_or_else(|| "no node reports a problem".to_owned());
+                return Err(Halt::Stuck(format!("waited {:.0?} for {what}; {problem}", started.elapsed())));
+            }
+            self.tick()?;
+        }
+    }
+}

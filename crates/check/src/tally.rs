@@ -1,0 +1,71 @@
+//! Counts that show how much a clean result is worth.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::record::{Answer, Ending, Operation};
+use crate::{Harm, Injury};
+
+/// How much was tried.
+#[derive(Clone, Debug, Default)]
+pub struct Tally {
+    /// Faults of each kind. A kill of all nodes is one fault.
+    pub faults: BTreeMap<Harm, usize>,
+    /// Transactions that committed.
+    pub committed: usize,
+    /// Transactions that were declined, met a conflict, or were closed by `OUTCOME`.
+    pub rejected: usize,
+    /// Plain reads that were answered.
+    pub reads: usize,
+    /// Transactions that lost a reply, and learnt their fate by resending or asking.
+    pub resolved: usize,
+    /// `TRYAGAIN` replies.
+    pub refusals: usize,
+}
+
+impl Tally {
+    pub(crate) fn of(operations: &[Operation], injuries: &[Injury]) -> Self {
+        let mut tally = Self::default();
+        for (harm, _) in injuries.iter().map(|injury| (injury.harm, injury.from_us)).collect::<BTreeSet<_>>()
+        {
+            *tally.faults.entry(harm).or_default() += 1;
+        }
+        for operation in operations {
+            let transacts = operation.answers().any(Answer::is_verdict);
+            match operation.ending() {
+                Ending::Done if transacts => tally.committed += 1,
+                Ending::Done => tally.reads += 1,
+                Ending::Rejected => tally.rejected += 1,
+                Ending::Dropped | Ending::Unknown => {}
+            }
+            let mut until_verdict = operation.answers().take_while(|answer| !answer.is_verdict());
+            tally.resolved += usize::from(transacts && until_verdict.any(|answer| answer == Answer::Lost));
+            tally.refusals += operation.answers().filter(|answer| *answer == Answer::Refused).count();
+        }
+        tally
+    }
+
+    /// Adds another round's counts to these.
+    pub fn add(&mut self, other: &Self) {
+        for (harm, count) in &other.faults {
+            *self.faults.entry(*harm).or_default() += count;
+        }
+        self.committed += other.committed;
+        self.rejected += other.rejected;
+        self.reads += other.reads;
+        self.resolved += other.resolved;
+        self.refusals += other.refusals;
+    }
+}
+
+impl std::fmt::Display for Tally {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { faults, committed, rejected, reads, resolved, refusals } = self;
+        let kinds: Vec<_> = faults.iter().map(|(harm, count)| format!("{count} {}", harm.name())).collect();
+        writeln!(f, "{} faults: {}.", faults.values().sum::<usize>(), kinds.join(", "))?;
+        write!(
+            f,
+            "{committed} commits, {rejected} declines or conflicts, {reads} reads; \
+             {resolved} lost replies resolved, {refusals} refusals."
+        )
+    }
+}

@@ -1,0 +1,218 @@
+//! What clients ask for, and the commands that ask it.
+//!
+//! **Lists** are strings that grow by `APPEND`. Each element is unique, so any read shows the order of all
+//! the writes before it, which is what lets a checker reconstruct who must have come before whom.
+//!
+//! **Bookings** take a seat and move its fare from a wallet to a points account, usually over several shards.
+//! They use what lists cannot: conditions, and counters whose adds may pass one another. Each departure has
+//! few seats and wallets of its own, so that both run out, and one `MGET` can show its whole ledger.
+//!
+//! Both move on to fresh keys as they go, which keeps contention high and the record small.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use fastrand::Rng;
+use serde::Serialize;
+use skein_data::{ShardId, SlotMap};
+
+/// Lists in use at once on each shard.
+const HOT_LISTS: u64 = 3;
+/// About how long a list gets.
+const LIST_LENGTH: u64 = 24;
+const BOOKINGS_PER_DEPARTURE: u64 = 20;
+pub const SEATS: usize = 16;
+pub const WALLETS: usize = 3;
+/// Wallets start at 0 and may be overdrawn this far, which saves filling them first.
+pub const CREDIT: i64 = 450;
+
+/// The positions of a booking's two conditions among its queued commands.
+pub const SEAT_CONDITION: usize = 1;
+pub const WALLET_CONDITION: usize = 2;
+
+/// One step on a list.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    Read { list: u64 },
+    Append { list: u64, element: u64 },
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Booking {
+    pub departure: u64,
+    pub seat: usize,
+    pub wallet: usize,
+    pub fare: i64,
+}
+
+/// What a client wants of one operation.
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Intent {
+    /// A plain `GET` or `MGET` of lists.
+    Read { lists: Vec<u64> },
+    /// Reads and appends in one `MULTI` block.
+    Transact { steps: Vec<Step> },
+    /// Reads lists under `WATCH`, then overwrites the first with what was read and one element more.
+    Rewrite { lists: Vec<u64>, element: u64 },
+    /// A booking, whose seat gets the operation's id.
+    Book(Booking),
+    /// An `MGET` of a departure's seats, then its wallets, its points, and its count of seats sold.
+    Ledger { departure: u64 },
+}
+
+/// Hands out intents to all clients.
+pub struct Workload {
+    /// For each shard, a `{tag}` that places a key there.
+    tags: Vec<u32>,
+    operations: AtomicU64,
+    elements: AtomicU64,
+    bookings: AtomicU64,
+}
+
+impl Workload {
+    pub fn new(map: SlotMap) -> Self {
+        let tag = |shard| (0..).find(|tag: &u32| map.shard_of(tag.to_string().as_bytes()) == shard);
+        let tags = (0..map.shards()).filter_map(tag).collect();
+        Self { tags, operations: 0.into(), elements: 0.into(), bookings: 0.into() }
+    }
+
+    pub fn next_id(&self) -> u64 {
+        self.operations.fetch_add(1, Relaxed)
+    }
+
+    pub fn draw(&self, rng: &mut Rng) -> Intent {
+        let home = (rng.u8(..3) == 0).then(|| rng.u64(..self.shards()));
+        let mut lists: Vec<_> = (0..rng.usize(1..=4)).map(|_| self.draw_list(rng, home)).collect();
+        let element = || self.elements.fetch_add(1, Relaxed);
+        match rng.u8(..100) {
+            0..40 => {
+                let step = |list| match rng.bool() {
+                    true => Step::Read { list },
+                    false => Step::Append { list, element: element() },
+                };
+                Intent::Transact { steps: lists.into_iter().map(step).collect() }
+            }
+            40..50 => {
+                lists.truncate(2);
+                Intent::Rewrite { lists, element: element() }
+            }
+            50..65 => Intent::Read { lists },
+            65..92 => Intent::Book(Booking {
+                departure: self.bookings.fetch_add(1, Relaxed) / BOOKINGS_PER_DEPARTURE,
+                seat: rng.usize(..SEATS),
+                wallet: rng.usize(..WALLETS),
+                fare: rng.i64(20..=200),
+            }),
+            92..98 => Intent::Ledger { departure: self.departure() },
+            // Old keys have left the caches, and come from whatever a disk or a snapshot made of them.
+            98 => Intent::Ledger { departure: rng.u64(..=self.departure()) },
+            _ => Intent::Read { lists: vec![rng.u64(..self.lists())] },
+        }
+    }
+
+    /// A read that the leader of `shard` can answer alone.
+    pub fn draw_local_read(&self, rng: &mut Rng, shard: ShardId) -> Intent {
+        Intent::Read {
+            lists: (0..rng.usize(1..=3)).map(|_| self.draw_list(rng, Some(shard.into()))).collect(),
+        }
+    }
+
+    /// Reads of everything that may have been written.
+    pub fn read_everything(&self) -> Vec<Intent> {
+        let lists: Vec<_> = (0..self.lists()).collect();
+        let lists = lists.chunks(16).map(|lists| Intent::Read { lists: lists.to_vec() });
+        lists.chain((0..=self.departure()).map(|departure| Intent::Ledger { departure })).collect()
+    }
+
+    /// List `n` lives on shard `n % shards`.
+    fn draw_list(&self, rng: &mut Rng, shard: Option<u64>) -> u64 {
+        let row = self.oldest_hot_row() + rng.u64(..HOT_LISTS);
+        row * self.shards() + shard.unwrap_or_else(|| rng.u64(..self.shards()))
+    }
+
+    fn oldest_hot_row(&self) -> u64 {
+        self.elements.load(Relaxed) / (LIST_LENGTH * self.shards())
+    }
+
+    fn lists(&self) -> u64 {
+        (self.oldest_hot_row() + HOT_LISTS) * self.shards()
+    }
+
+    fn departure(&self) -> u64 {
+        self.bookings.load(Relaxed) / BOOKINGS_PER_DEPARTURE
+    }
+
+    fn shards(&self) -> u64 {
+        self.tags.len() as u64
+    }
+
+    fn key(&self, list: u64) -> String {
+        format!("list:{{{}}}:{list}", self.tags[(list % self.shards()) as usize])
+    }
+
+    fn keys(&self, lists: &[u64]) -> String {
+        lists.iter().map(|list| self.key(*list)).collect::<Vec<_>>().join(" ")
+    }
+
+    /// The commands with which `intent` reads, outside any `MULTI` block.
+    pub fn reads(&self, intent: &Intent) -> Vec<String> {
+        match intent {
+            Intent::Read { lists } if lists.len() == 1 => vec![format!("GET {}", self.keys(lists))],
+            Intent::Read { lists } => vec![format!("MGET {}", self.keys(lists))],
+            Intent::Rewrite { lists, .. } => {
+                vec![format!("WATCH {}", self.keys(lists)), format!("MGET {}", self.keys(lists))]
+            }
+            Intent::Ledger { departure } => {
+                let seats: String = (0..SEATS).map(|seat| format!(" seat:{{d{departure}}}:{seat}")).collect();
+                let wallets: String = (0..WALLETS).map(|at| format!(" wallet:{departure}:{at}")).collect();
+                vec![format!("MGET{seats}{wallets} points:{departure} sold:{{d{departure}}}")]
+            }
+            Intent::Transact { .. } | Intent::Book(_) => Vec::new(),
+        }
+    }
+
+    /// The token of operation `id`. Most lie with one of their keys; some bring in a shard of their own.
+    pub fn token(&self, id: u64, intent: &Intent) -> String {
+        let first = match intent {
+            _ if id.is_multiple_of(8) => None,
+            Intent::Book(Booking { departure, .. }) => return format!("{{d{departure}}}:{id}"),
+            Intent::Transact { steps } => steps.first().map(|step| step.list()),
+            Intent::Rewrite { lists, .. } => lists.first().copied(),
+            Intent::Read { .. } | Intent::Ledger { .. } => None,
+        };
+        format!("{}:{id}", first.map_or("token".to_owned(), |list| self.key(list)))
+    }
+
+    /// The `MULTI` block of operation `id`, if it has one. `seen` is what it read of its first list.
+    pub fn block(&self, id: u64, intent: &Intent, seen: &str) -> Option<Vec<String>> {
+        let command = |step: &Step| match *step {
+            Step::Read { list } => format!("GET {}", self.key(list)),
+            Step::Append { list, element } => format!("APPEND {} {element},", self.key(list)),
+        };
+        let body = match intent {
+            Intent::Transact { steps } => steps.iter().map(command).collect(),
+            Intent::Rewrite { lists, element } => {
+                vec![format!("SET {} {seen}{element},", self.key(lists[0]))]
+            }
+            Intent::Book(Booking { departure, seat, wallet, fare }) => vec![
+                format!("REQUIRE seat:{{d{departure}}}:{seat} ABSENT"),
+                format!("REQUIRE wallet:{departure}:{wallet} GE {}", fare - CREDIT),
+                format!("SET seat:{{d{departure}}}:{seat} {id}"),
+                format!("ADD sold:{{d{departure}}} 1"),
+                format!("ADD wallet:{departure}:{wallet} -{fare}"),
+                format!("ADD points:{departure} {fare}"),
+            ],
+            Intent::Read { .. } | Intent::Ledger { .. } => return None,
+        };
+        let opening = vec!["MULTI".to_owned(), format!("ONCE {}", self.token(id, intent))];
+        Some([opening, body, vec!["EXEC".to_owned()]].concat())
+    }
+}
+
+impl Step {
+    pub fn list(self) -> u64 {
+        let (Self::Read { list } | Self::Append { list, .. }) = self;
+        list
+    }
+}

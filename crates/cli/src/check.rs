@@ -1,0 +1,93 @@
+//! `skein check`
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use bytesize::ByteSize;
+use humantime::parse_duration;
+use indicatif::{ProgressBar, ProgressStyle};
+use skein_check::{Findings, Round, Tally};
+use skein_cluster::{Delivery, Spec};
+
+use crate::interrupt::Interrupt;
+use crate::up::delivery_parser;
+
+/// A round's record is held in memory, and takes a few hundred megabytes at this length.
+const LONGEST_ROUND: Duration = Duration::from_secs(120);
+/// Small, so that data leaves the caches and damaged files get read.
+const NODE_MEMORY: ByteSize = ByteSize::mib(8);
+const VIOLATIONS_SHOWN: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many shards
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    shards: u16,
+    /// How many replicas each shard has: 1, 3 or 5
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    replicas: u8,
+    /// How long the faults go on. Every two minutes get a fresh cluster and the next seed
+    #[arg(long, value_name = "TIME", default_value = "60s", value_parser = parse_duration)]
+    duration: Duration,
+    /// Decides the faults and the requests, though not their timing [default: random]
+    #[arg(long, value_name = "S")]
+    seed: Option<u64>,
+    /// A delay to add one way on every link
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    delay: Option<Duration>,
+    /// Which transactions wait for one another [default: conflict-aware]
+    #[arg(long, value_parser = delivery_parser())]
+    delivery: Option<Delivery>,
+    /// Where to draw the last round's timeline of faults and waits
+    #[arg(long, value_name = "FILE.html", default_value = "skein-check.html")]
+    report: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let interrupt = Interrupt::catch()?;
+    let first_seed = args.seed.unwrap_or_else(|| fastrand::u32(..).into());
+    let rounds = (args.duration.div_duration_f64(LONGEST_ROUND).ceil() as u32).max(1);
+    let (shards, replicas, memory) = (Some(args.shards), Some(args.replicas), Some(NODE_MEMORY));
+    let spec =
+        Spec { shards, replicas, memory, delay: args.delay, delivery: args.delivery, ..Spec::default() };
+    let mut tally = Tally::default();
+    for number in 0..rounds {
+        let dir = tempfile::Builder::new().prefix("skein-check-").tempdir()?;
+        let seed = first_seed.wrapping_add(number.into());
+        let round =
+            Round { dir: dir.path().into(), spec: spec.clone(), duration: args.duration / rounds, seed };
+        println!("Round {} of {rounds}: {} × {} nodes, seed {seed}.", number + 1, args.shards, args.replicas);
+        let findings = run_round(&round, &interrupt)?;
+        tally.add(&findings.tally);
+        let saved = std::fs::write(&args.report, &findings.timeline);
+        if !findings.violations.is_empty() {
+            return fail(&findings, &dir.keep());
+        }
+        saved.with_context(|| format!("cannot write {}; give another --report", args.report.display()))?;
+    }
+    println!("{tally}");
+    println!("Clean: strictly serializable, every booking accounted for, no outcome unknown.");
+    println!("Timeline: {}", args.report.display());
+    Ok(())
+}
+
+fn run_round(round: &Round, interrupt: &Interrupt) -> anyhow::Result<Findings> {
+    let style = ProgressStyle::with_template("{bar:40} {pos}/{len} s  {msg}")?;
+    let bar = ProgressBar::new(round.duration.as_secs()).with_style(style);
+    let findings = round.run(|progress| {
+        bar.set_position(progress.elapsed.as_secs());
+        bar.set_message(format!("{} commits, {} faults", progress.commits, progress.faults));
+        !interrupt.happened()
+    });
+    bar.finish_and_clear();
+    Ok(findings?)
+}
+
+fn fail(findings: &Findings, evidence: &Path) -> anyhow::Result<()> {
+    println!("{}", findings.tally);
+    for violation in findings.violations.iter().take(VIOLATIONS_SHOWN) {
+        println!("\nVIOLATION {violation}");
+    }
+    bail!("{} violations; the evidence is in {}", findings.violations.len(), evidence.display())
+}
