@@ -203,9 +203,9 @@ impl Interpreter {
 
     /// Answers a request that was turned away, and sees to it that what depends on it does not run.
     fn fail(&mut self, command: Option<&Command>, error: Error) -> Option<Work> {
-        let is_control = |wanted| matches!(command, Some(Command { action: Action::Control(found), .. }) if *found == wanted);
+        let action = command.map(|command| command.action);
         Some(match &mut self.block {
-            Some(_) if is_control(Control::Exec) => {
+            Some(_) if matches!(action, Some(Action::Control(Control::Exec))) => {
                 self.block = None;
                 Work::Unwatch(error_text(&error.aborts()))
             }
@@ -217,8 +217,14 @@ impl Interpreter {
                 block.doom(Error::AbortedEarlier);
                 Work::Say(error_text(&error))
             }
-            None if is_control(Control::Watch) && !matches!(error, Error::Arity(_)) => Work::FailWatch(error),
-            None => Work::Say(error_text(&error)),
+            None => match (action, &error) {
+                // A `WATCH` without keys was to guard nothing.
+                (Some(Action::Control(Control::Watch)), error @ Error::Arity(_)) => {
+                    Work::Say(error_text(error))
+                }
+                (Some(Action::Control(Control::Watch)), _) => Work::FailWatch(error),
+                _ => Work::Say(error_text(&error)),
+            },
         })
     }
 }
