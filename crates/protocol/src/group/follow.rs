@@ -38,6 +38,11 @@ impl Follower {
         }
     }
 
+    /// Forgets the leader, but not how long it has been silent.
+    pub fn start_over(&mut self, cx: &Context) {
+        *self = Self { canvass_us: self.canvass_us, loyal_until_us: self.loyal_until_us, ..Self::new(cx) };
+    }
+
     pub fn has_leader(&self) -> bool {
         self.round > 0 && self.supporters.is_none()
     }

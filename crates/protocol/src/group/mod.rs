@@ -167,13 +167,15 @@ impl Group {
         if ballot <= self.hard.promised {
             return;
         }
-        let led = matches!(self.role, Role::Leader(_));
-        if !matches!(self.role, Role::Recovering(_)) {
-            self.step_down(cx);
+        // A fence is no rival: it only says that a peer restarted. Whoever meant to lead still does.
+        let resumes = self.aspires() && ballot.owner.is_none();
+        match &mut self.role {
+            Role::Recovering(_) => {}
+            Role::Follower(follower) if ballot.owner.is_none() => follower.start_over(cx),
+            _ => self.step_down(cx),
         }
         self.hard.promised = ballot;
-        // A fence is no rival: it only says that a peer restarted.
-        if led && ballot.owner.is_none() {
+        if resumes {
             self.campaign(cx);
         }
     }
