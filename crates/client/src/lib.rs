@@ -50,6 +50,10 @@ mod map;
 mod reply;
 mod route;
 mod search;
+#[cfg(any(test, feature = "stand-in"))]
+pub mod stand_in;
+#[cfg(test)]
+mod tests;
 mod transaction;
 
 pub use client::{Client, DEFAULT_PATIENCE};

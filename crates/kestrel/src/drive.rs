@@ -32,7 +32,7 @@ use crate::{Error, Style, Traffic, Worker};
 use pool::Pool;
 
 /// How long after the run a request may take to end before its outcome counts as unknown.
-const DRAIN: Duration = Duration::from_secs(60);
+const DRAIN: Duration = Duration::from_secs(if cfg!(test) { 10 } else { 60 });
 /// Requests a second that one lane sends with time to spare.
 const LANE_REQUESTS_PER_S: usize = 80_000;
 

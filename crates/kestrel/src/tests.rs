@@ -1,1 +1,250 @@
+//! Whole runs against a stand-in for a cluster: a correct one, and one with each kind of bug planted.
 
+use std::net::TcpListener;
+use std::thread;
+use std::time::Duration;
+
+use skein_client::stand_in::{REPLICAS, Response, StandIn, Store};
+use skein_cluster::{Address, Config, NodeConfig};
+use skein_data::{Answer, Condition, Op, Output, Rejection, Step, Transaction};
+use skein_server::{ClusterId, ShardConfig};
+
+use crate::*;
+
+fn plan() -> Plan {
+    Plan::new(1_000, Duration::from_millis(1_500))
+}
+
+/// Nothing answers on the HTTP ports, so the report has no figures from the nodes.
+fn config(cluster: &StandIn, shards: usize) -> Config {
+    let node = |node: usize| NodeConfig {
+        id: node.to_string(),
+        client: cluster.address(node).parse().unwrap(),
+        peer: Address::loopback(1),
+        http: Address::loopback(1),
+    };
+    let shard = |shard| ShardConfig { nodes: (0..REPLICAS).map(|at| node(shard * REPLICAS + at)).collect() };
+    Config::new(ClusterId(0), (0..shards).map(shard).collect())
+}
+
+fn run(
+    shards: usize,
+    plan: Plan,
+    mut hook: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static,
+) -> Report {
+    let cluster = StandIn::start(shards, move |_, store, transaction| hook(store, transaction)).unwrap();
+    bench(Target::Remote(&config(&cluster, shards)), &plan, None, &|_| ()).unwrap().unwrap()
+}
+
+fn correct(store: &mut Store, transaction: Transaction) -> Response {
+    Response::Answer(store.run(&transaction))
+}
+
+fn on(step: &Step, kind: &str) -> bool {
+    str::from_utf8(&step.key.name).unwrap().contains(kind)
+}
+
+fn is_booking(transaction: &Transaction) -> bool {
+    transaction.token.is_some() && transaction.steps.iter().any(|step| on(step, ":booking:"))
+}
+
+/// A cluster that is correct but for what `bug` does with one booking, which would have committed.
+fn once(mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
+    let mut struck = false;
+    run(4, plan(), move |store, transaction| {
+        let requirements = transaction.steps.iter().filter(|step| !step.op.writes()).cloned().collect();
+        let passes =
+            matches!(store.run(&Transaction { steps: requirements, token: None }), Answer::Committed(_));
+        if struck || !passes || !is_booking(&transaction) {
+            return correct(store, transaction);
+        }
+        struck = true;
+        bug(store, transaction)
+    })
+}
+
+fn without(mut transaction: Transaction, dropped: impl Fn(&Step) -> bool) -> Transaction {
+    transaction.steps.retain(|step| !dropped(step));
+    transaction
+}
+
+fn declined(position: u32) -> Response {
+    Response::Answer(Answer::Rejected(Rejection::Declined { position }))
+}
+
+#[track_caller]
+fn assert_finds(report: &Report, violation: Violation) {
+    assert!(report.findings.violations.contains_key(&violation), "no {violation} in:\n{report}");
+    assert!(!report.held && report.audit != "clean");
+}
+
+/// Runs the cases side by side, as each spends most of its time waiting.
+fn each<T: Send>(cases: impl IntoIterator<Item = T>, test: impl Fn(T) + Sync) {
+    thread::scope(|scope| cases.into_iter().for_each(|case| drop(scope.spawn(|| test(case)))));
+}
+
+#[test]
+fn a_correct_cluster_is_clean_under_every_kind_of_traffic() {
+    let cases = [
+        (1, plan()),
+        (2, Plan { traffic: Traffic::HotCounters, ..plan() }),
+        (3, Plan { traffic: Traffic::CrossShard, style: Style::Plain, ..plan() }),
+        (4, Plan { traffic: Traffic::ReadHeavy, archive_bytes: 1 << 20, archive_reads: 100, ..plan() }),
+        (5, Plan { style: Style::Watch, ..plan() }),
+    ];
+    each(cases, |(shards, plan)| {
+        let report = run(shards, plan, correct);
+        assert_eq!(report.audit, "clean", "{report}");
+        assert!(report.booked > 0 && report.declined > 0 && report.findings.keys_checked > 3 * report.booked);
+        assert_eq!(report.series.iter().map(|bucket| bucket.offered).sum::<u64>(), report.offered);
+        assert!(report.to_html().contains("no seat sold twice"));
+    });
+}
+
+#[test]
+fn lost_replies_and_refusals_leave_a_correct_cluster_clean() {
+    each([Style::Skein, Style::Plain, Style::Watch], |style| {
+        let mut bookings = 0;
+        let report = run(4, Plan { style, ..plan() }, move |store, transaction| {
+            bookings += usize::from(is_booking(&transaction));
+            match bookings % 100 {
+                1 if is_booking(&transaction) => (store.run(&transaction), Response::HangUp).1,
+                2 if is_booking(&transaction) => Response::HangUp,
+                3 if is_booking(&transaction) => Response::Refuse,
+                _ => correct(store, transaction),
+            }
+        });
+        assert_eq!(report.audit, "clean", "{report}");
+    });
+}
+
+#[test]
+fn refused_bookings_count_against_the_bound() {
+    let report = run(1, plan(), |store, transaction| match is_booking(&transaction) {
+        true => Response::Refuse,
+        false => correct(store, transaction),
+    });
+    assert_eq!((report.audit.as_str(), report.held), ("clean", false));
+    assert_eq!((report.committed_per_s, report.p99_ms), (0.0, Waits::NO_ANSWER_MS));
+}
+
+#[test]
+fn workers_share_the_traffic_of_one_run_and_one_audits_it_all() {
+    let cluster = StandIn::start(4, |_, store, transaction| correct(store, transaction)).unwrap();
+    let config = config(&cluster, 4);
+    let alone = bench(Target::Remote(&config), &plan(), None, &|_| ()).unwrap().unwrap();
+    let gather = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    each(0..3, |index| {
+        let team = Team { worker: format!("{index}/3").parse().unwrap(), gather: gather.clone() };
+        let report = bench(Target::Remote(&config), &plan(), Some(&team), &|_| ()).unwrap();
+        let expected = (index == 0).then(|| ("clean".to_owned(), alone.offered));
+        assert_eq!(report.map(|report| (report.audit, report.offered)), expected);
+    });
+}
+
+#[test]
+fn a_seat_that_is_not_guarded_is_sold_twice() {
+    let mut selling = true;
+    let report = run(4, plan(), move |store, mut transaction| {
+        // The audit's reads are the only long ones without a token.
+        selling &= transaction.token.is_some() || transaction.steps.len() <= 2;
+        transaction.steps.retain(|step| step.op != Op::Require(Condition::Absent));
+        if let [_, seat] = &mut transaction.steps[..]
+            && selling
+            && on(seat, ":seat:")
+        {
+            seat.key.name = "nowhere".into();
+        }
+        correct(store, transaction)
+    });
+    assert_finds(&report, Violation::SeatSoldTwice);
+}
+
+#[test]
+fn a_wallet_that_is_not_guarded_goes_negative() {
+    let unguarded = |step: &Step| matches!(step.op, Op::Require(Condition::AtLeast(_)));
+    let report = run(4, plan(), move |store, transaction| correct(store, without(transaction, unguarded)));
+    assert_finds(&report, Violation::NegativeWallet);
+}
+
+#[test]
+fn one_acknowledged_booking_that_was_not_saved_is_found() {
+    let report = once(|store, booking| correct(store, without(booking, |step| step.op.writes())));
+    assert_finds(&report, Violation::LostBooking);
+}
+
+#[test]
+fn one_booking_applied_twice_is_found_in_any_of_its_counters() {
+    each([":sold:", ":wallet:", ":points:"], |kind| {
+        let report = once(move |store, booking| {
+            store.run(&Transaction { token: None, ..without(booking.clone(), |step| !on(step, kind)) });
+            correct(store, booking)
+        });
+        assert_finds(&report, Violation::DoubledBooking);
+    });
+}
+
+#[test]
+fn one_booking_that_lacks_any_of_its_writes_is_found() {
+    each([":seat:", ":sold:", ":wallet:", ":points:", ":booking:"], |kind| {
+        let report = once(move |store, booking| correct(store, without(booking, |step| on(step, kind))));
+        assert_finds(&report, Violation::PartialBooking);
+    });
+}
+
+#[test]
+fn one_false_decline_is_found_whatever_its_reason() {
+    each([2, 3], |position| assert_finds(&once(move |_, _| declined(position)), Violation::FalseDecline));
+    // Only the busiest train of a shard ever changes its fare, and it might really be doing so just then.
+    let mut left = 20;
+    let report = run(4, plan(), move |store, transaction| {
+        left -= i32::from(is_booking(&transaction));
+        if left >= 0 && is_booking(&transaction) { declined(1) } else { correct(store, transaction) }
+    });
+    assert_finds(&report, Violation::FalseDecline);
+}
+
+#[test]
+fn one_declined_booking_that_was_applied_is_found() {
+    assert_finds(&once(|store, booking| (store.run(&booking), declined(3)).1), Violation::PartialBooking);
+}
+
+/// A cluster that serves the riders' reads of one kind of key from a replica that stopped at its first read.
+fn stale(kind: &'static str, traffic: Traffic) -> Report {
+    let mut first_seen = std::collections::HashMap::new();
+    run(4, Plan { traffic, ..plan() }, move |store, transaction| {
+        let mut answer = store.run(&transaction);
+        if let (Answer::Committed(outputs), None, 1 | 2) =
+            (&mut answer, &transaction.token, transaction.steps.len())
+        {
+            for (step, (_, output)) in
+                transaction.steps.iter().zip(outputs).filter(|(step, _)| on(step, kind))
+            {
+                *output = Output::clone(first_seen.entry(step.key.clone()).or_insert(output.clone()));
+            }
+        }
+        Response::Answer(answer)
+    })
+}
+
+#[test]
+fn stale_reads_are_found_on_every_kind_of_key() {
+    let cases = [
+        (":fare:", Traffic::Standard),
+        (":seat:", Traffic::Standard),
+        (":seat:", Traffic::ReadHeavy),
+        (":total:", Traffic::HotCounters),
+        (":stock:", Traffic::HotCounters),
+    ];
+    each(cases, |(kind, traffic)| assert_finds(&stale(kind, traffic), Violation::StaleRead));
+}
+
+#[test]
+fn one_booking_that_is_never_answered_is_found() {
+    assert_finds(&once(|_, _| Response::Withhold), Violation::UnknownOutcome);
+}
+
+#[test]
+fn one_senseless_reply_is_found() {
+    assert_finds(&once(|_, _| Response::Answer(Answer::TokenMisused)), Violation::WrongReply);
+}

@@ -1,0 +1,215 @@
+//! A stand-in for a cluster, for tests of what talks to one.
+//!
+//! Its nodes have real sockets, and the real door in front of one shared map in memory. There is no protocol
+//! behind them: the test says who leads and who is dead, and a hook decides what becomes of each transaction.
+//! So a test can lose exactly one reply, or plant a bug that no real cluster should ever have.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+
+use skein_commands::{Member, NodeInfo, Request, Session};
+use skein_data::{
+    Answer, Key, Part, Record, ShardId, SlotMap, Stamp, TokenWindow, Transaction, apply, certify,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+/// The replicas of each shard. Node `n` is replica `n % REPLICAS` of shard `n / REPLICAS`.
+pub const REPLICAS: usize = 3;
+
+/// All the data of all shards.
+#[derive(Default)]
+pub struct Store {
+    records: BTreeMap<Key, Record>,
+    clock: u64,
+}
+
+impl Store {
+    /// Runs a transaction as a correct cluster would.
+    pub fn run(&mut self, transaction: &Transaction) -> Answer {
+        let part = Part { steps: transaction.steps.clone(), token: transaction.token.clone() };
+        let verdicts = [certify(&part, TokenWindow::default(), &self.records)];
+        self.clock += 1;
+        let stamp = Stamp { counter: self.clock, shard: 0 };
+        for (key, record) in apply(&part, TokenWindow::default(), stamp, &verdicts, &self.records).writes {
+            match record {
+                Some(record) => self.records.insert(key, record),
+                None => self.records.remove(&key),
+            };
+        }
+        Answer::of(&verdicts)
+    }
+}
+
+/// What a node does after the hook has seen a transaction.
+pub enum Response {
+    /// Gives this answer.
+    Answer(Answer),
+    /// Says `TRYAGAIN`.
+    Refuse,
+    /// Never answers this one.
+    Withhold,
+    /// Closes the connection.
+    HangUp,
+}
+
+/// How a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Health {
+    /// It serves, and says that it leads under this ballot.
+    Leading(u64),
+    /// It serves.
+    Following,
+    /// It keeps its connections and does nothing. What was sent to it runs when it wakes.
+    Paused,
+    /// It closes every connection.
+    Dead,
+}
+
+type Hook = Box<dyn FnMut(usize, &mut Store, Transaction) -> Response + Send>;
+
+/// The running stand-in. It stops when it is dropped.
+pub struct StandIn {
+    shared: Arc<Shared>,
+    health: watch::Sender<Vec<Health>>,
+}
+
+struct Shared {
+    ports: Vec<u16>,
+    accepted: Vec<AtomicUsize>,
+    state: Mutex<(Store, Hook)>,
+}
+
+impl StandIn {
+    /// Starts `shards` shards, each led by its first replica. `hook` gets a node's number with each transaction.
+    pub fn start(
+        shards: usize,
+        hook: impl FnMut(usize, &mut Store, Transaction) -> Response + Send + 'static,
+    ) -> io::Result<Self> {
+        let nodes = 0..shards * REPLICAS;
+        let listeners = nodes.clone().map(|_| std::net::TcpListener::bind("127.0.0.1:0"));
+        let listeners = listeners.collect::<io::Result<Vec<_>>>()?;
+        let shared = Arc::new(Shared {
+            ports: listeners
+                .iter()
+                .map(|listener| Ok(listener.local_addr()?.port()))
+                .collect::<io::Result<_>>()?,
+            accepted: nodes.clone().map(|_| AtomicUsize::new(0)).collect(),
+            state: Mutex::new((Store::default(), Box::new(hook))),
+        });
+        let at_first = |node| if node % REPLICAS == 0 { Health::Leading(1) } else { Health::Following };
+        let (health, mut watcher) = watch::channel(nodes.map(at_first).collect());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        for (number, listener) in listeners.into_iter().enumerate() {
+            runtime.spawn(Node { number, shared: shared.clone(), health: watcher.clone() }.listen(listener));
+        }
+        std::thread::spawn(move || runtime.block_on(async { while watcher.changed().await.is_ok() {} }));
+        Ok(Self { shared, health })
+    }
+
+    /// A node's client port.
+    pub fn address(&self, node: usize) -> String {
+        format!("127.0.0.1:{}", self.shared.ports[node])
+    }
+
+    /// Changes how a node is.
+    pub fn set(&self, node: usize, health: Health) {
+        self.health.send_modify(|nodes| nodes[node] = health);
+    }
+
+    /// How many connections a node has accepted.
+    pub fn accepted(&self, node: usize) -> usize {
+        self.shared.accepted[node].load(Relaxed)
+    }
+}
+
+#[derive(Clone)]
+struct Node {
+    number: usize,
+    shared: Arc<Shared>,
+    health: watch::Receiver<Vec<Health>>,
+}
+
+impl Node {
+    async fn listen(self, listener: std::net::TcpListener) -> io::Result<()> {
+        listener.set_nonblocking(true)?;
+        let listener = TcpListener::from_std(listener)?;
+        loop {
+            let (stream, _) = listener.accept().await?;
+            self.shared.accepted[self.number].fetch_add(1, Relaxed);
+            let (mut watched, node) = (self.clone(), self.clone());
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = watched.until(|health| health == Health::Dead) => {}
+                    _ = node.serve(stream) => {}
+                }
+            });
+        }
+    }
+
+    async fn until(&mut self, wanted: impl Fn(Health) -> bool) {
+        self.health.wait_for(|nodes| wanted(nodes[self.number])).await.ok();
+    }
+
+    async fn serve(mut self, mut stream: TcpStream) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        let (mut session, mut input) = (Session::new(0), Vec::with_capacity(16 << 10));
+        while stream.read_buf(&mut input).await? > 0 {
+            self.until(|health| health != Health::Paused).await;
+            session.receive(&std::mem::replace(&mut input, Vec::with_capacity(16 << 10)));
+            while self.work(&mut session)? {
+                session.consume(stream.write(session.output()).await?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs all that can be run, and says whether there is anything to write.
+    fn work(&self, session: &mut Session) -> io::Result<bool> {
+        while let Some((ticket, request)) = session.poll_request(self) {
+            let Request::Run(transaction) = request else {
+                session.leaders_found(ticket, self);
+                continue;
+            };
+            let (store, hook) = &mut *self.shared.state.lock().expect("the hook has not panicked");
+            match hook(self.number, store, transaction) {
+                Response::Answer(answer) => session.complete(ticket, Ok::<_, &str>(answer)),
+                Response::Refuse => session.complete(ticket, Err("the test says so")),
+                Response::Withhold => {}
+                Response::HangUp => return Err(io::ErrorKind::ConnectionAborted.into()),
+            }
+        }
+        Ok(!session.output().is_empty())
+    }
+}
+
+impl NodeInfo for Node {
+    fn id(&self) -> &str {
+        "stand-in"
+    }
+
+    fn role(&self) -> &str {
+        if self.ballot() > 0 { "leader" } else { "follower" }
+    }
+
+    fn ballot(&self) -> u64 {
+        if let Health::Leading(ballot) = self.health.borrow()[self.number] { ballot } else { 0 }
+    }
+
+    fn http_address(&self) -> String {
+        String::new()
+    }
+
+    fn slot_map(&self) -> SlotMap {
+        SlotMap::even((self.shared.ports.len() / REPLICAS) as u16)
+    }
+
+    fn members(&self, shard: ShardId) -> Vec<Member> {
+        let ports = &self.shared.ports[usize::from(shard) * REPLICAS..][..REPLICAS];
+        ports.iter().map(|&port| Member { id: port.to_string(), host: "127.0.0.1".into(), port }).collect()
+    }
+}

@@ -1,0 +1,170 @@
+//! The client against a stand-in that fails on cue. With two shards, `{b}` lives on shard 0 and `{a}` on 1.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::stand_in::{Health, Response, StandIn, Store};
+use crate::*;
+
+fn correct(_: usize, store: &mut Store, transaction: skein_data::Transaction) -> Response {
+    Response::Answer(store.run(&transaction))
+}
+
+/// Patient enough that no slow machine makes it give up.
+async fn connect(cluster: &StandIn) -> Client {
+    Client::connect([cluster.address(0)]).await.unwrap().with_patience(Duration::from_secs(60))
+}
+
+async fn count(client: &Client, key: &str) -> Result<Reply, Error> {
+    client.write(Command::new("INCR").key(key)).await
+}
+
+/// Starts `times` increments, and returns once they are on their way.
+async fn count_many(client: &Client, times: usize) -> JoinSet<Reply> {
+    let tasks =
+        (0..times).map(|_| client.clone()).map(|client| async move { count(&client, "{b}").await.unwrap() });
+    let tasks = tasks.collect();
+    sleep(Duration::from_millis(50)).await;
+    tasks
+}
+
+#[tokio::test]
+async fn typed_requests_mean_what_they_say() {
+    let cluster = StandIn::start(2, correct).unwrap();
+    let client = connect(&cluster).await;
+    client.set("wallet:{a}", "100").await.unwrap();
+    let booking = |seat| {
+        let guarded = Transaction::new().require_absent(seat).require_at_least("wallet:{a}", 80);
+        guarded.set(seat, "ada").command(Command::new("DECRBY").key("wallet:{a}").integer(80))
+    };
+    let replies = vec![Reply::Ok, Reply::Ok, Reply::Ok, Reply::Integer(20)];
+    assert_eq!(client.commit(&booking("{b}1")).await.unwrap(), Outcome::Committed(replies));
+    assert_eq!(client.commit(&booking("{b}1")).await.unwrap(), Outcome::Declined { step: 0 });
+    assert_eq!(client.commit(&booking("{b}2")).await.unwrap(), Outcome::Declined { step: 1 });
+    assert_eq!(client.mget(["{b}1", "{b}2"]).await.unwrap(), [Some("ada".into()), None]);
+    assert!(matches!(count(&client, "{b}1").await, Err(Error::Rejected(_))));
+    let rest = Transaction::new().require_exists("{b}1").require_equal("{b}1", "ada");
+    let rest = rest.require_different("{b}1", "bob").require_at_most("wallet:{a}", 19);
+    assert_eq!(client.commit(&rest).await.unwrap(), Outcome::Declined { step: 3 });
+}
+
+#[tokio::test]
+async fn settling_a_token_tells_its_outcome_for_good() {
+    let cluster = StandIn::start(1, correct).unwrap();
+    let client = connect(&cluster).await;
+    let (used, unused, add) = (Token::new("used"), Token::new("unused"), Transaction::new().add("n", 1));
+    for _ in 0..2 {
+        assert_eq!(client.commit_as(&add, &used).await.unwrap(), Outcome::Committed(vec![Reply::Ok]));
+    }
+    assert!(client.settle(&used).await.unwrap());
+    assert!(!client.settle(&unused).await.unwrap());
+    assert_eq!(client.commit_as(&add, &unused).await.unwrap(), Outcome::Conflict);
+    assert_eq!(client.get("n").await.unwrap().unwrap(), "1");
+}
+
+#[tokio::test]
+async fn a_write_in_doubt_is_never_called_refused() {
+    let mut attempts = 0;
+    let cluster = StandIn::start(1, move |_, store, transaction| {
+        attempts += 1;
+        match attempts {
+            2..6 => Response::Refuse,
+            1 => (store.run(&transaction), Response::HangUp).1,
+            _ => Response::Answer(store.run(&transaction)),
+        }
+    });
+    let cluster = cluster.unwrap();
+    let client = connect(&cluster).await;
+    // The link is made first, or so little patience could refuse the write before it is ever sent.
+    client.read(Command::new("PING")).await.unwrap();
+    assert_eq!(count(&client.with_patience(Duration::ZERO), "n").await.unwrap(), Reply::Integer(1));
+}
+
+#[tokio::test]
+async fn requests_follow_a_failover_and_apply_once() {
+    for fate in [Health::Dead, Health::Paused] {
+        let cluster = StandIn::start(1, correct).unwrap();
+        let client = connect(&cluster).await;
+        client.set("{b}", "0").await.unwrap();
+        cluster.set(0, Health::Paused);
+        let counting = count_many(&client, 1_000).await;
+        cluster.set(0, fate);
+        cluster.set(2, Health::Leading(2));
+        counting.join_all().await;
+        // A paused node now runs the copies that it was sent.
+        cluster.set(0, Health::Following);
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(client.get("{b}").await.unwrap().unwrap(), "1000");
+        assert!(cluster.accepted(1) + cluster.accepted(2) < 20, "a thousand requests share one search");
+    }
+}
+
+#[tokio::test]
+async fn a_leader_that_is_cut_off_is_left_for_a_higher_ballot_only() {
+    let cut_off = |node, store: &mut Store, transaction| match node {
+        2 => correct(node, store, transaction),
+        _ => Response::Refuse,
+    };
+    let cluster = StandIn::start(1, cut_off).unwrap();
+    cluster.set(0, Health::Leading(5));
+    let client = connect(&cluster).await;
+    let counting = count_many(&client, 1).await;
+    cluster.set(1, Health::Leading(4));
+    sleep(Duration::from_millis(300)).await;
+    assert_eq!(client.leader(0), cluster.address(0));
+    cluster.set(2, Health::Leading(6));
+    assert_eq!(counting.join_all().await, [Reply::Integer(1)]);
+}
+
+#[tokio::test]
+async fn a_deposed_leader_is_left_although_it_still_serves() {
+    let cluster = StandIn::start(1, correct).unwrap();
+    let client = connect(&cluster).await;
+    client.get("n").await.unwrap();
+    cluster.set(0, Health::Following);
+    cluster.set(1, Health::Leading(2));
+    let moved = async {
+        while client.leader(0) != cluster.address(1) {
+            client.get("n").await.unwrap();
+        }
+    };
+    timeout(Duration::from_secs(30), moved).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_dead_shard_is_refused_and_holds_up_no_other() {
+    let cluster = StandIn::start(2, correct).unwrap();
+    let client = connect(&cluster).await;
+    (0..3).for_each(|node| cluster.set(node, Health::Dead));
+    let stuck = count_many(&client, 100).await;
+    assert_eq!(count(&client, "{a}").await.unwrap(), Reply::Integer(1));
+    let hasty = client.with_patience(Duration::from_millis(50));
+    assert!(matches!(count(&hasty, "{b}").await, Err(Error::Refused(_))));
+    // Any replica will do when no leader can be reached.
+    cluster.set(1, Health::Following);
+    stuck.join_all().await;
+    assert_eq!(client.get("{b}").await.unwrap().unwrap(), "100");
+}
+
+#[tokio::test]
+async fn an_overloaded_cluster_gets_few_retries() {
+    let attempts = Arc::new(AtomicUsize::new(0));
+    let seen = attempts.clone();
+    let cluster = StandIn::start(1, move |_, _, _| (seen.fetch_add(1, Relaxed), Response::Refuse).1).unwrap();
+    let client = connect(&cluster).await;
+    let reads: JoinSet<_> =
+        (0..20_000).map(|_| client.clone()).map(|c| async move { c.get("n").await }).collect();
+    assert!(reads.join_all().await.iter().all(|read| matches!(read, Err(Error::Refused(_)))));
+    assert!(attempts.load(Relaxed) <= 25_000, "{attempts:?} attempts");
+}
+
+#[tokio::test]
+async fn shards_that_are_not_used_get_no_connection() {
+    let cluster = StandIn::start(2, correct).unwrap();
+    connect(&cluster).await.mget(["{b}", "{a}"]).await.unwrap();
+    assert_eq!((3..6).map(|node| cluster.accepted(node)).sum::<usize>(), 0);
+}
