@@ -45,7 +45,7 @@ impl Settings {
         Self {
             slots,
             replicas,
-            order: Order::Total,
+            order: Order::ConflictAware,
             keep_tokens_ms: 3_600_000,
             reservation_us: 0,
             trace: false,
