@@ -1,8 +1,7 @@
 //! A transaction in the making, kept within the limits.
 
-use bytes::Bytes;
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{Key, Op, Step, Token, TokenUse, Transaction, parse_integer};
+use skein_data::{Blob, Key, Op, Step, Token, TokenUse, Transaction, parse_integer};
 
 use crate::Args;
 use crate::error::Error;
@@ -77,11 +76,11 @@ impl Plan {
 }
 
 /// Copies a word out of the input. A shard may cache it for long, and must not pin the whole buffer.
-pub(crate) fn value(word: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(word)
+pub(crate) fn value(word: &[u8]) -> Blob {
+    Blob::new(word)
 }
 
-fn name(word: &[u8]) -> Result<Bytes, Error> {
+fn name(word: &[u8]) -> Result<Blob, Error> {
     if word.len() > MAX_KEY_BYTES { Err(Error::KeyTooLarge) } else { Ok(value(word)) }
 }
 

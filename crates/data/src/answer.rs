@@ -1,10 +1,9 @@
 //! What one shard says of its part, and what all of them together say to the client.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Version;
 use crate::limits::MAX_OUTPUT_BYTES;
+use crate::{Blob, Version};
 
 /// What a step found.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,7 +13,7 @@ pub enum Output {
     /// A count, a length or a sum.
     Integer(i64),
     /// A string.
-    String(Bytes),
+    String(Blob),
     /// A key's version; `None` if it does not exist.
     Version(Option<Version>),
 }

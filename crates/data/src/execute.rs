@@ -1,11 +1,9 @@
 //! Certifying and applying a part. Both run the same steps, so they cannot disagree about their meaning.
 
-use bytes::Bytes;
-
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
 use crate::op::counter;
 use crate::planted::{Bug, planted};
-use crate::{Answer, Fault, Key, Map, Op, Output, Part, Record, Rejection, Stamp, Step, TokenWindow};
+use crate::{Answer, Blob, Fault, Key, Map, Op, Output, Part, Record, Rejection, Stamp, Step, TokenWindow};
 use crate::{Value, Verdict, Version};
 
 /// A shard's data at one point in its history.
@@ -168,11 +166,11 @@ impl<V: View> Draft<'_, V> {
         self.written.get(key).map_or_else(|| self.view.get(key), Clone::clone)
     }
 
-    fn string(&self, key: &Key) -> Result<Option<Bytes>, Fault> {
+    fn string(&self, key: &Key) -> Result<Option<Blob>, Fault> {
         self.get(key).map(|record| record.string().cloned().ok_or(Fault::WrongType)).transpose()
     }
 
-    fn overwrite(&mut self, key: &Key, value: Bytes) {
+    fn overwrite(&mut self, key: &Key, value: Blob) {
         self.put(key, value, Version { overwritten: self.stamp, ..Version::default() });
     }
 
@@ -189,12 +187,12 @@ impl<V: View> Draft<'_, V> {
         Ok(())
     }
 
-    fn put(&mut self, key: &Key, value: Bytes, version: Version) {
+    fn put(&mut self, key: &Key, value: Blob, version: Version) {
         self.written
             .insert(key.clone(), Some(Record { value: Value::String(value), version, deadline_ms: None }));
     }
 }
 
-fn spell(n: i64) -> Bytes {
-    Bytes::copy_from_slice(itoa::Buffer::new().format(n).as_bytes())
+fn spell(n: i64) -> Blob {
+    Blob::new(itoa::Buffer::new().format(n).as_bytes())
 }

@@ -3,8 +3,9 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::Blob;
 
 /// The number of slots that keys are hashed into, as in Redis Cluster.
 pub const SLOTS: u16 = 16_384;
@@ -27,17 +28,17 @@ pub struct Key {
     /// The kind of thing named.
     pub space: Space,
     /// The name that the client gave.
-    pub name: Bytes,
+    pub name: Blob,
 }
 
 impl Key {
     /// An ordinary key.
-    pub fn data(name: impl Into<Bytes>) -> Self {
+    pub fn data(name: impl Into<Blob>) -> Self {
         Self { space: Space::Data, name: name.into() }
     }
 
     /// The key under which a token's answer is saved.
-    pub fn token(name: impl Into<Bytes>) -> Self {
+    pub fn token(name: impl Into<Blob>) -> Self {
         Self { space: Space::Token, name: name.into() }
     }
 }

@@ -9,6 +9,7 @@
 //! state from the same log.
 
 mod answer;
+mod blob;
 mod claim;
 mod execute;
 mod key;
@@ -20,6 +21,7 @@ mod token;
 mod transaction;
 
 pub use answer::{Answer, Fault, Output, Rejection, Verdict};
+pub use blob::Blob;
 pub use claim::{Claim, Swing};
 pub use execute::{Applied, View, Write, apply, certify};
 pub use key::{Key, SLOTS, ShardId, SlotMap, Space, slot_of};

@@ -1,9 +1,8 @@
 //! The operations that a transaction is made of. Each touches one key.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Record, Version};
+use crate::{Blob, Fault, Record, Version};
 
 /// A test of one key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,9 +12,9 @@ pub enum Condition {
     /// The key does not exist.
     Absent,
     /// The key exists and has this value.
-    Equals(Bytes),
+    Equals(Blob),
     /// The key is missing or has another value.
-    Differs(Bytes),
+    Differs(Blob),
     /// The key, or 0 if it is missing, is at least this.
     AtLeast(i64),
     /// The key, or 0 if it is missing, is at most this.
@@ -63,13 +62,13 @@ pub enum Op {
     /// Outputs the key's version, for `WATCH`.
     Version,
     /// Overwrites the key. No output.
-    Set(Bytes),
+    Set(Blob),
     /// Overwrites the key if the condition holds. Outputs 1 if it did, else 0.
-    SetIf(Condition, Bytes),
+    SetIf(Condition, Blob),
     /// Removes the key. Outputs 1 if it existed, else 0.
     Delete,
     /// Outputs the string's new length.
-    Append(Bytes),
+    Append(Blob),
     /// Outputs the sum.
     Increment(i64),
     /// An increment without output, which is what lets it commute with other adds.

@@ -2,10 +2,9 @@
 
 use std::fmt;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ShardId, TokenRecord};
+use crate::{Blob, ShardId, TokenRecord};
 
 /// A place in the one agreed order. The shard makes stamps from different shards distinct.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,7 +40,7 @@ pub struct Version {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Value {
     /// A Redis string, which may spell an integer.
-    String(Bytes),
+    String(Blob),
     /// What a token stands for.
     Token(Box<TokenRecord>),
 }
@@ -60,7 +59,7 @@ pub struct Record {
 
 impl Record {
     /// The value, if it is a string.
-    pub fn string(&self) -> Option<&Bytes> {
+    pub fn string(&self) -> Option<&Blob> {
         match &self.value {
             Value::String(bytes) => Some(bytes),
             Value::Token(_) => None,

@@ -6,11 +6,10 @@ mod tokens;
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::sample::select;
 use skein_data::{
-    Answer, Condition, Key, Op, Record, SlotMap, Stamp, Step, TokenWindow, Transaction, apply, certify,
+    Answer, Blob, Condition, Key, Op, Record, SlotMap, Stamp, Step, TokenWindow, Transaction, apply, certify,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -63,7 +62,7 @@ fn set(value: impl ToString) -> Op {
 }
 
 fn any_op() -> impl Strategy<Value = Op> {
-    let value = || select(&["0", "1", "x", "9223372036854775807"]).prop_map(Bytes::from);
+    let value = || select(&["0", "1", "x", "9223372036854775807"]).prop_map(Blob::from);
     let condition = || {
         prop_oneof![
             select(&[Condition::Exists, Condition::Absent, Condition::Unchanged(None)]),

@@ -103,7 +103,7 @@ impl Entry {
     fn is(self, key: Hashed<'_>, buffer: &[u8]) -> bool {
         self.hash == key.hash && {
             let row = self.row(buffer);
-            row.space == key.key.space && row.name == key.key.name
+            row.space == key.key.space && *row.name == *key.key.name
         }
     }
 }

@@ -1,0 +1,169 @@
+//! An immutable byte string that is cheap to make and to copy.
+//!
+//! Nearly all keys, and most values that transactions look at, are a few dozen bytes, and each is copied several
+//! times on its way through a node. Keeping those inline spares an allocation and a shared counter for every copy.
+
+use std::borrow::Borrow;
+use std::cmp::Ordering;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+/// With its length and tag, this makes a blob five words long.
+const INLINE_BYTES: usize = 38;
+
+/// A key's name, or a value.
+#[derive(Clone)]
+pub struct Blob(Repr);
+
+#[derive(Clone)]
+enum Repr {
+    Inline(u8, [u8; INLINE_BYTES]),
+    Shared(Arc<[u8]>),
+}
+
+impl Blob {
+    /// Copies `bytes`.
+    #[inline]
+    pub fn new(bytes: &[u8]) -> Self {
+        let mut inline = [0; INLINE_BYTES];
+        match inline.get_mut(..bytes.len()) {
+            Some(room) => {
+                room.copy_from_slice(bytes);
+                Self(Repr::Inline(bytes.len() as u8, inline))
+            }
+            None => Self(Repr::Shared(bytes.into())),
+        }
+    }
+}
+
+impl Deref for Blob {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        match &self.0 {
+            Repr::Inline(length, bytes) => &bytes[..usize::from(*length)],
+            Repr::Shared(bytes) => bytes,
+        }
+    }
+}
+
+impl Borrow<[u8]> for Blob {
+    fn borrow(&self) -> &[u8] {
+        self
+    }
+}
+
+impl AsRef<[u8]> for Blob {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+macro_rules! copy_from {
+    ($($source:ty),*) => {$(
+        impl From<$source> for Blob {
+            fn from(bytes: $source) -> Self {
+                Self::new(bytes.as_ref())
+            }
+        }
+    )*};
+}
+
+copy_from!(&[u8], &str, Vec<u8>, String);
+
+impl Default for Blob {
+    fn default() -> Self {
+        Self::new(&[])
+    }
+}
+
+impl PartialEq for Blob {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        match (&self.0, &other.0) {
+            // The unused bytes are zero, and comparing a fixed length needs no call.
+            (Repr::Inline(length, bytes), Repr::Inline(other_length, other)) => {
+                length == other_length && bytes == other
+            }
+            _ => **self == **other,
+        }
+    }
+}
+
+impl Eq for Blob {}
+
+impl PartialOrd for Blob {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Blob {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (**self).cmp(other)
+    }
+}
+
+impl Hash for Blob {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (**self).hash(state);
+    }
+}
+
+impl fmt::Debug for Blob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "b\"{}\"", self.escape_ascii())
+    }
+}
+
+impl Serialize for Blob {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Blob {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Visitor;
+
+        impl de::Visitor<'_> for Visitor {
+            type Value = Blob;
+
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str("bytes")
+            }
+
+            fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Blob, E> {
+                Ok(Blob::new(bytes))
+            }
+        }
+
+        deserializer.deserialize_bytes(Visitor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_blob_behaves_as_its_bytes_on_both_sides_of_the_inline_limit() {
+        let strings: Vec<_> =
+            (0..2 * INLINE_BYTES).flat_map(|length| [vec![0; length], vec![7; length]]).collect();
+        for a in &strings {
+            assert_eq!(&*Blob::new(a), a);
+            for b in &strings {
+                assert_eq!(
+                    (Blob::new(a) == Blob::new(b), Blob::new(a).cmp(&Blob::new(b))),
+                    (a == b, a.cmp(b))
+                );
+            }
+        }
+    }
+}
