@@ -37,7 +37,7 @@ mod settings;
 mod status;
 mod time;
 
-pub use delivery::{Delivery, Entry, Proposed};
+pub use delivery::{Delivery, Entry, Packed, Proposed};
 pub use disk::{Block, Checkpoint, HardState, Receipt, Save, Stored};
 pub use effect::{Effect, Event, Refusal, Ticket};
 pub use ids::{Ballot, Index, NodeId, Position, TxnId};

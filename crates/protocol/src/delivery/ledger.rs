@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skein_data::planted::{Bug, planted};
-use skein_data::{Part, ShardId, Stamp, TokenWindow, View, Write};
+use skein_data::{Blob, Part, ShardId, Stamp, TokenWindow, View, Write};
 
 use crate::{Block, Checkpoint, Decision, Destinations, Horizon, NodeId, Outcome, Position, TxnId};
 
@@ -53,9 +53,28 @@ pub struct Proposed {
     /// All the transaction's shards.
     pub destinations: Destinations,
     /// This shard's share.
-    pub part: Arc<Part>,
+    pub part: Packed,
     /// The time that the part sees.
     pub window: TokenWindow,
+}
+
+/// A part as the log holds it. Only whoever runs it unpacks it, which on a follower is not the thread that acks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packed(Blob);
+
+impl Packed {
+    /// Packs `part`, with the help of a buffer that is left empty.
+    pub(super) fn new(part: &Part, buffer: &mut Vec<u8>) -> Self {
+        postcard::to_io(part, &mut *buffer).expect("a part can be encoded");
+        let packed = Self(Blob::new(buffer));
+        buffer.clear();
+        packed
+    }
+
+    /// The part.
+    pub fn unpack(&self) -> Part {
+        postcard::from_bytes(&self.0).expect("a checksummed block holds whole parts")
+    }
 }
 
 /// A committed delivery, for the store.
@@ -77,8 +96,8 @@ impl Delivery {
     /// If the verdict is not the one that the shard voted. The replica's data must then be wrong.
     pub fn apply(&self, store: &impl View) -> Vec<Write> {
         let Self { id, proposed, decision } = self;
-        let applied =
-            skein_data::apply(&proposed.part, proposed.window, decision.stamp, &decision.verdicts, store);
+        let part = proposed.part.unpack();
+        let applied = skein_data::apply(&part, proposed.window, decision.stamp, &decision.verdicts, store);
         let own = proposed.destinations.iter().position(|&shard| shard == proposed.stamp.shard);
         let voted = own.map(|own| &decision.verdicts[own]);
         assert_eq!(

@@ -29,11 +29,12 @@ mod reads;
 mod voting;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 pub(crate) use applying::Applying;
 pub(crate) use ledger::Ledger;
-pub use ledger::{Delivery, Entry, Proposed};
-use skein_data::{Map, Stamp, View};
+pub use ledger::{Delivery, Entry, Packed, Proposed};
+use skein_data::{Map, Part, Stamp, View};
 
 use self::conflicts::{Conflicts, Holder, PlaceId};
 use self::forgetting::Forgetting;
@@ -70,12 +71,14 @@ pub(crate) struct Leader {
     ending_in_order: VecDeque<(Index, TxnId)>,
     reads: Reads,
     forgetting: Forgetting,
+    packing_buffer: Vec<u8>,
 }
 
 /// A transaction that is proposed and has not ended.
 #[derive(Clone, Debug)]
 struct Open {
     proposed: Proposed,
+    part: Arc<Part>,
     /// A prefix of the log that contains the proposal.
     index: Index,
     /// The clock that the replicas were told to save for it.
@@ -108,6 +111,7 @@ impl Leader {
             ending_in_order: VecDeque::new(),
             reads: Reads::default(),
             forgetting: Forgetting::new(parts.ledger.window, parts.cx),
+            packing_buffer: Vec::new(),
         };
         for (&id, proposed) in &parts.ledger.open {
             leader.inherit(id, proposed.clone(), start, parts);

@@ -6,7 +6,7 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Part, ShardId, Stamp};
 use smallvec::SmallVec;
 
-use super::{Entry, Holder, Leader, Open, Parts, Proposed};
+use super::{Entry, Holder, Leader, Open, Packed, Parts, Proposed};
 use crate::time::Backoff;
 use crate::{Ballot, Destinations, Evidence, Index, Mark, Message, NodeId, Proposal, TxnId};
 
@@ -66,9 +66,11 @@ impl Leader {
             return self.abandon(id, Mark::AbandonedOverloaded, parts);
         }
         let stamp = self.next_stamp(parts);
-        let proposed = Proposed { stamp, destinations, part, window: self.forgetting.window(parts.cx) };
+        let packed = Packed::new(&part, &mut self.packing_buffer);
+        let proposed =
+            Proposed { stamp, destinations, part: packed, window: self.forgetting.window(parts.cx) };
         let index = parts.group.append(&Entry::Propose(id, proposed.clone()), parts.cx);
-        self.propose(id, proposed, index, false, parts);
+        self.propose(id, proposed, part, index, false, parts);
     }
 
     /// Stands by an earlier leader's proposal: the same stamp, under this ballot.
@@ -76,12 +78,21 @@ impl Leader {
         if proposed.destinations.len() > 1 {
             parts.cx.mark(Mark::Inherited);
         }
-        self.propose(id, proposed, start, true, parts);
+        let part = Arc::new(proposed.part.unpack());
+        self.propose(id, proposed, part, start, true, parts);
         // The other destinations may have sent their proposals only to the old leader, or be done already.
         self.chase(id, parts);
     }
 
-    fn propose(&mut self, id: TxnId, proposed: Proposed, index: Index, inherited: bool, parts: &mut Parts) {
+    fn propose(
+        &mut self,
+        id: TxnId,
+        proposed: Proposed,
+        part: Arc<Part>,
+        index: Index,
+        inherited: bool,
+        parts: &mut Parts,
+    ) {
         let audience = parts.audience(id, &proposed.destinations);
         let clock = proposed.stamp.counter;
         let reserved = parts.reserve(proposed.stamp, &audience);
@@ -97,13 +108,14 @@ impl Leader {
             }
         }
 
-        let place = self.conflicts.enter(Holder::Transaction(id), proposed.part.claims(), proposed.stamp);
+        let place = self.conflicts.enter(Holder::Transaction(id), part.claims(), proposed.stamp);
         if inherited && !planted(Bug::ReadIgnoresInherited) {
             self.conflicts.expose(place);
         }
         let now_us = parts.cx.now_us;
         let open = Open {
             proposed,
+            part,
             index,
             reserved,
             place,

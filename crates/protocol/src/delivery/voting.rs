@@ -5,7 +5,7 @@ use std::sync::Arc;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Stamp, View};
 
-use super::{Entry, Leader, Parts};
+use super::{Entry, Leader, Open, Parts};
 use crate::multicast::Learned;
 use crate::{Decision, Event, Evidence, Mark, Outcome, TxnId, Vote};
 
@@ -68,8 +68,7 @@ impl Leader {
 
     fn vote(&mut self, id: TxnId, stamp: Stamp, store: &impl View, parts: &mut Parts) {
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
-        let verdict =
-            skein_data::certify(&open.proposed.part, open.proposed.window, &self.overlay.over(store));
+        let verdict = skein_data::certify(&open.part, open.proposed.window, &self.overlay.over(store));
         let vote = Vote { id, ballot: self.ballot, stamp, verdict };
         if open.vote.replace(vote.clone()).is_some() {
             parts.cx.mark(Mark::Revoted);
@@ -82,10 +81,9 @@ impl Leader {
     }
 
     fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, parts: &mut Parts) {
-        let proposed = self.close(id).expect("only an open transaction is delivered").proposed;
+        let Open { proposed, part, .. } = self.close(id).expect("only an open transaction is delivered");
         let Decision { stamp, verdicts } = &*decision;
-        let applied =
-            skein_data::apply(&proposed.part, proposed.window, *stamp, verdicts, &self.overlay.over(store));
+        let applied = skein_data::apply(&part, proposed.window, *stamp, verdicts, &self.overlay.over(store));
         parts.cx.trace(|| Event::Delivered(id, *stamp));
         // Nobody waits for this entry: the proposals that a majority holds already determine the outcome.
         let index =
