@@ -47,7 +47,7 @@ impl Settings {
             replicas,
             order: Order::ConflictAware,
             keep_tokens_ms: 3_600_000,
-            reservation_us: 0,
+            reservation_us: 100 * MS + 4 * delay_us,
             trace: false,
             timing: Timing::for_delay(delay_us),
             limits: Limits::default(),
