@@ -7,6 +7,7 @@ mod down;
 mod fault;
 mod interrupt;
 mod node;
+mod sim;
 mod status;
 mod target;
 mod up;
@@ -42,6 +43,8 @@ enum Command {
     Bench(bench::Args),
     /// Record what clients see while real nodes fail, and check it against the promises
     Check(check::Args),
+    /// Run the protocol on a simulated network, disk and clock, under faults drawn from seeds
+    Sim(sim::Args),
 }
 
 fn main() -> ExitCode {
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
         Command::Node(args) => node::run(args),
         Command::Vouch(args) => vouch::run(args),
         Command::Check(args) => check::run(args),
+        Command::Sim(args) => sim::run(args),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

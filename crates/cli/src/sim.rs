@@ -1,0 +1,79 @@
+//! `skein sim`
+
+use std::io::{self, BufWriter, Write};
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::time::Instant;
+
+use anyhow::{bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(group = clap::ArgGroup::new("which").required(true))]
+pub struct Args {
+    /// Play this one seed
+    #[arg(long, group = "which")]
+    seed: Option<u64>,
+    /// Play the seeds from A up to, but not including, B
+    #[arg(long, group = "which", value_name = "A..B", value_parser = parse_range)]
+    seeds: Option<Range<u64>>,
+    /// Print all that happens under --seed
+    #[arg(long, conflicts_with = "seeds")]
+    trace: bool,
+    /// How many seeds to play at once [default: one for each core]
+    #[arg(long, conflicts_with = "seed")]
+    jobs: Option<NonZeroUsize>,
+    /// Fail if some branch or fault was never reached
+    #[arg(long, conflicts_with = "seed")]
+    reach_all: bool,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
+    let bounds = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    bounds.filter(|range| !range.is_empty()).ok_or("give two numbers, the smaller first, as in 0..10000")
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args.seeds {
+        Some(seeds) => {
+            let jobs = args.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
+            play_many(seeds, jobs, args.reach_all)
+        }
+        None => play_one(args.seed.unwrap_or_default(), args.trace),
+    }
+}
+
+fn play_one(seed: u64, trace: bool) -> anyhow::Result<()> {
+    let mut out = BufWriter::new(io::stdout());
+    let run = if trace { skein_sim::trace(seed, &mut out)? } else { skein_sim::run(seed) };
+    out.flush()?;
+    match run.violation {
+        Some(violation) if trace => bail!("seed {seed} breaks {violation}"),
+        Some(violation) => bail!("seed {seed} breaks {violation}\nAdd --trace to see how."),
+        None => println!("Seed {seed} passes: {} requests, {} events.", run.requests, run.events),
+    }
+    Ok(())
+}
+
+fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, reach_all: bool) -> anyhow::Result<()> {
+    let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} seeds, {eta} left")?;
+    let bar = ProgressBar::new(seeds.end - seeds.start).with_style(style);
+    let began = Instant::now();
+    let summary = skein_sim::sweep(seeds, jobs, |so_far| bar.set_position(so_far.seeds));
+    bar.finish_and_clear();
+
+    println!("{}", summary.coverage);
+    for (seed, violation) in &summary.failures {
+        println!("seed {seed} breaks {violation}");
+    }
+    let (failed, seconds) = (summary.failures.len() as u64, began.elapsed().as_secs_f64());
+    println!("{} requests and {} events in {seconds:.1} s", summary.requests, summary.events);
+    println!("seeds: {} passed, {failed} failed", summary.seeds - failed);
+    if let Some((seed, _)) = summary.failures.first() {
+        bail!("some seeds fail; `skein sim --seed {seed} --trace` shows the first");
+    }
+    let unreached = summary.coverage.unreached();
+    ensure!(!reach_all || unreached.is_empty(), "never reached {}; play more seeds", unreached.join(", "));
+    Ok(())
+}

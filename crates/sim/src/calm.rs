@@ -1,0 +1,77 @@
+//! The end of a run: the faults have stopped, and everything must finish.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use skein_data::{Answer, ShardId, Transaction};
+use skein_protocol::NodeId;
+
+use crate::check::{Invariant, Verdict, ensure, liveness, memory, serializability};
+use crate::storm::Storm;
+use crate::world::{Topic, World};
+
+/// Many times what the longest timer, and the latest straggler, take.
+const PATIENCE_TICKS: u64 = 3_000;
+
+struct Calm<'a> {
+    world: &'a mut World,
+    storm: &'a Storm,
+    deadline_us: u64,
+}
+
+/// Lets the cluster heal by itself, and checks what it has come to.
+pub(crate) fn settle(world: &mut World, storm: &Storm) -> Verdict {
+    world.weather = world.weather.calmed();
+    let nodes: Vec<_> = world.nodes().collect();
+    let auditor = world.dice.pick(&nodes);
+    world.narrate(auditor, Topic::Fault, || "CALM".into());
+    let mut calm = Calm { deadline_us: world.now_us() + PATIENCE_TICKS * storm.tick_us, world, storm };
+
+    // No new request helps it along until it has finished the old ones.
+    calm.wait_for(|world| liveness::check_answered(world).and_then(|()| liveness::check_settled(world)))?;
+    liveness::check_converged(calm.world)?;
+    calm.commit(vec![(auditor, storm.workload.audit(0..calm.world.settings.slots.shards()))])?;
+    // Forgetting takes as long to watch as all the rest of a run.
+    if calm.world.dice.percent(15) {
+        calm.await_forgetting()?;
+    }
+    serializability::check(&calm.world.checkers.history.calls)
+}
+
+impl Calm<'_> {
+    fn wait_for(&mut self, check: impl Fn(&World) -> Verdict) -> Verdict {
+        loop {
+            match check(self.world) {
+                Err(_) if self.world.now_us() < self.deadline_us => {}
+                verdict => return verdict,
+            }
+            self.world.run_until(self.world.now_us() + 4 * self.storm.tick_us)?;
+        }
+    }
+
+    /// Sends each request to its node until it commits.
+    fn commit(&mut self, mut requests: Vec<(NodeId, Transaction)>) -> Verdict {
+        while let Some(&(node, _)) = requests.first() {
+            let in_time = self.world.now_us() < self.deadline_us;
+            ensure!(in_time, Invariant::Liveness, "{node:?} goes on refusing requests");
+            let tickets: Vec<_> =
+                requests.iter().map(|(node, asked)| self.world.submit(*node, asked.clone())).collect();
+            self.wait_for(liveness::check_answered)?;
+            let mut replies = tickets.into_iter().map(|ticket| self.world.reply(ticket?));
+            requests.retain(|_| !matches!(replies.next(), Some(Some(Ok(Answer::Committed(_))))));
+        }
+        Ok(())
+    }
+
+    /// A delegate tells a shard what to forget only when it has dealings with it. So each has some once more.
+    fn await_forgetting(&mut self) -> Verdict {
+        let mut dealings = BTreeMap::<NodeId, BTreeSet<ShardId>>::new();
+        for call in &self.world.checkers.history.calls {
+            let parts = call.transaction.clone().cut(&self.world.settings.slots);
+            dealings.entry(call.node).or_default().extend(parts.iter().map(|(shard, _)| shard));
+        }
+        let audits =
+            dealings.into_iter().map(|(node, shards)| (node, self.storm.workload.audit(shards.into_iter())));
+        self.commit(audits.collect())?;
+        self.wait_for(memory::check_forgotten)
+    }
+}

@@ -1,0 +1,74 @@
+//! Only a transaction's destinations and its delegate hear of it.
+//!
+//! A message that names a transaction is held to exactly that. One that names none, such as an ack, may pass
+//! between two shards only if some request has involved both its sender and its receiver.
+
+use skein_data::{Map, ShardId, SlotMap, Transaction};
+use skein_protocol::{Evidence, Message, NodeId, Request, Ticket, TxnId};
+
+use super::{Invariant, Verdict, ensure};
+
+pub(crate) struct Genuineness {
+    slots: SlotMap,
+    /// By ticket.
+    requests: Vec<Circle>,
+    attempts: Map<TxnId, Circle>,
+}
+
+/// Those whom a request concerns.
+#[derive(Clone, Copy)]
+struct Circle {
+    delegate: NodeId,
+    /// One bit each.
+    shards: u64,
+}
+
+impl Circle {
+    fn holds(self, nodes: [NodeId; 2]) -> bool {
+        nodes.iter().all(|&node| node == self.delegate || self.shards >> node.shard & 1 == 1)
+    }
+}
+
+impl Genuineness {
+    pub fn new(slots: SlotMap) -> Self {
+        Self { slots, requests: Vec::new(), attempts: Map::default() }
+    }
+
+    pub fn destinations(&self, id: TxnId) -> impl Iterator<Item = ShardId> {
+        let shards = self.attempts[&id].shards;
+        (0..self.slots.shards()).filter(move |shard| shards >> shard & 1 == 1)
+    }
+
+    pub fn on_request(&mut self, delegate: NodeId, transaction: &Transaction) {
+        let keys =
+            transaction.steps.iter().map(|step| &step.key).chain(transaction.token.iter().map(|t| &t.key));
+        let shards = keys.fold(0, |shards, key| shards | 1 << self.slots.shard_of(&key.name));
+        self.requests.push(Circle { delegate, shards });
+    }
+
+    pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) {
+        self.attempts.insert(id, self.requests[ticket as usize]);
+    }
+
+    pub fn on_send(&self, from: NodeId, to: NodeId, message: &Message) -> Verdict {
+        let named = named_in(message);
+        let allowed = match named {
+            [] => from.shard == to.shard || self.requests.iter().any(|circle| circle.holds([from, to])),
+            ids => ids.iter().all(|id| self.attempts.get(id).is_some_and(|circle| circle.holds([from, to]))),
+        };
+        ensure!(allowed, Invariant::Genuineness, "{from:?} has no business sending {to:?} {message:?}");
+        Ok(())
+    }
+}
+
+fn named_in(message: &Message) -> &[TxnId] {
+    std::slice::from_ref(match message {
+        Message::Evidence(Evidence::Proposal(proposal)) => &proposal.id,
+        Message::Evidence(Evidence::Vote(vote)) => &vote.id,
+        Message::Evidence(Evidence::Outcome(id, _)) | Message::ReadReply(id, _) => id,
+        Message::Request(Request::Part { id, .. } | Request::Read(id, _)) => id,
+        Message::Request(Request::Chase(id) | Request::TooOld(id)) => id,
+        Message::Request(Request::AskEnded(ids) | Request::Ended(ids)) => return ids,
+        _ => return &[],
+    })
+}

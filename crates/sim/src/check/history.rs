@@ -1,0 +1,99 @@
+//! What clients asked and were told. A request is answered once, takes effect at most once, and never if it was
+//! refused.
+
+use skein_data::{Answer, Map, Stamp, Transaction};
+use skein_protocol::{NodeId, Refusal, Ticket, TxnId};
+
+use super::{Invariant, Verdict, ensure};
+
+#[derive(Default)]
+pub(crate) struct History {
+    /// By ticket.
+    pub calls: Vec<Call>,
+    attempts: Map<TxnId, Ticket>,
+    /// Counts what is recorded. It orders things that the simulated clock cannot tell apart.
+    instant: u64,
+}
+
+/// One request.
+pub(crate) struct Call {
+    pub node: NodeId,
+    pub transaction: Transaction,
+    pub asked: u64,
+    /// `u64::MAX` while there is no answer.
+    pub answered: u64,
+    pub reply: Option<Result<Answer, Refusal>>,
+    /// Its node died first, so its client will never know.
+    pub hung_up: bool,
+    /// When a replica first knew it to be decided, and at what stamp. No client sees this.
+    pub decided: Option<(u64, Stamp)>,
+}
+
+impl Call {
+    pub fn writes(&self) -> bool {
+        self.transaction.token.is_some() || self.transaction.steps.iter().any(|step| step.op.writes())
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.reply.is_none() && !self.hung_up
+    }
+
+    fn check_refusal(&self, ticket: Ticket) -> Verdict {
+        let lied = matches!(self.reply, Some(Err(_))) && self.decided.is_some() && self.writes();
+        ensure!(!lied, Invariant::DefiniteOutcomes, "#{ticket} was both refused and decided");
+        Ok(())
+    }
+}
+
+impl History {
+    fn tick(&mut self) -> u64 {
+        self.instant += 1;
+        self.instant
+    }
+
+    pub fn on_request(&mut self, node: NodeId, transaction: Transaction) -> Ticket {
+        let (asked, answered) = (self.tick(), u64::MAX);
+        self.calls.push(Call {
+            node,
+            transaction,
+            asked,
+            answered,
+            reply: None,
+            hung_up: false,
+            decided: None,
+        });
+        self.calls.len() as Ticket - 1
+    }
+
+    pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) -> Verdict {
+        let earlier = self.attempts.insert(id, ticket);
+        ensure!(
+            earlier.is_none(),
+            Invariant::DefiniteOutcomes,
+            "{id:?} names a second attempt, for #{ticket}"
+        );
+        Ok(())
+    }
+
+    pub fn on_decided(&mut self, id: TxnId, stamp: Stamp) -> Verdict {
+        let (ticket, instant) = (self.attempts[&id], self.tick());
+        let call = &mut self.calls[ticket as usize];
+        let again = call.decided.replace((instant, stamp)).is_some() && call.writes();
+        ensure!(!again, Invariant::DefiniteOutcomes, "#{ticket} is decided a second time, as {id:?}");
+        call.check_refusal(ticket)
+    }
+
+    pub fn on_reply(&mut self, ticket: Ticket, reply: Result<Answer, Refusal>) -> Verdict {
+        let instant = self.tick();
+        let call = &mut self.calls[ticket as usize];
+        ensure!(call.is_awaited(), Invariant::DefiniteOutcomes, "#{ticket} is answered twice");
+        (call.reply, call.answered) = (Some(reply), instant);
+        call.check_refusal(ticket)
+    }
+
+    /// Gives up on the requests at a node that has died, and returns how many they were.
+    pub fn hang_up(&mut self, node: NodeId) -> usize {
+        let lost = self.calls.iter_mut().filter(|call| call.node == node && call.is_awaited());
+        lost.map(|call| call.hung_up = true).count()
+    }
+}

@@ -1,0 +1,63 @@
+//! What must come to hold once the faults have stopped.
+
+use skein_data::Space;
+use skein_protocol::Role;
+
+use super::{Invariant, Verdict, ensure};
+use crate::world::{Image, World};
+
+/// Every request whose node has stayed up is answered.
+pub(crate) fn check_answered(world: &World) -> Verdict {
+    for (ticket, call) in world.checkers.history.calls.iter().enumerate() {
+        ensure!(!call.is_awaited(), Invariant::Liveness, "{:?} never answers #{ticket}", call.node);
+    }
+    Ok(())
+}
+
+/// Every shard has a leader, nothing is open, and every replica has applied every decision that concerns it.
+pub(crate) fn check_settled(world: &World) -> Verdict {
+    let checkers = &world.checkers;
+    for node in world.nodes() {
+        ensure!(
+            world.leader(node.shard).is_some(),
+            Invariant::Liveness,
+            "shard {} has no leader",
+            node.shard
+        );
+        let is_idle = world.status(node).is_some_and(|status| {
+            !matches!(status.role, Role::Recovering(_))
+                && status.open_transactions + status.requests == 0
+                && status.applied_index == status.log_index
+        });
+        ensure!(is_idle, Invariant::Liveness, "{node:?} stays at {:?}", world.status(node));
+        let delivered = checkers.replication.deliveries(node.shard).len();
+        let caught_up = store(world, node).is_some_and(|store| store.deliveries == delivered);
+        ensure!(caught_up, Invariant::Liveness, "{node:?} never catches up");
+    }
+    for id in checkers.agreement.decided() {
+        for shard in checkers.genuineness.destinations(id) {
+            let delivered = checkers.replication.deliveries(shard).contains(&id);
+            ensure!(delivered, Invariant::Liveness, "{id:?} was decided, but shard {shard} never applies it");
+        }
+    }
+    Ok(())
+}
+
+/// The replicas of a settled shard have the same data. They drop old tokens each in its own time.
+pub(crate) fn check_converged(world: &World) -> Verdict {
+    let data = |node| {
+        store(world, node)
+            .into_iter()
+            .flat_map(|store| &store.data)
+            .filter(|(key, _)| key.space == Space::Data)
+    };
+    for node in world.nodes() {
+        let first = skein_protocol::NodeId { replica: 0, ..node };
+        ensure!(data(node).eq(data(first)), Invariant::Replication, "{node:?} and {first:?} have other data");
+    }
+    Ok(())
+}
+
+fn store(world: &World, node: skein_protocol::NodeId) -> Option<&Image> {
+    Some(&world.machine(node).process.as_ref()?.store)
+}

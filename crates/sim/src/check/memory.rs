@@ -1,0 +1,44 @@
+//! Logs and queues stay within their limits whatever happens, and in the end all that has ended is forgotten.
+
+use skein_protocol::{NodeId, Settings, Status};
+
+use super::{Invariant, Verdict, ensure};
+use crate::world::World;
+
+/// The most that one request adds to a log in the simulator's workloads.
+const REQUEST_BYTES: u64 = 600;
+
+/// Holds at all times.
+pub(crate) fn check_bounds(node: NodeId, status: &Status, settings: &Settings) -> Verdict {
+    let limits = &settings.limits;
+    // What is kept for a peer, what the store has yet to save, and what the majority has yet to take; and each
+    // transaction that was admitted by then may still log its end.
+    let most_bytes = 4 * limits.retained_bytes
+        + (4 * limits.checkpoint_bytes + 2 * limits.backlog_bytes)
+        + (limits.backlog_bytes + limits.block_bytes)
+        + (limits.open as u64 + 4) * REQUEST_BYTES;
+    let Status { log_bytes, requests, .. } = *status;
+    ensure!(log_bytes <= most_bytes, Invariant::BoundedMemory, "{node:?} keeps {log_bytes} bytes of log");
+    ensure!(requests <= limits.requests, Invariant::BoundedMemory, "{node:?} works on {requests} requests");
+    Ok(())
+}
+
+/// Comes to hold in a calm, once every delegate has been in touch with the shards that it ever used.
+pub(crate) fn check_forgotten(world: &World) -> Verdict {
+    let limits = &world.settings.limits;
+    for (node, status) in world.nodes().filter_map(|node| Some((node, world.status(node)?))) {
+        let Status { remembered_transactions: remembered, log_bytes, .. } = status;
+        ensure!(
+            remembered == 0,
+            Invariant::BoundedMemory,
+            "{node:?} remembers {remembered} transactions for good"
+        );
+        let trimmed = log_bytes <= limits.checkpoint_bytes;
+        ensure!(
+            trimmed,
+            Invariant::BoundedMemory,
+            "{node:?} keeps {log_bytes} bytes of log that nobody needs"
+        );
+    }
+    Ok(())
+}

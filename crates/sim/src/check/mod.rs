@@ -1,0 +1,138 @@
+//! One checker for each invariant. They watch the replicas from outside, through their effects and their status.
+
+pub(crate) mod agreement;
+pub(crate) mod genuineness;
+pub(crate) mod history;
+pub(crate) mod liveness;
+pub(crate) mod memory;
+pub(crate) mod order;
+pub(crate) mod replication;
+pub(crate) mod serializability;
+pub(crate) mod tokens;
+
+use skein_data::{Answer, Transaction};
+use skein_protocol::{Delivery, Event, NodeId, Outcome, Refusal, Settings, Ticket};
+
+use self::agreement::Agreement;
+use self::genuineness::Genuineness;
+use self::history::History;
+use self::order::Order;
+use self::replication::Replication;
+use self::tokens::Tokens;
+
+/// What a run must keep to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Invariant {
+    /// All who know a transaction's final stamp or its outcome know the same.
+    Agreement,
+    /// Conflicting transactions take effect in the order of their final stamps.
+    Order,
+    /// A ballot has one leader, and a shard's replicas apply the same deliveries.
+    Replication,
+    /// A request is answered once, takes effect at most once, and never if it was refused.
+    DefiniteOutcomes,
+    /// What clients saw could have come from one machine that ran each request between its asking and its answer.
+    StrictSerializability,
+    /// A token runs at most once, always gets the same answer, and does not expire early.
+    Tokens,
+    /// Only a transaction's destinations and its delegate hear of it.
+    Genuineness,
+    /// Once the faults stop, everything finishes.
+    Liveness,
+    /// Logs and queues stay within their limits, and what has ended is forgotten.
+    BoundedMemory,
+    /// No assertion fails.
+    NoPanic,
+}
+
+/// A broken invariant.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{invariant:?}: {evidence}")]
+pub struct Violation {
+    /// Which one.
+    pub invariant: Invariant,
+    /// What was seen.
+    pub evidence: String,
+}
+
+pub(crate) type Verdict<T = ()> = Result<T, Violation>;
+
+macro_rules! ensure {
+    ($holds:expr, $invariant:expr, $($evidence:tt)*) => {
+        let holds: bool = $holds;
+        if !holds {
+            return Err($crate::check::Violation { invariant: $invariant, evidence: format!($($evidence)*) });
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// The checkers that keep a record.
+pub(crate) struct Checkers {
+    pub agreement: Agreement,
+    pub genuineness: Genuineness,
+    pub history: History,
+    pub order: Order,
+    pub replication: Replication,
+    pub tokens: Tokens,
+}
+
+impl Checkers {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            agreement: Agreement::default(),
+            genuineness: Genuineness::new(settings.slots),
+            history: History::default(),
+            order: Order::new(settings),
+            replication: Replication::new(settings.slots.shards()),
+            tokens: Tokens::new(settings.keep_tokens_ms),
+        }
+    }
+
+    pub fn on_request(&mut self, node: NodeId, transaction: &Transaction) -> Ticket {
+        self.genuineness.on_request(node, transaction);
+        self.history.on_request(node, transaction.clone())
+    }
+
+    pub fn on_reply(&mut self, ticket: Ticket, reply: Result<Answer, Refusal>, true_wall_us: u64) -> Verdict {
+        if let Ok(answer) = &reply {
+            self.tokens.on_answer(
+                ticket,
+                &self.history.calls[ticket as usize].transaction,
+                answer,
+                true_wall_us,
+            )?;
+        }
+        self.history.on_reply(ticket, reply)
+    }
+
+    pub fn on_event(&mut self, node: NodeId, event: &Event) -> Verdict {
+        match event {
+            Event::Elected(ballot) => self.replication.on_elected(node, *ballot),
+            Event::Multicast(id, ticket) => {
+                self.genuineness.on_multicast(*id, *ticket);
+                self.history.on_multicast(*id, *ticket)
+            }
+            Event::Final(id, stamp) | Event::Delivered(id, stamp) => {
+                self.agreement.on_final(node, *id, *stamp)
+            }
+            Event::Learned(id, outcome) => {
+                let is_news = self.agreement.on_outcome(node, *id, outcome)?;
+                match outcome {
+                    Outcome::Decided(decision) if is_news => self.history.on_decided(*id, decision.stamp),
+                    _ => Ok(()),
+                }
+            }
+            Event::Recovered | Event::SteppedDown(_) => Ok(()),
+        }
+    }
+
+    /// `node` applies a delivery to a store that reflects `earlier` others.
+    pub fn on_applied(&mut self, node: NodeId, earlier: usize, delivery: &Delivery) -> Verdict {
+        self.agreement.on_outcome(node, delivery.id, &Outcome::Decided(delivery.decision.clone()))?;
+        if self.replication.on_applied(node, earlier, delivery.id)? {
+            self.order.on_delivery(node.shard, delivery)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+//! Conflicting transactions take effect in the order of their final stamps; under total order, all do.
+
+use skein_data::{Claim, Key, Map, ShardId, Stamp};
+use skein_protocol::{Delivery, Settings};
+
+use super::{Invariant, Verdict, ensure};
+
+pub(crate) struct Order {
+    /// Each shard's last stamp, under total order.
+    last: Option<Vec<Stamp>>,
+    keys: Map<Key, Latest>,
+}
+
+/// The largest stamp delivered with each kind of claim on one key.
+#[derive(Default)]
+struct Latest {
+    read: Stamp,
+    count: Stamp,
+    write: Stamp,
+}
+
+impl Order {
+    pub fn new(settings: &Settings) -> Self {
+        let is_total = settings.order == skein_protocol::Order::Total;
+        let last = is_total.then(|| vec![Stamp::default(); settings.slots.shards().into()]);
+        Self { last, keys: Map::default() }
+    }
+
+    pub fn on_delivery(&mut self, shard: ShardId, delivery: &Delivery) -> Verdict {
+        let (id, stamp) = (delivery.id, delivery.decision.stamp);
+        if let Some(last) = &mut self.last {
+            let last = std::mem::replace(&mut last[usize::from(shard)], stamp);
+            ensure!(
+                last < stamp,
+                Invariant::Order,
+                "shard {shard} delivers {id:?} at {stamp:?}, after {last:?}"
+            );
+        }
+        for (key, claim) in delivery.proposed.part.claims() {
+            let Latest { read, count, write } = self.keys.entry(key.clone()).or_default();
+            let (rival, own) = match claim {
+                Claim::Read => (*write.max(count), read),
+                Claim::Count(_) => (*write.max(read), count),
+                Claim::Write => (*read.max(count).max(write), write),
+            };
+            ensure!(rival < stamp, Invariant::Order, "{id:?} at {stamp:?} comes after {rival:?} on {key:?}");
+            *own = stamp.max(*own);
+        }
+        Ok(())
+    }
+}

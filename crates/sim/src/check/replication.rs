@@ -1,0 +1,46 @@
+//! A ballot has one leader, and a shard's replicas apply the same deliveries in the same order, each once.
+
+use std::collections::BTreeSet;
+
+use skein_data::ShardId;
+use skein_protocol::{Ballot, NodeId, TxnId};
+
+use super::{Invariant, Verdict, ensure};
+
+pub(crate) struct Replication {
+    elected: BTreeSet<(ShardId, Ballot)>,
+    /// For each shard, what the first replica to get so far applied.
+    deliveries: Vec<Vec<TxnId>>,
+}
+
+impl Replication {
+    pub fn new(shards: u16) -> Self {
+        Self { elected: BTreeSet::new(), deliveries: vec![Vec::new(); shards.into()] }
+    }
+
+    pub fn deliveries(&self, shard: ShardId) -> &[TxnId] {
+        &self.deliveries[usize::from(shard)]
+    }
+
+    pub fn on_elected(&mut self, node: NodeId, ballot: Ballot) -> Verdict {
+        let is_new = self.elected.insert((node.shard, ballot));
+        ensure!(is_new, Invariant::Replication, "{node:?} is elected under {ballot:?} for the second time");
+        Ok(())
+    }
+
+    /// Returns whether `node` is the first to apply it.
+    pub fn on_applied(&mut self, node: NodeId, earlier: usize, id: TxnId) -> Verdict<bool> {
+        let deliveries = &mut self.deliveries[usize::from(node.shard)];
+        if let Some(&first) = deliveries.get(earlier) {
+            ensure!(
+                first == id,
+                Invariant::Replication,
+                "{node:?} applies {id:?} where a peer applied {first:?}"
+            );
+            return Ok(false);
+        }
+        ensure!(!deliveries.contains(&id), Invariant::Replication, "{node:?} applies {id:?} twice");
+        deliveries.push(id);
+        Ok(true)
+    }
+}

@@ -1,0 +1,123 @@
+//! What clients saw could have come from one machine, with no shards, that ran each request at some instant between
+//! its asking and its answer.
+//!
+//! The checker searches for such an order, and judges it by the clients' history alone. A refused request is left
+//! out, so any trace of it is an anomaly; one whose answer was lost may be in or out. The replicas' own knowledge
+//! only supplies the names of versions, and says which request to try next. For a sound protocol the first guess is
+//! always right, which keeps the search linear; a wrong guess can cost time, but never let an anomaly pass.
+
+use std::collections::BTreeMap;
+
+use skein_data::{Answer, Key, Part, Record, TokenWindow};
+
+use super::history::Call;
+use super::{Invariant, Verdict, ensure};
+
+/// The search gives up after trying this many requests in vain.
+const MOST_WRONG_GUESSES: u32 = 20_000;
+
+type State = BTreeMap<Key, Record>;
+
+struct Candidate<'a> {
+    ticket: usize,
+    call: &'a Call,
+    whole: Part,
+    answer: Option<&'a Answer>,
+    /// Its answer says that it changed nothing, so it does no harm to place it as early as it fits.
+    inert: bool,
+}
+
+struct Search<'a> {
+    /// The likeliest first.
+    candidates: Vec<Candidate<'a>>,
+    wrong_guesses: u32,
+    /// From the order that got furthest: how many it left unplaced, and the first answer among them.
+    best: (usize, usize),
+}
+
+pub(crate) fn check(calls: &[Call]) -> Verdict {
+    let mut candidates: Vec<_> = calls.iter().enumerate().filter_map(Candidate::of).collect();
+    candidates.sort_by_key(|candidate| candidate.call.decided.map_or(u64::MAX, |(instant, _)| instant));
+    let all = (0..candidates.len()).collect();
+    let mut search = Search { candidates, wrong_guesses: 0, best: (usize::MAX, 0) };
+    let found = search.extend(all, &State::new());
+    let (ticket, gave_up) = (search.best.1, search.wrong_guesses > MOST_WRONG_GUESSES);
+    let verdict = if gave_up { "no order was found that explains" } else { "no order explains" };
+    ensure!(found, Invariant::StrictSerializability, "{verdict} the answer to #{ticket}");
+    Ok(())
+}
+
+impl<'a> Candidate<'a> {
+    fn of((ticket, call): (usize, &'a Call)) -> Option<Self> {
+        let answer = match &call.reply {
+            // The one machine never forgets a token. That these expired in due time is another checker's matter.
+            Some(Err(_) | Ok(Answer::TokenExpired)) => return None,
+            Some(Ok(answer)) => Some(answer),
+            None if call.writes() => None,
+            None => return None,
+        };
+        let whole = Part { steps: call.transaction.steps.clone(), token: call.transaction.token.clone() };
+        let rejected = matches!(answer, Some(Answer::Rejected(_)));
+        let inert = !call.writes() || (rejected && whole.token.is_none());
+        Some(Self { ticket, call, whole, answer, inert })
+    }
+
+    /// The verdict in `state`, if it is the one that the client got.
+    fn verdict(&self, state: &State) -> Option<[skein_data::Verdict; 1]> {
+        let verdict = [skein_data::certify(&self.whole, TokenWindow::default(), state)];
+        self.answer.is_none_or(|answer| *answer == Answer::of(&verdict)).then_some(verdict)
+    }
+
+    /// The state after it, if it fits.
+    fn run(&self, state: &State) -> Option<State> {
+        let stamp = self.call.decided.map(|(_, stamp)| stamp).unwrap_or_default();
+        let applied =
+            skein_data::apply(&self.whole, TokenWindow::default(), stamp, &self.verdict(state)?, state);
+        let mut state = state.clone();
+        for (key, record) in applied.writes {
+            match record {
+                Some(record) => state.insert(key, record),
+                None => state.remove(&key),
+            };
+        }
+        Some(state)
+    }
+}
+
+impl Search<'_> {
+    /// The one that was answered first. Nothing asked after that can be placed before it.
+    fn most_urgent(&self, unplaced: &[usize]) -> Option<&Candidate<'_>> {
+        let answered = unplaced.iter().map(|&at| &self.candidates[at]).filter(|one| one.answer.is_some());
+        answered.min_by_key(|one| one.call.answered)
+    }
+
+    /// Whether the unplaced requests can follow `state` in some order.
+    fn extend(&mut self, mut unplaced: Vec<usize>, state: &State) -> bool {
+        let (deadline, ticket) = loop {
+            let Some(urgent) = self.most_urgent(&unplaced) else { return true };
+            let (deadline, ticket, before) = (urgent.call.answered, urgent.ticket, unplaced.len());
+            let fits =
+                |one: &Candidate| one.inert && one.call.asked < deadline && one.verdict(state).is_some();
+            unplaced.retain(|&at| !fits(&self.candidates[at]));
+            if unplaced.len() == before {
+                break (deadline, ticket);
+            }
+        };
+        self.best = self.best.min((unplaced.len(), ticket));
+        for &next in &unplaced {
+            let candidate = &self.candidates[next];
+            if candidate.inert || candidate.call.asked > deadline {
+                continue;
+            }
+            let rest = || unplaced.iter().copied().filter(|&at| at != next).collect();
+            if candidate.run(state).is_some_and(|state| self.extend(rest(), &state)) {
+                return true;
+            }
+            self.wrong_guesses += 1;
+            if self.wrong_guesses > MOST_WRONG_GUESSES {
+                break;
+            }
+        }
+        false
+    }
+}

@@ -1,0 +1,42 @@
+//! The only source of chance in a run.
+
+/// A seeded generator. Every draw is of 64 bits, so a seed means the same on every platform.
+#[derive(Clone, Debug)]
+pub(crate) struct Dice(fastrand::Rng);
+
+impl Dice {
+    pub fn new(seed: u64) -> Self {
+        Self(fastrand::Rng::with_seed(seed))
+    }
+
+    pub fn any(&mut self) -> u64 {
+        self.0.u64(..)
+    }
+
+    /// A number from 0 to `most`, both included.
+    pub fn up_to(&mut self, most: u64) -> u64 {
+        self.0.u64(..=most)
+    }
+
+    pub fn index(&mut self, length: usize) -> usize {
+        self.0.u64(..length as u64) as usize
+    }
+
+    pub fn percent(&mut self, chance: u64) -> bool {
+        chance > 0 && self.0.u64(..100) < chance
+    }
+
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.index(choices.len())]
+    }
+
+    /// A bag to [`pick`](Self::pick) from, in which most `choices` are missing and a few are common. Leaving
+    /// things out finds more than mixing them all, because one kind of trouble often masks another.
+    pub fn mix<T: Copy>(&mut self, choices: &[T]) -> Vec<T> {
+        let mut bag = vec![self.pick(choices); 2];
+        for &choice in choices {
+            bag.extend(std::iter::repeat_n(choice, self.pick(&[0, 0, 0, 1, 4])));
+        }
+        bag
+    }
+}

@@ -1,0 +1,27 @@
+//! A deterministic simulator for Skein's commit protocol.
+//!
+//! It runs the very [`Replica`](skein_protocol::Replica)s that serve clients, on a network, disks and clocks that
+//! exist only as a queue of events. Everything follows from one seed, so a failure replays exactly.
+//!
+//! - [`world`] is the cluster and its surroundings. It does what it is told, and shows all that happens to the
+//!   checkers.
+//! - `check` has one checker for each invariant.
+//! - `storm` is the adversary. From the seed it draws a cluster, a workload and faults, many of them aimed at the
+//!   moments at which they hurt most.
+//! - `calm` ends a run: the faults stop, and everything must finish.
+//! - `run` and `sweep` play one seed and many.
+
+mod agenda;
+mod calm;
+mod check;
+mod coverage;
+mod dice;
+mod run;
+mod storm;
+mod sweep;
+pub mod world;
+
+pub use check::{Invariant, Violation};
+pub use coverage::Coverage;
+pub use run::{Run, run, trace};
+pub use sweep::{Summary, sweep};

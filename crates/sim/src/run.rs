@@ -1,0 +1,83 @@
+//! Playing one seed.
+
+use std::any::Any;
+use std::cell::Cell;
+use std::io::{self, Write};
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+
+use crate::check::{Invariant, Violation};
+use crate::coverage::Coverage;
+use crate::storm::Storm;
+use crate::world::{Line, World};
+
+/// What came of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// The first invariant that was broken, if any.
+    pub violation: Option<Violation>,
+    /// How many events were played.
+    pub events: u64,
+    /// How many requests clients made.
+    pub requests: u64,
+    /// What it reached.
+    pub coverage: Coverage,
+}
+
+thread_local! {
+    /// The seed that this thread is playing.
+    static SEED: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// Plays `seed`.
+pub fn run(seed: u64) -> Run {
+    let (mut world, storm) = Storm::draw(seed);
+    play(seed, &mut world, storm)
+}
+
+/// Plays `seed`, and writes down its cluster and all that happens to it.
+pub fn trace(seed: u64, out: &mut impl Write) -> io::Result<Run> {
+    let (mut world, storm) = Storm::draw(seed);
+    writeln!(out, "{:?}\n{:?}\ntime in ticks of {} us", world.settings, world.weather, storm.tick_us)?;
+    let tick_us = storm.tick_us as f64;
+    world.take_lines();
+    let run = play(seed, &mut world, storm);
+    for Line { at_us, node, text, .. } in world.take_lines() {
+        writeln!(out, "{:8.2} {node:?} {text}", at_us as f64 / tick_us)?;
+    }
+    Ok(run)
+}
+
+fn play(seed: u64, world: &mut World, mut storm: Storm) -> Run {
+    blame_panics_on_seeds();
+    SEED.set(Some(seed));
+    let verdict = panic::catch_unwind(AssertUnwindSafe(|| {
+        storm.rage(world)?;
+        crate::calm::settle(world, &storm)
+    }));
+    SEED.set(None);
+    Run {
+        violation: verdict.unwrap_or_else(|panic| Err(panicked(&*panic))).err(),
+        events: world.events,
+        requests: world.checkers.history.calls.len() as u64,
+        coverage: world.coverage.clone(),
+    }
+}
+
+fn panicked(panic: &(dyn Any + Send)) -> Violation {
+    let message =
+        panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    Violation { invariant: Invariant::NoPanic, evidence: message.unwrap_or("no message").into() }
+}
+
+/// In a release build a panic ends the process, so its seed must be named at once.
+fn blame_panics_on_seeds() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| match SEED.get() {
+            Some(seed) => eprintln!("seed {seed} {info}"),
+            None => usual(info),
+        }));
+    });
+}

@@ -1,0 +1,217 @@
+//! The things that the adversary can do to a cluster. Each is done to a node, or to its shard, and ends by itself.
+
+use skein_data::ShardId;
+use skein_protocol::{NodeId, Role};
+
+use super::{Deed, Storm};
+use crate::coverage::listed;
+use crate::world::{Device, Disk, Topic, World};
+
+const HOUR_US: i64 = 3_600_000_000;
+
+listed! {
+    pub(crate) enum Fault {
+        Crash,
+        CrashLeader,
+        ShardPowerCut,
+        ClusterPowerCut,
+        /// The node crashes, and comes back with an empty disk.
+        Wipe,
+        /// The node crashes, and comes back with an earlier copy of its disk.
+        OldDisk,
+        /// The leader crashes, just as a follower loses its disk.
+        CrashLeaderAndWipe,
+        /// Most of a shard's disks are emptied. The shard must wait until an operator brings one back.
+        WipeMajority,
+        /// A node restarts while a peer is down, and an operator vouches for its disk.
+        Vouch,
+        Pause,
+        PauseLeader,
+        /// The leader is cut off from its followers, but still talks to clients and to other shards.
+        Depose,
+        /// The node is cut off from everybody.
+        Isolate,
+        /// The node either hears nobody, or is heard by nobody.
+        OneWayCut,
+        /// The leader does not get through to one follower.
+        CutFollower,
+        /// The nodes are split in two at random.
+        Partition,
+        /// Most nodes outside the shard stop hearing it.
+        Muffle,
+        Flap,
+        /// Some nodes are told that their connection with the leader broke, though it did not.
+        FalseAlarm,
+        HandOver,
+        HangLog,
+        /// Neither saves nor checkpoints get through.
+        FullDisk,
+        StallApplier,
+        EarlyCheckpoint,
+        ClockJump,
+        /// Other links become the slow ones.
+        ShiftStarvation,
+    }
+}
+
+impl Storm {
+    pub(super) fn strike(&mut self, fault: Fault, node: NodeId, world: &mut World) {
+        let leader = world.leader(node.shard).unwrap_or(node);
+        let for_us = self.ticks(&[3, 10, 30, 60, 120]) + self.dice.up_to(10 * self.tick_us);
+        self.over_us = self.over_us.max(world.now_us() + for_us);
+        world.narrate(node, Topic::Fault, || format!("FAULT {fault:?} for {for_us} us"));
+        world.coverage.faults[fault as usize] += 1;
+        match fault {
+            Fault::Crash => self.crash(node, world),
+            Fault::CrashLeader => self.crash(leader, world),
+            Fault::ShardPowerCut => world.replicas_of(node.shard).for_each(|node| self.crash(node, world)),
+            Fault::ClusterPowerCut => world.nodes().for_each(|node| self.crash(node, world)),
+            Fault::Wipe => self.swap_disk(node, Disk::default(), world),
+            Fault::OldDisk => {
+                self.swap_disk(node, self.backups.get(&node).cloned().unwrap_or_default(), world)
+            }
+            Fault::CrashLeaderAndWipe => {
+                let follower = if node == leader { self.peer(leader, world) } else { node };
+                self.swap_disk(follower, Disk::default(), world);
+                self.crash(leader, world);
+            }
+            Fault::WipeMajority => self.wipe_majority(node, for_us, world),
+            Fault::Vouch => self.vouch(node, world),
+            Fault::Pause => world.pause(node, for_us),
+            Fault::PauseLeader => {
+                world.pause(leader, for_us);
+                self.alarm_followers(leader, 70, world);
+            }
+            Fault::FalseAlarm => self.alarm_everybody(leader, world),
+            Fault::HandOver => world.hand_over(leader),
+            Fault::HangLog => world.stall(node, Device::Log, for_us),
+            Fault::FullDisk => [Device::Log, Device::Checkpointer, Device::SnapshotCopier]
+                .into_iter()
+                .for_each(|device| world.stall(node, device, for_us)),
+            Fault::StallApplier => world.stall(node, Device::Applier, for_us),
+            Fault::EarlyCheckpoint => world.request_checkpoint(node),
+            Fault::ClockJump => {
+                let node = self.dice.pick(&[node, leader]);
+                world.set_clock(node, self.dice.pick(&[-HOUR_US, 0, HOUR_US]));
+            }
+            Fault::ShiftStarvation => world.weather.starvation_seed = self.dice.any(),
+            _ => self.strike_network(fault, node, leader, for_us, world),
+        }
+    }
+
+    fn strike_network(&mut self, fault: Fault, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
+        let (sides, outward, follower) = (self.dice.any(), self.dice.percent(50), self.peer(leader, world));
+        let side = |node: NodeId| sides >> (node.shard * 5 + u16::from(node.replica)) & 1;
+        let is_severed = |from: NodeId, to: NodeId| match fault {
+            Fault::Depose => from.shard == to.shard && (from == leader || to == leader),
+            Fault::OneWayCut => node == if outward { from } else { to },
+            Fault::CutFollower => from == leader && to == follower,
+            Fault::Partition => side(from) != side(to),
+            Fault::Muffle => from.shard == node.shard && to.shard != node.shard && (outward || side(to) == 1),
+            _ => from == node || to == node,
+        };
+        let sever = if self.dice.percent(50) { World::cut } else { World::hold };
+        let spell_us = if fault == Fault::Flap { for_us / 4 } else { for_us };
+        for from in world.nodes() {
+            world.nodes().filter(|&to| is_severed(from, to)).for_each(|to| sever(world, from, to, spell_us));
+        }
+        match fault {
+            Fault::Depose => self.alarm_followers(leader, 85, world),
+            Fault::Flap if self.dice.percent(70) => self.plan(world, 2 * spell_us, Deed::Strike(fault, node)),
+            _ => {}
+        }
+    }
+
+    fn peer(&mut self, node: NodeId, world: &World) -> NodeId {
+        let replicas = world.settings.replicas;
+        let step = 1 + self.dice.up_to(replicas.saturating_sub(2).into()) as u8;
+        NodeId { replica: (node.replica + step) % replicas, ..node }
+    }
+
+    /// With this chance, has the followers look for a new leader at once.
+    fn alarm_followers(&mut self, leader: NodeId, percent: u64, world: &mut World) {
+        if self.dice.percent(percent) {
+            let after_us = self.ticks(&[0, 2, 6]);
+            world.replicas_of(leader.shard).for_each(|node| world.hint_lost(node, leader, after_us));
+        }
+    }
+
+    fn alarm_everybody(&mut self, lost: NodeId, world: &mut World) {
+        for node in world.nodes() {
+            if self.dice.percent(75) {
+                world.hint_lost(node, lost, self.dice.up_to(2 * self.tick_us));
+            }
+        }
+    }
+
+    fn crash(&mut self, node: NodeId, world: &mut World) {
+        world.crash(node, self.dice.pick(&[0, 50, 100]));
+        if self.dice.percent(50) {
+            self.alarm_everybody(node, world);
+        }
+        let down_us = self.ticks(&[0, 1, 3, 10, 30, 80]);
+        self.plan(world, down_us, Deed::Start(node));
+    }
+
+    /// Crashes the node, and gives it another disk if the shard can bear that: a majority's must stay sound.
+    fn swap_disk(&mut self, node: NodeId, disk: Disk, world: &mut World) {
+        self.crash(node, world);
+        let others =
+            world.replicas_of(node.shard).filter(|&peer| peer != node && world.machine(peer).suspect);
+        if others.count() < usize::from(world.settings.replicas / 2) && !self.in_operators_hands(node.shard) {
+            world.narrate(node, Topic::Fault, || format!("gets a disk that ends at {:?}", disk.tail()));
+            let machine = world.machine_mut(node);
+            (machine.disk, machine.suspect) = (disk, true);
+        }
+    }
+
+    fn in_operators_hands(&self, shard: ShardId) -> bool {
+        self.operated_shards.contains(&shard)
+    }
+
+    /// Lets an operator at a shard whose disks are all sound. None of them goes bad by chance after that.
+    fn call_operator(&mut self, shard: ShardId, world: &World) -> bool {
+        let sound = world.replicas_of(shard).all(|node| !world.machine(node).suspect);
+        let may = sound && world.settings.replicas > 1 && !self.in_operators_hands(shard);
+        self.operated_shards.extend(may.then_some(shard));
+        may
+    }
+
+    fn wipe_majority(&mut self, node: NodeId, for_us: u64, world: &mut World) {
+        // While some replica has never held a block, the loss cannot be told from the birth of a new shard.
+        let is_used =
+            |node| world.machine(node).disk.tail().index > 0 && world.machine(node).disk.log.hard.whole;
+        if !world.replicas_of(node.shard).all(is_used) || !self.call_operator(node.shard, world) {
+            return;
+        }
+        let replicas = world.settings.replicas;
+        for step in 0..=replicas / 2 {
+            let victim = NodeId { replica: (node.replica + step) % replicas, ..node };
+            self.crash(victim, world);
+            let disk = std::mem::take(&mut world.machine_mut(victim).disk);
+            world.machine_mut(victim).suspect = true;
+            if victim == node {
+                self.plan(world, for_us, Deed::RestoreDisk(node, Box::new(disk)));
+            }
+        }
+    }
+
+    pub(super) fn restore_disk(&mut self, node: NodeId, disk: Disk, world: &mut World) {
+        if world.status(node).is_none_or(|status| matches!(status.role, Role::Recovering(_))) {
+            self.crash(node, world);
+            world.narrate(node, Topic::Fault, || "gets its own disk back".into());
+            world.machine_mut(node).disk = disk;
+        }
+    }
+
+    fn vouch(&mut self, node: NodeId, world: &mut World) {
+        if self.call_operator(node.shard, world) {
+            let (gone, gone_us) = (self.peer(node, world), 3 * world.settings.timing.quorum_us);
+            world.crash(gone, 0);
+            self.plan(world, gone_us, Deed::Start(gone));
+            world.crash(node, 0);
+            world.start(node);
+            world.vouch(node);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Each seed's own cluster and weather.
+//!
+//! Every duration is a multiple of a **tick**, which is about one message delay. The timers are only a few ticks
+//! long and the limits tiny, so that a run of a few hundred ticks sees what a real cluster sees in a bad year.
+
+use skein_data::SlotMap;
+use skein_protocol::{Limits, Order, Settings, Timing};
+
+use crate::dice::Dice;
+use crate::world::Weather;
+
+const MESSAGE_KINDS: [&str; 10] =
+    ["append", "group", "ack", "proposal", "vote", "outcome", "part", "read", "chase", "forget"];
+
+/// Longer than any run, and shorter than a clock's jump.
+pub(super) const KEEP_TOKENS_LONG_MS: u64 = 50 * 60_000;
+
+pub(super) fn settings(tick_us: u64, dice: &mut Dice) -> Settings {
+    let slots = SlotMap::even(dice.pick(&[1, 2, 2, 2, 2, 2, 3, 3, 3, 4]));
+    let keep_ticks = dice.pick(&[20, 60]);
+    Settings {
+        order: if dice.percent(15) { Order::Total } else { Order::ConflictAware },
+        keep_tokens_ms: if dice.percent(30) { keep_ticks * tick_us / 1_000 } else { KEEP_TOKENS_LONG_MS },
+        reservation_us: dice.pick(&[0, 0, 1, tick_us, 20 * tick_us, 1_000_000]),
+        timing: timing(tick_us, dice),
+        limits: limits(dice),
+        ..Settings::new(slots, dice.pick(&[1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 5]), tick_us)
+    }
+}
+
+fn timing(tick_us: u64, dice: &mut Dice) -> Timing {
+    let mut ticks = |choices: &[u64]| dice.pick(choices) * tick_us;
+    let heartbeat_us = ticks(&[6, 12, 20]);
+    let election_us = 2 * heartbeat_us + ticks(&[4, 12]);
+    Timing {
+        pace_us: ticks(&[0, 1, 4]) / 2,
+        heartbeat_us,
+        election_us,
+        quorum_us: election_us + ticks(&[10, 60, 150]),
+        probe_us: ticks(&[5, 10]),
+        retry_us: ticks(&[6, 12, 30]),
+        patience_us: ticks(&[3, 8, 30]),
+        refuse_us: ticks(&[30, 80, 200]),
+        sweep_us: ticks(&[3, 6]),
+        forget_us: ticks(&[5, 15, 40]),
+    }
+}
+
+fn limits(dice: &mut Dice) -> Limits {
+    Limits {
+        requests: dice.pick(&[2, 100, 100, 100]),
+        request_bytes: dice.pick(&[500, 1 << 20, 1 << 20, 1 << 20]),
+        open: dice.pick(&[2, 6, 40, 40]),
+        block_bytes: dice.pick(&[1, 300, 2_000, 2_000]),
+        backlog_bytes: dice.pick(&[400, 2_000, 20_000]),
+        checkpoint_bytes: dice.pick(&[1, 400, 1_500, 20_000]),
+        retained_bytes: dice.pick(&[0, 500, 20_000]),
+    }
+}
+
+pub(super) fn weather(tick_us: u64, dice: &mut Dice) -> Weather {
+    let starved =
+        (0..dice.pick(&[0, 0, 1, 1, 2, 3])).map(|_| (dice.pick(&MESSAGE_KINDS), dice.pick(&[20, 50])));
+    Weather {
+        starved: starved.collect(),
+        starvation_seed: dice.any(),
+        delay_us: tick_us / 2,
+        jitter_us: dice.pick(&[0, tick_us, tick_us, tick_us]),
+        disk_us: dice.pick(&[0, tick_us / 4, tick_us]),
+        straggle_us: dice.pick(&[8, 25, 70]) * tick_us,
+        straggling_messages_percent: dice.pick(&[0, 0, 3, 10, 25]),
+        straggling_saves_percent: dice.pick(&[0, 0, 5, 30]),
+        straggling_stores_percent: dice.pick(&[0, 0, 10, 50]),
+        loss_percent: dice.pick(&[0, 0, 0, 2, 12]),
+        repeat_percent: dice.pick(&[0, 0, 3, 15]),
+        give_back_percent: dice.pick(&[0, 0, 30, 100]),
+        snapshot_failure_percent: dice.pick(&[0, 50]),
+        batch_percent: dice.pick(&[0, 0, 20, 80]),
+    }
+}

@@ -1,0 +1,200 @@
+//! What the clients ask for. The keys are few, so that nearly everything conflicts.
+
+use bytes::Bytes;
+use skein_data::{Answer, Condition, Key, Op, Output, ShardId, Step, Token, TokenUse, Transaction, Version};
+use skein_protocol::{NodeId, Settings};
+
+use super::shape::KEEP_TOKENS_LONG_MS;
+use crate::check::history::Call;
+use crate::coverage::listed;
+use crate::dice::Dice;
+use crate::world::World;
+
+listed! {
+    pub(super) enum Kind {
+        /// Reads one shard, as a `GET` or a `WATCH` does.
+        Read,
+        ReadSeveral,
+        /// Sets or deletes, without looking.
+        Write,
+        Append,
+        /// Writes, if a key still has the version that an earlier read saw.
+        Guarded,
+        /// Adds to counters, and tests their bounds.
+        Count,
+        /// Any operation on any key.
+        Mixed,
+        /// An earlier request with its token, to whichever node.
+        Resend,
+        Outcome,
+    }
+}
+
+/// One shard's keys.
+struct Keys {
+    tag: String,
+    strings: [Key; 2],
+    counter: Key,
+}
+
+pub(crate) struct Workload {
+    shards: Vec<Keys>,
+    /// The kinds to pick from.
+    pub(super) mix: Vec<Kind>,
+    /// The nodes that clients are connected to.
+    delegates: Vec<NodeId>,
+    /// Only the first so many shards are used. The others must hear nothing.
+    used_shards: usize,
+    pub(super) used_strings: usize,
+    /// The chance that a transaction touches any one shard besides its home.
+    pub(super) spread_percent: u64,
+    /// The chance that reads and writes go to the counter.
+    pub(super) counter_percent: u64,
+    pub(super) token_percent: u64,
+    /// What counters are set to: near zero, or near overflow.
+    counter_base: i64,
+}
+
+impl Workload {
+    pub(super) fn draw(world: &World, dice: &mut Dice) -> Self {
+        let nodes: Vec<_> = world.nodes().collect();
+        let shards: Vec<_> =
+            (0..world.settings.slots.shards()).map(|s| Keys::of(s, &world.settings)).collect();
+        Self {
+            mix: dice.mix(Kind::ALL),
+            delegates: (0..dice.pick(&[1, 2, 4, 8])).map(|_| dice.pick(&nodes)).collect(),
+            used_shards: shards.len() - usize::from(shards.len() > 2 && dice.percent(25)),
+            shards,
+            used_strings: dice.pick(&[1, 1, 2]),
+            spread_percent: dice.pick(&[20, 50, 90]),
+            counter_percent: dice.pick(&[0, 30, 100]),
+            token_percent: dice.pick(&[0, 0, 30, 90]),
+            counter_base: dice.pick(&[0, 0, 0, i64::MAX - 5, i64::MIN + 5]),
+        }
+    }
+
+    pub(super) fn delegate(&self, dice: &mut Dice) -> NodeId {
+        dice.pick(&self.delegates)
+    }
+
+    /// Gives the counters their first value, if that is not 0.
+    pub(super) fn opening(&self) -> Option<Transaction> {
+        let counters = self.shards[..self.used_shards].iter().map(|keys| keys.counter.clone());
+        let steps = counters.map(|key| (key, Op::Set(self.counter_base.to_string().into())));
+        (self.counter_base != 0).then(|| transaction(steps))
+    }
+
+    /// Reads every key of these shards, and writes on each, so that it goes through their logs.
+    pub fn audit(&self, shards: impl Iterator<Item = ShardId>) -> Transaction {
+        transaction(shards.map(|shard| &self.shards[usize::from(shard)]).flat_map(|keys| {
+            let reads = keys.strings.iter().chain([&keys.counter]).map(|key| (key.clone(), Op::Get));
+            reads.chain([(Key::data(format!("audit{}", keys.tag)), Op::Add(1))])
+        }))
+    }
+
+    /// A request of this kind that touches `home`, if the workload does.
+    pub(super) fn request(&self, kind: Kind, home: ShardId, world: &World, dice: &mut Dice) -> Transaction {
+        let calls = &world.checkers.history.calls;
+        let with_tokens: Vec<_> =
+            calls.iter().map(|c| &c.transaction).filter(|t| t.token.is_some()).collect();
+        if matches!(kind, Kind::Resend | Kind::Outcome) && !with_tokens.is_empty() && dice.percent(80) {
+            return again(dice.pick(&with_tokens).clone(), kind, dice);
+        }
+        let home = usize::from(home) % self.used_shards;
+        let mut steps = Vec::new();
+        for (shard, keys) in self.shards[..self.used_shards].iter().enumerate() {
+            if shard == home || (kind != Kind::Read && dice.percent(self.spread_percent)) {
+                for _ in 0..dice.pick(&[1, 1, 2]) {
+                    let key = self.key(kind, keys, dice);
+                    let ops = self.ops(kind, key, key == &keys.counter, calls, dice);
+                    steps.extend(ops.into_iter().map(|op| (key.clone(), op)));
+                }
+            }
+        }
+        let mut request = transaction(steps);
+        let reads = matches!(kind, Kind::Read | Kind::ReadSeveral);
+        if matches!(kind, Kind::Resend | Kind::Outcome) || (!reads && dice.percent(self.token_percent)) {
+            let shard = if dice.percent(80) { home } else { dice.index(self.used_shards) };
+            // A token without `SENT` may rightly run again once it is forgotten.
+            let dated = world.settings.keep_tokens_ms < KEEP_TOKENS_LONG_MS || dice.percent(30);
+            request.token = Some(Token {
+                key: Key::token(format!("t{}{}", calls.len(), self.shards[shard].tag)),
+                sent_ms: dated.then(|| world.true_wall_us() / 1_000),
+                purpose: TokenUse::Once { fingerprint: 0 },
+            });
+        }
+        request
+    }
+
+    fn key<'a>(&self, kind: Kind, keys: &'a Keys, dice: &mut Dice) -> &'a Key {
+        let counts = kind == Kind::Count || (kind != Kind::Append && dice.percent(self.counter_percent));
+        if counts { &keys.counter } else { &keys.strings[dice.index(self.used_strings)] }
+    }
+
+    fn ops(&self, kind: Kind, key: &Key, counts: bool, calls: &[Call], dice: &mut Dice) -> Vec<Op> {
+        let near_base = self.counter_base + dice.up_to(8) as i64 - 4;
+        let value = Bytes::from(if counts { near_base.to_string() } else { format!("{};", calls.len()) });
+        let add = Op::Add(dice.pick(&[-3, -2, -1, 1, 2, 3]));
+        let bound = Op::Require(dice.pick(&[Condition::AtLeast, Condition::AtMost])(near_base));
+        match (kind, dice.up_to(5)) {
+            (Kind::Read | Kind::ReadSeveral, _) => vec![Op::Get, Op::Version],
+            (Kind::Write, 0) => vec![Op::Delete],
+            (Kind::Write, _) => vec![Op::Set(value)],
+            (Kind::Append, _) => vec![Op::Append(value)],
+            (Kind::Guarded, roll) => {
+                let guard = Op::Guard(Condition::Unchanged(seen_version(key, calls, dice)));
+                if roll < 2 { vec![guard] } else { vec![guard, Op::Set(value)] }
+            }
+            (Kind::Count, 0) => vec![bound],
+            (Kind::Count, 1 | 2) => vec![bound, add],
+            (Kind::Count, _) | (_, 0) => vec![add],
+            (_, 1) => vec![Op::Increment(1)],
+            (_, 2) => vec![Op::SetIf(Condition::Absent, value)],
+            (_, 3) => vec![Op::Require(Condition::Absent), Op::Set(value)],
+            (_, 4) => vec![Op::Get, Op::Set(value)],
+            _ => vec![Op::Get],
+        }
+    }
+}
+
+impl Keys {
+    fn of(shard: ShardId, settings: &Settings) -> Self {
+        let mut tags = ('a'..='z').map(|letter| format!("{{{letter}}}"));
+        let tag = tags.find(|tag| settings.slots.shard_of(tag.as_bytes()) == shard);
+        let tag = tag.expect("the letters cover a few shards");
+        let key = |name| Key::data(format!("{name}{shard}{tag}"));
+        Self { strings: [key('x'), key('y')], counter: key('n'), tag }
+    }
+}
+
+fn transaction(steps: impl IntoIterator<Item = (Key, Op)>) -> Transaction {
+    let steps = steps.into_iter().zip(0..).map(|((key, op), position)| Step { position, key, op });
+    Transaction { steps: steps.collect(), token: None }
+}
+
+/// Another use of an earlier request's token: a resend, now and then with other commands, or an `OUTCOME`.
+fn again(mut request: Transaction, kind: Kind, dice: &mut Dice) -> Transaction {
+    if let Some(token) = &mut request.token {
+        if kind == Kind::Outcome {
+            token.purpose = TokenUse::Outcome;
+            request.steps.clear();
+        } else if token.purpose != TokenUse::Outcome && dice.percent(5) {
+            token.purpose = TokenUse::Once { fingerprint: 1 };
+        }
+    }
+    request
+}
+
+/// A version of `key` that some client has read, most likely the latest.
+fn seen_version(key: &Key, calls: &[Call], dice: &mut Dice) -> Option<Version> {
+    let mut seen = calls.iter().rev().filter_map(|call| {
+        let Some(Ok(Answer::Committed(outputs))) = &call.reply else { return None };
+        outputs.iter().find_map(|(position, output)| match output {
+            Output::Version(version) if call.transaction.steps[*position as usize].key == *key => {
+                Some(*version)
+            }
+            _ => None,
+        })
+    });
+    seen.nth(dice.pick(&[0, 0, 0, 1])).flatten()
+}

@@ -1,0 +1,61 @@
+//! Playing many seeds, on several threads.
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+
+use crate::{Coverage, Run, Violation, run};
+
+/// A sweep stops once this many seeds have failed. More would only be more of the same.
+const MOST_FAILURES: usize = 20;
+
+/// What came of many seeds.
+#[derive(Clone, Debug, Default)]
+pub struct Summary {
+    /// How many were played.
+    pub seeds: u64,
+    /// How many events they had in all.
+    pub events: u64,
+    /// How many requests they had in all.
+    pub requests: u64,
+    /// What they reached.
+    pub coverage: Coverage,
+    /// The seeds that failed, in order.
+    pub failures: Vec<(u64, Violation)>,
+}
+
+impl Summary {
+    fn add(&mut self, seed: u64, run: Run) {
+        self.seeds += 1;
+        self.events += run.events;
+        self.requests += run.requests;
+        self.coverage += &run.coverage;
+        self.failures.extend(run.violation.map(|violation| (seed, violation)));
+    }
+}
+
+/// Plays `seeds` on `jobs` threads, and shows `progress` the summary so far after each.
+pub fn sweep(seeds: Range<u64>, jobs: NonZeroUsize, mut progress: impl FnMut(&Summary)) -> Summary {
+    let (next, mut summary) = (AtomicU64::new(seeds.start), Summary::default());
+    std::thread::scope(|scope| {
+        let (sender, runs) = mpsc::sync_channel(64 * jobs.get());
+        for _ in 0..jobs.get() {
+            let (sender, next) = (sender.clone(), &next);
+            let take = move || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&seed| seed < seeds.end);
+            scope.spawn(move || {
+                std::iter::from_fn(take).try_for_each(|seed| sender.send((seed, run(seed))).ok())
+            });
+        }
+        drop(sender);
+        for (seed, run) in runs {
+            summary.add(seed, run);
+            progress(&summary);
+            if summary.failures.len() >= MOST_FAILURES {
+                break;
+            }
+        }
+    });
+    summary.failures.sort_by_key(|(seed, _)| *seed);
+    summary
+}

@@ -1,0 +1,76 @@
+//! What survives a crash.
+
+use std::collections::BTreeMap;
+
+use skein_data::{Key, Record, Space};
+use skein_protocol::{Checkpoint, Delivery, Position, Save, Stored};
+
+/// A machine's durable state.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Disk {
+    pub log: Stored,
+    pub store: Option<(Checkpoint, Image)>,
+}
+
+/// A store's contents.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Image {
+    pub data: BTreeMap<Key, Record>,
+    /// How many deliveries it reflects.
+    pub deliveries: usize,
+}
+
+impl Disk {
+    pub fn tail(&self) -> Position {
+        self.position(self.log.base.index + self.log.blocks.len() as u64)
+    }
+
+    fn position(&self, index: u64) -> Position {
+        let base = self.log.base;
+        let block = (index - base.index).checked_sub(1).map(|at| &self.log.blocks[at as usize]);
+        block.map_or(base, |block| Position { ballot: block.ballot, index })
+    }
+
+    /// Takes a save, and insists that it fits what is there, as a real log would have to.
+    pub fn write(&mut self, save: &Save) {
+        if save.reset {
+            assert_eq!(save.base, save.after, "a reset leaves a gap in the log");
+            self.log = Stored { base: save.base, ..Stored::default() };
+        }
+        let kept = self.log.base.index..=self.tail().index;
+        assert!(kept.contains(&save.after.index), "a save does not join the log on the disk");
+        assert_eq!(
+            self.position(save.after.index),
+            save.after,
+            "a save follows another block than the disk has"
+        );
+        assert!(save.hard.promised >= self.log.hard.promised, "a save takes back a promise");
+        assert!(save.hard.clock >= self.log.hard.clock, "a save turns the clock back");
+
+        let log = &mut self.log;
+        log.blocks.truncate((save.after.index - log.base.index) as usize);
+        log.blocks.extend(save.blocks.iter().cloned());
+        log.blocks.drain(..(save.base.index - log.base.index) as usize);
+        (log.base, log.hard) = (save.base, save.hard);
+    }
+}
+
+impl Image {
+    pub fn apply(&mut self, delivery: &Delivery) {
+        for (key, record) in delivery.apply(&self.data) {
+            match record {
+                Some(record) => self.data.insert(key, record),
+                None => self.data.remove(&key),
+            };
+        }
+        self.deliveries += 1;
+    }
+
+    /// Drops the tokens that the checkpoint says nobody will look at again, and returns whether there were any.
+    pub fn drop_old_tokens(&mut self, checkpoint: &Checkpoint) -> bool {
+        let before = self.data.len();
+        let floor_ms = Some(checkpoint.token_floor_ms);
+        self.data.retain(|key, record| key.space != Space::Token || record.deadline_ms >= floor_ms);
+        self.data.len() < before
+    }
+}

@@ -1,0 +1,243 @@
+//! What a real node does for its replica: hand it input, let it work, and carry out its effects.
+
+use skein_protocol::{Effect, Event, NodeId};
+
+use super::machine::{Process, StoreJob};
+use super::{Device, Input, Local, Moment, Step, Topic, World, narration};
+use crate::check::{self, Verdict};
+use crate::coverage::Sight;
+
+impl World {
+    fn process(&mut self, node: NodeId) -> &mut Process {
+        self.machine_mut(node).process.as_mut().expect("only a running node does anything")
+    }
+
+    pub(super) fn hand_in(&mut self, node: NodeId, input: Input) -> Verdict {
+        let (machine, now_us) = (self.machine(node), self.now_us);
+        if machine.process.is_none() {
+            return Ok(());
+        }
+        if machine.paused_until_us > now_us {
+            self.input(machine.paused_until_us - now_us, node, input);
+            return Ok(());
+        }
+        if let Input::Message(from, message) = &input {
+            self.narrate(node, Topic::of(message), || {
+                format!("from {from:?}: {}", narration::message(message))
+            });
+        }
+        let process = self.process(node);
+        let replica = &mut process.replica;
+        match input {
+            Input::Alarm => return self.ring(node),
+            Input::Request(ticket, transaction) => replica.handle_request(ticket, transaction),
+            Input::Message(from, message) => replica.handle_message(from, message),
+            Input::Unsent(to, message) => replica.handle_unsent(to, message),
+            Input::PeerLost(peer) => replica.handle_peer_lost(peer),
+            Input::Saved(receipt) => replica.handle_saved(receipt),
+            Input::Applied(index) => replica.handle_applied(index),
+            Input::Checkpointed(index) => replica.handle_checkpointed(index),
+            Input::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
+            Input::RequestCheckpoint => replica.request_checkpoint(),
+            Input::HandOver => _ = replica.hand_over(),
+            Input::Vouch => _ = replica.vouch(),
+        }
+        if self.dice.percent(self.weather.batch_percent) {
+            let at_us = (now_us + self.dice.up_to(self.weather.jitter_us)).min(self.process(node).alarm_us);
+            self.set_alarm(node, at_us);
+            return Ok(());
+        }
+        self.advance(node)
+    }
+
+    pub(super) fn set_alarm(&mut self, node: NodeId, at_us: u64) {
+        let (at_us, now_us) = (at_us.max(self.now_us), self.now_us);
+        let process = self.process(node);
+        process.alarm_us = at_us;
+        if at_us < process.ringing_us {
+            process.ringing_us = at_us;
+            self.input(at_us - now_us, node, Input::Alarm);
+        }
+    }
+
+    fn ring(&mut self, node: NodeId) -> Verdict {
+        let now_us = self.now_us;
+        let process = self.process(node);
+        if now_us < process.ringing_us {
+            return Ok(());
+        }
+        process.ringing_us = u64::MAX;
+        match process.alarm_us {
+            alarm_us if alarm_us > now_us => self.set_alarm(node, alarm_us),
+            _ => self.advance(node)?,
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, node: NodeId) -> Verdict {
+        let (now, number) = (self.clocks(node), self.number(node));
+        let Some(process) = &mut self.machines[number].process else { return Ok(()) };
+        let alarm_us = process.replica.advance(now, &process.store.data);
+        let known_moments = self.moments.len();
+        for ((mark, count), seen) in process.replica.marks().zip(&mut process.marks) {
+            if count != *seen {
+                self.coverage.marks[mark as usize] += count - std::mem::replace(seen, count);
+                self.moments.push((node, Moment::Mark(mark)));
+            }
+        }
+        self.narrate_marks(node, known_moments);
+        self.set_alarm(node, alarm_us);
+        while let Some(effect) = self.process(node).replica.poll_effect() {
+            let moment = Step::of(&effect).map(|step| (node, Moment::Step(step)));
+            self.moments.extend(moment.filter(|moment| !self.moments.contains(moment)));
+            self.carry_out(node, effect)?;
+        }
+        Ok(())
+    }
+
+    fn carry_out(&mut self, node: NodeId, effect: Effect) -> Verdict {
+        match effect {
+            Effect::Send(to, message) => {
+                self.checkers.genuineness.on_send(node, to, &message)?;
+                self.send(node, to, message);
+            }
+            Effect::Save(save) => {
+                let process = self.process(node);
+                let status = process.replica.status();
+                assert!(process.save.replace((save, process.recovered)).is_none(), "two saves are under way");
+                check::memory::check_bounds(node, &status, &self.settings)?;
+                self.set_to_work(node, Device::Log);
+            }
+            Effect::Apply { index, deliveries } => self.give_store(node, StoreJob::Apply(index, deliveries)),
+            Effect::Checkpoint(checkpoint) => self.give_store(node, StoreJob::Checkpoint(checkpoint)),
+            Effect::FetchSnapshot { from, beyond } => {
+                self.narrate(node, Topic::Group, || format!("asks {from:?} for a snapshot beyond {beyond}"));
+                self.process(node).snapshot_wanted = Some((from, beyond));
+                self.set_to_work(node, Device::SnapshotCopier);
+            }
+            Effect::Reply(ticket, reply) => {
+                self.narrate(node, Topic::Client, || narration::reply(ticket, &reply));
+                self.coverage.see(Sight::of(&reply));
+                self.checkers.on_reply(ticket, reply, self.true_wall_us())?;
+            }
+            Effect::Report(event) => {
+                self.narrate(node, Topic::of_event(&event), || narration::event(&event));
+                self.process(node).recovered |= event == Event::Recovered;
+                self.checkers.on_event(node, &event)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn give_store(&mut self, node: NodeId, job: StoreJob) {
+        self.process(node).store_jobs.push_back(job);
+        self.set_to_work(node, Device::Applier);
+    }
+
+    fn set_to_work(&mut self, node: NodeId, device: Device) {
+        let Self { weather, dice, .. } = self;
+        let work_us = match device {
+            Device::Log => weather.work_us(weather.straggling_saves_percent, dice),
+            Device::Applier | Device::Checkpointer => {
+                weather.work_us(weather.straggling_stores_percent, dice)
+            }
+            Device::SnapshotCopier => 2 * weather.delay_us + weather.work_us(50, dice),
+        };
+        self.schedule(work_us, node, Local::Done(device));
+    }
+
+    /// A device has finished the first thing that it was given.
+    pub(super) fn on_done(&mut self, node: NodeId, device: Device) -> Verdict {
+        let stalled_until_us = self.machine(node).stalled_until_us[device as usize];
+        if stalled_until_us > self.now_us {
+            self.schedule(stalled_until_us - self.now_us, node, Local::Done(device));
+            return Ok(());
+        }
+        let input = match device {
+            Device::Log => self.finish_save(node),
+            Device::Applier => self.finish_store_job(node)?,
+            Device::Checkpointer => self.finish_checkpoint(node),
+            Device::SnapshotCopier => self.finish_copying(node),
+        };
+        input.map_or(Ok(()), |input| self.hand_in(node, input))
+    }
+
+    fn finish_save(&mut self, node: NodeId) -> Option<Input> {
+        let (save, recovered) = self.process(node).save.take()?;
+        let machine = self.machine_mut(node);
+        let (base, clock) = (machine.disk.log.base, machine.disk.log.hard.clock);
+        machine.disk.write(&save);
+        machine.suspect &= !recovered;
+        if save.base != base && !save.reset {
+            self.coverage.see(Sight::LogTrimmed);
+        }
+        if !save.blocks.is_empty() {
+            self.moments.push((node, Moment::Step(Step::SavedBlocks)));
+        } else if save.hard.clock > clock {
+            self.moments.push((node, Moment::Step(Step::SavedClock)));
+        }
+        self.narrate(node, Topic::Disk, || narration::save(&save));
+        Some(Input::Saved(save.done()))
+    }
+
+    fn finish_store_job(&mut self, node: NodeId) -> Verdict<Option<Input>> {
+        let number = self.number(node);
+        let machine = &mut self.machines[number];
+        let Some(process) = &mut machine.process else { return Ok(None) };
+        match process.store_jobs.pop_front() {
+            Some(StoreJob::Apply(index, deliveries)) => {
+                for delivery in &deliveries {
+                    self.checkers.on_applied(node, process.store.deliveries, delivery)?;
+                    process.store.apply(delivery);
+                }
+                self.narrate(node, Topic::Disk, || narration::applied(index, &deliveries));
+                // The store runs on a thread of its own, so the replica may see it further along than reported.
+                let lag_us = self.weather.work_us(self.weather.straggling_stores_percent, &mut self.dice);
+                self.input(lag_us, node, Input::Applied(index));
+            }
+            Some(StoreJob::Checkpoint(checkpoint)) => {
+                if process.store.drop_old_tokens(&checkpoint) {
+                    self.coverage.see(Sight::TokenDropped);
+                }
+                process.unflushed.push_back((checkpoint, process.store.clone()));
+                self.set_to_work(node, Device::Checkpointer);
+            }
+            Some(StoreJob::Install(checkpoint, image)) => {
+                process.unflushed.clear();
+                process.store = image.clone();
+                machine.disk.store = Some((checkpoint.clone(), image));
+                self.narrate(node, Topic::Disk, || {
+                    format!("installs a snapshot at {:?}", checkpoint.position)
+                });
+                self.input(self.weather.disk_us, node, Input::Snapshot(Some(checkpoint)));
+            }
+            None => {}
+        }
+        Ok(None)
+    }
+
+    fn finish_checkpoint(&mut self, node: NodeId) -> Option<Input> {
+        let (checkpoint, image) = self.process(node).unflushed.pop_front()?;
+        let position = checkpoint.position;
+        self.machine_mut(node).disk.store = Some((checkpoint, image));
+        self.narrate(node, Topic::Disk, || format!("checkpoints at {position:?}"));
+        Some(Input::Checkpointed(position.index))
+    }
+
+    fn finish_copying(&mut self, node: NodeId) -> Option<Input> {
+        let (from, beyond) = self.process(node).snapshot_wanted.take()?;
+        let works = self.can_reach(node, from) && !self.dice.percent(self.weather.snapshot_failure_percent);
+        let offered = self.machine(from).disk.store.as_ref();
+        match offered.filter(|(checkpoint, _)| works && checkpoint.position.index > beyond).cloned() {
+            Some((checkpoint, image)) => {
+                self.give_store(node, StoreJob::Install(checkpoint, image));
+                None
+            }
+            None => {
+                self.coverage.see(Sight::SnapshotFailed);
+                self.narrate(node, Topic::Disk, || "gets no snapshot".into());
+                Some(Input::Snapshot(None))
+            }
+        }
+    }
+}

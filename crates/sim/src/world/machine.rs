@@ -1,0 +1,144 @@
+//! One node's machine: starting it, stopping it, and making it stand still.
+
+use std::collections::VecDeque;
+
+use skein_protocol::{Checkpoint, Delivery, Index, Mark, NodeId, Now, Replica, Save};
+
+use super::{Disk, Image, Input, Topic, World};
+use crate::coverage::Sight;
+
+#[derive(Default)]
+pub(crate) struct Machine {
+    pub disk: Disk,
+    pub process: Option<Box<Process>>,
+    /// The disk may lack something that the replica has acked or promised. That ends with the first save after it
+    /// has recovered.
+    pub suspect: bool,
+    pub wall_offset_us: i64,
+    /// Counts starts and crashes.
+    pub(super) life: u32,
+    /// The share of its last messages that the last crash took with it.
+    pub(super) unflushed_percent: u64,
+    pub(super) paused_until_us: u64,
+    pub(super) stalled_until_us: [u64; 4],
+}
+
+/// What does a host's slow work. Each does one thing at a time, and may stall while the others go on.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Device {
+    Log,
+    Applier,
+    Checkpointer,
+    SnapshotCopier,
+}
+
+/// All that a crash destroys.
+pub(crate) struct Process {
+    pub replica: Replica,
+    pub store: Image,
+    pub(super) recovered: bool,
+    /// The save under way, and whether it was asked for after the recovery.
+    pub(super) save: Option<(Save, bool)>,
+    pub(super) store_jobs: VecDeque<StoreJob>,
+    pub(super) unflushed: VecDeque<(Checkpoint, Image)>,
+    pub(super) snapshot_wanted: Option<(NodeId, Index)>,
+    /// When the replica wants to be woken.
+    pub(super) alarm_us: u64,
+    /// The earliest alarm on the agenda. Putting one off is common, and costs nothing until this one rings.
+    pub(super) ringing_us: u64,
+    pub(super) marks: [u64; Mark::ALL.len()],
+}
+
+pub(super) enum StoreJob {
+    Apply(Index, Vec<Delivery>),
+    Checkpoint(Checkpoint),
+    Install(Checkpoint, Image),
+}
+
+impl World {
+    pub(super) fn clocks(&self, node: NodeId) -> Now {
+        let wall_us = self.true_wall_us().saturating_add_signed(self.machine(node).wall_offset_us);
+        Now { monotonic_us: self.now_us, wall_us }
+    }
+
+    /// Starts the node from its disk, unless it is running.
+    pub fn start(&mut self, node: NodeId) {
+        if self.machine(node).process.is_some() {
+            return;
+        }
+        self.narrate(node, Topic::Fault, || "starts".into());
+        let (settings, nonce, now) = (self.settings.clone(), self.dice.any(), self.clocks(node));
+        let machine = self.machine_mut(node);
+        let (checkpoint, store) = machine.disk.store.clone().unzip();
+        machine.life += 1;
+        machine.process = Some(Box::new(Process {
+            replica: Replica::new(node, settings, machine.disk.log.clone(), checkpoint.as_ref(), nonce, now),
+            store: store.unwrap_or_default(),
+            recovered: false,
+            save: None,
+            store_jobs: VecDeque::new(),
+            unflushed: VecDeque::new(),
+            snapshot_wanted: None,
+            alarm_us: 0,
+            ringing_us: u64::MAX,
+            marks: [0; _],
+        }));
+        self.set_alarm(node, self.now_us);
+    }
+
+    /// Cuts the node's power. What its disk was writing may or may not be there afterwards, and `unflushed_percent`
+    /// of its messages that are still on their way are lost.
+    pub fn crash(&mut self, node: NodeId, unflushed_percent: u64) {
+        let number = self.number(node);
+        let machine = &mut self.machines[number];
+        let Some(mut process) = machine.process.take() else { return };
+        (machine.life, machine.unflushed_percent) = (machine.life + 1, unflushed_percent);
+        machine.paused_until_us = 0;
+        match process.save {
+            Some((save, _)) if self.dice.percent(30) => machine.disk.write(&save),
+            Some(_) => self.coverage.see(Sight::SaveLost),
+            None => {}
+        }
+        match process.unflushed.pop_front() {
+            Some(saved) if self.dice.percent(30) => machine.disk.store = Some(saved),
+            Some(_) => self.coverage.see(Sight::CheckpointLost),
+            None => {}
+        }
+        for _ in 0..self.checkers.history.hang_up(node) {
+            self.coverage.see(Sight::AnswerLost);
+        }
+        self.narrate(node, Topic::Fault, || "crashes".into());
+    }
+
+    /// Freezes the node's process. What comes for it meanwhile waits.
+    pub fn pause(&mut self, node: NodeId, for_us: u64) {
+        let until_us = self.now_us + for_us;
+        let machine = self.machine_mut(node);
+        machine.paused_until_us = machine.paused_until_us.max(until_us);
+    }
+
+    pub(crate) fn stall(&mut self, node: NodeId, device: Device, for_us: u64) {
+        let until_us = self.now_us + for_us;
+        let stalled_until_us = &mut self.machine_mut(node).stalled_until_us[device as usize];
+        *stalled_until_us = until_us.max(*stalled_until_us);
+    }
+
+    /// Makes the node's wall clock wrong by this much.
+    pub fn set_clock(&mut self, node: NodeId, offset_us: i64) {
+        self.machine_mut(node).wall_offset_us = offset_us;
+        self.checkers.tokens.on_clock_set(offset_us);
+    }
+
+    /// Asks the node to pass on the lead.
+    pub fn hand_over(&mut self, node: NodeId) {
+        self.input(0, node, Input::HandOver);
+    }
+
+    pub(crate) fn vouch(&mut self, node: NodeId) {
+        self.input(0, node, Input::Vouch);
+    }
+
+    pub(crate) fn request_checkpoint(&mut self, node: NodeId) {
+        self.input(0, node, Input::RequestCheckpoint);
+    }
+}

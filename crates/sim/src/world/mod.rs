@@ -1,0 +1,194 @@
+//! A cluster of real replicas, and all that surrounds it.
+//!
+//! The world is each replica's host: it carries out effects, after whatever delay the [`Weather`] gives them, and
+//! shows them to the checkers. It has no will of its own. The adversary, or a test's script, submits requests and
+//! breaks things between calls of [`World::step`].
+
+mod disk;
+mod host;
+mod machine;
+mod moment;
+mod narration;
+mod network;
+mod weather;
+
+use skein_data::{Answer, ShardId, Transaction};
+use skein_protocol::{Index, Message, NodeId, Receipt, Refusal, Role, Settings, Status, Ticket};
+
+pub(crate) use self::disk::{Disk, Image};
+pub(crate) use self::machine::{Device, Machine};
+pub(crate) use self::moment::{Moment, Step};
+pub use self::narration::{Line, Topic};
+use self::network::Link;
+pub use self::weather::Weather;
+use crate::agenda::Agenda;
+use crate::check::{Checkers, Invariant, Verdict, ensure};
+use crate::coverage::Coverage;
+use crate::dice::Dice;
+
+/// No sound run comes near this. One that gets here is spinning.
+const MOST_EVENTS: u64 = 5_000_000;
+
+/// A simulated cluster.
+pub struct World {
+    pub(crate) settings: Settings,
+    pub(crate) weather: Weather,
+    pub(crate) dice: Dice,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) checkers: Checkers,
+    pub(crate) coverage: Coverage,
+    /// What has just happened, for the adversary to aim at.
+    pub(crate) moments: Vec<(NodeId, Moment)>,
+    pub(crate) events: u64,
+    now_us: u64,
+    /// The true Unix time at which the run began.
+    epoch_us: u64,
+    agenda: Agenda<Event>,
+    links: Vec<Link>,
+    lines: Option<Vec<Line>>,
+}
+
+enum Event {
+    /// A message reaches its receiver's machine. `life` is the sender's at the time.
+    Arrival { from: NodeId, life: u32, to: NodeId, message: Message },
+    /// Something within one machine, which comes to nothing if its process has died since.
+    Local { node: NodeId, life: u32, what: Local },
+}
+
+enum Local {
+    Done(Device),
+    Input(Input),
+}
+
+/// Something for a replica's attention.
+enum Input {
+    Alarm,
+    Request(Ticket, Transaction),
+    Message(NodeId, Message),
+    Unsent(NodeId, Message),
+    PeerLost(NodeId),
+    Saved(Receipt),
+    Applied(Index),
+    Checkpointed(Index),
+    Snapshot(Option<skein_protocol::Checkpoint>),
+    HandOver,
+    Vouch,
+    RequestCheckpoint,
+}
+
+impl World {
+    /// A cluster with empty disks, whose nodes all start now, at the Unix time `epoch_us`.
+    pub fn new(settings: Settings, weather: Weather, epoch_us: u64, seed: u64) -> Self {
+        let count = usize::from(settings.slots.shards()) * usize::from(settings.replicas);
+        let settings = Settings { trace: true, ..settings };
+        let mut world = Self {
+            checkers: Checkers::new(&settings),
+            settings,
+            weather,
+            dice: Dice::new(seed),
+            machines: std::iter::repeat_with(Machine::default).take(count).collect(),
+            coverage: Coverage::default(),
+            moments: Vec::new(),
+            events: 0,
+            now_us: 0,
+            epoch_us,
+            agenda: Agenda::new(),
+            links: vec![Link::default(); count * count],
+            lines: None,
+        };
+        world.nodes().for_each(|node| world.start(node));
+        world
+    }
+
+    /// The time since the run began.
+    pub fn now_us(&self) -> u64 {
+        self.now_us
+    }
+
+    /// The Unix time by a clock that is right.
+    pub(crate) fn true_wall_us(&self) -> u64 {
+        self.epoch_us + self.now_us
+    }
+
+    /// All the cluster's nodes.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let replicas = self.settings.replicas;
+        (0..self.settings.slots.shards())
+            .flat_map(move |shard| (0..replicas).map(move |replica| NodeId { shard, replica }))
+    }
+
+    pub(crate) fn replicas_of(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.settings.replicas).map(move |replica| NodeId { shard, replica })
+    }
+
+    fn number(&self, node: NodeId) -> usize {
+        usize::from(node.shard) * usize::from(self.settings.replicas) + usize::from(node.replica)
+    }
+
+    pub(crate) fn machine(&self, node: NodeId) -> &Machine {
+        &self.machines[self.number(node)]
+    }
+
+    pub(crate) fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
+        let number = self.number(node);
+        &mut self.machines[number]
+    }
+
+    /// `None` if the node is down.
+    pub fn status(&self, node: NodeId) -> Option<Status> {
+        Some(self.machine(node).process.as_ref()?.replica.status())
+    }
+
+    /// Of the replicas that take themselves to lead the shard, the one with the highest ballot.
+    pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        let leading = |node| self.status(node).filter(|status| status.role == Role::Leader);
+        self.replicas_of(shard).filter_map(|node| Some((leading(node)?.ballot, node))).max().map(|(_, n)| n)
+    }
+
+    /// A client sends a request to `node`. `None` if that is down.
+    pub fn submit(&mut self, node: NodeId, transaction: Transaction) -> Option<Ticket> {
+        self.machine(node).process.as_ref()?;
+        let ticket = self.checkers.on_request(node, &transaction);
+        self.narrate(node, Topic::Client, || narration::request(ticket, &transaction));
+        self.input(0, node, Input::Request(ticket, transaction));
+        Some(ticket)
+    }
+
+    /// What the client has been told, if anything yet.
+    pub fn reply(&self, ticket: Ticket) -> Option<&Result<Answer, Refusal>> {
+        self.checkers.history.calls[ticket as usize].reply.as_ref()
+    }
+
+    /// Plays the next event, if one is due by `until_us`. If none is, it moves the time there and returns false.
+    pub fn step(&mut self, until_us: u64) -> Verdict<bool> {
+        self.moments.clear();
+        let Some((at_us, event)) = self.agenda.pop_due(until_us) else {
+            self.now_us = self.now_us.max(until_us);
+            return Ok(false);
+        };
+        (self.now_us, self.events) = (at_us, self.events + 1);
+        ensure!(self.events < MOST_EVENTS, Invariant::Liveness, "the cluster is busy without end");
+        match event {
+            Event::Arrival { from, life, to, message } => self.arrive(from, life, to, message)?,
+            Event::Local { node, life, .. } if life != self.machine(node).life => {}
+            Event::Local { node, what: Local::Done(device), .. } => self.on_done(node, device)?,
+            Event::Local { node, what: Local::Input(input), .. } => self.hand_in(node, input)?,
+        }
+        Ok(true)
+    }
+
+    /// Plays all events up to `until_us`.
+    pub fn run_until(&mut self, until_us: u64) -> Verdict {
+        while self.step(until_us)? {}
+        Ok(())
+    }
+
+    fn schedule(&mut self, after_us: u64, node: NodeId, what: Local) {
+        let life = self.machine(node).life;
+        self.agenda.add(self.now_us + after_us, Event::Local { node, life, what });
+    }
+
+    fn input(&mut self, after_us: u64, node: NodeId, input: Input) {
+        self.schedule(after_us, node, Local::Input(input));
+    }
+}

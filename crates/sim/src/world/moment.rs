@@ -1,0 +1,66 @@
+//! The instants at which a fault, or another request, is most likely to find a bug.
+
+use skein_protocol::{Effect, Event, Evidence, Mark, Message, Request};
+
+use crate::coverage::listed;
+
+listed! {
+    /// An ordinary step of a replica's.
+    pub(crate) enum Step {
+        Multicast,
+        Proposed,
+        /// Its disk has taken new blocks, and it is about to ack them.
+        SavedBlocks,
+        /// Its disk has taken a higher clock.
+        SavedClock,
+        Voted,
+        Final,
+        Delivered,
+        Answered,
+        /// It has told somebody that a transaction is over.
+        ToldOutcome,
+        Released,
+        Recovered,
+        AskedForSnapshot,
+    }
+}
+
+/// Something that a replica has just done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Moment {
+    Step(Step),
+    /// It has taken a rare branch.
+    Mark(Mark),
+}
+
+impl Moment {
+    pub fn all() -> impl Iterator<Item = Self> {
+        Step::ALL.iter().copied().map(Self::Step).chain(Mark::ALL.iter().copied().map(Self::Mark))
+    }
+
+    /// Its place in [`Moment::all`].
+    pub fn number(self) -> usize {
+        match self {
+            Self::Step(step) => step as usize,
+            Self::Mark(mark) => Step::ALL.len() + mark as usize,
+        }
+    }
+}
+
+impl Step {
+    pub(super) fn of(effect: &Effect) -> Option<Self> {
+        Some(match effect {
+            Effect::Send(_, Message::Evidence(Evidence::Proposal(_))) => Self::Proposed,
+            Effect::Send(_, Message::Evidence(Evidence::Vote(_))) => Self::Voted,
+            Effect::Send(_, Message::Evidence(Evidence::Outcome(..))) => Self::ToldOutcome,
+            Effect::Send(_, Message::Request(Request::Release(_))) => Self::Released,
+            Effect::FetchSnapshot { .. } => Self::AskedForSnapshot,
+            Effect::Reply(..) => Self::Answered,
+            Effect::Report(Event::Multicast(..)) => Self::Multicast,
+            Effect::Report(Event::Final(..)) => Self::Final,
+            Effect::Report(Event::Delivered(..)) => Self::Delivered,
+            Effect::Report(Event::Recovered) => Self::Recovered,
+            _ => return None,
+        })
+    }
+}

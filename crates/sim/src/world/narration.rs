@@ -1,0 +1,204 @@
+//! Telling what happens, in words that a person can follow. It costs nothing unless it is turned on.
+
+use skein_data::{Answer, Condition, Op, Output, Step, TokenUse, Transaction, Verdict};
+use skein_protocol::{Append, Block, Delivery, Entry, Event, Evidence, GroupMessage, Index, Message};
+use skein_protocol::{NodeId, Outcome, Refusal, Request, Save, Ticket};
+
+use super::{Moment, World};
+
+/// One thing that happened at one node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Line {
+    /// The time since the run began.
+    pub at_us: u64,
+    /// The node.
+    pub node: NodeId,
+    /// What it is about.
+    pub topic: Topic,
+    /// What happened.
+    pub text: String,
+}
+
+/// What a [`Line`] is about, so that a reader can leave some out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Topic {
+    /// A request, or its answer.
+    Client,
+    /// Something done to the cluster.
+    Fault,
+    /// An election, a recovery or a snapshot.
+    Group,
+    /// A step in a transaction's life.
+    Transaction,
+    /// A rare branch.
+    Mark,
+    /// A save, an apply or a checkpoint.
+    Disk,
+    /// A message of this [kind](Message::kind) that arrives or is lost.
+    Message(&'static str),
+}
+
+impl Topic {
+    pub(super) fn of(message: &Message) -> Self {
+        Self::Message(message.kind())
+    }
+
+    pub(super) fn of_event(event: &Event) -> Self {
+        match event {
+            Event::Recovered | Event::Elected(_) | Event::SteppedDown(_) => Self::Group,
+            _ => Self::Transaction,
+        }
+    }
+}
+
+impl World {
+    /// Turns narration on, and returns what has been told since the last call.
+    pub fn take_lines(&mut self) -> Vec<Line> {
+        self.lines.replace(Vec::new()).unwrap_or_default()
+    }
+
+    pub(crate) fn narrate(&mut self, node: NodeId, topic: Topic, text: impl FnOnce() -> String) {
+        if let Some(lines) = &mut self.lines {
+            lines.push(Line { at_us: self.now_us, node, topic, text: text() });
+        }
+    }
+
+    /// Tells of the marks among the moments after the first `known`.
+    pub(super) fn narrate_marks(&mut self, node: NodeId, known: usize) {
+        for at in known..self.moments.len() {
+            if let (_, Moment::Mark(mark)) = self.moments[at] {
+                self.narrate(node, Topic::Mark, || format!("({mark:?})"));
+            }
+        }
+    }
+}
+
+fn list<T>(items: impl IntoIterator<Item = T>, tell: impl Fn(T) -> String) -> String {
+    items.into_iter().map(tell).collect::<Vec<_>>().join(", ")
+}
+
+pub(super) fn request(ticket: Ticket, transaction: &Transaction) -> String {
+    let token = transaction.token.iter().map(|token| {
+        let verb = if token.purpose == TokenUse::Outcome { "outcome" } else { "once" };
+        let sent = token.sent_ms.map(|sent_ms| format!(" sent {sent_ms}")).unwrap_or_default();
+        format!("{verb} {}{sent}", token.key.name.escape_ascii())
+    });
+    format!("is asked #{ticket}: {}", list(token.chain(transaction.steps.iter().map(step)), |text| text))
+}
+
+fn step(Step { key, op, .. }: &Step) -> String {
+    match op {
+        Op::Set(value) => format!("set {key:?} {}", value.escape_ascii()),
+        Op::Append(value) => format!("append {key:?} {}", value.escape_ascii()),
+        Op::Add(n) => format!("add {key:?} {n}"),
+        Op::Require(Condition::AtLeast(n)) => format!("require {key:?} >= {n}"),
+        Op::Require(Condition::AtMost(n)) => format!("require {key:?} <= {n}"),
+        Op::Require(Condition::Equals(value)) => format!("require {key:?} = {}", value.escape_ascii()),
+        other => format!("{} {key:?}", format!("{other:?}").to_lowercase()),
+    }
+}
+
+pub(super) fn reply(ticket: Ticket, reply: &Result<Answer, Refusal>) -> String {
+    match reply {
+        Ok(Answer::Committed(found)) => format!("answers #{ticket}: committed{}", outputs(found)),
+        Ok(other) => format!("answers #{ticket}: {other:?}"),
+        Err(refusal) => format!("refuses #{ticket}: {refusal}"),
+    }
+}
+
+fn outputs(outputs: &[(u32, Output)]) -> String {
+    let told = list(outputs, |(_, output)| match output {
+        Output::Nil | Output::Version(None) => "nil".into(),
+        Output::Integer(n) => n.to_string(),
+        Output::String(value) => format!("\"{}\"", value.escape_ascii()),
+        Output::Version(Some(version)) => format!("version {:?}+{}", version.overwritten, version.adds),
+    });
+    if outputs.is_empty() { told } else { format!(" [{told}]") }
+}
+
+fn verdict(verdict: &Verdict) -> String {
+    match verdict {
+        Verdict::Yes(found) => format!("yes{}", outputs(found)),
+        Verdict::No(rejection) => format!("no ({rejection:?})"),
+        Verdict::Overruled(_) => "overruled by the token".into(),
+    }
+}
+
+fn outcome(outcome: &Outcome) -> String {
+    match outcome {
+        Outcome::Refused => "refused".into(),
+        Outcome::Decided(decision) => {
+            format!("{} at {:?}", list(&decision.verdicts, verdict), decision.stamp)
+        }
+    }
+}
+
+pub(super) fn event(event: &Event) -> String {
+    match event {
+        Event::Recovered => "has recovered".into(),
+        Event::Elected(ballot) => format!("is elected under {ballot:?}"),
+        Event::SteppedDown(ballot) => format!("steps down from {ballot:?}"),
+        Event::Multicast(id, ticket) => format!("multicasts #{ticket} as {id:?}"),
+        Event::Final(id, stamp) => format!("knows the final stamp of {id:?}: {stamp:?}"),
+        Event::Learned(id, learned) => format!("knows the outcome of {id:?}: {}", outcome(learned)),
+        Event::Delivered(id, stamp) => format!("delivers {id:?} at {stamp:?}"),
+    }
+}
+
+pub(super) fn save(save: &Save) -> String {
+    let (hard, tail) = (save.hard, save.after.index + save.blocks.len() as u64);
+    format!("has saved {:?}, clock {}, blocks {}..{tail}", hard.promised, hard.clock, save.base.index)
+}
+
+pub(super) fn applied(index: Index, deliveries: &[Delivery]) -> String {
+    format!("has applied up to {index}: {}", list(deliveries, |delivery| format!("{:?}", delivery.id)))
+}
+
+fn blocks(blocks: &[Block]) -> String {
+    let entries = |block| {
+        list(Entry::all_in(block), |entry| match entry {
+            Entry::Propose(id, proposed) => format!("propose {id:?} at {:?}", proposed.stamp),
+            Entry::Deliver(id, _) => format!("deliver {id:?}"),
+            Entry::Abandon(id) => format!("abandon {id:?}"),
+            _ => "forget".into(),
+        })
+    };
+    blocks.iter().map(|block| format!(" [{}]", entries(block))).collect()
+}
+
+pub(super) fn message(message: &Message) -> String {
+    match message {
+        Message::Group(GroupMessage::Append(Append {
+            ballot, after, blocks: sent, commit, clock, ..
+        })) => {
+            format!("append {ballot:?} after {}{}, commit {commit}, clock {clock}", after.index, blocks(sent))
+        }
+        Message::Group(GroupMessage::Blocks { after, blocks: sent, tail, .. }) => {
+            format!("blocks after {after:?}{}, of {tail:?}", blocks(sent))
+        }
+        Message::Group(other) => format!("{other:?}"),
+        Message::Ack(ack) => format!("ack {:?} up to {}, clock {}", ack.ballot, ack.index, ack.clock),
+        Message::Evidence(Evidence::Proposal(bid)) => {
+            format!("proposal {:?} for {:?}, in {}@{:?}", bid.stamp, bid.id, bid.index, bid.ballot)
+        }
+        Message::Evidence(Evidence::Vote(vote)) => {
+            format!(
+                "vote on {:?} at {:?} under {:?}: {}",
+                vote.id,
+                vote.stamp,
+                vote.ballot,
+                verdict(&vote.verdict)
+            )
+        }
+        Message::Evidence(Evidence::Held(held)) => {
+            format!("majority holds {:?} up to {}, clock {}", held.ballot, held.index, held.clock)
+        }
+        Message::Evidence(Evidence::Outcome(id, told)) => format!("outcome of {id:?}: {}", outcome(told)),
+        Message::Request(Request::Part { id, .. }) => format!("part of {id:?}"),
+        Message::Request(Request::Read(id, _)) => format!("read {id:?}"),
+        Message::Request(other) => format!("{other:?}"),
+        Message::Raise { clock, .. } => format!("raise the clock to {clock}"),
+        Message::ReadReply(id, found) => format!("read {id:?}: {}", verdict(found)),
+        other => format!("{other:?}"),
+    }
+}

@@ -1,0 +1,96 @@
+//! Carrying messages, or failing to.
+
+use skein_protocol::{Message, NodeId};
+
+use super::{Event, Input, Topic, World, narration};
+use crate::check::Verdict;
+use crate::coverage::Sight;
+
+/// One direction between two nodes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Link {
+    /// What arrives before then is lost.
+    cut_until_us: u64,
+    /// What arrives before then waits, as it would in a connection that stalls.
+    held_until_us: u64,
+}
+
+impl World {
+    fn link_number(&self, from: NodeId, to: NodeId) -> usize {
+        self.number(from) * self.machines.len() + self.number(to)
+    }
+
+    /// Loses all that `from` sends to `to` for a while, and what is on its way.
+    pub fn cut(&mut self, from: NodeId, to: NodeId, for_us: u64) {
+        let link = self.link_number(from, to);
+        self.links[link].cut_until_us = self.links[link].cut_until_us.max(self.now_us + for_us);
+    }
+
+    /// Holds back all that `from` sends to `to` for a while, and then delivers it.
+    pub fn hold(&mut self, from: NodeId, to: NodeId, for_us: u64) {
+        let link = self.link_number(from, to);
+        self.links[link].held_until_us = self.links[link].held_until_us.max(self.now_us + for_us);
+    }
+
+    /// Tells `node` that its connection with `peer` broke, whether or not it did.
+    pub fn hint_lost(&mut self, node: NodeId, peer: NodeId, after_us: u64) {
+        if node != peer {
+            self.input(after_us, node, Input::PeerLost(peer));
+        }
+    }
+
+    pub(super) fn can_reach(&self, from: NodeId, to: NodeId) -> bool {
+        self.machine(to).process.is_some()
+            && self.links[self.link_number(from, to)].cut_until_us <= self.now_us
+    }
+
+    pub(super) fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
+        let lost = self.dice.percent(self.weather.loss_percent);
+        if (lost || !self.can_reach(from, to)) && self.dice.percent(self.weather.give_back_percent) {
+            self.coverage.see(Sight::MessageGivenBack);
+            self.narrate(from, Topic::Fault, || {
+                format!("gets back, for {to:?}: {}", narration::message(&message))
+            });
+            let after_us = self.dice.up_to(4 * self.weather.delay_us);
+            return self.input(after_us, from, Input::Unsent(to, message));
+        }
+        if lost {
+            return self.lose(from, to, &message);
+        }
+        if self.dice.percent(self.weather.repeat_percent) {
+            self.coverage.see(Sight::MessageRepeated);
+            // A copy does most harm when all have forgotten the original.
+            let late_us = self.dice.up_to(2 * self.weather.straggle_us);
+            self.dispatch(late_us, from, to, message.clone());
+        }
+        let transit_us = self.weather.transit_us(self.link_number(from, to), message.kind(), &mut self.dice);
+        self.dispatch(transit_us, from, to, message);
+    }
+
+    fn dispatch(&mut self, after_us: u64, from: NodeId, to: NodeId, message: Message) {
+        let life = self.machine(from).life;
+        self.agenda.add(self.now_us + after_us, Event::Arrival { from, life, to, message });
+    }
+
+    pub(super) fn arrive(&mut self, from: NodeId, life: u32, to: NodeId, message: Message) -> Verdict {
+        let held_until_us = self.links[self.link_number(from, to)].held_until_us;
+        if held_until_us > self.now_us {
+            self.agenda.add(held_until_us, Event::Arrival { from, life, to, message });
+            return Ok(());
+        }
+        let sender = self.machine(from);
+        let died_with_sender = sender.life != life && self.dice.percent(sender.unflushed_percent);
+        if died_with_sender || !self.can_reach(from, to) {
+            self.lose(from, to, &message);
+            return Ok(());
+        }
+        self.hand_in(to, Input::Message(from, message))
+    }
+
+    fn lose(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        self.coverage.see(Sight::MessageLost);
+        self.narrate(to, Topic::of(message), || {
+            format!("misses from {from:?}: {}", narration::message(message))
+        });
+    }
+}

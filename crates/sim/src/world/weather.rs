@@ -1,0 +1,59 @@
+//! How well the network and the disks behave in general, apart from any one fault.
+
+use crate::dice::Dice;
+
+/// Delays and chances. The default is a perfect world in which nothing takes any time.
+#[derive(Clone, Debug, Default)]
+pub struct Weather {
+    /// The least that a message takes.
+    pub(crate) delay_us: u64,
+    /// The most that an ordinary message takes beyond that.
+    pub(crate) jitter_us: u64,
+    /// The most that an ordinary save, checkpoint or apply takes.
+    pub(crate) disk_us: u64,
+    /// The most that a straggler takes, be it a message or a disk's work.
+    pub(crate) straggle_us: u64,
+    pub(crate) straggling_messages_percent: u64,
+    pub(crate) straggling_saves_percent: u64,
+    pub(crate) straggling_stores_percent: u64,
+    pub(crate) loss_percent: u64,
+    pub(crate) repeat_percent: u64,
+    /// Of the messages that are lost before they leave, the share that the host gives back.
+    pub(crate) give_back_percent: u64,
+    pub(crate) snapshot_failure_percent: u64,
+    /// The chance that a host gathers more input before it lets its replica work.
+    pub(crate) batch_percent: u64,
+    /// The kinds of message that are always slow on some links, each with the share of such links. One late
+    /// message seldom does harm, for the next makes up for it; a kind that is late throughout does.
+    pub(crate) starved: Vec<(&'static str, u64)>,
+    /// Decides which links those are.
+    pub(crate) starvation_seed: u64,
+}
+
+impl Weather {
+    /// Every message takes exactly `delay_us`, and nothing else takes any time.
+    pub fn exact(delay_us: u64) -> Self {
+        Self { delay_us, ..Self::default() }
+    }
+
+    /// The same network and disks on a good day.
+    pub(crate) fn calmed(&self) -> Self {
+        Self { jitter_us: self.jitter_us, disk_us: self.disk_us, ..Self::exact(self.delay_us) }
+    }
+
+    pub(super) fn transit_us(&self, link: usize, kind: &'static str, dice: &mut Dice) -> u64 {
+        let is_starved = |(number, &(starved, percent)): (usize, &(&str, u64))| {
+            starved == kind && Dice::new(self.starvation_seed ^ (link * 16 + number) as u64).percent(percent)
+        };
+        if self.starved.iter().enumerate().any(is_starved) {
+            return self.straggle_us / 2 + dice.up_to(self.straggle_us / 2);
+        }
+        let straggles = dice.percent(self.straggling_messages_percent);
+        self.delay_us + dice.up_to(if straggles { self.straggle_us } else { self.jitter_us })
+    }
+
+    pub(super) fn work_us(&self, straggling_percent: u64, dice: &mut Dice) -> u64 {
+        let straggles = dice.percent(straggling_percent);
+        dice.up_to(if straggles { self.straggle_us / 2 } else { self.disk_us })
+    }
+}
