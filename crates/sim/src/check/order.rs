@@ -36,7 +36,7 @@ impl Order {
                 "shard {shard} delivers {id:?} at {stamp:?}, after {last:?}"
             );
         }
-        for (key, claim) in delivery.proposed.part.claims() {
+        for (key, claim) in delivery.proposed.part.unpack().claims() {
             let Latest { read, count, write } = self.keys.entry(key.clone()).or_default();
             let (rival, own) = match claim {
                 Claim::Read => (*write.max(count), read),

@@ -1,7 +1,8 @@
 //! What the clients ask for. The keys are few, so that nearly everything conflicts.
 
-use bytes::Bytes;
-use skein_data::{Answer, Condition, Key, Op, Output, ShardId, Step, Token, TokenUse, Transaction, Version};
+use skein_data::{
+    Answer, Blob, Condition, Key, Op, Output, ShardId, Step, Token, TokenUse, Transaction, Version,
+};
 use skein_protocol::{NodeId, Settings};
 
 use super::shape::KEEP_TOKENS_LONG_MS;
@@ -132,8 +133,8 @@ impl Workload {
     }
 
     fn ops(&self, kind: Kind, key: &Key, counts: bool, calls: &[Call], dice: &mut Dice) -> Vec<Op> {
-        let near_base = self.counter_base + dice.up_to(8) as i64 - 4;
-        let value = Bytes::from(if counts { near_base.to_string() } else { format!("{};", calls.len()) });
+        let near_base = self.counter_base + (dice.up_to(8) as i64 - 4);
+        let value = Blob::from(if counts { near_base.to_string() } else { format!("{};", calls.len()) });
         let add = Op::Add(dice.pick(&[-3, -2, -1, 1, 2, 3]));
         let bound = Op::Require(dice.pick(&[Condition::AtLeast, Condition::AtMost])(near_base));
         match (kind, dice.up_to(5)) {
