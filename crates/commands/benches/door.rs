@@ -79,7 +79,7 @@ fn serve(session: &mut Session, input: &[u8]) -> usize {
     let mut requests = 0;
     while let Some((ticket, Request::Run(transaction))) = session.poll_request(&Nobody) {
         let reads = transaction.steps.iter().filter(|step| step.op == Op::Get);
-        let outputs = reads.map(|step| (step.position, Output::String(Bytes::from_static(b"120"))));
+        let outputs = reads.map(|step| (step.position, Output::String("120".into())));
         session.complete(ticket, Ok::<_, &str>(Answer::Committed(outputs.collect())));
         requests += 1;
     }
