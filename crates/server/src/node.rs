@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use skein_commands::{Member, NodeInfo};
 use skein_data::{ShardId, SlotMap};
-use skein_protocol::{NodeId, Order, Replica, Settings};
+use skein_protocol::{Limits, NodeId, Order, Replica, Settings};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::mailbox::Mailbox;
@@ -51,8 +51,16 @@ impl Node {
             Delivery::ConflictAware => Order::ConflictAware,
             Delivery::TotalOrder => Order::Total,
         };
+        // The kept log, and what the store has not saved yet, are both held in memory.
+        let (memory_bytes, usual) = (self.config.memory.as_u64(), Limits::default());
+        let limits = Limits {
+            checkpoint_bytes: usual.checkpoint_bytes.min(memory_bytes / 32),
+            retained_bytes: usual.retained_bytes.min(memory_bytes / 4),
+            ..usual
+        };
         Settings {
             order,
+            limits,
             keep_tokens_ms: self.config.keep_tokens.as_millis() as u64,
             trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
             ..Settings::new(self.config.slot_map(), self.config.replicas() as u8, self.delay_us())
