@@ -24,6 +24,7 @@ use std::path::{Path, PathBuf};
 use skein_server::Config;
 
 use crate::error::Context;
+use crate::status::NO_ANSWER;
 use crate::{ClusterStatus, Error};
 pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
@@ -135,9 +136,10 @@ impl LocalCluster {
         for node in status.shards.iter_mut().flat_map(|shard| &mut shard.nodes) {
             node.pid = self.pid(&node.id);
             node.data = Some(self.data_dir(&node.id));
-            if node.role.is_none() && node.pid.is_none() {
+            let silent = node.problem.as_ref().is_some_and(|problem| problem.starts_with(NO_ANSWER));
+            if silent && node.pid.is_none() {
                 node.problem = Some("not running; `skein fault restart` starts it".to_owned());
-            } else if node.role.is_none() && self.pause_note(&node.id).exists() {
+            } else if silent && self.pause_note(&node.id).exists() {
                 node.problem = Some("paused; `skein fault resume` wakes it".to_owned());
             }
         }

@@ -10,6 +10,9 @@ use skein_server::{Address, ClusterId, Config, NodeConfig, NodeStatus, Place, Ro
 
 use crate::{Error, http};
 
+/// How the problem of a node begins when nothing at all answers at its address.
+pub(crate) const NO_ANSWER: &str = "no answer";
+
 /// Every node's answer to one round of questions.
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {
@@ -68,7 +71,7 @@ impl ClusterStatus {
         let addresses: Vec<_> = config.nodes().map(|(_, node)| node.http.clone()).collect();
         let answers = http::call_all(addresses, Method::GET, "/status", patience)?.into_iter().map(|body| {
             let body = body.map_err(|error| match error {
-                Error::Unreachable { cause, .. } => format!("no answer: {cause}"),
+                Error::Unreachable { cause, .. } => format!("{NO_ANSWER}: {cause}"),
                 other => other.to_string(),
             })?;
             serde_json::from_slice(&body).map_err(|_| "something else answers on its HTTP port".to_owned())
