@@ -1,8 +1,9 @@
-//! Holds a record against the promises. Each judge is a pure function of the operations.
+//! Holds a record against the promises. Each judge is a pure function of it.
 
 mod answers;
 mod bookings;
 mod lists;
+mod logs;
 #[cfg(test)]
 mod tests;
 
@@ -10,6 +11,7 @@ use std::fmt;
 
 use crate::record::Operation;
 pub use lists::elle_history;
+pub use logs::judge_log;
 
 /// A broken promise.
 #[derive(Clone, Debug)]

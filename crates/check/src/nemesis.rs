@@ -260,7 +260,8 @@ impl<'a> Nemesis<'a> {
         self.revive()
     }
 
-    /// Restarts nodes that have stopped by themselves, which only one with a damaged disk may do.
+    /// Restarts nodes that have stopped by themselves. The one good reason is damage to the file that says
+    /// whose data it is: a node may not discard what could be another's, so it asks an operator to.
     pub fn revive(&mut self) -> Result<(), Error> {
         for (place, node) in self.cluster.config().nodes() {
             if self.is_hurt(place) || self.cluster.pid(&node.id).is_some() {
@@ -268,7 +269,11 @@ impl<'a> Nemesis<'a> {
             }
             let last_words = self.cluster.last_words(&node.id);
             let damaged = self.bad_disks[usize::from(place.shard)] == Some(BadDisk::Damaged(place));
-            if !damaged || last_words.contains("panicked") {
+            if damaged
+                && last_words.lines().last().is_some_and(|line| line.contains("cannot use the data folder"))
+            {
+                self.treat_disk(place, Harm::Wipe)?;
+            } else {
                 let at_s = self.clock.now_us() as f64 / 1e6;
                 let evidence = format!("{} stopped by itself at {at_s:.1} s, saying:\n{last_words}", node.id);
                 self.crashes.push(Violation::new("crash", evidence));

@@ -87,6 +87,10 @@ impl Round {
         let last_status = cluster.status()?;
         drop(guard);
 
+        for (_, node) in cluster.config().nodes() {
+            let log = std::fs::read(cluster.log_path(&node.id))?;
+            violations.extend(judge::judge_log(&node.id, &String::from_utf8_lossy(&log), &injuries));
+        }
         violations.extend(judge::judge(&operations));
         let tally = Tally::of(&operations, &injuries);
         if tally.committed == 0 {

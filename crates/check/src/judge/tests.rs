@@ -4,9 +4,10 @@
 use skein_cluster::resp::Reply;
 use skein_data::SlotMap;
 
-use super::judge;
+use super::{judge, judge_log};
 use crate::record::{Exchange, Operation};
 use crate::workload::{Booking, Intent, SEATS, Step, Workload};
+use crate::{Harm, Injury};
 
 /// A record in which each exchange ends before the next begins.
 struct Story {
@@ -228,4 +229,14 @@ fn a_ledger_that_does_not_add_up_is_caught() {
     let mut story = Story::honest();
     story.book(1, 20).exec(committed(6));
     story.ledger(["", "4"], ["-20", "20", "1"]).began_long_ago().is_caught_as("bookings out of order");
+}
+
+#[test]
+fn a_node_that_panics_or_ruins_its_own_disk_is_caught() {
+    let flip =
+        [Injury { node: "s0a".into(), harm: Harm::Corrupt, detail: String::new(), from_us: 0, until_us: 1 }];
+    let complaint = "ERROR s0a/log is damaged (a bad checksum)\n";
+    assert!(judge_log("s0a", complaint, &flip).is_empty());
+    assert_eq!(judge_log("s0a", &complaint.repeat(2), &flip)[0].kind, "damage from nowhere");
+    assert_eq!(judge_log("s0b", "thread 'main' panicked at a.rs", &flip)[0].kind, "panic");
 }
