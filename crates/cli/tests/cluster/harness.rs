@@ -1,0 +1,203 @@
+//! A cluster that lives for one test.
+
+use std::path::Path;
+use std::process::{Command, Output};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use skein_check::Load;
+use skein_cluster::resp::{Connection, Reply};
+use skein_cluster::{ClusterStatus, Fault, Guard, LocalCluster, NodeConfig, Ports, Role, Spec};
+use skein_data::ShardId;
+use tempfile::TempDir;
+
+pub const SKEIN: &str = env!("CARGO_BIN_EXE_skein");
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Cluster {
+    // Fields are dropped in this order, and the nodes must be gone before their ports and folder go.
+    _guard: Guard,
+    pub local: LocalCluster,
+    _ports: Ports,
+    pub scratch: TempDir,
+}
+
+impl Cluster {
+    /// Three replicas for each shard, with so little memory that data soon goes to tables.
+    pub fn start(shards: u16) -> Self {
+        let (scratch, ports) = (TempDir::new().unwrap(), Ports::reserve(3 * usize::from(shards)).unwrap());
+        let (shards, port, memory) = (Some(shards), Some(ports.first()), Some(bytesize::ByteSize::mib(8)));
+        let spec = Spec { shards, port, memory, ..Spec::default() };
+        let local = LocalCluster::create(scratch.path().join("cluster"), &spec).unwrap().with_program(SKEIN);
+        let cluster = Self { _guard: local.guard().unwrap(), local, _ports: ports, scratch };
+        cluster.local.start().unwrap();
+        cluster.wait_until(ClusterStatus::is_whole);
+        cluster
+    }
+
+    pub fn ids(&self) -> Vec<&str> {
+        self.local.config().nodes().map(|(_, node)| node.id.as_str()).collect()
+    }
+
+    pub fn node(&self, id: &str) -> &NodeConfig {
+        self.local.config().find(id).unwrap().1
+    }
+
+    /// A key called `name` that lives on `shard`.
+    pub fn key(&self, shard: ShardId, name: &str) -> String {
+        let map = self.local.config().slot_map();
+        (0..)
+            .map(|tag| format!("{name}:{{{tag}}}"))
+            .find(|key| map.shard_of(key.as_bytes()) == shard)
+            .unwrap()
+    }
+
+    #[track_caller]
+    pub fn fault(&self, fault: Fault, id: &str) {
+        self.local.fault(fault, id).unwrap();
+    }
+
+    #[track_caller]
+    pub fn wait_until(&self, condition: impl FnMut(&ClusterStatus) -> bool) -> ClusterStatus {
+        self.local.wait_until(PATIENCE, condition).unwrap()
+    }
+
+    /// Waits until node `id` has been left recovering, and returns the reason that it gives.
+    pub fn wait_until_waiting(&self, id: &str) -> String {
+        let place = self.local.config().find(id).unwrap().0;
+        self.wait_until(|status| status.node(place).role.is_some());
+        // Longer than any timer after which a replica might lose patience and go on.
+        sleep(Duration::from_secs(3));
+        let status = self.wait_until(|status| status.node(place).role.is_some());
+        assert_eq!(status.node(place).role, Some(Role::Recovering), "{id} went on alone");
+        status.node(place).problem.clone().unwrap()
+    }
+
+    /// Waits until the cluster is whole, and returns the replicas of `shard`, leader first.
+    pub fn replicas(&self, shard: ShardId) -> [String; 3] {
+        let mut nodes = self.wait_until(ClusterStatus::is_whole).shards.swap_remove(shard.into()).nodes;
+        nodes.sort_by_key(|node| node.role != Some(Role::Leader));
+        [0, 1, 2].map(|at| nodes[at].id.clone())
+    }
+
+    /// Makes `id` serve its shard, so that reads show what its own disk holds.
+    pub fn make_leader(&self, id: &str) {
+        let shard = self.local.config().find(id).unwrap().0.shard;
+        eventually("the lead to come round", || {
+            let [leader, one, other] = self.replicas(shard);
+            if leader != id {
+                // A replica that has missed a commit cannot win the next election.
+                let rival = if one == id { other } else { one };
+                self.fault(Fault::Pause, &rival);
+                self.ask(id, &[format!("SET {} 1", self.key(shard, "nudge"))]);
+                self.fault(Fault::Pause, &leader);
+                self.fault(Fault::Resume, &rival);
+                self.wait_until(|status| status.leader(shard).is_some());
+                self.fault(Fault::Resume, &leader);
+            }
+            leader == id
+        });
+    }
+
+    pub fn connect(&self, id: &str) -> Connection {
+        Connection::open(&self.node(id).client, PATIENCE).unwrap()
+    }
+
+    /// Sends commands to node `id` until the last is not refused, and returns its reply.
+    #[track_caller]
+    pub fn ask(&self, id: &str, commands: &[impl AsRef<str>]) -> Reply {
+        let (mut connection, mut reply) = (self.connect(id), Reply::Null);
+        eventually("an answer other than TRYAGAIN", || {
+            reply = connection.pipeline(commands).unwrap().pop().unwrap();
+            !reply.is_error("TRYAGAIN")
+        });
+        reply
+    }
+
+    /// Starts recorded traffic, and returns once it flows.
+    pub fn load(&self) -> Load {
+        let load = Load::start(self.local.config(), 1);
+        commit_on(&load);
+        load
+    }
+
+    /// Waits for the cluster to heal by itself and serve on, then holds all of `load` against the promises.
+    #[track_caller]
+    pub fn audit(&self, load: Load) {
+        self.wait_until(ClusterStatus::is_whole);
+        commit_on(&load);
+        let violations = load.audit(PATIENCE);
+        assert!(violations.is_empty(), "{:#?}", &violations[..violations.len().min(5)]);
+    }
+
+    /// The sum of node `id`'s samples of metric `name` whose labels pass `filter`.
+    pub fn metric(&self, id: &str, name: &str, filter: impl Fn(&str) -> bool) -> u64 {
+        let text = skein_cluster::metrics(self.node(id)).unwrap();
+        let samples = text.lines().filter_map(|line| line.strip_prefix(name)?.rsplit_once(' '));
+        samples.filter(|(labels, _)| filter(labels)).map(|(_, value)| value.parse::<u64>().unwrap()).sum()
+    }
+
+    pub fn log(&self, id: &str) -> String {
+        std::fs::read_to_string(self.local.log_path(id)).unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", printed(&skein(self.local.dir(), "status").output().unwrap()));
+            for id in self.ids() {
+                eprintln!("{id}:\n{}", self.local.last_words(id));
+            }
+        }
+    }
+}
+
+/// Waits for a good many more commits.
+#[track_caller]
+pub fn commit_on(load: &Load) {
+    let goal = load.commits() + 200;
+    eventually("commits", || load.commits() >= goal);
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut happened: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !happened() {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
+        sleep(Duration::from_millis(10));
+    }
+}
+
+pub fn text(value: impl ToString) -> Reply {
+    Reply::Text(value.to_string())
+}
+
+pub fn ok() -> Reply {
+    Reply::Status("OK".to_owned())
+}
+
+/// `skein <words> --dir <dir>`
+pub fn skein(dir: &Path, words: &str) -> Command {
+    let mut command = Command::new(SKEIN);
+    command.args(words.split(' ')).arg("--dir").arg(dir);
+    command
+}
+
+pub fn printed(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned()
+}
+
+#[track_caller]
+pub fn succeeds(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?} failed: {}", printed(&output));
+    printed(&output)
+}
+
+#[track_caller]
+pub fn fails_saying(command: &mut Command, advice: &str) {
+    let output = command.output().unwrap();
+    let said = printed(&output);
+    assert!(!output.status.success() && said.contains(advice), "{command:?} said: {said}");
+}

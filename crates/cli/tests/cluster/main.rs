@@ -1,0 +1,13 @@
+//! The `skein` binary, as real processes on real ports and disks.
+//!
+//! No test here depends on speed. Each waits for what it needs, with patience enough for a busy laptop.
+
+#![allow(clippy::unwrap_used, reason = "in a test's helper too, a panic is the right way to fail")]
+
+mod commands;
+mod disks;
+mod failover;
+mod genuine;
+mod harness;
+mod strangers;
+mod transactions;

@@ -1,0 +1,88 @@
+//! Those who knock and should get nowhere.
+
+use std::fs;
+
+use skein_cluster::resp::{Connection, Reply};
+use skein_cluster::{Fault, LocalCluster, Role};
+
+use crate::harness::{Cluster, PATIENCE, SKEIN, eventually, ok, text};
+
+#[test]
+fn a_node_of_another_cluster_is_turned_away() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET secret 1"]), ok());
+    cluster.fault(Fault::Kill, "s0c");
+
+    // The same names and addresses, so that only the cluster's id gives it away.
+    let mut config = cluster.local.config().clone();
+    config.cluster.0 ^= 1;
+    let dir = cluster.scratch.path().join("other");
+    fs::create_dir(&dir).unwrap();
+    fs::write(dir.join("cluster.toml"), toml::to_string(&config).unwrap()).unwrap();
+    let other = LocalCluster::open(dir).unwrap().with_program(SKEIN);
+    let guard = other.guard().unwrap();
+    other.fault(Fault::Restart, "s0c").unwrap();
+
+    let complains =
+        |cluster: &LocalCluster, id| cluster.last_words(id).contains("belongs to another cluster");
+    eventually("each side to turn the other away", || {
+        complains(&other, "s0c") && (complains(&cluster.local, "s0a") || complains(&cluster.local, "s0b"))
+    });
+    assert_eq!(cluster.ask("s0a", &["INCR secret"]), Reply::Integer(2));
+    let seen = other.wait_until(PATIENCE, |status| status.shards[0].nodes[2].role.is_some()).unwrap();
+    let stranger = seen.shards[0].nodes[2].status.as_ref().unwrap();
+    assert_eq!((stranger.role, stranger.log_index), (Role::Recovering, 0));
+    let place = config.find("s0c").unwrap().0;
+    cluster
+        .wait_until(|status| status.node(place).problem.as_ref().is_some_and(|why| why.contains("taken by")));
+
+    drop(guard);
+    cluster.fault(Fault::Restart, "s0c");
+    assert_eq!(cluster.ask("s0c", &["GET secret"]), text(2));
+}
+
+#[test]
+fn malformed_input_harms_nobody_else() {
+    let cluster = Cluster::start(2);
+    let load = cluster.load();
+    let pids = || cluster.ids().iter().map(|id| cluster.local.pid(id)).collect::<Vec<_>>();
+    let (before, node) = (pids(), cluster.node("s0a"));
+    let mut bystander = cluster.connect("s0a");
+    bystander.pipeline(&["MULTI", "ECHO unharmed"]).unwrap();
+
+    let long_key = format!("SET {} 1\r\n", "k".repeat(5000));
+    let endless_line = "x".repeat(70_000);
+    for input in [
+        "*1\r\n$-5\r\n",
+        "*1\r\n$99999999999999\r\n",
+        "*99999999999999\r\n",
+        "*x\r\n",
+        "*2\r\n$3\r\nGET\r\n:1\r\n",
+        "GET \"open quote\r\n",
+        "NOSUCH command\r\n",
+        "GET\r\n",
+        &long_key,
+        &endless_line,
+    ] {
+        let mut client = cluster.connect("s0a");
+        client.send_bytes(input.as_bytes()).unwrap();
+        let answer = client.receive().unwrap();
+        assert!(answer.is_error("ERR"), "{input:.40?} got {answer:?}");
+    }
+
+    // Noise on all three ports, from clients that stay connected, and a request that is never finished.
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut lingering = vec![cluster.connect("s0a")];
+    lingering[0].send_bytes(b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1000000\r\nonly this much").unwrap();
+    for address in [&node.client, &node.peer, &node.http].into_iter().cycle().take(60) {
+        let noise: Vec<_> = (0..rng.usize(1..10_000)).map(|_| rng.u8(..)).collect();
+        let mut stranger = Connection::open(address, PATIENCE).unwrap();
+        // The node may hang up before all of it is sent.
+        stranger.send_bytes(&noise).ok();
+        lingering.push(stranger);
+    }
+
+    cluster.audit(load);
+    assert_eq!(bystander.call("EXEC").unwrap(), Reply::Array(vec![text("unharmed")]));
+    assert_eq!(pids(), before);
+}
