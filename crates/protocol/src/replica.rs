@@ -245,7 +245,7 @@ impl Replica {
             }
             Message::Evidence(evidence) => {
                 if let Some(ballot) = evidence.ballot() {
-                    self.directory.confirm(from.shard, ballot);
+                    self.directory.hear_from(from.shard, ballot);
                     if is_peer {
                         self.group.observe(ballot, cx);
                     }

@@ -74,7 +74,16 @@ impl Directory {
         matches!(self.shards[usize::from(shard)].state, State::Doubted { lost: true, .. })
     }
 
-    /// Takes note of a sign of life from the leader of `ballot`.
+    /// Takes note of a sign of life from the leader of `ballot`. That does not show that messages reach it: were
+    /// everything sent again on every word from it, a link that is down one way would set off an avalanche.
+    pub fn hear_from(&mut self, shard: ShardId, ballot: Ballot) {
+        self.learn(shard, ballot);
+        if !self.is_lost(shard) {
+            self.confirm(shard, ballot);
+        }
+    }
+
+    /// Takes note that the leader of `ballot` has answered this node.
     pub fn confirm(&mut self, shard: ShardId, ballot: Ballot) {
         self.learn(shard, ballot);
         let listing = &mut self.shards[usize::from(shard)];
