@@ -128,7 +128,10 @@ impl Group {
             }
         } else if let Some(fence) = recovery.fence {
             match recovery.source(self.log.tail(), cx) {
-                None if !self.awaiting_snapshot => self.finish_recovery(fence.round, cx),
+                // Where no peer has saved the fence, only this disk keeps the next incarnation above this one.
+                None if !self.awaiting_snapshot && self.saving.promised() >= fence => {
+                    self.finish_recovery(fence.round, cx);
+                }
                 Some(_) if stuck => recovery.next_round(Some(fence), cx),
                 Some(peer) if recovery.is_due(2 * timing.retry_us, cx) => {
                     let shared =
@@ -146,7 +149,8 @@ impl Group {
             // Where the disks may know nothing of earlier rounds, the wall clock keeps this incarnation apart
             // from those that other shards remember.
             let floor = if newborn || recovery.vouched { (cx.wall_us / 1_000_000) as u32 } else { 0 };
-            recovery.next_round(Some(Ballot { round: floor.max(highest.round + 1), owner: None }), cx);
+            self.hard.promised = Ballot { round: floor.max(highest.round + 1), owner: None };
+            recovery.next_round(Some(self.hard.promised), cx);
             self.tick_recovery(cx);
         }
     }
@@ -157,8 +161,7 @@ impl Group {
             self.hard.promised = self.hard.promised.max(hard.promised);
             self.hard.clock = self.hard.clock.max(hard.clock);
         }
-        self.hard.promised =
-            self.hard.promised.max(recovery.fence.unwrap_or_default()).max(self.log.tail().ballot);
+        self.hard.promised = self.hard.promised.max(self.log.tail().ballot);
         self.hard.whole = true;
         self.incarnation = Some(incarnation);
         let mut follower = Follower::new(cx);

@@ -7,12 +7,14 @@ use skein_data::planted::{Bug, planted};
 
 use super::{Group, Log, Role};
 use crate::context::Context;
-use crate::{Effect, HardState, Index, Message, NodeId, Receipt, Save};
+use crate::{Ballot, Effect, HardState, Index, Message, NodeId, Receipt, Save};
 
 #[derive(Clone, Debug)]
 pub(super) struct Saving {
     /// The hard state last given to the disk.
     hard: HardState,
+    /// The promise that the disk is known to have.
+    promised: Ballot,
     /// What the disk was given matches the log up to here.
     handed: Index,
     /// What the disk was given is of no more use.
@@ -24,7 +26,12 @@ pub(super) struct Saving {
 
 impl Saving {
     pub fn new(log: &Log, hard: HardState) -> Self {
-        Self { hard, handed: log.tail().index, reset: false, busy_since_us: None, deferred: Vec::new() }
+        let (promised, handed) = (hard.promised, log.tail().index);
+        Self { hard, promised, handed, reset: false, busy_since_us: None, deferred: Vec::new() }
+    }
+
+    pub fn promised(&self) -> Ballot {
+        self.promised
     }
 
     pub fn handed(&self) -> Index {
@@ -82,12 +89,14 @@ impl Group {
                 reset: saving.reset,
                 receipt: Receipt(messages),
             }));
-            *saving = Saving { busy_since_us: Some(cx.now_us), ..Saving::new(&self.log, self.hard) };
+            (saving.hard, saving.handed, saving.reset) = (self.hard, self.log.tail().index, false);
+            saving.busy_since_us = Some(cx.now_us);
         }
     }
 
     pub fn on_saved(&mut self, receipt: Receipt, cx: &mut Context) {
         assert!(self.saving.busy_since_us.take().is_some(), "a receipt came for no save");
+        self.saving.promised = self.saving.hard.promised;
         receipt.0.into_iter().for_each(|(to, message)| cx.send(to, message));
     }
 
