@@ -123,7 +123,8 @@ impl Group {
                 recovery.silent_peers(cx).into_iter().for_each(|peer| cx.send(peer, question.clone()));
             }
         } else if !trustworthy {
-            if stuck {
+            // Most likely a peer of a new shard was only about to become whole when it answered.
+            if cx.now_us - recovery.progress_us > timing.retry_us {
                 recovery.next_round(recovery.fence, cx);
             }
         } else if let Some(fence) = recovery.fence {
