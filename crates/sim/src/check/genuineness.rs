@@ -1,7 +1,8 @@
 //! Only a transaction's destinations and its delegate hear of it.
 //!
 //! A message that names a transaction is held to exactly that. One that names none, such as an ack, may pass
-//! between two shards only if some request has involved both its sender and its receiver.
+//! between two shards only if some request has involved both its sender and its receiver. The search for a leader
+//! may also reach the peers of such a request's delegate.
 
 use skein_data::{Map, ShardId, SlotMap, Transaction};
 use skein_protocol::{Evidence, Message, NodeId, Request, Ticket, TxnId};
@@ -26,6 +27,11 @@ struct Circle {
 impl Circle {
     fn holds(self, nodes: [NodeId; 2]) -> bool {
         nodes.iter().all(|&node| node == self.delegate || self.shards >> node.shard & 1 == 1)
+    }
+
+    /// With the delegate's whole shard.
+    fn widened(self) -> Self {
+        Self { shards: self.shards | 1 << self.delegate.shard, ..self }
     }
 }
 
@@ -53,7 +59,11 @@ impl Genuineness {
     pub fn on_send(&self, from: NodeId, to: NodeId, message: &Message) -> Verdict {
         let named = named_in(message);
         let allowed = match named {
-            [] => from.shard == to.shard || self.requests.iter().any(|circle| circle.holds([from, to])),
+            [] if from.shard == to.shard => true,
+            [] if matches!(message, Message::WhoLeads | Message::Leading(_)) => {
+                self.requests.iter().any(|circle| circle.widened().holds([from, to]))
+            }
+            [] => self.requests.iter().any(|circle| circle.holds([from, to])),
             ids => ids.iter().all(|id| self.attempts.get(id).is_some_and(|circle| circle.holds([from, to]))),
         };
         ensure!(allowed, Invariant::Genuineness, "{from:?} has no business sending {to:?} {message:?}");

@@ -2,7 +2,7 @@
 //! refused.
 
 use skein_data::{Answer, Map, Stamp, Transaction};
-use skein_protocol::{NodeId, Refusal, Ticket, TxnId};
+use skein_protocol::{Decision, NodeId, Refusal, Ticket, TxnId};
 
 use super::{Invariant, Verdict, ensure};
 
@@ -25,8 +25,17 @@ pub(crate) struct Call {
     pub reply: Option<Result<Answer, Refusal>>,
     /// Its node died first, so its client will never know.
     pub hung_up: bool,
-    /// When a replica first knew it to be decided, and at what stamp. No client sees this.
-    pub decided: Option<(u64, Stamp)>,
+    pub decided: Option<Decided>,
+}
+
+/// What the replicas know of a request, and no client sees.
+#[derive(Clone, Copy)]
+pub(crate) struct Decided {
+    /// When one of them first knew it.
+    pub instant: u64,
+    pub stamp: Stamp,
+    /// Its token was too old for it to run.
+    pub expired: bool,
 }
 
 impl Call {
@@ -75,10 +84,12 @@ impl History {
         Ok(())
     }
 
-    pub fn on_decided(&mut self, id: TxnId, stamp: Stamp) -> Verdict {
+    pub fn on_decided(&mut self, id: TxnId, decision: &Decision) -> Verdict {
         let (ticket, instant) = (self.attempts[&id], self.tick());
         let call = &mut self.calls[ticket as usize];
-        let again = call.decided.replace((instant, stamp)).is_some() && call.writes();
+        let expired = Answer::of(&decision.verdicts) == Answer::TokenExpired;
+        let decided = Decided { instant, stamp: decision.stamp, expired };
+        let again = call.decided.replace(decided).is_some() && call.writes();
         ensure!(!again, Invariant::DefiniteOutcomes, "#{ticket} is decided a second time, as {id:?}");
         call.check_refusal(ticket)
     }

@@ -119,7 +119,7 @@ impl Checkers {
             Event::Learned(id, outcome) => {
                 let is_news = self.agreement.on_outcome(node, *id, outcome)?;
                 match outcome {
-                    Outcome::Decided(decision) if is_news => self.history.on_decided(*id, decision.stamp),
+                    Outcome::Decided(decision) if is_news => self.history.on_decided(*id, decision),
                     _ => Ok(()),
                 }
             }

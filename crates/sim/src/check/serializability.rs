@@ -37,7 +37,8 @@ struct Search<'a> {
 
 pub(crate) fn check(calls: &[Call]) -> Verdict {
     let mut candidates: Vec<_> = calls.iter().enumerate().filter_map(Candidate::of).collect();
-    candidates.sort_by_key(|candidate| candidate.call.decided.map_or(u64::MAX, |(instant, _)| instant));
+    let ran_at = |call: &Call| call.decided.filter(|decided| !decided.expired).map(|decided| decided.instant);
+    candidates.sort_by_key(|candidate| ran_at(candidate.call).unwrap_or(u64::MAX));
     let all = (0..candidates.len()).collect();
     let mut search = Search { candidates, wrong_guesses: 0, best: (usize::MAX, 0) };
     let found = search.extend(all, &State::new());
@@ -70,7 +71,7 @@ impl<'a> Candidate<'a> {
 
     /// The state after it, if it fits.
     fn run(&self, state: &State) -> Option<State> {
-        let stamp = self.call.decided.map(|(_, stamp)| stamp).unwrap_or_default();
+        let stamp = self.call.decided.map(|decided| decided.stamp).unwrap_or_default();
         let applied =
             skein_data::apply(&self.whole, TokenWindow::default(), stamp, &self.verdict(state)?, state);
         let mut state = state.clone();

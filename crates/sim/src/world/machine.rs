@@ -55,6 +55,13 @@ pub(super) enum StoreJob {
     Install(Checkpoint, Image),
 }
 
+impl Machine {
+    /// Until it has recovered for the first time, its disk is as empty as a wiped one.
+    pub(super) fn new() -> Self {
+        Self { suspect: true, ..Self::default() }
+    }
+}
+
 impl World {
     pub(super) fn clocks(&self, node: NodeId) -> Now {
         let wall_us = self.true_wall_us().saturating_add_signed(self.machine(node).wall_offset_us);

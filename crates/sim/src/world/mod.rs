@@ -86,7 +86,7 @@ impl World {
             settings,
             weather,
             dice: Dice::new(seed),
-            machines: std::iter::repeat_with(Machine::default).take(count).collect(),
+            machines: std::iter::repeat_with(Machine::new).take(count).collect(),
             coverage: Coverage::default(),
             moments: Vec::new(),
             events: 0,

@@ -13,6 +13,8 @@ pub(super) struct Link {
     cut_until_us: u64,
     /// What arrives before then waits, as it would in a connection that stalls.
     held_until_us: u64,
+    /// Something has been sent over it, so there is a connection to break.
+    used: bool,
 }
 
 impl World {
@@ -34,7 +36,7 @@ impl World {
 
     /// Tells `node` that its connection with `peer` broke, whether or not it did.
     pub fn hint_lost(&mut self, node: NodeId, peer: NodeId, after_us: u64) {
-        if node != peer {
+        if self.links[self.link_number(node, peer)].used || self.links[self.link_number(peer, node)].used {
             self.input(after_us, node, Input::PeerLost(peer));
         }
     }
@@ -45,6 +47,8 @@ impl World {
     }
 
     pub(super) fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
+        let link = self.link_number(from, to);
+        self.links[link].used = true;
         let lost = self.dice.percent(self.weather.loss_percent);
         if (lost || !self.can_reach(from, to)) && self.dice.percent(self.weather.give_back_percent) {
             self.coverage.see(Sight::MessageGivenBack);
@@ -63,7 +67,7 @@ impl World {
             let late_us = self.dice.up_to(2 * self.weather.straggle_us);
             self.dispatch(late_us, from, to, message.clone());
         }
-        let transit_us = self.weather.transit_us(self.link_number(from, to), message.kind(), &mut self.dice);
+        let transit_us = self.weather.transit_us(link, message.kind(), &mut self.dice);
         self.dispatch(transit_us, from, to, message);
     }
 
