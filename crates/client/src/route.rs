@@ -212,11 +212,11 @@ impl Carrier {
         }
     }
 
-    /// Refuses the overdue requests that cannot have changed anything, and forgets those whose caller left.
+    /// Refuses the overdue requests that cannot have changed anything, or whose caller has left.
     fn refuse_overdue(&mut self, now: Instant, silent: bool) {
         let ended = self.pending.extract_if(|_, pending| {
             let refusable = pending.copies_sent == 0 || (silent && !pending.request.writes);
-            (refusable && now >= pending.request.deadline) || pending.caller.is_closed()
+            now >= pending.request.deadline && (refusable || pending.caller.is_closed())
         });
         for (_, pending) in ended {
             let _ = pending.caller.send(Response::refusal("the shard is not answering"));
