@@ -84,9 +84,7 @@ pub(crate) fn drive(
         let client = Client::new(map.clone());
         let lane = Lane::new(railway.clone(), client, clock, tally.clone(), trains);
         let began = ThreadTime::now();
-        let nap = Duration::from_micros(300);
-        let runtime =
-            runtime().on_thread_park(move || std::thread::sleep(nap)).build().map_err(Error::Runtime)?;
+        let runtime = runtime().build().map_err(Error::Runtime)?;
         let mut record = LocalSet::new().block_on(&runtime, Rc::new(lane).run());
         record.cpu_us = began.elapsed().as_micros() as u64;
         Ok(record)
