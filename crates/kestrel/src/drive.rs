@@ -33,8 +33,8 @@ use pool::Pool;
 
 /// How long after the run a request may take to end before its outcome counts as unknown.
 const DRAIN: Duration = Duration::from_secs(if cfg!(test) { 10 } else { 60 });
-/// Requests a second that one lane sends with time to spare.
-const LANE_REQUESTS_PER_S: usize = 80_000;
+/// Requests a second that keep one lane less than half busy, so that it soon catches up after a hiccup.
+const LANE_REQUESTS_PER_S: usize = 40_000;
 
 /// The run's clock.
 #[derive(Clone, Copy, Debug)]
@@ -101,7 +101,7 @@ pub(crate) fn drive(
     ticking(tell, line, || on_threads(lanes, run_lane)).map(Record::merge)
 }
 
-/// As few lanes as will do, because fewer lanes send fewer and fuller packets.
+/// As few lanes as will do, because each wakes a thousand times a second however little it has to send.
 fn lane_count(railway: &Railway, worker: Worker) -> usize {
     let plan = &railway.plan;
     let requests = match plan.traffic {

@@ -4,18 +4,28 @@
 //! has been used before. The name stands outside the `{tag}`, and so has no say in where a key lives. Only
 //! the archive, which nothing changes, is shared between runs.
 
-use smallvec::SmallVec;
+/// A key or a short value, built without allocating. The longest, a seat's key, has under 50 bytes.
+#[derive(Clone, Debug)]
+pub(crate) struct Name {
+    bytes: [u8; 56],
+    length: usize,
+}
 
-/// A key or a short value, built without allocating.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Name(SmallVec<[u8; 64]>);
+impl Default for Name {
+    fn default() -> Self {
+        Self { bytes: [0; 56], length: 0 }
+    }
+}
 
 impl Name {
+    #[inline]
     pub fn text(mut self, text: &str) -> Self {
-        self.0.extend_from_slice(text.as_bytes());
+        self.bytes[self.length..][..text.len()].copy_from_slice(text.as_bytes());
+        self.length += text.len();
         self
     }
 
+    #[inline]
     pub fn number(self, number: impl itoa::Integer) -> Self {
         self.text(itoa::Buffer::new().format(number))
     }
@@ -27,13 +37,13 @@ impl Name {
 
 impl AsRef<[u8]> for Name {
     fn as_ref(&self) -> &[u8] {
-        &self.0
+        &self.bytes[..self.length]
     }
 }
 
 impl std::fmt::Display for Name {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.0.escape_ascii().fmt(f)
+        self.as_ref().escape_ascii().fmt(f)
     }
 }
 
@@ -45,16 +55,17 @@ pub(crate) const ARCHIVE_MARK: &str = "past:pages";
 /// The keys of one run. Trains and riders are known by the number that is their tag.
 #[derive(Clone, Debug)]
 pub(crate) struct Keys {
-    prefix: String,
+    prefix: Name,
 }
 
 impl Keys {
     pub fn new(run: u32) -> Self {
-        Self { prefix: format!("{run:08x}:") }
+        Self { prefix: Name::default().text(&format!("{run:08x}:")) }
     }
 
+    #[inline]
     fn tagged(&self, kind: &str, tag: u32) -> Name {
-        Name::default().text(&self.prefix).text(kind).text("{").number(tag).text("}")
+        self.prefix.clone().text(kind).text("{").number(tag).text("}")
     }
 
     pub fn fare(&self, train: u32) -> Name {
