@@ -162,21 +162,25 @@ impl Ledger {
                     self.highest = self.highest.max(decision.stamp.counter);
                     let others =
                         proposed.destinations.iter().copied().filter(|&other| other != shard).collect();
-                    self.ended.insert(id, Ended { outcome: Outcome::Decided(decision.clone()), others });
+                    self.end(id, Ended { outcome: Outcome::Decided(decision.clone()), others });
                     deliveries.push(Delivery { id, proposed, decision });
                 }
                 Entry::Abandon(id) => {
                     self.open.remove(&id);
-                    let old = self
-                        .ended
-                        .insert(id, Ended { outcome: Outcome::Refused, others: Destinations::new() });
-                    assert!(old.is_none(), "{id:?} ended twice");
+                    self.end(id, Ended { outcome: Outcome::Refused, others: Destinations::new() });
                 }
                 Entry::Forget { horizons, ended_everywhere, window } => {
                     self.window = window;
                     self.forget(horizons, &ended_everywhere);
                 }
             }
+        }
+    }
+
+    fn end(&mut self, id: TxnId, ended: Ended) {
+        // Its delegate's horizon may have been logged first, and need not be followed by another.
+        if !(ended.others.is_empty() && self.is_released(id)) {
+            assert!(self.ended.insert(id, ended).is_none(), "{id:?} ended twice");
         }
     }
 
