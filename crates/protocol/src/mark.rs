@@ -56,6 +56,8 @@ marks! {
     AbandonedTooOld,
     /// A leader abandoned a transaction on arrival, because it had too much to do.
     AbandonedOverloaded,
+    /// A leader ignored a transaction, because its log had no room even for a refusal.
+    Swamped,
     /// A part arrived that its delegate was already done with.
     LatePartIgnored,
     /// A delegate sent a part again.

@@ -58,7 +58,7 @@ impl Leader {
             parts.cx.send(from, Request::TooOld(id));
         } else {
             // The delegate may have died before it sent this shard's part, and nothing must depend on it.
-            self.abandon(id, Mark::AbandonedUnknown, parts);
+            self.turn_away(id, Mark::AbandonedUnknown, parts);
         }
     }
 
@@ -70,7 +70,16 @@ impl Leader {
         }
     }
 
-    pub(super) fn abandon(&mut self, id: TxnId, why: Mark, parts: &mut Parts) {
+    /// Abandons a transaction that was never proposed here, if the log has room. If not, it is asked about again.
+    pub(super) fn turn_away(&mut self, id: TxnId, why: Mark, parts: &mut Parts) {
+        if parts.group.is_swamped(parts.cx) {
+            parts.cx.mark(Mark::Swamped);
+        } else {
+            self.abandon(id, why, parts);
+        }
+    }
+
+    fn abandon(&mut self, id: TxnId, why: Mark, parts: &mut Parts) {
         parts.cx.mark(why);
         self.log_end(id, &Entry::Abandon(id), None, parts);
         parts.group.hurry();

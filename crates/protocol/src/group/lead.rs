@@ -145,6 +145,14 @@ impl Group {
         self.is_congested(cx) || self.log.bytes_after(self.commit) > cx.settings.limits.backlog_bytes
     }
 
+    /// Whether it is further behind still, so that not even a refusal may be logged.
+    pub fn is_swamped(&self, cx: &Context) -> bool {
+        let backlog_bytes = cx.settings.limits.backlog_bytes;
+        self.log.bytes_after(self.commit) > 2 * backlog_bytes
+            || self.log.bytes_between(self.checkpointed, self.commit)
+                > self.unflushed_limit_bytes(cx) + backlog_bytes
+    }
+
     /// Sends the next round, if it is due.
     pub(super) fn replicate(&mut self, cx: &mut Context) {
         if !matches!(&self.role, Role::Leader(leader) if cx.now_us >= leader.wake_us(cx)) {
