@@ -31,6 +31,8 @@ pub(super) struct Leader {
     /// Who is owed this replica's own ack, if one is due.
     ack_due: Option<Vec<NodeId>>,
     replicas: [Progress; MAX_REPLICAS],
+    /// Since when its own disk or store has kept it from taking work, and the end of the log at the time.
+    congested_since: Option<(u64, Index)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -84,6 +86,7 @@ impl Group {
             urgent_round: 0,
             ack_due: None,
             replicas: [Progress { heard_us: cx.now_us, ..Progress::default() }; MAX_REPLICAS],
+            congested_since: None,
         });
         cx.mark(Mark::Elected);
         cx.report(Event::Elected(self.hard.promised));
@@ -225,7 +228,20 @@ impl Group {
             self.step_down(cx);
         } else if self.saving.hangs(cx) && !self.hand_over(cx) {
             self.step_down(cx);
+        } else if self.is_the_bottleneck(cx) {
+            self.hand_over(cx);
         }
+    }
+
+    /// Whether it leads, and has long been too congested to take work although its followers still take blocks.
+    fn is_the_bottleneck(&mut self, cx: &Context) -> bool {
+        let congested = self.is_congested(cx);
+        let Role::Leader(leader) = &mut self.role else { return false };
+        leader.congested_since =
+            leader.congested_since.or(Some((cx.now_us, leader.sent))).filter(|_| congested);
+        leader.congested_since.is_some_and(|(since_us, tail)| {
+            cx.now_us - since_us > cx.settings.timing.quorum_us && self.commit > tail
+        })
     }
 
     /// Stops leading in favour of the follower that is furthest along. False if there is none to be had.
