@@ -29,7 +29,7 @@ pub(crate) fn settle(world: &mut World, storm: &Storm) -> Verdict {
     // No new request helps it along until it has finished the old ones.
     calm.wait_for(|world| liveness::check_answered(world).and_then(|()| liveness::check_settled(world)))?;
     liveness::check_converged(calm.world)?;
-    calm.commit(vec![(auditor, storm.workload.audit(0..calm.world.settings.slots.shards()))])?;
+    calm.commit(auditor, &storm.workload.audit(0..calm.world.settings.slots.shards()))?;
     // Forgetting takes as long to watch as all the rest of a run.
     if calm.world.dice.percent(15) {
         calm.await_forgetting()?;
@@ -48,18 +48,19 @@ impl Calm<'_> {
         }
     }
 
-    /// Sends each request to its node until it commits.
-    fn commit(&mut self, mut requests: Vec<(NodeId, Transaction)>) -> Verdict {
-        while let Some(&(node, _)) = requests.first() {
-            let in_time = self.world.now_us() < self.deadline_us;
-            ensure!(in_time, Invariant::Liveness, "{node:?} goes on refusing requests");
-            let tickets: Vec<_> =
-                requests.iter().map(|(node, asked)| self.world.submit(*node, asked.clone())).collect();
+    /// Sends a request to `node` until it commits.
+    fn commit(&mut self, node: NodeId, request: &Transaction) -> Verdict {
+        loop {
+            let ticket = self.world.submit(node, request.clone());
             self.wait_for(liveness::check_answered)?;
-            let mut replies = tickets.into_iter().map(|ticket| self.world.reply(ticket?));
-            requests.retain(|_| !matches!(replies.next(), Some(Some(Ok(Answer::Committed(_))))));
+            match ticket.and_then(|ticket| self.world.reply(ticket)) {
+                Some(Ok(Answer::Committed(_))) => return Ok(()),
+                reply => {
+                    let in_time = self.world.now_us() < self.deadline_us;
+                    ensure!(in_time, Invariant::Liveness, "{node:?} goes on answering {reply:?}");
+                }
+            }
         }
-        Ok(())
     }
 
     /// A delegate tells a shard what to forget only when it has dealings with it. So each has some once more.
@@ -69,9 +70,9 @@ impl Calm<'_> {
             let parts = call.transaction.clone().cut(&self.world.settings.slots);
             dealings.entry(call.node).or_default().extend(parts.iter().map(|(shard, _)| shard));
         }
-        let audits =
-            dealings.into_iter().map(|(node, shards)| (node, self.storm.workload.audit(shards.into_iter())));
-        self.commit(audits.collect())?;
+        for (node, shards) in dealings {
+            self.commit(node, &self.storm.workload.audit(shards.into_iter()))?;
+        }
         self.wait_for(memory::check_forgotten)
     }
 }

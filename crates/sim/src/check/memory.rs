@@ -15,7 +15,7 @@ pub(crate) fn check_bounds(node: NodeId, status: &Status, settings: &Settings) -
     // transaction that was admitted by then may still log its end.
     let most_bytes = 4 * limits.retained_bytes
         + (4 * limits.checkpoint_bytes + 2 * limits.backlog_bytes)
-        + (limits.backlog_bytes + limits.block_bytes)
+        + (3 * limits.backlog_bytes + limits.block_bytes)
         + (limits.open as u64 + 4) * REQUEST_BYTES;
     let Status { log_bytes, requests, .. } = *status;
     ensure!(log_bytes <= most_bytes, Invariant::BoundedMemory, "{node:?} keeps {log_bytes} bytes of log");

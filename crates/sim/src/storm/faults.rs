@@ -47,6 +47,8 @@ listed! {
         /// Neither saves nor checkpoints get through.
         FullDisk,
         StallApplier,
+        /// The store saves nothing for a long time.
+        HangStore,
         EarlyCheckpoint,
         ClockJump,
         /// Other links become the slow ones.
@@ -89,6 +91,10 @@ impl Storm {
                 .into_iter()
                 .for_each(|device| world.stall(node, device, for_us)),
             Fault::StallApplier => world.stall(node, Device::Applier, for_us),
+            Fault::HangStore => {
+                world.stall(self.dice.pick(&[node, leader]), Device::Checkpointer, 4 * for_us);
+                self.over_us = self.over_us.max(world.now_us() + 4 * for_us);
+            }
             Fault::EarlyCheckpoint => world.request_checkpoint(node),
             Fault::ClockJump => {
                 let node = self.dice.pick(&[node, leader]);
