@@ -47,7 +47,7 @@ impl Error {
     }
 }
 
-/// Turns a lower layer's error into ours, naming the file.
+/// Turns the system's error into ours, naming the file.
 pub(crate) trait At<T> {
     fn at(self, path: &Path) -> Result<T, Error>;
 }
@@ -61,18 +61,6 @@ impl<T> At<T> for io::Result<T> {
             NotFound => Error::corrupt(path, "it is missing"),
             UnexpectedEof => Error::corrupt(path, "it is cut short"),
             _ => Error::Io { path: path.to_owned(), source },
-        })
-    }
-}
-
-impl<T> At<T> for lsm_tree::Result<T> {
-    fn at(self, path: &Path) -> Result<T, Error> {
-        self.or_else(|error| match error {
-            // `InvalidInput` is a seek to where a damaged trailer points.
-            lsm_tree::Error::Io(source) if source.kind() != io::ErrorKind::InvalidInput => {
-                Err(source).at(path)
-            }
-            other => Err(Error::corrupt(path, format!("{other:?}"))),
         })
     }
 }

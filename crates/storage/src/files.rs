@@ -49,6 +49,28 @@ pub(crate) fn read_sealed<T: DeserializeOwned>(path: &Path) -> Result<T, Error> 
     unseal(&fs::read(path).at(path)?).ok_or_else(|| Error::corrupt(path, "its checksum is wrong"))
 }
 
+/// Opens a file of which no more should be read than is asked for.
+pub(crate) fn open_for_random_reads(path: &Path) -> Result<File, Error> {
+    let file = File::open(path).at(path)?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random).map_err(io::Error::from).at(path)?;
+    Ok(file)
+}
+
+/// Fills `bytes` if the system has them in memory. Returns false if not, or if it cannot tell.
+#[cfg(target_os = "linux")]
+pub(crate) fn read_if_cached(file: &File, bytes: &mut [u8], offset: u64) -> bool {
+    use rustix::io::{ReadWriteFlags, preadv2};
+    let wanted = bytes.len();
+    preadv2(file, &mut [io::IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
+}
+
+/// Only Linux can tell whether a read would wait.
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn read_if_cached(_file: &File, _bytes: &mut [u8], _offset: u64) -> bool {
+    false
+}
+
 /// The path of a numbered file.
 pub(crate) fn numbered(folder: &Path, number: u64, extension: &str) -> PathBuf {
     folder.join(format!("{number:08}.{extension}"))

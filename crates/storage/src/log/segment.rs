@@ -15,7 +15,7 @@ pub(super) const PAGE_BYTES: usize = 4096;
 const MAX_KEPT_BUFFER_BYTES: usize = 4 << 20;
 
 #[cfg(target_os = "linux")]
-const DIRECT: Option<i32> = Some(libc::O_DIRECT | libc::O_DSYNC);
+const DIRECT: Option<i32> = Some(rustix::fs::OFlags::DIRECT.union(rustix::fs::OFlags::DSYNC).bits() as i32);
 #[cfg(not(target_os = "linux"))]
 const DIRECT: Option<i32> = None;
 

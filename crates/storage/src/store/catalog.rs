@@ -171,15 +171,15 @@ impl Catalog {
     fn publish(&self, layout: Layout) -> Result<(), Error> {
         let saved = layout.save(&self.folder);
         match saved {
-            Ok(()) => self.layout().tables().for_each(|table| table.set_listed(false)),
+            Ok(()) => self.layout().tables().for_each(|table| table.file.set_listed(false)),
             Err(Error::DiskFull { .. }) => return saved,
             // The disk may hold either layout, so the tables of both must stay.
             Err(_) => self.stop(),
         }
-        layout.tables().for_each(|table| table.set_listed(true));
+        layout.tables().for_each(|table| table.file.set_listed(true));
         saved?;
         let old = mem::replace(&mut *self.layout.write(), Arc::new(layout));
-        // Frees filters, which readers should not wait for.
+        // Frees locators, which readers should not wait for.
         drop(old);
         Ok(())
     }

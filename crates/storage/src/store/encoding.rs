@@ -2,33 +2,52 @@
 
 use std::path::Path;
 
-use skein_data::{Key, Record, slot_of};
-use smallvec::SmallVec;
+use serde::{Deserialize, Serialize};
+use skein_data::{Record, slot_of};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Error;
 
 /// Stands for "no record", in memory and on disk. No record's encoding is empty.
 pub(super) const ABSENT: &[u8] = &[];
 
-/// A key as tables sort it: by slot, so that a slot can be scanned or moved, and then by name. Each space
-/// has runs of its own.
-pub(super) fn table_key(slot: u16, name: &[u8]) -> SmallVec<[u8; 128]> {
-    let mut bytes = SmallVec::from_slice(&slot.to_be_bytes());
-    bytes.extend_from_slice(name);
-    bytes
-}
+/// Tests keep so few bits of a name's hash that different keys often share a place.
+const PLACE_HASH_BITS: u32 = if cfg!(test) { 1 } else { 48 };
 
-/// A key, ready to be looked for in many tables.
-pub(super) struct Probe {
-    pub key: SmallVec<[u8; 128]>,
-    pub filter_hash: u64,
-}
+/// Where a key sorts: by its slot, so that a slot can be scanned or moved, and then by a hash of its name.
+/// Places compare in one instruction, and are the same on every replica, so one can serve as the cursor of a
+/// scan. Keys that share a place sort by name.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Place(u64);
 
-impl Probe {
-    pub fn new(key: &Key) -> Self {
-        let key = table_key(slot_of(&key.name), &key.name);
-        Self { filter_hash: lsm_tree::table::filter::standard_bloom::Builder::get_hash(&key), key }
+impl Place {
+    pub fn of(name: &[u8]) -> Self {
+        Self(u64::from(slot_of(name)) << 48 | xxh3_64(name) >> (64 - PLACE_HASH_BITS))
     }
+}
+
+/// The hash by which a table finds a key. It is seeded at random, because clients choose the keys.
+pub(super) fn locator_hash(name: &[u8], seed: u64) -> u64 {
+    xxh3_64_with_seed(name, seed)
+}
+
+/// Appends a row to a block: the two lengths, the name and the value.
+pub(super) fn put_row(name: &[u8], value: &[u8], block: &mut Vec<u8>) {
+    postcard::to_io(&(name.len(), value.len()), &mut *block).expect("lengths can be encoded");
+    block.extend_from_slice(name);
+    block.extend_from_slice(value);
+}
+
+/// Takes the first row's name and value off `rows`.
+pub(super) fn take_row<'a>(rows: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let ((name_bytes, value_bytes), rest) = match **rows {
+        [name @ ..0x80, value @ ..0x80, ..] => ((name.into(), value.into()), &rows[2..]),
+        _ => postcard::take_from_bytes::<(usize, usize)>(rows).ok()?,
+    };
+    let (name, rest) = rest.split_at_checked(name_bytes)?;
+    let (value, rest) = rest.split_at_checked(value_bytes)?;
+    *rows = rest;
+    Some((name, value))
 }
 
 /// Appends a record to `bytes`. The deadline comes first, so that a merge need decode nothing else.

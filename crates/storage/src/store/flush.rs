@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use skein_data::{Space, slot_of};
+use skein_data::Space;
 
 use super::catalog::{Pending, Task};
+use super::encoding::Place;
 use super::layout::SPACES;
 use super::merge::Merge;
 use super::run::{Run, RunWriter};
-use super::{Store, encoding, policy};
+use super::{Store, policy};
 use crate::error::{At, Error};
 
 /// A merge of old runs takes minutes, and must not hold up those of new ones.
@@ -86,15 +87,16 @@ impl Flusher<'_> {
     }
 
     fn write_runs(&self, pending: &Pending) -> Result<Vec<(Space, Run)>, Error> {
-        let rows = pending.rows.iter().flat_map(|rows| rows.iter());
-        let mut rows: Vec<_> = rows.map(|row| (row.space, slot_of(row.name), row.name, row.value)).collect();
-        rows.sort_unstable_by_key(|&(space, slot, name, _)| (space, slot, name));
-        let mut runs = Vec::new();
-        for rows in rows.chunk_by(|a, b| a.0 == b.0) {
-            let space = rows[0].0;
-            let mut writer = RunWriter::new(&self.store.shelf, space);
-            for &(_, slot, name, value) in rows {
-                writer.add(encoding::table_key(slot, name)[..].into(), value.into())?;
+        let mut sorted = SPACES.map(|_| Vec::new());
+        for row in pending.rows.iter().flat_map(|rows| rows.iter()) {
+            sorted[row.space as usize].push((Place::of(row.name), row.name, row.value));
+        }
+        let (seed, mut runs) = (self.store.catalog.layout().seed, Vec::new());
+        for (space, mut rows) in SPACES.into_iter().zip(sorted).filter(|(_, rows)| !rows.is_empty()) {
+            rows.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
+            let mut writer = RunWriter::new(&self.store.shelf, space, seed);
+            for (place, name, value) in rows {
+                writer.add(place, name, value)?;
             }
             writer.finish_table()?;
             runs.push((space, writer.run));
@@ -126,7 +128,7 @@ impl Flusher<'_> {
     }
 
     fn start(&mut self, space: Space, merge: Merge) -> Result<(), Error> {
-        let (id, runs, store) = (merge.id(), merge.run_ids(), self.store.clone());
+        let (id, runs, store) = (merge.id, merge.run_ids.clone(), self.store.clone());
         let thread = thread::Builder::new().name("store-merge".into()).spawn(move || {
             let outcome = merge.run(&store);
             store.catalog.end_merge(id);

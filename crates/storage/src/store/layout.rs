@@ -1,17 +1,19 @@
 //! The layout: which tables make up the store, and which checkpoint they stand for.
 
 use std::collections::HashSet;
+use std::hash::{BuildHasher, RandomState};
+use std::hint::black_box;
 use std::path::Path;
 use std::sync::Arc;
 
-use lsm_tree::Slice;
 use serde::{Deserialize, Serialize};
 use skein_data::{Key, Space};
 use skein_protocol::Checkpoint;
+use smallvec::SmallVec;
 
-use super::encoding::Probe;
+use super::encoding::{self, ABSENT, Place};
 use super::run::Run;
-use super::table::{Facts, Shelf, Table};
+use super::table::{Facts, Patience, Shelf, Table, Unanswered};
 use crate::{Error, files};
 
 const FILE: &str = "layout";
@@ -23,6 +25,8 @@ pub(super) const SPACES: [Space; 2] = [Space::Data, Space::Token];
 #[derive(Clone, Default)]
 pub(super) struct Layout {
     pub checkpoint: Checkpoint,
+    /// Of the locator hash in all its tables.
+    pub seed: u64,
     /// For each space, its runs from the newest to the oldest.
     runs: [Vec<Run>; SPACES.len()],
 }
@@ -31,16 +35,21 @@ pub(super) struct Layout {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Listing {
     checkpoint: Checkpoint,
+    seed: u64,
     runs: [Vec<ListedRun>; SPACES.len()],
 }
 
 #[derive(Serialize, Deserialize)]
 struct ListedRun {
-    merged_up_to: Vec<u8>,
+    first: Place,
     tables: Vec<(u64, Facts)>,
 }
 
 impl Layout {
+    pub fn empty() -> Self {
+        Self { seed: RandomState::new().hash_one(()), ..Self::default() }
+    }
+
     /// Reads the saved layout, opens its tables, and removes all others.
     pub fn load(shelf: &Arc<Shelf>) -> Result<Self, Error> {
         let listing: Listing = files::read_sealed(&shelf.folder().join(FILE))?;
@@ -54,16 +63,18 @@ impl Layout {
     }
 
     pub fn save(&self, folder: &Path) -> Result<(), Error> {
+        // The tables' names must be durable before anything lists them.
+        files::sync_folder(folder)?;
         files::replace(folder, FILE, &files::seal(&self.listing()))
     }
 
     pub fn listing(&self) -> Listing {
         let list = |run: &Run| ListedRun {
-            merged_up_to: run.merged_up_to.to_vec(),
+            first: run.first,
             tables: run.tables.iter().map(|table| (table.file.number, table.facts)).collect(),
         };
         let runs = self.runs.each_ref().map(|runs| runs.iter().map(list).collect());
-        Listing { checkpoint: self.checkpoint.clone(), runs }
+        Listing { checkpoint: self.checkpoint.clone(), seed: self.seed, runs }
     }
 
     /// Gets each listed table from `open`, in the order of [`tables`](Self::tables).
@@ -71,12 +82,12 @@ impl Layout {
         listing: Listing,
         mut open: impl FnMut(u64, Facts) -> Result<Arc<Table>, Error>,
     ) -> Result<Self, Error> {
-        let mut layout = Self { checkpoint: listing.checkpoint, ..Self::default() };
+        let mut layout = Self { checkpoint: listing.checkpoint, seed: listing.seed, ..Self::default() };
         for (runs, listed) in layout.runs.iter_mut().zip(listing.runs) {
-            for ListedRun { merged_up_to, tables } in listed {
+            for ListedRun { first, tables } in listed {
                 let tables = tables.into_iter().map(|(number, facts)| open(number, facts));
                 let run = Run::new(tables.collect::<Result<_, _>>()?);
-                runs.push(Run { merged_up_to: merged_up_to.into(), ..run });
+                runs.push(Run { first, ..run });
             }
         }
         Ok(layout)
@@ -94,19 +105,23 @@ impl Layout {
         self.runs.iter().flatten().flat_map(|run| &run.tables)
     }
 
-    /// The newest thing that any run says about `key`.
-    pub fn get(&self, key: &Key) -> Result<Option<Slice>, Error> {
-        let probe = Probe::new(key);
-        self.candidates(key.space, &probe).find_map(|table| table.get(&probe).transpose()).transpose()
-    }
-
-    /// Whether memory alone shows that no run has `key`.
-    pub fn surely_lacks(&self, key: &Key) -> bool {
-        let probe = Probe::new(key);
-        self.candidates(key.space, &probe).all(|table| table.surely_lacks(&probe))
-    }
-
-    fn candidates(&self, space: Space, probe: &Probe) -> impl Iterator<Item = &Table> {
-        self.runs(space).iter().filter_map(|run| run.table_for(&probe.key))
+    /// Shows `read` the newest thing that any run says about `key`.
+    pub fn get<T>(
+        &self,
+        key: &Key,
+        patience: Patience,
+        mut read: impl FnMut(&[u8]) -> T,
+    ) -> Result<T, Unanswered> {
+        let (place, hash) = (Place::of(&key.name), encoding::locator_hash(&key.name, self.seed));
+        let tables: SmallVec<[_; 32]> =
+            self.runs(key.space).iter().filter_map(|run| run.table_for(place)).collect();
+        // These loads do not depend on each other, so the processor waits for all their cache misses at once.
+        black_box(tables.iter().fold(0, |sum, table| sum ^ table.touch(hash)));
+        for table in tables {
+            if let Some(found) = table.get(&key.name, hash, patience, &mut read)? {
+                return Ok(found);
+            }
+        }
+        Ok(read(ABSENT))
     }
 }

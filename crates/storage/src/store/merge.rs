@@ -5,25 +5,26 @@
 
 use std::ops::Range;
 
-use lsm_tree::merge::Merger;
-use lsm_tree::{InternalValue, Slice};
 use skein_data::Space;
 
 use super::Store;
 use super::catalog::Catalog;
-use super::encoding::{self, ABSENT};
+use super::encoding::{self, ABSENT, Place};
 use super::layout::Layout;
 use super::run::{Run, RunWriter};
-use super::table::fresh_number;
-use crate::error::{At, Error};
+use super::table::{Cursor, fresh_number};
+use crate::Error;
 
 /// How many records pass between two looks at whether the store has stopped.
 const RECORDS_PER_CHECK: usize = 1024;
 
 pub(super) struct Merge {
     /// The id of the output.
-    id: u64,
+    pub id: u64,
+    /// The ids of the inputs and of the output.
+    pub run_ids: Vec<u64>,
     space: Space,
+    seed: u64,
     /// From the newest to the oldest.
     inputs: Vec<Run>,
     /// Whether no older run lies beneath the inputs, in which a dropped key could show through.
@@ -34,71 +35,50 @@ pub(super) struct Merge {
 
 impl Merge {
     pub fn new(layout: &Layout, space: Space, chosen: Range<usize>) -> Self {
+        let (id, runs) = (fresh_number(), layout.runs(space));
         Self {
-            id: fresh_number(),
+            id,
+            run_ids: runs[chosen.clone()].iter().map(|run| run.id).chain([id]).collect(),
             space,
-            reaches_bottom: chosen.end == layout.runs(space).len(),
-            inputs: layout.runs(space)[chosen].to_vec(),
+            seed: layout.seed,
+            reaches_bottom: chosen.end == runs.len(),
+            inputs: runs[chosen].to_vec(),
             floor_ms: if space == Space::Token { layout.checkpoint.token_floor_ms } else { 0 },
         }
     }
 
-    pub fn id(&self) -> u64 {
-        self.id
-    }
-
-    /// The ids of the inputs and of the output.
-    pub fn run_ids(&self) -> Vec<u64> {
-        self.inputs.iter().map(|run| run.id).chain([self.id()]).collect()
-    }
-
     /// Runs to the end, unless the store stops or is replaced first.
     pub fn run(mut self, store: &Store) -> Result<(), Error> {
-        let (ids, Store { catalog, shelf, .. }) = (self.run_ids(), store);
-        let mut output = RunWriter::new(shelf, self.space);
-        // The scans own the inputs from here on, and let go of each table once they are past it.
-        let scans = self.inputs.drain(..).rev().zip(0..).map(|(run, rank)| scan(run, rank)).collect();
-        let mut last_key = Slice::empty();
-        for (count, item) in Merger::new(scans).enumerate() {
-            if count % RECORDS_PER_CHECK == 0 && catalog.stopped() {
-                return Ok(());
-            }
-            let InternalValue { key, mut value } = item.at(shelf.folder())?;
-            if key.user_key == last_key {
-                continue;
-            }
-            last_key = key.user_key.clone();
-            if self.floor_ms > 0 && encoding::deadline_ms(&value) < self.floor_ms {
-                value = ABSENT.into();
-            }
-            if value == ABSENT && self.reaches_bottom {
-                continue;
-            }
-            if output.add(key.user_key, value)?
-                && !self.commit(catalog, &ids, &output.run, Some(&last_key))?
+        let Store { catalog, shelf, .. } = store;
+        let mut cursors = Cursors::new(std::mem::take(&mut self.inputs))?;
+        let mut output = RunWriter::new(shelf, self.space, self.seed);
+        for count in 0.. {
+            let Some(at) = cursors.least() else { break };
+            let row = &cursors.0[at];
+            let dead = self.floor_ms > 0 && encoding::deadline_ms(row.value()) < self.floor_ms;
+            let value = if dead { ABSENT } else { row.value() };
+            let needed = value != ABSENT || !self.reaches_bottom;
+            let finished_table = needed && output.add(row.place, row.name(), value)?;
+            if finished_table && !self.commit(catalog, &output.run, Some(row.place))?
+                || count % RECORDS_PER_CHECK == 0 && catalog.stopped()
             {
                 return Ok(());
             }
+            cursors.pass(at)?;
         }
         output.finish_table()?;
-        self.commit(catalog, &ids, &output.run, None).map(drop)
+        self.commit(catalog, &output.run, None).map(drop)
     }
 
-    /// Puts the output in the place of the inputs, for the keys `up_to` one or else for all. Returns false if
-    /// the inputs are gone, because a snapshot has been installed.
-    fn commit(
-        &self,
-        catalog: &Catalog,
-        ids: &[u64],
-        output: &Run,
-        up_to: Option<&Slice>,
-    ) -> Result<bool, Error> {
+    /// Puts the output in the place of the inputs, for the keys `before` a place or else for all. Returns
+    /// false if the inputs are gone, because a snapshot has been installed.
+    fn commit(&self, catalog: &Catalog, output: &Run, before: Option<Place>) -> Result<bool, Error> {
         catalog.commit_edit(|layout| {
             let runs = layout.runs_mut(self.space);
-            let Some(at) = runs.iter().position(|run| ids.contains(&run.id)) else { return false };
-            for run in runs.iter_mut().filter(|run| ids.contains(&run.id)) {
-                match up_to {
-                    Some(key) if run.id != self.id() => run.cut(key),
+            let Some(at) = runs.iter().position(|run| self.run_ids.contains(&run.id)) else { return false };
+            for run in runs.iter_mut().filter(|run| self.run_ids.contains(&run.id)) {
+                match before {
+                    Some(place) if run.id != self.id => run.cut(place),
                     _ => run.tables.clear(),
                 }
             }
@@ -109,15 +89,39 @@ impl Merge {
     }
 }
 
-/// A run's records in order. Of two with the same key, the merger yields the one of higher `rank` first.
-fn scan(run: Run, rank: u64) -> impl Iterator<Item = lsm_tree::Result<InternalValue>> {
-    let Run { tables, merged_up_to, .. } = run;
-    let items = tables.into_iter().flat_map(move |table| {
-        let (scanner, error) = match table.scan(rank) {
-            Ok(scanner) => (Some(scanner), None),
-            Err(error) => (None, Some(Err(error))),
-        };
-        scanner.into_iter().flatten().chain(error)
-    });
-    items.skip_while(move |item| item.as_ref().is_ok_and(|item| item.key.user_key <= merged_up_to))
+/// A cursor for each input that has rows left, from the newest to the oldest. They are too few for a heap.
+struct Cursors(Vec<Cursor>);
+
+impl Cursors {
+    fn new(runs: Vec<Run>) -> Result<Self, Error> {
+        let mut cursors = Vec::new();
+        for Run { tables, first, .. } in runs {
+            let mut cursor = Cursor::new(tables);
+            while cursor.advance()? {
+                if cursor.place >= first {
+                    cursors.push(cursor);
+                    break;
+                }
+            }
+        }
+        Ok(Self(cursors))
+    }
+
+    /// The newest of those that stand at the least key.
+    fn least(&self) -> Option<usize> {
+        let place = self.0.iter().map(|cursor| cursor.place).min()?;
+        (0..self.0.len()).filter(|&at| self.0[at].place == place).min_by_key(|&at| self.0[at].name())
+    }
+
+    /// Moves every cursor past the key at which the one that [`least`](Self::least) chose stands.
+    fn pass(&mut self, least: usize) -> Result<(), Error> {
+        for at in (least..self.0.len()).rev() {
+            let (cursor, chosen) = (&self.0[at], &self.0[least]);
+            let same_key = at == least || cursor.place == chosen.place && cursor.name() == chosen.name();
+            if same_key && !self.0[at].advance()? {
+                self.0.remove(at);
+            }
+        }
+        Ok(())
+    }
 }

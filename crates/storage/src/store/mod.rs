@@ -5,8 +5,7 @@
 //!  get   ──▶ active rows, frozen rows, cached rows, then each run from the newest to the oldest
 //! ```
 //!
-//! A *table* is an immutable sorted file with its own index, Bloom filter and checksums; tables and their
-//! block cache are the `lsm-tree` crate's. A *run* is a sequence of tables that do not overlap. The *layout*
+//! A [`table`] is an immutable file of rows. A *run* is a sequence of tables that do not overlap. The *layout*
 //! lists the runs and the checkpoint that they add up to. It is the only thing that is ever replaced, so a
 //! checkpoint, a merge and the arrival of a snapshot are all atomic in the same way, and a reader never
 //! waits for any of them.
@@ -36,11 +35,11 @@ use self::catalog::{Catalog, Listener};
 use self::layout::Layout;
 use self::memory::Memory;
 pub use self::snapshot::Staged;
-use self::table::Shelf;
+use self::table::{Patience, Shelf, Unanswered};
 use crate::error::{At, Error};
 
-/// The part of the memory budget, as a divisor, that goes to cached rows. They serve repeated lookups;
-/// for the rest, blocks hold more records in a byte.
+/// The part of the memory budget, as a divisor, that goes to cached rows. The rest is for the
+/// tables' locators. Their blocks are cached by the operating system.
 const ROW_CACHE_SHARE: u64 = 16;
 
 /// What the readers, the writer and the background threads share.
@@ -52,7 +51,7 @@ struct Store {
 
 /// Makes an empty store in an empty folder.
 pub(crate) fn create(folder: &Path) -> Result<(), Error> {
-    Layout::default().save(folder)
+    Layout::empty().save(folder)
 }
 
 /// Opens the store in `folder` at its last checkpoint.
@@ -87,32 +86,37 @@ impl Reader {
     ///
     /// A token from before a durable checkpoint's floor may or may not still be found.
     pub fn get(&self, key: &Key) -> Result<Option<Record>, Error> {
-        let Store { memory, catalog, shelf } = &*self.store;
-        let decode = |value: &[u8]| encoding::decode_record(value, shelf.folder());
-        let miss = match memory.get(key, decode) {
-            Ok(found) => return found,
-            Err(miss) => miss,
-        };
-        let value = catalog.layout().get(key)?;
-        let value = value.as_deref().unwrap_or(encoding::ABSENT);
-        memory.fill(miss, value);
-        decode(value)
+        match self
+            .look(key, Patience::Wait, |value| encoding::decode_record(value, self.store.shelf.folder()))
+        {
+            Ok(found) => found,
+            Err(Unanswered::Failed(error)) => Err(error),
+            Err(Unanswered::WouldWait) => unreachable!("the lookup was told to wait"),
+        }
     }
 
-    /// Whether [`get`](Self::get) would answer without touching a file. It is a hint: a `get` usually makes
-    /// it true for a while, but not for a value that is too large to cache.
+    /// Whether [`get`](Self::get) would answer without waiting for the disk.
+    ///
+    /// It finds out by fetching the record, unless that would wait, so the `get` that follows is nearly free.
+    /// It is a hint: where the system cannot tell what it has cached, a large value stays `false` for good.
     pub fn cached(&self, key: &Key) -> bool {
-        let Err(miss) = self.store.memory.get(key, |_| ()) else { return true };
-        let absent = self.store.catalog.layout().surely_lacks(key);
-        if absent {
-            self.store.memory.fill(miss, encoding::ABSENT);
-        }
-        absent
+        self.look(key, Patience::GiveUp, |_| ()).is_ok()
     }
 
     /// The size of the store's tables.
     pub fn disk_bytes(&self) -> u64 {
         self.store.catalog.layout().tables().map(|table| table.bytes()).sum()
+    }
+
+    fn look<T>(&self, key: &Key, patience: Patience, read: impl Fn(&[u8]) -> T) -> Result<T, Unanswered> {
+        let Store { memory, catalog, .. } = &*self.store;
+        // In this order: a flush shows its runs before it lets go of its rows.
+        memory.get(key, &read).or_else(|miss| {
+            catalog.layout().get(key, patience, |value| {
+                memory.fill(&miss, value);
+                read(value)
+            })
+        })
     }
 }
 

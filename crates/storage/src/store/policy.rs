@@ -2,7 +2,7 @@
 //!
 //! Keys are scattered over slots, so every flush overlaps all of the store, and keeping it in a few sorted
 //! levels would rewrite each record ten times or more. The disk is shared with the log, whereas one more run
-//! costs a read only one more look at a Bloom filter. So runs are merged by *tiers*: a run is rewritten only
+//! costs a read only one more cache line. So runs are merged by *tiers*: a run is rewritten only
 //! when several times its size has gathered on top of it.
 
 use std::ops::Range;

@@ -93,7 +93,6 @@ impl Reader {
             }
             Table::open(table, facts)
         })?;
-        files::sync_folder(shelf.folder())?;
         Ok(Staged { layout, shelf })
     }
 }

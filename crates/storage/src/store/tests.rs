@@ -30,12 +30,10 @@ struct Rig {
     folder: TempDir,
 }
 
+/// Keys share slots, and the two spaces share names.
 fn key(number: u16) -> Key {
-    if number.is_multiple_of(3) {
-        Key::token(format!("k{}", number + 1))
-    } else {
-        Key::data(format!("k{number}"))
-    }
+    let name = format!("{{{}}}{}", number / 2 % 30, number / 2);
+    if number.is_multiple_of(2) { Key::token(name) } else { Key::data(name) }
 }
 
 fn record(stamp: u64, size: usize) -> Record {
@@ -216,7 +214,7 @@ fn a_merge_that_stops_midway_revives_no_deleted_key() {
         for number in 0..KEYS {
             rig.write(
                 key(number),
-                (!(number + round / 8).is_multiple_of(2)).then(|| record(round.into(), 300)),
+                (number / 2 + round / 8).is_multiple_of(2).then(|| record(round.into(), 300)),
             );
         }
         rig.checkpoint(0);

@@ -1,0 +1,128 @@
+//! Writes one table.
+
+use std::fs::File;
+use std::io::Write;
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use super::{Facts, Table, TableFile, block_checksum, locator};
+use crate::error::{At, Error};
+use crate::files::BURST_BYTES;
+use crate::store::encoding::{self, Place};
+
+/// A block ends with the row that takes it past this.
+const BLOCK_BYTES: usize = 1 << 10;
+/// The locator numbers blocks with 16 bits.
+const MAX_BLOCKS: usize = 1 << 16;
+/// Bounds the memory that building takes.
+const MAX_ROWS: usize = 1 << 20;
+/// Tests use tiny tables, so that runs of many are common.
+const TABLE_BYTES: usize = if cfg!(test) { 4 << 10 } else { 128 << 20 };
+
+pub(in crate::store) struct Builder {
+    handle: File,
+    file: TableFile,
+    /// What has not been written yet, and how much came before it.
+    buffer: Vec<u8>,
+    written_bytes: usize,
+    hasher: Xxh3Default,
+    /// Where in `buffer` the current block begins.
+    block_start: usize,
+    ends: Vec<u32>,
+    /// Each row's locator hash and block.
+    keys: Vec<(u64, u16)>,
+    deaths_ms: Vec<u64>,
+    pub last: Place,
+}
+
+impl Builder {
+    pub fn new(file: TableFile) -> Result<Self, Error> {
+        Ok(Self {
+            handle: File::create_new(&file.path).at(&file.path)?,
+            file,
+            buffer: Vec::new(),
+            written_bytes: 0,
+            hasher: Xxh3Default::new(),
+            block_start: 0,
+            ends: Vec::new(),
+            keys: Vec::new(),
+            deaths_ms: Vec::new(),
+            last: Place::default(),
+        })
+    }
+
+    /// Whether it is time for another table. More rows can still be added.
+    pub fn is_full(&self) -> bool {
+        self.ends.len() + 1 >= MAX_BLOCKS
+            || self.keys.len() >= MAX_ROWS
+            || self.written_bytes + self.buffer.len() >= TABLE_BYTES
+    }
+
+    pub fn add(&mut self, place: Place, hash: u64, name: &[u8], value: &[u8]) -> Result<(), Error> {
+        assert!(place >= self.last, "rows come in order");
+        self.last = place;
+        self.keys.push((hash, self.ends.len() as u16));
+        encoding::put_row(name, value, &mut self.buffer);
+        if self.buffer.len() - self.block_start >= BLOCK_BYTES && self.ends.len() + 1 < MAX_BLOCKS {
+            self.end_block();
+            self.write_if_due()?;
+        }
+        Ok(())
+    }
+
+    /// Notes that the last row will be dead once the token floor is past this time.
+    pub fn dies_at(&mut self, time_ms: u64) {
+        self.deaths_ms.push(time_ms);
+    }
+
+    /// Makes the file's contents durable, though not yet its name.
+    pub fn finish(mut self) -> Result<Arc<Table>, Error> {
+        let full = self.is_full();
+        if self.buffer.len() > self.block_start {
+            self.end_block();
+        }
+        let buckets = locator::build(&self.keys);
+        for bucket in &buckets {
+            self.buffer.extend_from_slice(&bucket.0);
+            self.write_if_due()?;
+        }
+        let ends: Vec<_> = self.ends.iter().flat_map(|end| end.to_le_bytes()).collect();
+        self.buffer.extend_from_slice(&ends);
+        self.write()?;
+        let facts = Facts {
+            bytes: self.written_bytes as u64,
+            checksum: self.hasher.digest128(),
+            last: self.last,
+            half_dead_ms: match self.deaths_ms.len() {
+                0 => u64::MAX,
+                count => *self.deaths_ms.select_nth_unstable(count / 2).1,
+            },
+            full,
+            blocks: self.ends.len() as u32,
+            buckets: buckets.len() as u32,
+            ends_checksum: xxh3_64(&ends),
+        };
+        Table::open(self.file, facts)
+    }
+
+    fn end_block(&mut self) {
+        let checksum = block_checksum(self.ends.len(), &self.buffer[self.block_start..]);
+        self.buffer.extend_from_slice(&checksum);
+        self.block_start = self.buffer.len();
+        self.ends.push(u32::try_from(self.written_bytes + self.block_start).expect("a table is below 4 GiB"));
+    }
+
+    fn write_if_due(&mut self) -> Result<(), Error> {
+        if self.buffer.len() >= BURST_BYTES { self.write() } else { Ok(()) }
+    }
+
+    fn write(&mut self) -> Result<(), Error> {
+        self.hasher.update(&self.buffer);
+        self.handle.write_all(&self.buffer).and_then(|()| self.handle.sync_data()).at(&self.file.path)?;
+        self.written_bytes += self.buffer.len();
+        self.buffer.clear();
+        self.block_start = 0;
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! Reads tables from end to end.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use super::Table;
+use crate::error::{At, Error};
+use crate::store::encoding::{self, Place};
+
+const CHUNK_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
+
+/// Stands at one row of a sequence of tables, and lets go of each table once it is past it.
+pub(in crate::store) struct Cursor {
+    tables: VecDeque<Arc<Table>>,
+    /// The first table's next block.
+    next_block: usize,
+    /// Whole blocks, and where they lie in the file.
+    chunk: Vec<u8>,
+    chunk_span: Range<usize>,
+    /// In `chunk`: the current row, and the rest of its block.
+    name: Range<usize>,
+    value: Range<usize>,
+    rest: Range<usize>,
+    pub place: Place,
+}
+
+impl Cursor {
+    /// A cursor before the first row.
+    pub fn new(tables: Vec<Arc<Table>>) -> Self {
+        Self {
+            tables: tables.into(),
+            next_block: 0,
+            chunk: Vec::new(),
+            chunk_span: 0..0,
+            name: 0..0,
+            value: 0..0,
+            rest: 0..0,
+            place: Place::default(),
+        }
+    }
+
+    pub fn name(&self) -> &[u8] {
+        &self.chunk[self.name.clone()]
+    }
+
+    pub fn value(&self) -> &[u8] {
+        &self.chunk[self.value.clone()]
+    }
+
+    /// Moves to the next row. Returns false if there is none.
+    pub fn advance(&mut self) -> Result<bool, Error> {
+        if self.rest.is_empty() && !self.enter_next_block()? {
+            return Ok(false);
+        }
+        let mut rest = &self.chunk[self.rest.clone()];
+        let (name, value) = encoding::take_row(&mut rest)
+            .ok_or_else(|| Error::corrupt(&self.tables[0].file.path, "a row makes no sense"))?;
+        self.place = Place::of(name);
+        // A row ends with its name and then its value.
+        self.rest.start = self.rest.end - rest.len();
+        self.value = self.rest.start - value.len()..self.rest.start;
+        self.name = self.value.start - name.len()..self.value.start;
+        Ok(true)
+    }
+
+    fn enter_next_block(&mut self) -> Result<bool, Error> {
+        if self.tables.front().is_some_and(|table| self.next_block == table.ends.len()) {
+            self.tables.pop_front();
+            (self.next_block, self.chunk_span) = (0, 0..0);
+        }
+        let Some(table) = self.tables.front() else { return Ok(false) };
+        let span = table.span(self.next_block);
+        if span.end > self.chunk_span.end {
+            let past = table.ends.partition_point(|&end| end as usize <= span.end + CHUNK_BYTES);
+            self.chunk_span = span.start..table.ends[past - 1] as usize;
+            self.chunk.resize(self.chunk_span.len(), 0);
+            table.handle.read_exact_at(&mut self.chunk, span.start as u64).at(&table.file.path)?;
+        }
+        let start = span.start - self.chunk_span.start;
+        let rows = table.checked_rows(self.next_block, &self.chunk[start..start + span.len()])?;
+        self.rest = start..start + rows.len();
+        self.next_block += 1;
+        Ok(true)
+    }
+}

@@ -1,0 +1,216 @@
+//! Tables: immutable files of rows, made to be asked for one key at a time.
+//!
+//! ```text
+//! block | block | ... | the locator's buckets | where each block ends
+//! block = rows in the order of their places | checksum
+//! ```
+//!
+//! On a busy server a lookup's cost is its cache misses. A Bloom filter, an index and a block cache take
+//! dozens between them. Here one cache line of the [`locator`] says whether the table has the key, and in
+//! which block; and one small read fetches that block, from the operating system's cache if it is there.
+
+mod builder;
+mod cursor;
+mod locator;
+mod shelf;
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+pub(super) use self::builder::Builder;
+pub(super) use self::cursor::Cursor;
+use self::locator::{BUCKET_BYTES, Bucket};
+pub(super) use self::shelf::{Shelf, TableFile, fresh_number};
+use super::encoding::{self, Place};
+use crate::error::{At, Error};
+use crate::files::{self, BURST_BYTES};
+
+/// What the layout records about a table.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Facts {
+    pub bytes: u64,
+    /// XXH3 of the whole file.
+    pub checksum: u128,
+    /// The place of its last row.
+    pub last: Place,
+    /// Once the token floor is past this, half of its records are dead.
+    pub half_dead_ms: u64,
+    /// Whether it was ended for its size, and so belongs to a large run.
+    full: bool,
+    blocks: u32,
+    buckets: u32,
+    ends_checksum: u64,
+}
+
+/// Whether a lookup may wait for the disk.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Patience {
+    Wait,
+    GiveUp,
+}
+
+/// Why a lookup has no answer.
+pub(super) enum Unanswered {
+    WouldWait,
+    Failed(Error),
+}
+
+impl From<Error> for Unanswered {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// An open table.
+pub(super) struct Table {
+    /// The locator, or nothing if the memory budget had no room for it and it is read from the file.
+    buckets: Box<[Bucket]>,
+    /// Where each block ends.
+    ends: Box<[u32]>,
+    pub facts: Facts,
+    /// Declared before `file`, and so closed before the file is removed.
+    handle: File,
+    pub file: TableFile,
+}
+
+impl Table {
+    pub fn open(mut file: TableFile, facts: Facts) -> Result<Arc<Self>, Error> {
+        let path = &file.path;
+        let handle = files::open_for_random_reads(path)?;
+        let mut ends = vec![0; facts.blocks as usize * 4];
+        if handle.metadata().at(path)?.len() != facts.bytes || facts.bytes < ends.len() as u64 {
+            return Err(Error::corrupt(path, "its size is wrong"));
+        }
+        let offset = facts.bytes - ends.len() as u64;
+        handle.read_exact_at(&mut ends, offset).at(path)?;
+        if xxh3_64(&ends) != facts.ends_checksum {
+            return Err(Error::corrupt(path, "its list of blocks fails its checksum"));
+        }
+        let ends = ends.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
+        let in_memory = file.reserve(u64::from(facts.buckets) * BUCKET_BYTES as u64, facts.full);
+        let mut table = Self { buckets: Box::default(), ends, facts, handle, file };
+        if in_memory {
+            table.buckets = table.read_buckets()?;
+        }
+        Ok(Arc::new(table))
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.facts.bytes
+    }
+
+    /// Loads the cache lines that a lookup of `hash` is likely to need.
+    pub fn touch(&self, hash: u64) -> u8 {
+        let home = locator::home(hash, self.facts.buckets) as usize;
+        self.buckets.get(home..home + 2).map_or(0, |buckets| buckets[0].0[0] ^ buckets[1].0[0])
+    }
+
+    /// Shows `read` the value under `name`, whose locator hash is `hash`, if the table has one.
+    pub fn get<T>(
+        &self,
+        name: &[u8],
+        hash: u64,
+        patience: Patience,
+        read: &mut impl FnMut(&[u8]) -> T,
+    ) -> Result<Option<T>, Unanswered> {
+        for number in locator::path(hash, self.facts.buckets) {
+            let fetched;
+            let bucket = match self.buckets.get(number as usize) {
+                Some(bucket) => bucket,
+                None => {
+                    fetched = self.fetch_bucket(number, patience)?;
+                    &fetched
+                }
+            };
+            for block in bucket.blocks_for(hash) {
+                if let Some(found) = self.search(block.into(), name, patience, read)? {
+                    return Ok(Some(found));
+                }
+            }
+            if !bucket.is_full() {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    fn search<T>(
+        &self,
+        block: usize,
+        name: &[u8],
+        patience: Patience,
+        read: &mut impl FnMut(&[u8]) -> T,
+    ) -> Result<Option<T>, Unanswered> {
+        let span = self.span(block);
+        let mut bytes = SmallVec::<[u8; 2048]>::from_elem(0, span.len());
+        self.read(&mut bytes, span.start as u64, patience)?;
+        let mut rows = self.checked_rows(block, &bytes)?;
+        while let Some((row_name, value)) = encoding::take_row(&mut rows) {
+            if row_name == name {
+                return Ok(Some(read(value)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn span(&self, block: usize) -> Range<usize> {
+        block.checked_sub(1).map_or(0, |before| self.ends[before] as usize)..self.ends[block] as usize
+    }
+
+    /// The rows of the block numbered `block`, given its bytes.
+    fn checked_rows<'a>(&self, block: usize, bytes: &'a [u8]) -> Result<&'a [u8], Error> {
+        match bytes.split_last_chunk() {
+            Some((rows, checksum)) if *checksum == block_checksum(block, rows) => Ok(rows),
+            _ => Err(Error::corrupt(&self.file.path, format!("block {block} fails its checksum"))),
+        }
+    }
+
+    fn read(&self, bytes: &mut [u8], offset: u64, patience: Patience) -> Result<(), Unanswered> {
+        match patience {
+            Patience::Wait => Ok(self.handle.read_exact_at(bytes, offset).at(&self.file.path)?),
+            Patience::GiveUp if files::read_if_cached(&self.handle, bytes, offset) => Ok(()),
+            Patience::GiveUp => Err(Unanswered::WouldWait),
+        }
+    }
+
+    fn bucket_offset(&self, number: u32) -> u64 {
+        u64::from(self.ends.last().copied().unwrap_or(0)) + u64::from(number) * BUCKET_BYTES as u64
+    }
+
+    fn checked_bucket(&self, number: u32, bytes: [u8; BUCKET_BYTES]) -> Result<Bucket, Error> {
+        Bucket::unseal(number, bytes)
+            .ok_or_else(|| Error::corrupt(&self.file.path, format!("bucket {number} fails its checksum")))
+    }
+
+    fn fetch_bucket(&self, number: u32, patience: Patience) -> Result<Bucket, Unanswered> {
+        let mut bytes = [0; BUCKET_BYTES];
+        self.read(&mut bytes, self.bucket_offset(number), patience)?;
+        Ok(self.checked_bucket(number, bytes)?)
+    }
+
+    fn read_buckets(&self) -> Result<Box<[Bucket]>, Error> {
+        let count = self.facts.buckets as usize;
+        let mut buckets = Vec::with_capacity(count);
+        let mut chunk = vec![[0; BUCKET_BYTES]; count.min(BURST_BYTES / BUCKET_BYTES)];
+        while buckets.len() < count {
+            chunk.truncate(count - buckets.len());
+            let offset = self.bucket_offset(buckets.len() as u32);
+            self.handle.read_exact_at(chunk.as_flattened_mut(), offset).at(&self.file.path)?;
+            for bytes in &chunk {
+                buckets.push(self.checked_bucket(buckets.len() as u32, *bytes)?);
+            }
+        }
+        Ok(buckets.into())
+    }
+}
+
+/// Includes the block's number, so that a sound block in the wrong place fails too.
+fn block_checksum(block: usize, rows: &[u8]) -> [u8; 8] {
+    (xxh3_64(rows) ^ xxh3_64_with_seed(&[], block as u64)).to_le_bytes()
+}

@@ -1,0 +1,97 @@
+//! The lives of table files.
+//!
+//! A file is removed when the last handle on it goes, unless the saved layout lists it. That one rule cleans
+//! up after merges, failed flushes and broken transfers, and lets a snapshot keep reading tables that have
+//! been merged away.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use crate::error::{At, Error};
+use crate::files;
+
+/// Shared by all stores in the process, so that a handle that outlives its store cannot remove a file of
+/// the store that is opened after it.
+static NEXT_NUMBER: AtomicU64 = AtomicU64::new(1);
+
+/// A number that no table or run has had since the store was opened.
+pub(in crate::store) fn fresh_number() -> u64 {
+    NEXT_NUMBER.fetch_add(1, Relaxed)
+}
+
+/// The folder of tables, and the memory that their locators share.
+pub(in crate::store) struct Shelf {
+    folder: PathBuf,
+    reserved_bytes: AtomicU64,
+    memory_bytes: u64,
+    /// Removing a file can take long, and the last handle may be the event loop's. The queue is bounded by
+    /// the number of files.
+    reaper: mpsc::Sender<PathBuf>,
+}
+
+impl Shelf {
+    pub fn new(folder: &Path, memory_bytes: u64) -> Result<Arc<Self>, Error> {
+        let (reaper, doomed) = mpsc::channel::<PathBuf>();
+        let reap = move || doomed.iter().for_each(|path| files::remove(&path));
+        thread::Builder::new().name("store-reap".into()).spawn(reap).at(folder)?;
+        Ok(Arc::new(Self { folder: folder.to_owned(), reserved_bytes: 0.into(), memory_bytes, reaper }))
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// A name for a file that is about to be written.
+    pub fn new_file(self: &Arc<Self>) -> TableFile {
+        self.file(fresh_number(), false)
+    }
+
+    /// A file that the saved layout lists.
+    pub fn listed_file(self: &Arc<Self>, number: u64) -> TableFile {
+        NEXT_NUMBER.fetch_max(number + 1, Relaxed);
+        self.file(number, true)
+    }
+
+    fn file(self: &Arc<Self>, number: u64, listed: bool) -> TableFile {
+        let path = files::numbered(&self.folder, number, "table");
+        TableFile { shelf: self.clone(), number, path, listed: listed.into(), reserved_bytes: 0 }
+    }
+}
+
+/// Owns a file, finished or not.
+pub(in crate::store) struct TableFile {
+    shelf: Arc<Shelf>,
+    pub number: u64,
+    pub path: PathBuf,
+    listed: AtomicBool,
+    reserved_bytes: u64,
+}
+
+impl TableFile {
+    pub fn set_listed(&self, listed: bool) {
+        self.listed.store(listed, Relaxed);
+    }
+
+    /// Asks for memory in which to hold the table's locator. Every lookup visits every run, so a byte saves
+    /// the most reads in a small run, and a quarter of the budget is kept for those.
+    pub(super) fn reserve(&mut self, bytes: u64, in_large_run: bool) -> bool {
+        let limit = if in_large_run { self.shelf.memory_bytes / 4 * 3 } else { self.shelf.memory_bytes };
+        let within_limit = |reserved: u64| Some(reserved + bytes).filter(|&sum| sum <= limit);
+        let granted = self.shelf.reserved_bytes.fetch_update(Relaxed, Relaxed, within_limit).is_ok();
+        if granted {
+            self.reserved_bytes += bytes;
+        }
+        granted
+    }
+}
+
+impl Drop for TableFile {
+    fn drop(&mut self) {
+        self.shelf.reserved_bytes.fetch_sub(self.reserved_bytes, Relaxed);
+        if !self.listed.load(Relaxed) {
+            drop(self.shelf.reaper.send(std::mem::take(&mut self.path)));
+        }
+    }
+}
