@@ -13,9 +13,9 @@ use skein_data::{Key, Record};
 use super::encoding;
 use super::rows::{Hashed, Rows};
 
-const STRIPES: usize = 8;
+const STRIPES: usize = 32;
 /// A larger cache of rows would no longer fit in the processor's, and slow every lookup that misses it.
-const MAX_CACHE_BYTES: u64 = 1 << 20;
+const MAX_CACHE_BYTES: u64 = 8 << 20;
 
 /// The writes between two checkpoints: one map from each stripe.
 pub(super) type Frozen = Vec<Arc<Rows>>;
@@ -66,13 +66,7 @@ impl Memory {
     pub fn get<'a, T>(&'a self, key: &'a Key, read: impl FnOnce(&[u8]) -> T) -> Result<T, Miss<'a>> {
         let (key, stripe) = self.locate(key);
         let layers = &mut *stripe.0.lock();
-        if let Some(value) = layers.young.get(key) {
-            return Ok(read(value));
-        }
-        let others =
-            [&layers.active, &layers.old].into_iter().chain(layers.frozen.iter().map(|rows| &**rows));
-        std::hint::black_box(others.fold(0, |sum, rows| sum ^ rows.touch(key)));
-        if let Some(value) = layers.written(key) {
+        if let Some(value) = layers.young.get(key).or_else(|| layers.written(key)) {
             return Ok(read(value));
         }
         let Some(value) = layers.old.get(key) else {
@@ -146,7 +140,7 @@ impl Memory {
 
     fn locate<'a>(&'a self, key: &'a Key) -> (Hashed<'a>, &'a Stripe) {
         let hash = self.hasher.hash_one(key);
-        (Hashed { key, hash: (hash as u32).max(1) }, &self.stripes[(hash >> 32) as usize % STRIPES])
+        (Hashed { key, hash: hash as u32 }, &self.stripes[(hash >> 32) as usize % STRIPES])
     }
 }
 

@@ -105,10 +105,9 @@ impl Table {
         self.facts.bytes
     }
 
-    /// Loads the cache lines that a lookup of `hash` is likely to need.
+    /// Loads the cache line at which a lookup of `hash` will begin.
     pub fn touch(&self, hash: u64) -> u8 {
-        let home = locator::home(hash, self.facts.buckets) as usize;
-        self.buckets.get(home..home + 2).map_or(0, |buckets| buckets[0].0[0] ^ buckets[1].0[0])
+        self.buckets.get(locator::home(hash, self.facts.buckets) as usize).map_or(0, |bucket| bucket.0[0])
     }
 
     /// Shows `read` the value under `name`, whose locator hash is `hash`, if the table has one.
