@@ -4,7 +4,6 @@
 //! cargo run --release -p skein-storage --example load -- --dir /some/folder --nodes 24 --rate 18750 --log
 //! ```
 
-mod rivals;
 mod traffic;
 
 use std::error::Error;
@@ -59,9 +58,6 @@ struct Args {
     /// Save by appending to a file and syncing it.
     #[arg(long)]
     append: bool,
-    /// ours, tree, ingest, rocks-leveled or rocks-universal.
-    #[arg(long, default_value = "ours")]
-    engine: String,
 }
 
 /// How long each of some things took.
@@ -114,8 +110,7 @@ fn main() -> Outcome<()> {
 fn node(args: &Args, path: &Path, at: usize, gate: &Barrier) -> Outcome<Times> {
     let Loaded { log, reader, writer, .. } =
         DataDir::open(path, "load", "node")?.load(args.memory_mib << 20, |saved| assert!(saved.is_ok()))?;
-    let engine = rivals::open(&args.engine, path, args.memory_mib << 20, reader, writer)?;
-    let mut shard = Shard::load(engine, args.riders, args.archive_mib << 20)?;
+    let mut shard = Shard::load(reader, writer, args.riders, args.archive_mib << 20)?;
     // Merges that the loading began should not count against the bookings.
     thread::sleep(Duration::from_secs(if args.riders > 0 { 5 } else { 0 }));
     gate.wait();

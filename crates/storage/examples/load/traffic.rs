@@ -4,15 +4,17 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use skein_data::{Answer, Key, Record, Stamp, TokenRecord, Value, Version, Write};
+use skein_protocol::Checkpoint;
+use skein_storage::{Reader, Writer};
 
 use crate::Outcome;
-use crate::rivals::Engine;
 
 const TRAINS: usize = 100;
 const ARCHIVE_RECORD_BYTES: u64 = 4 << 10;
 
 pub struct Shard {
-    engine: Box<dyn Engine>,
+    reader: Reader,
+    writer: Writer,
     riders: u64,
     archived: u64,
     sold: [u64; TRAINS],
@@ -21,24 +23,25 @@ pub struct Shard {
 }
 
 impl Shard {
-    pub fn load(engine: Box<dyn Engine>, riders: u64, archive_bytes: u64) -> Outcome<Self> {
+    pub fn load(reader: Reader, writer: Writer, riders: u64, archive_bytes: u64) -> Outcome<Self> {
         let (archived, random) = (archive_bytes / ARCHIVE_RECORD_BYTES, fastrand::Rng::with_seed(1));
-        let mut shard = Self { engine, riders, archived, sold: [0; TRAINS], random, start: Instant::now() };
+        let mut shard =
+            Self { reader, writer, riders, archived, sold: [0; TRAINS], random, start: Instant::now() };
         for number in 0..archived {
             let value = shard.noise(ARCHIVE_RECORD_BYTES as usize);
-            shard.engine.write(vec![set(archive_key(number), value, number)]);
+            shard.writer.write(vec![set(archive_key(number), value, number)]);
             if number % 8000 == 7999 {
                 shard.checkpoint();
             }
         }
         for rider in 0..riders {
             let account = |kind| set(Key::data(format!("{kind}:{{w{rider}}}")), "1000000", rider);
-            shard.engine.write(vec![account("wallet"), account("points")]);
+            shard.writer.write(vec![account("wallet"), account("points")]);
             if rider % 400_000 == 399_999 {
                 shard.checkpoint();
             }
         }
-        shard.engine.write((0..TRAINS).map(|t| set(Key::data(format!("fare:{{t{t}}}")), "120", 0)).collect());
+        shard.writer.write((0..TRAINS).map(|t| set(Key::data(format!("fare:{{t{t}}}")), "120", 0)).collect());
         shard.checkpoint();
         Ok(shard)
     }
@@ -59,7 +62,7 @@ impl Shard {
         for (key, present) in
             keys.iter().zip([Some(false), None, Some(true), Some(true), Some(false), Some(true)])
         {
-            let found = self.engine.get(key)?.is_some();
+            let found = self.reader.get(key)?.is_some();
             assert!(present.is_none_or(|present| present == found), "{key:?}");
         }
         let [seat, sold, wallet, points, token, _] = keys;
@@ -77,17 +80,17 @@ impl Shard {
             set(Key::data(format!("booking:{{t{train}}}:{id:x}")), self.noise(200), now_ms),
             (token, Some(answer)),
         ];
-        self.engine.write(writes);
+        self.writer.write(writes);
         Ok(())
     }
 
     pub fn read_archive(&mut self) -> Outcome<()> {
-        assert!(self.engine.get(&archive_key(self.random.u64(..self.archived)))?.is_some());
+        assert!(self.reader.get(&archive_key(self.random.u64(..self.archived)))?.is_some());
         Ok(())
     }
 
     pub fn checkpoint(&mut self) {
-        self.engine.checkpoint();
+        self.writer.checkpoint(Checkpoint::default());
     }
 
     fn noise(&mut self, bytes: usize) -> Vec<u8> {
