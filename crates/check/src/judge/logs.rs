@@ -6,12 +6,13 @@ use crate::{Harm, Injury};
 /// A node must never panic. Nor may it find its data damaged more often than we damaged it: it would rebuild
 /// and carry on, but a kill that can ruin one disk can ruin all three.
 pub fn judge_log(node: &str, log: &str, injuries: &[Injury]) -> Vec<Violation> {
-    let lines_with = |words| log.lines().filter(move |line| line.contains(words));
     let damaged =
         injuries.iter().filter(|injury| injury.node == node && injury.harm == Harm::Corrupt).count();
     let violation = |kind, line| Violation::new(kind, format!("{node} logged: {line}"));
-    let panics = lines_with("panicked at").map(|line| violation("panic", line));
-    panics
-        .chain(lines_with(" is damaged (").skip(damaged).map(|line| violation("damage from nowhere", line)))
-        .collect()
+    let panics = log.lines().filter(|line| line.contains("panicked at"));
+    // Several layers may log one discovery, so it counts once between two starts.
+    let discoveries =
+        log.split(": started ").filter_map(|life| life.lines().find(|line| line.contains(" is damaged (")));
+    let unexplained = discoveries.skip(damaged).map(|line| violation("damage from nowhere", line));
+    panics.map(|line| violation("panic", line)).chain(unexplained).collect()
 }

@@ -235,7 +235,8 @@ fn a_ledger_that_does_not_add_up_is_caught() {
 fn a_node_that_panics_or_ruins_its_own_disk_is_caught() {
     let flip =
         [Injury { node: "s0a".into(), harm: Harm::Corrupt, detail: String::new(), from_us: 0, until_us: 1 }];
-    let complaint = "ERROR s0a/log is damaged (a bad checksum)\n";
+    let complaint =
+        "INFO run: started id=s0a\nERROR store is damaged (a checksum)\nERROR s0a is damaged (a checksum)\n";
     assert!(judge_log("s0a", complaint, &flip).is_empty());
     assert_eq!(judge_log("s0a", &complaint.repeat(2), &flip)[0].kind, "damage from nowhere");
     assert_eq!(judge_log("s0b", "thread 'main' panicked at a.rs", &flip)[0].kind, "panic");

@@ -118,7 +118,7 @@ fn a_damaged_log_is_rebuilt_from_peers() {
     damage(&cluster, &victim, "log");
     cluster.fault(Fault::Restart, &victim);
     cluster.make_leader(&victim);
-    assert!(cluster.log(&victim).contains("damaged"), "{}", cluster.log(&victim));
+    assert!(cluster.log(&victim).contains(" is damaged ("), "{}", cluster.log(&victim));
     cluster.audit(load);
 }
 
