@@ -3,7 +3,6 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use skein_commands::{Member, NodeInfo, Request, Session};
 use skein_data::{Answer, Op, Output, ShardId, SlotMap};
 

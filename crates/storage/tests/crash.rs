@@ -35,7 +35,7 @@ fn count(reader: &Reader, key: &Key) -> Result<u64, Error> {
 /// Adds one to a counter, so that a block that is applied twice, or never, shows for good.
 fn apply(index: u64, reader: &Reader, writer: &mut Writer) -> Result<(), Error> {
     let version = Version { adds: count(reader, &counter(index))? + 1, ..Version::default() };
-    let record = Record { value: Value::String(block(index).payload), version, deadline_ms: None };
+    let record = Record { value: Value::String(block(index).payload[..].into()), version, deadline_ms: None };
     writer.write(vec![(counter(index), Some(record))]);
     Ok(())
 }
