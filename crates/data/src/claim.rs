@@ -56,9 +56,14 @@ impl Claim {
 impl Part {
     /// One claim for each key that the part touches, its token included, sorted by key.
     pub fn claims(&self) -> Vec<(Key, Claim)> {
-        let steps = self.steps.iter().map(|step| (step.key.clone(), Claim::of(&step.op)));
-        let token = self.token.iter().map(|token| (token.key.clone(), Claim::Write));
-        let mut claims: Vec<_> = steps.chain(token).collect();
+        self.claims_by(Key::clone)
+    }
+
+    /// The same, under whatever short names the caller has for the keys.
+    pub fn claims_by<N: Ord>(&self, mut name: impl FnMut(&Key) -> N) -> Vec<(N, Claim)> {
+        let steps = self.steps.iter().map(|step| (&step.key, Claim::of(&step.op)));
+        let token = self.token.iter().map(|token| (&token.key, Claim::Write));
+        let mut claims: Vec<_> = steps.chain(token).map(|(key, claim)| (name(key), claim)).collect();
         claims.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         claims.dedup_by(|(key, claim), (kept_key, kept)| {
             let same = key == kept_key;

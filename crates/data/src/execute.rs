@@ -44,19 +44,30 @@ pub fn apply(
     view: &impl View,
 ) -> Applied {
     let mut applied = run(part, window, stamp, view);
+    settle(&mut applied.writes, part, window, verdicts);
+    applied
+}
+
+/// Certifies and applies a part that is a whole transaction, so that its own verdict is the only one.
+pub fn apply_alone(part: &Part, window: TokenWindow, stamp: Stamp, view: &impl View) -> Applied {
+    let mut applied = run(part, window, stamp, view);
+    settle(&mut applied.writes, part, window, std::slice::from_ref(&applied.verdict));
+    applied
+}
+
+/// Keeps the steps' writes if the transaction commits, and saves its answer under its token.
+fn settle(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &[Verdict]) {
     if verdicts.iter().any(|verdict| matches!(verdict, Verdict::Overruled(_))) {
-        applied.writes.clear();
-        return applied;
+        return writes.clear();
     }
     let answer = Answer::of(verdicts);
     let committed = matches!(answer, Answer::Committed(_));
     if !committed {
-        applied.writes.clear();
+        writes.clear();
     }
     if let Some(token) = part.token.as_ref().filter(|_| committed || !planted(Bug::TokenSavedOnlyOnCommit)) {
-        applied.writes.push((token.key.clone(), Some(token.record(answer, window))));
+        writes.push((token.key.clone(), Some(token.record(answer, window))));
     }
-    applied
 }
 
 fn run(part: &Part, window: TokenWindow, stamp: Stamp, view: &impl View) -> Applied {
@@ -68,14 +79,11 @@ fn run(part: &Part, window: TokenWindow, stamp: Stamp, view: &impl View) -> Appl
     if let Some(rejection @ (Rejection::Conflict | Rejection::Declined { .. })) = unmet {
         return Applied { verdict: Verdict::No(rejection), writes: Vec::new() };
     }
-    let mut draft = Draft { view, stamp, written: Map::default() };
+    let mut draft = Draft { view, stamp, written: Written::for_part(part) };
     let ran = draft.run(&part.steps);
     match unmet.into_iter().chain(ran.as_ref().err().copied()).min() {
         Some(rejection) => Applied { verdict: Verdict::No(rejection), writes: Vec::new() },
-        None => Applied {
-            verdict: Verdict::Yes(ran.unwrap_or_default()),
-            writes: draft.written.into_iter().collect(),
-        },
+        None => Applied { verdict: Verdict::Yes(ran.unwrap_or_default()), writes: draft.written.writes },
     }
 }
 
@@ -96,7 +104,45 @@ fn unmet_condition(step: &Step, view: &impl View) -> Option<Rejection> {
 struct Draft<'a, V> {
     view: &'a V,
     stamp: Stamp,
-    written: Map<Key, Option<Record>>,
+    written: Written,
+}
+
+/// A part's writes, one for each key. A few are found fastest by looking at each; many need an index.
+struct Written {
+    writes: Vec<Write>,
+    index: Option<Map<Key, usize>>,
+}
+
+impl Written {
+    const FEW: usize = 16;
+
+    fn for_part(part: &Part) -> Self {
+        let most =
+            part.steps.iter().filter(|step| step.op.writes()).count() + usize::from(part.token.is_some());
+        Self { writes: Vec::with_capacity(most), index: (most > Self::FEW).then(Map::default) }
+    }
+
+    fn find(&self, key: &Key) -> Option<usize> {
+        match &self.index {
+            Some(index) => index.get(key).copied(),
+            None => self.writes.iter().position(|(written, _)| written == key),
+        }
+    }
+
+    fn get(&self, key: &Key) -> Option<&Option<Record>> {
+        self.find(key).map(|at| &self.writes[at].1)
+    }
+
+    fn insert(&mut self, key: &Key, record: Option<Record>) {
+        if let Some(at) = self.find(key) {
+            self.writes[at].1 = record;
+            return;
+        }
+        if let Some(index) = &mut self.index {
+            index.insert(key.clone(), self.writes.len());
+        }
+        self.writes.push((key.clone(), record));
+    }
 }
 
 impl<V: View> Draft<'_, V> {
@@ -137,7 +183,7 @@ impl<V: View> Draft<'_, V> {
             Op::Delete => {
                 let existed = self.get(key).is_some();
                 if existed {
-                    self.written.insert(key.clone(), None);
+                    self.written.insert(key, None);
                 }
                 Output::Integer(existed.into())
             }
@@ -188,8 +234,7 @@ impl<V: View> Draft<'_, V> {
     }
 
     fn put(&mut self, key: &Key, value: Blob, version: Version) {
-        self.written
-            .insert(key.clone(), Some(Record { value: Value::String(value), version, deadline_ms: None }));
+        self.written.insert(key, Some(Record { value: Value::String(value), version, deadline_ms: None }));
     }
 }
 

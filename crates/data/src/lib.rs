@@ -23,7 +23,7 @@ mod transaction;
 pub use answer::{Answer, Fault, Output, Rejection, Verdict};
 pub use blob::Blob;
 pub use claim::{Claim, Swing};
-pub use execute::{Applied, View, Write, apply, certify};
+pub use execute::{Applied, View, Write, apply, apply_alone, certify};
 pub use key::{Key, SLOTS, ShardId, SlotMap, Space, slot_of};
 pub use op::{Condition, Op};
 pub use record::{Record, Stamp, Value, Version, parse_integer};

@@ -38,21 +38,33 @@ impl Transaction {
     /// Cuts the transaction into one part for each shard that it touches, in shard order.
     pub fn cut(self, slots: &SlotMap) -> SmallVec<[(ShardId, Part); 2]> {
         let mut parts = SmallVec::new();
-        let capacity = self.steps.len().min(8);
-        for step in self.steps {
-            part_for(&mut parts, slots.shard_of(&step.key.name), capacity).steps.push(step);
+        let mut steps = self.steps;
+        // Most steps, and often all, go where the first one does. Those stay where they are.
+        if let Some(first) = steps.first().map(|step| slots.shard_of(&step.key.name)) {
+            let mut shards = SmallVec::<[ShardId; 8]>::new();
+            let elsewhere = |step: &mut Step| {
+                let shard = slots.shard_of(&step.key.name);
+                shards.extend((shard != first).then_some(shard));
+                shard != first
+            };
+            let moved: Vec<_> = steps.extract_if(1.., elsewhere).collect();
+            part_for(&mut parts, first).steps = steps;
+            moved
+                .into_iter()
+                .zip(shards)
+                .for_each(|(step, shard)| part_for(&mut parts, shard).steps.push(step));
         }
         if let Some(token) = self.token {
             let shard = slots.shard_of(&token.key.name);
-            part_for(&mut parts, shard, 0).token = Some(token);
+            part_for(&mut parts, shard).token = Some(token);
         }
         parts
     }
 }
 
-fn part_for(parts: &mut SmallVec<[(ShardId, Part); 2]>, shard: ShardId, capacity: usize) -> &mut Part {
+fn part_for(parts: &mut SmallVec<[(ShardId, Part); 2]>, shard: ShardId) -> &mut Part {
     let at = parts.binary_search_by_key(&shard, |(shard, _)| *shard).unwrap_or_else(|at| {
-        parts.insert(at, (shard, Part { steps: Vec::with_capacity(capacity), token: None }));
+        parts.insert(at, (shard, Part::default()));
         at
     });
     &mut parts[at].1

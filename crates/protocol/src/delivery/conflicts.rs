@@ -10,11 +10,12 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Claim, Key, Map, Stamp, Swing, View};
+use skein_data::{Claim, Key, Stamp, Swing, View};
 use slab::Slab;
 use smallvec::SmallVec;
 
 use super::counters::Reach;
+use super::overlay::{Overlay, RowId};
 use crate::context::Context;
 use crate::{Mark, Order, TxnId};
 
@@ -31,8 +32,8 @@ pub(super) enum Holder {
 #[derive(Clone, Debug)]
 struct Place {
     holder: Holder,
-    /// Sorted by key.
-    claims: Vec<(Key, Claim)>,
+    /// Sorted by row.
+    claims: Vec<(RowId, Claim)>,
     floor: Stamp,
     /// It may have committed already, for all that this leader knows.
     exposed: bool,
@@ -51,6 +52,9 @@ impl Line {
 
     fn remove(&mut self, entry: (Stamp, PlaceId)) {
         self.0.remove(self.0.binary_search(&entry).expect("a place stands in its lines"));
+        if self.0.is_empty() && self.0.spilled() {
+            *self = Self::default();
+        }
     }
 
     /// Those not known to come after `stamp`, the latest first.
@@ -78,16 +82,13 @@ impl Queue {
             Claim::Write => &mut self.writers,
         }
     }
-
-    fn is_empty(&self) -> bool {
-        self.readers.0.is_empty() && self.counters.0.is_empty() && self.writers.0.is_empty()
-    }
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Conflicts {
     places: Slab<Place>,
-    queues: Map<Key, Queue>,
+    /// One for each row of the overlay.
+    queues: Vec<Queue>,
     /// Under total order, the one line in which all transactions stand.
     everyone: Option<Line>,
     /// Places to be looked at again.
@@ -97,16 +98,26 @@ pub(super) struct Conflicts {
 impl Conflicts {
     pub fn new(order: Order) -> Self {
         let everyone = (order == Order::Total).then(Line::default);
-        Self { places: Slab::new(), queues: Map::default(), everyone, woken: VecDeque::new() }
+        Self { places: Slab::new(), queues: Vec::new(), everyone, woken: VecDeque::new() }
     }
 
-    pub fn enter(&mut self, holder: Holder, claims: Vec<(Key, Claim)>, floor: Stamp) -> PlaceId {
+    pub fn enter(
+        &mut self,
+        holder: Holder,
+        claims: Vec<(RowId, Claim)>,
+        floor: Stamp,
+        overlay: &mut Overlay,
+    ) -> PlaceId {
         let id = self.places.vacant_key();
-        for (key, claim) in &claims {
-            let queue = self.queues.entry(key.clone()).or_default();
+        for &(row, ref claim) in &claims {
+            overlay.pin(row);
+            if row >= self.queues.len() {
+                self.queues.resize_with(row + 1, Queue::default);
+            }
+            let queue = &mut self.queues[row];
             if let Claim::Count(swing) = claim {
                 if let (None, [(_, first)]) = (&queue.reach, &queue.counters.0[..]) {
-                    queue.reach = Some(Box::new([self.places[*first].swing(key)].into_iter().collect()));
+                    queue.reach = Some(Box::new([self.places[*first].swing(row)].into_iter().collect()));
                 }
                 queue.reach.iter_mut().for_each(|reach| reach.add(swing));
             }
@@ -125,19 +136,17 @@ impl Conflicts {
         })
     }
 
-    pub fn leave(&mut self, id: PlaceId) {
+    pub fn leave(&mut self, id: PlaceId, overlay: &mut Overlay) {
         self.release_waiters(id);
         let place = self.places.remove(id);
-        for (key, claim) in place.claims {
-            let std::collections::hash_map::Entry::Occupied(mut entry) = self.queues.entry(key) else {
-                unreachable!("a claimed key has a queue")
-            };
-            let queue = entry.get_mut();
-            queue.line(&claim).remove((place.floor, id));
-            queue.exposed_writers -= u32::from(place.exposed && claim != Claim::Read);
-            if queue.is_empty() {
-                entry.remove();
-            } else if let (Some(reach), Claim::Count(swing)) = (&mut queue.reach, &claim) {
+        for (row, claim) in &place.claims {
+            overlay.unpin(*row);
+            let queue = &mut self.queues[*row];
+            queue.line(claim).remove((place.floor, id));
+            queue.exposed_writers -= u32::from(place.exposed && *claim != Claim::Read);
+            if queue.counters.0.is_empty() {
+                queue.reach = None;
+            } else if let (Some(reach), Claim::Count(swing)) = (&mut queue.reach, claim) {
                 reach.remove(swing);
             }
         }
@@ -157,8 +166,8 @@ impl Conflicts {
             line.remove((old, id));
             line.insert((stamp, id));
         };
-        for (key, claim) in &place.claims {
-            reorder(self.queues.get_mut(key).expect("a claimed key has a queue").line(claim));
+        for (row, claim) in &place.claims {
+            reorder(self.queues[*row].line(claim));
         }
         self.everyone.iter_mut().for_each(reorder);
         self.release_waiters(id);
@@ -168,19 +177,26 @@ impl Conflicts {
     pub fn expose(&mut self, id: PlaceId) {
         let place = &mut self.places[id];
         if !std::mem::replace(&mut place.exposed, true) {
-            for (key, _) in place.claims.iter().filter(|(_, claim)| *claim != Claim::Read) {
-                self.queues.get_mut(key).expect("a claimed key has a queue").exposed_writers += 1;
+            for (row, _) in place.claims.iter().filter(|(_, claim)| *claim != Claim::Read) {
+                self.queues[*row].exposed_writers += 1;
             }
         }
     }
 
-    pub fn has_exposed_writer(&self, key: &Key) -> bool {
-        self.queues.get(key).is_some_and(|queue| queue.exposed_writers > 0)
+    pub fn has_exposed_writer(&self, key: &Key, overlay: &Overlay) -> bool {
+        overlay.find(key).and_then(|row| self.queues.get(row)).is_some_and(|queue| queue.exposed_writers > 0)
     }
 
     /// Whether the place's holder may go ahead at `stamp`. If not, it is woken when that may have changed.
-    pub fn may_pass(&mut self, id: PlaceId, stamp: Stamp, view: &impl View, cx: &mut Context) -> bool {
-        let blocker = self.find_blocker(id, stamp, view, cx);
+    pub fn may_pass(
+        &mut self,
+        id: PlaceId,
+        stamp: Stamp,
+        overlay: &Overlay,
+        store: &impl View,
+        cx: &mut Context,
+    ) -> bool {
+        let blocker = self.find_blocker(id, stamp, overlay, store, cx);
         if std::mem::replace(&mut self.places[id].blocker, blocker) != blocker
             && let Some(blocker) = blocker
         {
@@ -191,7 +207,14 @@ impl Conflicts {
     }
 
     /// Waiting for the latest of those ahead makes a queue of n cost n wake-ups, not n².
-    fn find_blocker(&self, id: PlaceId, stamp: Stamp, view: &impl View, cx: &mut Context) -> Option<PlaceId> {
+    fn find_blocker(
+        &self,
+        id: PlaceId,
+        stamp: Stamp,
+        overlay: &Overlay,
+        store: &impl View,
+        cx: &mut Context,
+    ) -> Option<PlaceId> {
         let place = &self.places[id];
         let ahead = |line: &Line| line.up_to(stamp).find(|&other| other != id);
         if let (Some(everyone), Holder::Transaction(_)) = (&self.everyone, place.holder)
@@ -199,21 +222,18 @@ impl Conflicts {
         {
             return Some(blocker);
         }
-        place.claims.iter().find_map(|(key, claim)| {
-            let queue = &self.queues[key];
+        place.claims.iter().find_map(|&(row, ref claim)| {
+            let queue = &self.queues[row];
             ahead(&queue.writers).or_else(|| match claim {
                 Claim::Read => ahead(&queue.counters),
                 Claim::Write => ahead(&queue.counters).or_else(|| ahead(&queue.readers)),
                 Claim::Count(own) => ahead(&queue.readers).or_else(|| {
                     let blocker = ahead(&queue.counters)?;
-                    let value = view.get(key);
+                    let is_settled = |reach: &Reach| reach.is_settled(overlay.record(row, store), own);
+                    let earlier = || queue.counters.up_to(stamp).map(|other| self.places[other].swing(row));
                     // All counters together are known without looking at each, and nearly always suffice.
-                    let passes = queue.reach.as_ref().is_some_and(|all| all.is_settled(value.as_ref(), own))
-                        || {
-                            let swings =
-                                queue.counters.up_to(stamp).map(|other| self.places[other].swing(key));
-                            swings.collect::<Reach>().is_settled(value.as_ref(), own)
-                        };
+                    let passes =
+                        queue.reach.as_deref().is_some_and(is_settled) || is_settled(&earlier().collect());
                     cx.mark(if passes { Mark::CounterPassed } else { Mark::CounterWaited });
                     (!passes).then_some(blocker)
                 }),
@@ -254,7 +274,7 @@ impl Conflicts {
 
     /// Whether one of the two is sure to have to wait for the other.
     pub fn collide(&self, a: PlaceId, b: PlaceId) -> bool {
-        let collides = |(key, claim): &(Key, Claim)| match (claim, self.places[b].claim(key)) {
+        let collides = |(row, claim): &(RowId, Claim)| match (claim, self.places[b].claim(*row)) {
             (_, None) | (Claim::Read, Some(Claim::Read)) | (Claim::Count(_), Some(Claim::Count(_))) => false,
             (_, Some(_)) => true,
         };
@@ -263,12 +283,12 @@ impl Conflicts {
 }
 
 impl Place {
-    fn claim(&self, key: &Key) -> Option<&Claim> {
-        self.claims.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|at| &self.claims[at].1)
+    fn claim(&self, row: RowId) -> Option<&Claim> {
+        self.claims.binary_search_by_key(&row, |(other, _)| *other).ok().map(|at| &self.claims[at].1)
     }
 
-    fn swing(&self, key: &Key) -> &Swing {
-        let Some(Claim::Count(swing)) = self.claim(key) else {
+    fn swing(&self, row: RowId) -> &Swing {
+        let Some(Claim::Count(swing)) = self.claim(row) else {
             unreachable!("only counters stand in that line")
         };
         swing

@@ -42,9 +42,9 @@ use self::overlay::Overlay;
 use self::reads::Reads;
 use crate::context::Context;
 use crate::group::Group;
-use crate::multicast::{Directory, Learner};
+use crate::multicast::{Directory, Learned, Learner};
 use crate::time::Backoff;
-use crate::{Ballot, Index, NodeId, Outcome, Request, TxnId, Vote};
+use crate::{Ballot, Event, Index, NodeId, Outcome, Request, TxnId, Vote};
 
 /// The rest of the replica, as its leader uses it.
 pub(crate) struct Parts<'a> {
@@ -69,6 +69,9 @@ pub(crate) struct Leader {
     /// does not hold yet, and that may therefore still come to nothing.
     ending: Map<TxnId, Option<Outcome>>,
     ending_in_order: VecDeque<(Index, TxnId)>,
+    /// Its own clients' transactions of this shard alone, until a majority holds their proposals. Nobody else
+    /// waits for evidence about these, so none is gathered.
+    solitary: VecDeque<(Index, TxnId, Stamp)>,
     reads: Reads,
     forgetting: Forgetting,
     packing_buffer: Vec<u8>,
@@ -106,9 +109,10 @@ impl Leader {
             clock: parts.group.clock().max(parts.ledger.highest),
             open: Map::default(),
             conflicts: Conflicts::new(parts.cx.settings.order),
-            overlay: Overlay::default(),
+            overlay: Overlay::new(parts.cx.wall_us),
             ending: Map::default(),
             ending_in_order: VecDeque::new(),
+            solitary: VecDeque::new(),
             reads: Reads::default(),
             forgetting: Forgetting::new(parts.ledger.window, parts.cx),
             packing_buffer: Vec::new(),
@@ -156,6 +160,11 @@ impl Leader {
     /// Acts on what the majority, the ledger and the store have taken in since the last call.
     pub fn catch_up(&mut self, applied: Index, parts: &mut Parts) {
         self.overlay.prune(applied);
+        let commit = parts.group.commit();
+        while let Some((_, id, stamp)) = self.solitary.pop_front_if(|(index, ..)| *index <= commit) {
+            parts.cx.trace(|| Event::Final(id, stamp));
+            self.on_learned(id, &Learned::Final(stamp), parts);
+        }
         let absorbed = parts.ledger.position.index;
         while let Some((_, id)) = self.ending_in_order.pop_front_if(|(index, _)| *index <= absorbed) {
             if let Some(None) = self.ending.remove(&id) {
@@ -183,7 +192,7 @@ impl Leader {
 
     fn close(&mut self, id: TxnId) -> Option<Open> {
         let open = self.open.remove(&id)?;
-        self.conflicts.leave(open.place);
+        self.conflicts.leave(open.place, &mut self.overlay);
         Some(open)
     }
 }

@@ -1,39 +1,104 @@
-//! The writes that a leader has delivered and its store has not yet applied.
+//! The keys that a leader is working on, laid over its store.
 //!
-//! A leader acts on a delivery at once, before a majority holds it. The overlay is the only place where such
-//! writes live, so stepping down undoes them. It also lets the store apply on another thread: any key that
-//! the store is about to change is still shadowed here.
+//! A key has a **row** for as long as an undelivered transaction claims it, or a delivered write to it has not
+//! reached the store. So a key is looked up in the store once, however often it is certified.
+//!
+//! A leader acts on a delivery at once, before a majority holds it. The rows are the only place where such writes
+//! live, so stepping down undoes them. They also let the store apply on another thread: any key that the store is
+//! about to change is still shadowed here.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 
-use skein_data::{Key, Map, Record, View, Write};
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use skein_data::{Key, Record, View, Write};
+use slab::Slab;
 
 use crate::Index;
 
-#[derive(Clone, Debug, Default)]
+/// Names a row. It is used again once the row is gone.
+pub(super) type RowId = usize;
+
+#[derive(Clone, Debug)]
 pub(super) struct Overlay {
-    /// The latest write to each key, and the block that delivers it.
-    latest: Map<Key, (Option<Record>, Index)>,
-    in_order: VecDeque<(Index, Key)>,
+    rows: Slab<Row>,
+    by_key: HashTable<(u64, RowId)>,
+    hasher: FixedState,
+    /// The rows written by each block that the store has yet to apply.
+    written: VecDeque<(Index, RowId)>,
+}
+
+#[derive(Clone, Debug)]
+struct Row {
+    key: Key,
+    hash: u64,
+    /// The claims and the unapplied writes that keep it here.
+    pins: u32,
+    /// Empty until somebody looks.
+    record: OnceCell<Option<Record>>,
 }
 
 impl Overlay {
-    pub fn write(&mut self, index: Index, writes: Vec<Write>) {
-        for (key, record) in writes {
-            if self.latest.insert(key.clone(), (record, index)).is_none_or(|(_, old)| old != index) {
-                self.in_order.push_back((index, key));
+    /// Clients choose the keys, so they should not know the `seed`.
+    pub fn new(seed: u64) -> Self {
+        let hasher = FixedState::with_seed(seed);
+        Self { rows: Slab::new(), by_key: HashTable::new(), hasher, written: VecDeque::new() }
+    }
+
+    pub fn find(&self, key: &Key) -> Option<RowId> {
+        let hash = self.hasher.hash_one(key);
+        self.by_key
+            .find(hash, |&(other, row)| other == hash && self.rows[row].key == *key)
+            .map(|&(_, row)| row)
+    }
+
+    /// Finds or makes the key's row, which the caller must then pin.
+    pub fn row(&mut self, key: &Key) -> RowId {
+        let hash = self.hasher.hash_one(key);
+        let is_it = |&(other, row): &(u64, RowId)| other == hash && self.rows[row].key == *key;
+        match self.by_key.entry(hash, is_it, |&(hash, _)| hash) {
+            Entry::Occupied(found) => found.get().1,
+            Entry::Vacant(vacant) => {
+                let row = self.rows.insert(Row { key: key.clone(), hash, pins: 0, record: OnceCell::new() });
+                vacant.insert((hash, row)).get().1
             }
         }
     }
 
-    /// Drops what the store has by now.
+    pub fn pin(&mut self, row: RowId) {
+        self.rows[row].pins += 1;
+    }
+
+    pub fn unpin(&mut self, row: RowId) {
+        self.rows[row].pins -= 1;
+        if self.rows[row].pins == 0 {
+            let hash = self.rows.remove(row).hash;
+            self.by_key.find_entry(hash, |&(_, other)| other == row).expect("every row is indexed").remove();
+        }
+    }
+
+    pub fn record(&self, row: RowId, store: &impl View) -> Option<&Record> {
+        let Row { key, record, .. } = &self.rows[row];
+        record.get_or_init(|| store.get(key)).as_ref()
+    }
+
+    /// Takes the writes of a delivery in the block `index`.
+    pub fn write(&mut self, index: Index, writes: Vec<Write>) {
+        for (key, record) in writes {
+            let row = self.row(&key);
+            self.pin(row);
+            self.rows[row].record = OnceCell::from(record);
+            self.written.push_back((index, row));
+        }
+    }
+
+    /// Lets go of the writes that the store has by now.
     pub fn prune(&mut self, applied: Index) {
-        while let Some((index, key)) = self.in_order.pop_front_if(|(index, _)| *index <= applied) {
-            if let std::collections::hash_map::Entry::Occupied(latest) = self.latest.entry(key)
-                && latest.get().1 == index
-            {
-                latest.remove();
-            }
+        while let Some((_, row)) = self.written.pop_front_if(|(index, _)| *index <= applied) {
+            self.unpin(row);
         }
     }
 
@@ -49,6 +114,9 @@ struct Layered<'a, V> {
 
 impl<V: View> View for Layered<'_, V> {
     fn get(&self, key: &Key) -> Option<Record> {
-        self.overlay.latest.get(key).map_or_else(|| self.store.get(key), |(record, _)| record.clone())
+        match self.overlay.find(key) {
+            Some(row) => self.overlay.record(row, self.store).cloned(),
+            None => self.store.get(key),
+        }
     }
 }

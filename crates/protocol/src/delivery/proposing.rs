@@ -108,7 +108,8 @@ impl Leader {
             }
         }
 
-        let place = self.conflicts.enter(Holder::Transaction(id), part.claims(), proposed.stamp);
+        let claims = part.claims_by(|key| self.overlay.row(key));
+        let place = self.conflicts.enter(Holder::Transaction(id), claims, proposed.stamp, &mut self.overlay);
         if inherited && !planted(Bug::ReadIgnoresInherited) {
             self.conflicts.expose(place);
         }
@@ -129,7 +130,11 @@ impl Leader {
             progress_us: now_us,
             chase: Backoff::new(now_us, parts.cx.settings.timing.retry_us),
         };
-        parts.publish(&audience, open.proposal(id, self.ballot));
+        if audience.is_empty() {
+            self.solitary.push_back((index, id, open.proposed.stamp));
+        } else {
+            parts.publish(&audience, open.proposal(id, self.ballot));
+        }
         self.open.insert(id, open);
     }
 

@@ -50,7 +50,7 @@ impl Leader {
         if self.reads.waiting_count.max(self.reads.evaluated.len()) >= parts.cx.settings.limits.open {
             return;
         }
-        if !part.steps.iter().any(|step| self.conflicts.has_exposed_writer(&step.key)) {
+        if !part.steps.iter().any(|step| self.conflicts.has_exposed_writer(&step.key, &self.overlay)) {
             return self.evaluate(id, &part, store, parts);
         }
         let keys: Vec<_> = part.claims().into_iter().map(|(key, _)| key).collect();
@@ -64,22 +64,23 @@ impl Leader {
     /// The stamp lies above that of every vote cast so far, and no writer above it votes before the reads are done.
     fn place_reads(&mut self, keys: Vec<Key>, parts: &mut Parts) {
         let stamp = self.next_stamp(parts);
-        let claims = keys.iter().map(|key| (key.clone(), Claim::Read)).collect();
-        let place = self.conflicts.enter(Holder::Reads, claims, stamp);
+        let mut claims: Vec<_> = keys.iter().map(|key| (self.overlay.row(key), Claim::Read)).collect();
+        claims.sort_unstable_by_key(|(row, _)| *row);
+        let place = self.conflicts.enter(Holder::Reads, claims, stamp, &mut self.overlay);
         self.conflicts.wake(place);
         self.reads.placed.insert(place, (keys, stamp));
         parts.cx.mark(Mark::ReadQueued);
     }
 
     fn unplace_reads(&mut self, place: PlaceId) -> Vec<Key> {
-        self.conflicts.leave(place);
+        self.conflicts.leave(place, &mut self.overlay);
         self.reads.placed.remove(&place).expect("the place is held by reads").0
     }
 
     pub(super) fn step_reads(&mut self, place: PlaceId, store: &impl View, parts: &mut Parts) {
         let (keys, stamp) = &self.reads.placed[&place];
-        let clear = !keys.iter().any(|key| self.conflicts.has_exposed_writer(key));
-        if clear || self.conflicts.may_pass(place, *stamp, &self.overlay.over(store), parts.cx) {
+        let clear = !keys.iter().any(|key| self.conflicts.has_exposed_writer(key, &self.overlay));
+        if clear || self.conflicts.may_pass(place, *stamp, &self.overlay, store, parts.cx) {
             let keys = self.unplace_reads(place);
             for (id, part, _) in self.reads.waiting.remove(&keys).unwrap_or_default().reads {
                 self.reads.waiting_count -= 1;

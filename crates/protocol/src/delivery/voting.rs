@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Stamp, View};
+use skein_data::{Applied, Stamp, View, Write, apply, apply_alone, certify};
+use smallvec::smallvec;
 
 use super::{Entry, Leader, Open, Parts};
 use crate::multicast::Learned;
@@ -50,25 +51,24 @@ impl Leader {
             return;
         }
         let Some(stamp) = open.stamp else { return };
-        // A vote that nobody else needs gains nothing by being early, and would make reads wait.
-        if !open.is_final && open.proposed.destinations.len() == 1 && id.delegate == parts.cx.me {
-            return;
-        }
         // Whoever has had its turn keeps it: nothing can come before it any more.
         let had_turn = open.vote.as_ref().is_some_and(|vote| vote.stamp == stamp);
-        if !had_turn && !self.conflicts.may_pass(open.place, stamp, &self.overlay.over(store), parts.cx) {
+        if !had_turn && !self.conflicts.may_pass(open.place, stamp, &self.overlay, store, parts.cx) {
             return;
         }
         match open.outcome.clone() {
             Some(Outcome::Decided(decision)) => self.deliver(id, decision, store, parts),
             _ if had_turn || (open.vote.is_some() && planted(Bug::NoRevote)) => {}
+            _ if open.is_final && open.proposed.destinations.len() == 1 => {
+                self.decide(id, stamp, store, parts)
+            }
             _ => self.vote(id, stamp, store, parts),
         }
     }
 
     fn vote(&mut self, id: TxnId, stamp: Stamp, store: &impl View, parts: &mut Parts) {
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
-        let verdict = skein_data::certify(&open.part, open.proposed.window, &self.overlay.over(store));
+        let verdict = certify(&open.part, open.proposed.window, &self.overlay.over(store));
         let vote = Vote { id, ballot: self.ballot, stamp, verdict };
         if open.vote.replace(vote.clone()).is_some() {
             parts.cx.mark(Mark::Revoted);
@@ -80,14 +80,30 @@ impl Leader {
         parts.publish(&parts.audience(id, &open.proposed.destinations), Evidence::Vote(vote));
     }
 
+    /// Votes and delivers in one, for a transaction that has its final stamp and needs no other shard's vote.
+    fn decide(&mut self, id: TxnId, stamp: Stamp, store: &impl View, parts: &mut Parts) {
+        let Open { proposed, part, .. } = &self.open[&id];
+        let Applied { verdict, writes } =
+            apply_alone(part, proposed.window, stamp, &self.overlay.over(store));
+        let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict] });
+        let audience = parts.audience(id, &proposed.destinations);
+        parts.publish(&audience, Evidence::Outcome(id, Outcome::Decided(decision.clone())));
+        self.log_delivery(id, decision, writes, parts);
+    }
+
     fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, parts: &mut Parts) {
-        let Open { proposed, part, .. } = self.close(id).expect("only an open transaction is delivered");
-        let Decision { stamp, verdicts } = &*decision;
-        let applied = skein_data::apply(&part, proposed.window, *stamp, verdicts, &self.overlay.over(store));
-        parts.cx.trace(|| Event::Delivered(id, *stamp));
-        // Nobody waits for this entry: the proposals that a majority holds already determine the outcome.
-        let index =
-            self.log_end(id, &Entry::Deliver(id, decision.clone()), Some(Outcome::Decided(decision)), parts);
-        self.overlay.write(index, applied.writes);
+        let Open { proposed, part, .. } = &self.open[&id];
+        let applied =
+            apply(part, proposed.window, decision.stamp, &decision.verdicts, &self.overlay.over(store));
+        self.log_delivery(id, decision, applied.writes, parts);
+    }
+
+    /// Nobody waits for this entry: the proposals that a majority holds already determine the outcome.
+    fn log_delivery(&mut self, id: TxnId, decision: Arc<Decision>, writes: Vec<Write>, parts: &mut Parts) {
+        parts.cx.trace(|| Event::Delivered(id, decision.stamp));
+        let entry = Entry::Deliver(id, decision.clone());
+        let index = self.log_end(id, &entry, Some(Outcome::Decided(decision)), parts);
+        self.overlay.write(index, writes);
+        self.close(id);
     }
 }
