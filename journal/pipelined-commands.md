@@ -39,6 +39,15 @@ Transactions needed for a pipeline of 256 commands, counted against a map in mem
 So the worst of these costs half as much again as not merging. Merging costs the door about 0.3 µs a command,
 parsing included.
 
+On real processes (fce5da0, 3 shards of 3 replicas, 1 ms delay, a shared machine at load 40), redis-py sent
+pipelines of 256 commands on keys spread over all shards. "One at a time" is the same build with
+`MAX_MERGED_COMMANDS` set to 1. Medians of five, with their ranges, in milliseconds:
+
+| Pipeline | One at a time | Merged |
+| --- | --- | --- |
+| 256 `SET`s | 927 (910 to 4,058) | 8.6 (8.2 to 10.8) |
+| 256 `GET`s | 958 (945 to 996) | 9.6 (8.7 to 9.9) |
+
 ## What is not merged
 
 - `MULTI` blocks, `MSETNX` and `OUTCOME`: each can be rejected in a way that is its own answer, and a
