@@ -35,6 +35,17 @@ pub struct Part {
 }
 
 impl Transaction {
+    /// Whether the transaction can change anything.
+    pub fn writes(&self) -> bool {
+        self.token.is_some() || self.steps.iter().any(|step| step.op.writes())
+    }
+
+    /// Roughly the memory that the transaction takes.
+    pub fn size_bytes(&self) -> usize {
+        let payloads = self.steps.iter().map(|step| step.key.name.len() + step.op.payload_bytes());
+        size_of::<Self>() + size_of_val(&self.steps[..]) + payloads.sum::<usize>()
+    }
+
     /// Cuts the transaction into one part for each shard that it touches, in shard order.
     pub fn cut(self, slots: &SlotMap) -> SmallVec<[(ShardId, Part); 2]> {
         let mut parts = SmallVec::new();
@@ -68,18 +79,4 @@ fn part_for(parts: &mut SmallVec<[(ShardId, Part); 2]>, shard: ShardId) -> &mut 
         at
     });
     &mut parts[at].1
-}
-
-impl Part {
-    /// Whether the part can change anything.
-    pub fn writes(&self) -> bool {
-        self.token.is_some() || self.steps.iter().any(|step| step.op.writes())
-    }
-
-    /// Roughly the memory that the part takes.
-    pub fn size_bytes(&self) -> usize {
-        let steps =
-            self.steps.iter().map(|step| size_of::<Step>() + step.key.name.len() + step.op.payload_bytes());
-        size_of::<Self>() + steps.sum::<usize>()
-    }
 }

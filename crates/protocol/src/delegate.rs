@@ -118,14 +118,15 @@ impl Delegate {
         if self.requests() >= limits.requests || self.bytes >= limits.request_bytes {
             return cx.emit(Effect::Reply(ticket, Err(Refusal::Overloaded)));
         }
+        let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
         let parts = transaction.cut(&cx.settings.slots);
         if parts.is_empty() {
             return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new()))));
         }
         let job = Job {
             ticket,
-            writes: parts.iter().any(|(_, part)| part.writes()),
-            bytes: parts.iter().map(|(_, part)| part.size_bytes()).sum(),
+            writes,
+            bytes,
             parts: parts.into_iter().map(|(shard, part)| (shard, Arc::new(part))).collect(),
             came_us: cx.now_us,
             not_before_us: 0,

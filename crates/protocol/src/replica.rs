@@ -177,6 +177,11 @@ impl Replica {
         self.cx.effects.pop_front()
     }
 
+    /// Whether it leads, and serves.
+    pub fn leads(&self) -> bool {
+        self.leader.is_some()
+    }
+
     /// The replica's best guess at a shard's leader.
     pub fn leader_of(&self, shard: ShardId) -> NodeId {
         self.directory.leader(shard)

@@ -1,16 +1,18 @@
 //! The thread that owns the replica.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use skein_protocol::{Effect, Event, Replica};
 
-use crate::clock::{self, Clock};
-use crate::disk::Disk;
+use crate::clock;
+use crate::disk::{Disk, Warmer};
+use crate::door::DoorMail;
 use crate::mailbox::Mail;
 use crate::metrics::Readings;
-use crate::net::{Clients, Peers, Token};
+use crate::net::{Peers, Token};
 use crate::node::Node;
 
 /// How stale `/status` and `/metrics` may be on a busy node.
@@ -23,15 +25,19 @@ const STORE_POLL_US: u64 = 500;
 /// its clients' requests.
 const FAREWELL_US: u64 = 100_000;
 
+/// How long the shards are given to say who leads them, besides the network's delay.
+const SURVEY_US: u64 = 20_000;
+
 pub(crate) struct EventLoop {
     node: Arc<Node>,
     replica: Replica,
     disk: Disk,
-    clients: Clients,
+    warmer: Warmer,
     peers: Peers,
     poll: mio::Poll,
     mail: mpsc::Receiver<Mail>,
-    clock: Clock,
+    /// When the shards will have said who leads them, if they have been asked.
+    survey_us: u64,
     publish_us: u64,
     stop_us: u64,
 }
@@ -43,19 +49,28 @@ impl EventLoop {
         disk: Disk,
         poll: mio::Poll,
         mail: mpsc::Receiver<Mail>,
-        clock: Clock,
     ) -> io::Result<Self> {
-        let clients = Clients::new(node.clone(), poll.registry().try_clone()?);
-        let peers = Peers::new(node.clone(), poll.registry().try_clone()?);
-        Ok(Self { node, replica, disk, clients, peers, poll, mail, clock, publish_us: 0, stop_us: u64::MAX })
+        let (peers, warmer) = (Peers::new(node.clone(), poll.registry().try_clone()?), disk.warmer());
+        Ok(Self {
+            node,
+            replica,
+            disk,
+            warmer,
+            peers,
+            poll,
+            mail,
+            survey_us: u64::MAX,
+            publish_us: 0,
+            stop_us: u64::MAX,
+        })
     }
 
     pub fn run(mut self) {
         clock::sharpen_timers();
         let mut events = mio::Events::with_capacity(1024);
-        while self.clock.monotonic_us() < self.stop_us {
+        while self.node.clock.monotonic_us() < self.stop_us {
             let wake_us = self.turn(&events).min(self.stop_us);
-            let timeout = Duration::from_micros(wake_us.saturating_sub(self.clock.monotonic_us()));
+            let timeout = Duration::from_micros(wake_us.saturating_sub(self.node.clock.monotonic_us()));
             clock::wait(&mut self.poll, &mut events, timeout).unwrap_or_else(|error| self.node.halt(error));
         }
         let _ = self.node.ending.send(Ok(()));
@@ -63,36 +78,43 @@ impl EventLoop {
 
     /// Takes all input, lets the replica work, and gives out all output. Returns when to do so again.
     fn turn(&mut self, events: &mio::Events) -> u64 {
-        let now_us = self.clock.monotonic_us();
+        let now_us = self.node.clock.monotonic_us();
         for event in events {
-            match event.token().into() {
-                Token::Mailbox => {}
-                Token::Client(key) => self.clients.on_ready(key, event),
-                Token::Peer(key) => self.peers.on_ready(key, event),
+            if let Token::Socket(key) = event.token().into() {
+                self.peers.on_ready(key, event);
             }
         }
         while let Ok(mail) = self.mail.try_recv() {
             self.open(mail, now_us);
         }
         self.replica.handle_applied(self.disk.applied());
-        self.peers.receive(&mut self.replica);
-        self.clients.receive(&mut self.replica, now_us);
+        self.peers.receive(&mut self.replica, &mut self.warmer);
+        let more_requests =
+            self.node.admission.take(|ticket, request| self.replica.handle_request(ticket, request));
 
-        let replica_us = self.replica.advance(self.clock.now(), &self.disk);
-        while let Some(effect) = self.replica.poll_effect() {
-            self.carry_out(effect, now_us);
-        }
+        let replica_us = self.replica.advance(self.node.clock.now(), &self.disk);
+        self.carry_out_effects(now_us);
 
-        let now_us = self.clock.monotonic_us();
+        let now_us = self.node.clock.monotonic_us();
         let peers_us = self.peers.flush(now_us);
-        let clients_us = self.clients.flush(now_us);
-        if now_us >= self.publish_us {
-            self.publish_us = now_us + PUBLISH_US;
-            *self.node.readings() =
-                Readings::take(&self.replica, self.peers.traffic(), self.clients.traffic());
-        }
+        self.publish(now_us);
         let store_us = if self.replica.awaits_store() { now_us + STORE_POLL_US } else { u64::MAX };
-        replica_us.min(peers_us).min(clients_us).min(store_us)
+        if more_requests { now_us } else { replica_us.min(peers_us).min(store_us).min(self.survey_us) }
+    }
+
+    fn publish(&mut self, now_us: u64) {
+        let (leads, surveyed) = (self.replica.leads(), now_us >= self.survey_us);
+        if now_us >= self.publish_us || surveyed || leads != self.node.leads.load(Relaxed) {
+            self.publish_us = now_us + PUBLISH_US;
+            self.node.leads.store(leads, Relaxed);
+            let readings =
+                Readings::take(&self.replica, self.node.config.slot_map().shards(), self.peers.traffic());
+            *self.node.readings.lock() = readings;
+        }
+        if surveyed {
+            self.survey_us = u64::MAX;
+            self.node.door.post(DoorMail::Surveyed);
+        }
     }
 
     fn open(&mut self, mail: Mail, now_us: u64) {
@@ -101,7 +123,11 @@ impl EventLoop {
             Mail::Checkpointed(index) => self.replica.handle_checkpointed(index),
             Mail::CheckpointWanted => self.replica.request_checkpoint(),
             Mail::Snapshot(installed) => self.replica.handle_snapshot(installed.as_ref()),
-            Mail::ClientAccepted(stream) => self.clients.adopt(stream),
+            Mail::Warmed(from, message) => self.replica.handle_message(from, message),
+            Mail::Survey => {
+                self.replica.survey_leaders();
+                self.survey_us = now_us + SURVEY_US + 2 * self.node.delay_us();
+            }
             Mail::PeerAccepted(peer, stream) => self.peers.on_accepted(peer, stream),
             Mail::PeerDialled(peer, stream) => self.peers.on_dialled(peer, stream, now_us),
             Mail::Vouch(reply) => drop(reply.send(self.replica.vouch())),
@@ -114,20 +140,26 @@ impl EventLoop {
         }
     }
 
-    fn carry_out(&mut self, effect: Effect, now_us: u64) {
-        match effect {
-            Effect::Send(to, message) => self.peers.send(to, message, now_us),
-            Effect::Reply(ticket, answer) => self.clients.reply(ticket, answer),
-            Effect::Save(save) => self.disk.save(save),
-            Effect::Apply { index, deliveries } => self.disk.apply(index, deliveries),
-            Effect::Checkpoint(checkpoint) => self.disk.checkpoint(checkpoint),
-            Effect::FetchSnapshot { from, beyond } => self.disk.fetch_snapshot(from, beyond),
-            Effect::Report(Event::Recovered) => tracing::info!("caught up with its peers"),
-            Effect::Report(Event::Elected(ballot)) => tracing::info!(ballot = ballot.number(), "elected"),
-            Effect::Report(Event::SteppedDown(ballot)) => {
-                tracing::info!(ballot = ballot.number(), "stepped down")
+    fn carry_out_effects(&mut self, now_us: u64) {
+        let mut replies = Vec::new();
+        while let Some(effect) = self.replica.poll_effect() {
+            match effect {
+                Effect::Send(to, message) => self.peers.send(to, message, now_us),
+                Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
+                Effect::Save(save) => self.disk.save(save),
+                Effect::Apply { index, deliveries } => self.disk.apply(index, deliveries),
+                Effect::Checkpoint(checkpoint) => self.disk.checkpoint(checkpoint),
+                Effect::FetchSnapshot { from, beyond } => self.disk.fetch_snapshot(from, beyond),
+                Effect::Report(Event::Recovered) => tracing::info!("caught up with its peers"),
+                Effect::Report(Event::Elected(ballot)) => tracing::info!(ballot = ballot.number(), "elected"),
+                Effect::Report(Event::SteppedDown(ballot)) => {
+                    tracing::info!(ballot = ballot.number(), "stepped down")
+                }
+                Effect::Report(event) => tracing::trace!(target: "skein::transactions", "{event:?}"),
             }
-            Effect::Report(event) => tracing::trace!(target: "skein::transactions", "{event:?}"),
+        }
+        if !replies.is_empty() {
+            self.node.door.post(DoorMail::Replies(replies));
         }
     }
 }

@@ -43,7 +43,7 @@ fn status(node: &Node) -> NodeStatus {
         save_us: node.save_us.load(Relaxed),
         ..machine()
     };
-    let readings = node.readings();
+    let readings = node.readings.lock();
     let Some(replica) = &readings.status else { return status };
     if let skein_protocol::Role::Recovering(waiting) = &replica.role {
         status.waiting = Some(waiting.to_string());
@@ -76,7 +76,7 @@ fn machine() -> NodeStatus {
 }
 
 async fn health(State(node): Shared) -> impl IntoResponse {
-    match node.readings().status.as_ref().map(|status| &status.role) {
+    match node.readings.lock().status.as_ref().map(|status| &status.role) {
         None => (StatusCode::SERVICE_UNAVAILABLE, "starting\n".to_owned()),
         Some(skein_protocol::Role::Recovering(waiting)) => {
             (StatusCode::SERVICE_UNAVAILABLE, format!("{waiting}\n"))

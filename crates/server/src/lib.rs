@@ -1,9 +1,9 @@
 //! One Skein node: the protocol's [`Replica`](skein_protocol::Replica), given sockets, disks and clocks.
 //!
 //! ```text
-//!  clients ──▶ net::clients ─┐                     ┌─▶ disk::saver    the log: one durable write at a time
-//!                            ├─▶ event_loop ───────┤
-//!  peers ────▶ net::peers ───┘   (owns the replica)└─▶ disk::applier  the store: deliveries and checkpoints
+//!  clients ◀──▶ door ◀──┐                       ┌─▶ disk::saver    the log: one durable write at a time
+//!                       ├──▶ event_loop ────────┤
+//!  peers ◀───▶ net ◀────┘    (owns the replica) └─▶ disk::applier  the store: deliveries and checkpoints
 //!
 //!  the calling thread: net::handshake (listening, dialling), http, signals
 //! ```
@@ -16,6 +16,7 @@
 mod clock;
 mod config;
 mod disk;
+mod door;
 mod error;
 mod event_loop;
 mod http;

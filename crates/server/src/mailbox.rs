@@ -1,10 +1,13 @@
-//! How the other threads reach the event loop.
+//! How other threads reach one that waits on a poller.
 
+use std::io;
 use std::net::TcpStream;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 
-use skein_protocol::{Checkpoint, Index, NodeId, Receipt};
+use skein_protocol::{Checkpoint, Index, Message, NodeId, Receipt};
 use tokio::sync::oneshot;
+
+use crate::net::Token;
 
 /// News for the event loop. Each answers something that it asked for, or stands for a connection or a request
 /// that is waiting, so the mailbox cannot grow without bound.
@@ -15,7 +18,10 @@ pub(crate) enum Mail {
     CheckpointWanted,
     /// A snapshot has been installed, or its transfer has failed.
     Snapshot(Option<Checkpoint>),
-    ClientAccepted(TcpStream),
+    /// A peer's message whose keys have been fetched from the disk.
+    Warmed(NodeId, Message),
+    /// A client wants to know who leads each shard.
+    Survey,
     PeerAccepted(NodeId, TcpStream),
     PeerDialled(NodeId, Option<TcpStream>),
     /// An operator vouches for the disk, and is told whether the replica was recovering.
@@ -23,22 +29,29 @@ pub(crate) enum Mail {
     Stop,
 }
 
-#[derive(Clone)]
-pub(crate) struct Mailbox {
-    sender: mpsc::Sender<Mail>,
-    waker: Arc<mio::Waker>,
+pub(crate) struct Mailbox<M> {
+    sender: mpsc::Sender<M>,
+    waker: mio::Waker,
 }
 
-impl Mailbox {
-    pub fn new(waker: mio::Waker) -> (Self, mpsc::Receiver<Mail>) {
+impl<M> Mailbox<M> {
+    /// A mailbox, the poller that it wakes, and where its mail comes out.
+    pub fn new() -> io::Result<(Self, mio::Poll, mpsc::Receiver<M>)> {
+        let poll = mio::Poll::new()?;
+        let waker = mio::Waker::new(poll.registry(), Token::Mailbox.into())?;
         let (sender, receiver) = mpsc::channel();
-        (Self { sender, waker: Arc::new(waker) }, receiver)
+        Ok((Self { sender, waker }, poll, receiver))
     }
 
-    /// Mail to a loop that has ended is dropped.
-    pub fn post(&self, mail: Mail) {
+    /// Mail to a thread that has ended is dropped.
+    pub fn post(&self, mail: M) {
         if self.sender.send(mail).is_ok() {
-            self.waker.wake().expect("a live poller can be woken");
+            self.wake();
         }
+    }
+
+    pub fn wake(&self) {
+        // This fails only once the poller is gone.
+        let _ = self.waker.wake();
     }
 }

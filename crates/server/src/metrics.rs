@@ -12,7 +12,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use skein_protocol::{Mark, Replica, Status};
 
 use crate::Role;
-use crate::net::{ClientTraffic, PeerTraffic};
+use crate::net::PeerTraffic;
 use crate::node::Node;
 
 /// A copy of the event loop's numbers, so that reading them never waits for it.
@@ -21,13 +21,19 @@ pub(crate) struct Readings {
     /// `None` until the loop has turned once.
     pub status: Option<Status>,
     pub marks: Vec<(Mark, u64)>,
+    /// The replica that is believed to lead each shard.
+    pub leaders: Vec<u8>,
     peers: PeerTraffic,
-    clients: ClientTraffic,
 }
 
 impl Readings {
-    pub fn take(replica: &Replica, peers: PeerTraffic, clients: ClientTraffic) -> Self {
-        Self { status: Some(replica.status()), marks: replica.marks().collect(), peers, clients }
+    pub fn take(replica: &Replica, shards: u16, peers: PeerTraffic) -> Self {
+        let leaders = (0..shards).map(|shard| replica.leader_of(shard).replica).collect();
+        Self { status: Some(replica.status()), marks: replica.marks().collect(), leaders, peers }
+    }
+
+    pub fn role(&self) -> Role {
+        self.status.as_ref().map_or(Role::Recovering, |status| Role::from(&status.role))
     }
 }
 
@@ -41,7 +47,8 @@ impl fmt::Debug for Metrics {
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let Readings { status, marks, peers, clients } = self.0.readings().clone();
+        let Readings { status, marks, peers, .. } = self.0.readings.lock().clone();
+        let clients = self.0.client_traffic.lock().clone();
         let Some(status) = status else { return Ok(()) };
         let role = Role::from(&status.role);
         let gauges = [

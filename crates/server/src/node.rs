@@ -1,21 +1,28 @@
 //! What all threads of a node share.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use parking_lot::Mutex;
 use skein_commands::{Member, NodeInfo};
 use skein_data::{ShardId, SlotMap};
-use skein_protocol::{Limits, NodeId, Order, Replica, Settings};
+use skein_protocol::{Limits, NodeId, Order, Settings};
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::mailbox::Mailbox;
+use crate::clock::Clock;
+use crate::door::{Admission, ClientTraffic, DoorMail};
+use crate::mailbox::{Mail, Mailbox};
 use crate::metrics::Readings;
-use crate::{Config, Delivery, Error, NodeConfig, Place, Role};
+use crate::{Config, Delivery, Error, NodeConfig, Place};
 
 pub(crate) struct Node {
     pub config: Config,
     pub me: NodeId,
-    pub mailbox: Mailbox,
+    pub clock: Clock,
+    /// The event loop's.
+    pub mailbox: Mailbox<Mail>,
+    pub door: Mailbox<DoorMail>,
+    pub admission: Admission,
+    pub leads: AtomicBool,
     /// Runs the tasks that listen and dial.
     pub runtime: tokio::runtime::Handle,
     /// Its traffic with other nodes is being dropped, as an injected fault.
@@ -23,6 +30,7 @@ pub(crate) struct Node {
     /// How long a save has taken lately.
     pub save_us: AtomicU64,
     pub readings: Mutex<Readings>,
+    pub client_traffic: Mutex<ClientTraffic>,
     /// Ends [`run`](crate::run).
     pub ending: UnboundedSender<Result<(), Error>>,
 }
@@ -67,10 +75,6 @@ impl Node {
         }
     }
 
-    pub fn readings(&self) -> MutexGuard<'_, Readings> {
-        self.readings.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     /// Ends the node. The calling thread has no right answer to go on with, so it goes no further.
     pub fn halt(&self, error: impl Into<Error>) -> ! {
         let _ = self.ending.send(Err(error.into()));
@@ -80,35 +84,29 @@ impl Node {
     }
 }
 
-/// The node as `INFO` and `CLUSTER` show it.
-pub(crate) struct Portrait<'a> {
-    pub node: &'a Node,
-    pub replica: &'a Replica,
-}
-
-impl NodeInfo for Portrait<'_> {
+impl NodeInfo for Node {
     fn id(&self) -> &str {
-        &self.node.config_of(self.node.me).id
+        &self.config_of(self.me).id
     }
 
     fn role(&self) -> &str {
-        Role::from(&self.replica.status().role).name()
+        self.readings.lock().role().name()
     }
 
     fn ballot(&self) -> u64 {
-        self.replica.status().ballot.number()
+        self.readings.lock().status.as_ref().map_or(0, |status| status.ballot.number())
     }
 
     fn http_address(&self) -> String {
-        self.node.config_of(self.node.me).http.to_string()
+        self.config_of(self.me).http.to_string()
     }
 
     fn slot_map(&self) -> SlotMap {
-        self.node.config.slot_map()
+        self.config.slot_map()
     }
 
     fn members(&self, shard: ShardId) -> Vec<Member> {
-        let nodes = self.node.config.shards[usize::from(shard)].nodes.iter();
+        let nodes = self.config.shards[usize::from(shard)].nodes.iter();
         let mut members: Vec<_> = nodes
             .map(|node| Member {
                 id: node.id.clone(),
@@ -116,7 +114,8 @@ impl NodeInfo for Portrait<'_> {
                 port: node.client.port,
             })
             .collect();
-        members[..=self.replica.leader_of(shard).replica.into()].rotate_right(1);
+        let leader = self.readings.lock().leaders.get(usize::from(shard)).copied().unwrap_or(0);
+        members[..=leader.into()].rotate_right(1);
         members
     }
 }

@@ -12,16 +12,23 @@ use tokio::sync::mpsc::unbounded_channel;
 
 use crate::clock::Clock;
 use crate::disk::Disk;
+use crate::door::Door;
 use crate::event_loop::EventLoop;
 use crate::mailbox::{Mail, Mailbox};
-use crate::net::{Token, handshake};
+use crate::net::handshake;
 use crate::node::Node;
 use crate::{Address, Config, Error, http};
+
+/// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
+const BLOCKING_THREADS: usize = 32;
 
 /// Runs the node `id` on the folder `data`, until it gets SIGTERM or SIGINT or cannot go on. The process must end
 /// when this returns: the node's threads stop where they are, as in a crash, which it is built to survive.
 pub fn run(config: Config, id: &str, data: &Path) -> Result<(), Error> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(BLOCKING_THREADS)
+        .build()?;
     let result = runtime.block_on(serve(config, id, data));
     runtime.shutdown_background();
     result
@@ -34,13 +41,18 @@ async fn serve(config: Config, id: &str, data: &Path) -> Result<(), Error> {
     let http = listen("http", &own.http)?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
 
-    let poll = mio::Poll::new()?;
-    let (mailbox, mail) = Mailbox::new(mio::Waker::new(poll.registry(), Token::Mailbox.into())?);
+    let (mailbox, poll, mail) = Mailbox::new()?;
+    let (door, door_poll, door_mail) = Mailbox::new()?;
     let (ending, mut ended) = unbounded_channel();
     let node = Arc::new(Node {
         me: NodeId { shard: place.shard, replica: place.replica },
         config,
+        clock: Clock::new(),
         mailbox,
+        door,
+        admission: Default::default(),
+        leads: false.into(),
+        client_traffic: Default::default(),
         runtime: tokio::runtime::Handle::current(),
         cut: false.into(),
         save_us: 0.into(),
@@ -50,12 +62,13 @@ async fn serve(config: Config, id: &str, data: &Path) -> Result<(), Error> {
 
     let Loaded { log, stored, reader, writer, checkpoint } = load(&dir, &node)?;
     tracing::info!(id, checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), "started");
-    let clock = Clock::new();
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
-    let replica = Replica::new(node.me, node.settings(), stored, checkpoint, nonce, clock.now());
+    let replica = Replica::new(node.me, node.settings(), stored, checkpoint, nonce, node.clock.now());
     let disk = Disk::start(&node, log, reader.clone(), writer)?;
-    let event_loop = EventLoop::new(node.clone(), replica, disk, poll, mail, clock)?;
+    let door = Door::new(node.clone(), disk.warmer(), door_poll, door_mail)?;
+    thread::Builder::new().name("door".into()).spawn(move || door.run())?;
+    let event_loop = EventLoop::new(node.clone(), replica, disk, poll, mail)?;
     thread::Builder::new().name("event-loop".into()).spawn(move || event_loop.run())?;
 
     tokio::spawn(handshake::accept_clients(node.clone(), clients));

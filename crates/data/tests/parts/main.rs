@@ -34,7 +34,8 @@ impl Database {
         for ((_, part), voted) in parts.iter().zip(&verdicts) {
             let applied = apply(part, self.window, stamp, &verdicts, &self.records);
             assert_eq!(applied.verdict, *voted, "a replica would stop here");
-            assert!(part.writes() || applied.writes.is_empty());
+            let whole = Transaction { steps: part.steps.clone(), token: part.token.clone() };
+            assert!(whole.writes() || applied.writes.is_empty());
             for (key, record) in applied.writes {
                 self.records.remove(&key);
                 self.records.extend(record.map(|record| (key, record)));

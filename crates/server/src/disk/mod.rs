@@ -6,6 +6,7 @@
 mod applier;
 mod saver;
 pub(crate) mod snapshot;
+mod warmer;
 
 use std::sync::atomic::{AtomicU64, Ordering::Acquire};
 use std::sync::{Arc, mpsc};
@@ -16,6 +17,7 @@ use skein_protocol::{Checkpoint, Delivery, Index, NodeId, Save};
 use skein_storage::{Log, Reader, Writer};
 
 use self::applier::Job;
+pub(crate) use self::warmer::Warmer;
 use crate::node::Node;
 
 pub(crate) struct Disk {
@@ -56,6 +58,10 @@ impl Disk {
             .name("applier".into())
             .spawn(move || applier::run(&view, writer, &job_queue, &progress))?;
         Ok(Self { store, saves, jobs, applied })
+    }
+
+    pub fn warmer(&self) -> Warmer {
+        Warmer::new(self.store.clone())
     }
 
     /// How much of the log the store shows.

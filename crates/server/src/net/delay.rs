@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 /// Holds each item for a fixed time.
-pub(super) struct DelayLine<T> {
+pub(crate) struct DelayLine<T> {
     delay_us: u64,
     items: VecDeque<(u64, T)>,
 }

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::ClusterId;
 use crate::disk::snapshot;
+use crate::door::DoorMail;
 use crate::mailbox::Mail;
 use crate::node::Node;
 
@@ -68,7 +69,7 @@ pub(crate) async fn accept_clients(node: Arc<Node>, listener: TcpListener) {
         if let Ok(stream) = accept(&listener).await.into_std() {
             let _ = SockRef::from(&stream)
                 .set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
-            node.mailbox.post(Mail::ClientAccepted(stream));
+            node.door.post(DoorMail::Accepted(stream));
         }
     }
 }

@@ -17,6 +17,7 @@ use super::delay::DelayLine;
 use super::frame::{Deframer, Framer};
 use super::handshake::{self, Purpose};
 use super::socket::{READ_BYTES, Socket};
+use crate::disk::Warmer;
 use crate::mailbox::Mail;
 use crate::node::Node;
 
@@ -119,7 +120,7 @@ impl Peers {
         let key = self.connections.vacant_key();
         self.traffic.connections_opened += 1;
         let socket =
-            match Socket::new(stream, &self.registry, Token::Peer(key), self.traffic.connections_opened) {
+            match Socket::new(stream, &self.registry, Token::Socket(key), self.traffic.connections_opened) {
                 Ok(socket) => socket,
                 Err(error) => return tracing::warn!("cannot use a peer's connection: {error}"),
             };
@@ -166,7 +167,7 @@ impl Peers {
     }
 
     /// Gives the replica what has come in.
-    pub fn receive(&mut self, replica: &mut Replica) {
+    pub fn receive(&mut self, replica: &mut Replica, warmer: &mut Warmer) {
         let cut = self.node.is_cut();
         for key in std::mem::take(&mut self.readable) {
             let Some(Connection { peer, socket, deframer, .. }) = self.connections.get_mut(key) else {
@@ -176,7 +177,9 @@ impl Peers {
                 deframer.receive(bytes.ok_or(io::ErrorKind::UnexpectedEof)?, |message| {
                     if !cut {
                         *self.traffic.received.entry(message.kind()).or_default() += 1;
-                        replica.handle_message(*peer, message);
+                        if let Some(message) = warmer.pass_message(*peer, message) {
+                            replica.handle_message(*peer, message);
+                        }
                     }
                 })
             });

@@ -8,9 +8,9 @@ use mio::Interest;
 use super::Token;
 
 /// The most that is read from one socket in one turn, so that none can starve the others.
-pub(super) const READ_BYTES: usize = 256 << 10;
+pub(crate) const READ_BYTES: usize = 256 << 10;
 
-pub(super) struct Socket {
+pub(crate) struct Socket {
     stream: mio::net::TcpStream,
     /// Tells this socket from a later one that has the same key.
     pub serial: u64,

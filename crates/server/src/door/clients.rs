@@ -1,19 +1,19 @@
-//! Clients' connections: bytes to and from their [`Session`]s, and requests to and from the replica.
+//! Clients' connections: bytes to and from their [`Session`]s, and the requests and answers in them.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::TcpStream;
 use std::sync::Arc;
 
 use skein_commands::{Request, Session};
-use skein_data::Answer;
-use skein_protocol::{Refusal, Replica, Ticket};
+use skein_data::{Answer, Transaction};
+use skein_protocol::{Refusal, Ticket};
 use slab::Slab;
 
-use super::Token;
-use super::delay::DelayLine;
-use super::socket::{READ_BYTES, Socket};
-use crate::node::{Node, Portrait};
+use crate::mailbox::Mail;
+use crate::net::Token;
+use crate::net::delay::DelayLine;
+use crate::net::socket::{READ_BYTES, Socket};
+use crate::node::Node;
 
 const MAX_CLIENTS: usize = 10_000;
 
@@ -21,13 +21,10 @@ const MAX_CLIENTS: usize = 10_000;
 /// take over, and stop the reading.
 const IN_TRANSIT_BYTES: usize = 1 << 20;
 
-/// How long the shards are given to say who leads them, besides the network's delay.
-const SURVEY_US: u64 = 20_000;
-
 /// A connection's key, and its socket's serial number.
 type Address = (usize, u64);
 
-pub(crate) struct Clients {
+pub(super) struct Clients {
     node: Arc<Node>,
     registry: mio::Registry,
     clients: Slab<Client>,
@@ -39,8 +36,8 @@ pub(crate) struct Clients {
     /// Empty input is the end of the stream.
     delayed_input: DelayLine<(Address, Vec<u8>)>,
     delayed_output: DelayLine<(Address, Vec<u8>)>,
-    /// Requests for the map, and when each is to be answered.
-    surveys: VecDeque<(u64, Address, skein_commands::Ticket)>,
+    /// Requests for the map. They share the survey that is under way.
+    surveys: Vec<(Address, skein_commands::Ticket)>,
     buffer: Box<[u8]>,
     traffic: ClientTraffic,
 }
@@ -88,7 +85,7 @@ impl Clients {
             tickets: Slab::new(),
             to_poll: Vec::new(),
             to_flush: Vec::new(),
-            surveys: VecDeque::new(),
+            surveys: Vec::new(),
             buffer: vec![0; READ_BYTES].into(),
             traffic: ClientTraffic::default(),
         }
@@ -102,7 +99,7 @@ impl Clients {
         let key = self.clients.vacant_key();
         self.traffic.connections_opened += 1;
         let serial = self.traffic.connections_opened;
-        let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Client(key), serial) else { return };
+        let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Socket(key), serial) else { return };
         if self.clients.len() >= MAX_CLIENTS {
             return drop(socket.write(b"-ERR max number of clients reached\r\n"));
         }
@@ -142,19 +139,23 @@ impl Clients {
         }
     }
 
-    /// Reads what has come in, and gives the replica the requests in it.
-    pub fn receive(&mut self, replica: &mut Replica, now_us: u64) {
+    pub fn on_surveyed(&mut self) {
+        let node = self.node.clone();
+        for (address, ticket) in std::mem::take(&mut self.surveys) {
+            if let Some(client) = self.find(address) {
+                client.session.leaders_found(ticket, &*node);
+                self.poll_soon(address.0);
+            }
+        }
+    }
+
+    /// Reads what has come in, and returns the requests in it. Each must in time get its [`Clients::reply`].
+    pub fn receive(&mut self, now_us: u64) -> Vec<(Ticket, Transaction)> {
+        let mut requests = Vec::new();
         while let Some((address, bytes)) = self.delayed_input.pop(now_us) {
             if let Some(client) = self.find(address) {
                 client.delayed_input_bytes -= bytes.len();
                 client.take_input(&bytes);
-                self.poll_soon(address.0);
-            }
-        }
-        while let Some((_, address, ticket)) = self.surveys.pop_front_if(|(due_us, ..)| *due_us <= now_us) {
-            let node = self.node.clone();
-            if let Some(client) = self.find(address) {
-                client.session.leaders_found(ticket, &Portrait { node: &node, replica });
                 self.poll_soon(address.0);
             }
         }
@@ -166,9 +167,10 @@ impl Clients {
                 self.clients.remove(key);
                 continue;
             }
-            self.submit(key, replica, now_us);
+            self.poll(key, &mut requests);
             self.flush_soon(key);
         }
+        requests
     }
 
     fn read(&mut self, key: usize, now_us: u64) -> io::Result<()> {
@@ -189,21 +191,19 @@ impl Clients {
         Ok(())
     }
 
-    fn submit(&mut self, key: usize, replica: &mut Replica, now_us: u64) {
+    fn poll(&mut self, key: usize, requests: &mut Vec<(Ticket, Transaction)>) {
         let Client { socket, session, .. } = &mut self.clients[key];
         let address = (key, socket.serial);
-        while let Some((ticket, request)) = session.poll_request(&Portrait { node: &self.node, replica }) {
+        while let Some((ticket, request)) = session.poll_request(&*self.node) {
             match request {
                 Request::Run(transaction) => {
-                    replica.handle_request(self.tickets.insert((address, ticket)) as Ticket, transaction);
+                    requests.push((self.tickets.insert((address, ticket)) as Ticket, transaction))
                 }
                 Request::FindLeaders => {
-                    // Whoever asks while a survey is under way shares it.
-                    let due_us = self.surveys.back().map(|(due_us, ..)| *due_us).unwrap_or_else(|| {
-                        replica.survey_leaders();
-                        now_us + SURVEY_US + 2 * self.node.delay_us()
-                    });
-                    self.surveys.push_back((due_us, address, ticket));
+                    if self.surveys.is_empty() {
+                        self.node.mailbox.post(Mail::Survey);
+                    }
+                    self.surveys.push((address, ticket));
                 }
             }
         }
@@ -243,8 +243,7 @@ impl Clients {
                 self.poll_soon(key);
             }
         }
-        let survey_us = self.surveys.front().map_or(u64::MAX, |(due_us, ..)| *due_us);
-        let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us()).min(survey_us);
+        let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us());
         if self.to_poll.is_empty() { due_us } else { now_us }
     }
 

@@ -1,0 +1,117 @@
+//! Fetching a request's keys into memory before the event loop sees it, so that the loop never waits for a table.
+//!
+//! To the protocol this is only a slower network. While the whole store fits in its caches, a lookup takes
+//! microseconds and the door does it on the spot. A larger store may have to read the disk, so requests with keys
+//! that are not in memory take a detour through a pool of threads, and the others overtake them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use skein_data::{Key, Op, Step, Token, Transaction, View};
+use skein_protocol::{Message, NodeId, Request, Ticket};
+
+use super::Store;
+use crate::mailbox::Mail;
+use crate::node::Node;
+
+/// Requests that one thread fetches for in a row. Fewer cost more wake-ups; more make each wait for the others.
+const ERRAND_REQUESTS: usize = 4;
+
+/// With this many errands waiting, the disk is the limit, and more threads or a longer line would not help.
+const MOST_ERRANDS: usize = 4096;
+
+const SIZE_CHECK_US: u64 = 1_000_000;
+
+#[derive(Clone)]
+pub(crate) struct Warmer {
+    store: Store,
+    errands: Arc<AtomicUsize>,
+    store_is_large: bool,
+    size_check_us: u64,
+}
+
+impl Warmer {
+    pub(super) fn new(store: Store) -> Self {
+        Self { store, errands: Arc::default(), store_is_large: false, size_check_us: 0 }
+    }
+
+    /// Passes clients' requests on to the event loop.
+    pub fn pass_requests(&mut self, mut requests: Vec<(Ticket, Transaction)>) {
+        // Another replica's requests go to the leader, which fetches for itself.
+        let leads = self.store.node.leads.load(Relaxed);
+        if leads && self.is_store_large() {
+            let is_cold = |(_, request): &mut (_, Transaction)| self.is_cold(&request.steps, &request.token);
+            let mut cold: Vec<_> = requests.extract_if(.., is_cold).collect();
+            while !cold.is_empty() {
+                let errand = cold.split_off(cold.len().saturating_sub(ERRAND_REQUESTS));
+                self.run_errand(move |warmer| {
+                    errand.iter().for_each(|(_, request)| warmer.fetch(&request.steps, &request.token));
+                    admit(&warmer.store.node, errand);
+                });
+            }
+        } else if leads {
+            requests.iter().for_each(|(_, request)| self.fetch(&request.steps, &request.token));
+        }
+        admit(&self.store.node, requests);
+    }
+
+    /// Gives a peer's message back, unless it takes the detour and comes later as mail.
+    pub fn pass_message(&mut self, from: NodeId, message: Message) -> Option<Message> {
+        let Message::Request(Request::Part { part, .. } | Request::Read(_, part)) = &message else {
+            return Some(message);
+        };
+        if !self.is_store_large() || !self.is_cold(&part.steps, &part.token) {
+            return Some(message);
+        }
+        let part = part.clone();
+        self.run_errand(move |warmer| {
+            warmer.fetch(&part.steps, &part.token);
+            warmer.store.node.mailbox.post(Mail::Warmed(from, message));
+        });
+        None
+    }
+
+    fn run_errand(&self, errand: impl FnOnce(&Self) + Send + 'static) {
+        if self.errands.load(Relaxed) >= MOST_ERRANDS {
+            return errand(self);
+        }
+        self.errands.fetch_add(1, Relaxed);
+        let warmer = self.clone();
+        self.store.node.runtime.spawn_blocking(move || {
+            errand(&warmer);
+            warmer.errands.fetch_sub(1, Relaxed);
+        });
+    }
+
+    fn is_store_large(&mut self) -> bool {
+        let Store { node, reader } = &self.store;
+        let now_us = node.clock.monotonic_us();
+        if now_us >= self.size_check_us {
+            self.size_check_us = now_us + SIZE_CHECK_US;
+            self.store_is_large = reader.disk_bytes() > node.config.memory.as_u64();
+        }
+        self.store_is_large
+    }
+
+    /// The keys of this shard that will be looked up. An overwrite does not look.
+    fn keys<'a>(&self, steps: &'a [Step], token: &'a Option<Token>) -> impl Iterator<Item = &'a Key> {
+        let (slots, shard) = (self.store.node.config.slot_map(), self.store.node.me.shard);
+        let keys = steps.iter().filter(|step| !matches!(step.op, Op::Set(_))).map(|step| &step.key);
+        keys.chain(token.iter().map(|token| &token.key)).filter(move |key| slots.shard_of(&key.name) == shard)
+    }
+
+    fn is_cold(&self, steps: &[Step], token: &Option<Token>) -> bool {
+        self.keys(steps, token).any(|key| !self.store.reader.cached(key))
+    }
+
+    fn fetch(&self, steps: &[Step], token: &Option<Token>) {
+        self.keys(steps, token).for_each(|key| drop(self.store.get(key)));
+    }
+}
+
+fn admit(node: &Node, requests: Vec<(Ticket, Transaction)>) {
+    if !requests.is_empty() {
+        node.admission.push(requests, node.clock.monotonic_us());
+        node.mailbox.wake();
+    }
+}

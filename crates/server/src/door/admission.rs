@@ -1,0 +1,140 @@
+//! The line in which clients' requests wait for the event loop, and the rule for refusing them.
+//!
+//! The event loop serves other nodes first, and takes only so many new requests in a turn. So when it has too much
+//! to do, the excess gathers here, where it has cost almost nothing yet, and what was admitted finishes at full speed.
+//!
+//! A long line is no reason to refuse: it may be a burst, or the machine may have stood still for a moment. A line
+//! that *stays* long is. Then reads are refused first, because a read usually begins a piece of work and a write
+//! usually ends one.
+
+use std::collections::VecDeque;
+
+use parking_lot::Mutex;
+use skein_data::Transaction;
+use skein_protocol::Ticket;
+
+/// The most requests, and about the most bytes, that the event loop takes in one turn: a few milliseconds' work.
+const TURN_REQUESTS: usize = 256;
+const TURN_BYTES: usize = 1 << 20;
+
+/// A line that has not been empty for this long is not a burst.
+const STANDING_US: u64 = 100_000;
+
+/// How long a standing line may be before reads are refused, and before all requests are.
+const READS_WAIT_US: u64 = 6_000;
+const WRITES_WAIT_US: u64 = 20_000;
+
+/// A line that a few turns would clear is never too long, however slowly the machine runs.
+const SHORT_REQUESTS: usize = 2 * TURN_REQUESTS;
+
+/// The line is never longer than this, standing or not.
+const MOST_BYTES: usize = 128 << 20;
+
+#[derive(Default)]
+pub(crate) struct Admission(Mutex<Line>);
+
+#[derive(Default)]
+struct Line {
+    waiting: VecDeque<Waiting>,
+    bytes: usize,
+    /// When it was last empty.
+    since_us: u64,
+}
+
+struct Waiting {
+    ticket: Ticket,
+    transaction: Transaction,
+    bytes: usize,
+    came_us: u64,
+}
+
+/// What there is room for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Room {
+    Everything,
+    Writes,
+    Nothing,
+}
+
+impl Room {
+    pub fn admits(self, transaction: &Transaction) -> bool {
+        self == Self::Everything || (self == Self::Writes && transaction.writes())
+    }
+}
+
+impl Admission {
+    pub fn room(&self, now_us: u64) -> Room {
+        let line = self.0.lock();
+        let standing =
+            line.waiting.len() > SHORT_REQUESTS && now_us.saturating_sub(line.since_us) > STANDING_US;
+        match line.waiting.front().map_or(0, |first| now_us.saturating_sub(first.came_us)) {
+            _ if line.bytes > MOST_BYTES => Room::Nothing,
+            wait_us if standing && wait_us > WRITES_WAIT_US => Room::Nothing,
+            wait_us if standing && wait_us > READS_WAIT_US => Room::Writes,
+            _ => Room::Everything,
+        }
+    }
+
+    pub fn push(&self, requests: Vec<(Ticket, Transaction)>, now_us: u64) {
+        let waiting = |(ticket, transaction): (Ticket, Transaction)| Waiting {
+            ticket,
+            bytes: transaction.size_bytes(),
+            transaction,
+            came_us: now_us,
+        };
+        let requests: Vec<_> = requests.into_iter().map(waiting).collect();
+        let mut line = self.0.lock();
+        if line.waiting.is_empty() {
+            line.since_us = now_us;
+        }
+        line.bytes += requests.iter().map(|request| request.bytes).sum::<usize>();
+        line.waiting.extend(requests);
+    }
+
+    /// Gives up one turn's requests, and returns whether more are waiting.
+    pub fn take(&self, mut take: impl FnMut(Ticket, Transaction)) -> bool {
+        let mut line = self.0.lock();
+        let floor_bytes = line.bytes.saturating_sub(TURN_BYTES);
+        for _ in 0..TURN_REQUESTS {
+            let Some(request) = line.waiting.pop_front() else { break };
+            line.bytes -= request.bytes;
+            take(request.ticket, request.transaction);
+            if line.bytes < floor_bytes {
+                break;
+            }
+        }
+        !line.waiting.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn burst(count: usize) -> Vec<(Ticket, Transaction)> {
+        vec![(0, Transaction::default()); count]
+    }
+
+    #[test]
+    fn a_burst_is_admitted_but_a_standing_line_sheds_reads_and_then_writes() {
+        let admission = Admission::default();
+        admission.push(burst(TURN_REQUESTS), 0);
+        admission.push(burst(10 * TURN_REQUESTS), STANDING_US);
+        assert_eq!(admission.room(STANDING_US), Room::Everything);
+        assert_eq!(admission.room(STANDING_US + 1), Room::Nothing);
+
+        assert!(admission.take(|_, _| ()));
+        assert_eq!(admission.room(STANDING_US + READS_WAIT_US), Room::Everything);
+        assert_eq!(admission.room(STANDING_US + READS_WAIT_US + 1), Room::Writes);
+
+        while admission.take(|_, _| ()) {}
+        assert_eq!(admission.room(10 * STANDING_US), Room::Everything);
+    }
+
+    #[test]
+    fn a_short_line_is_never_shed() {
+        let admission = Admission::default();
+        admission.push(burst(SHORT_REQUESTS), 0);
+        assert_eq!(admission.room(100 * STANDING_US), Room::Everything);
+    }
+}

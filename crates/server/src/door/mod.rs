@@ -1,0 +1,90 @@
+//! The thread that talks to clients.
+//!
+//! A busy shard's limit is its leader's event loop, so all that can be done before a request reaches the replica is
+//! done here: the system calls, the parsing, fetching its keys into memory, and refusing it if there is no room.
+
+mod admission;
+mod clients;
+
+use std::io;
+use std::net::TcpStream;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use skein_data::Answer;
+use skein_protocol::{Refusal, Ticket};
+
+pub(crate) use self::admission::Admission;
+pub(crate) use self::clients::ClientTraffic;
+use self::clients::Clients;
+use crate::clock;
+use crate::disk::Warmer;
+use crate::net::Token;
+use crate::node::Node;
+
+/// News for the door.
+pub(crate) enum DoorMail {
+    Accepted(TcpStream),
+    Replies(Vec<(Ticket, Result<Answer, Refusal>)>),
+    /// The node's readings now show what the shards said about their leaders.
+    Surveyed,
+}
+
+pub(crate) struct Door {
+    node: Arc<Node>,
+    clients: Clients,
+    warmer: Warmer,
+    poll: mio::Poll,
+    mail: mpsc::Receiver<DoorMail>,
+}
+
+impl Door {
+    pub fn new(
+        node: Arc<Node>,
+        warmer: Warmer,
+        poll: mio::Poll,
+        mail: mpsc::Receiver<DoorMail>,
+    ) -> io::Result<Self> {
+        let clients = Clients::new(node.clone(), poll.registry().try_clone()?);
+        Ok(Self { node, clients, warmer, poll, mail })
+    }
+
+    pub fn run(mut self) {
+        clock::sharpen_timers();
+        let mut events = mio::Events::with_capacity(1024);
+        loop {
+            let timeout =
+                Duration::from_micros(self.turn(&events).saturating_sub(self.node.clock.monotonic_us()));
+            clock::wait(&mut self.poll, &mut events, timeout).unwrap_or_else(|error| self.node.halt(error));
+        }
+    }
+
+    /// Takes all input and gives out all output. Returns when to do so again.
+    fn turn(&mut self, events: &mio::Events) -> u64 {
+        for event in events {
+            if let Token::Socket(key) = event.token().into() {
+                self.clients.on_ready(key, event);
+            }
+        }
+        while let Ok(mail) = self.mail.try_recv() {
+            match mail {
+                DoorMail::Accepted(stream) => self.clients.adopt(stream),
+                DoorMail::Replies(replies) => {
+                    replies.into_iter().for_each(|(ticket, answer)| self.clients.reply(ticket, answer));
+                }
+                DoorMail::Surveyed => self.clients.on_surveyed(),
+            }
+        }
+        let now_us = self.node.clock.monotonic_us();
+        let mut requests = self.clients.receive(now_us);
+        if !requests.is_empty() {
+            let room = self.node.admission.room(now_us);
+            for (ticket, _) in requests.extract_if(.., |(_, transaction)| !room.admits(transaction)) {
+                self.clients.reply(ticket, Err(Refusal::Overloaded));
+            }
+            self.warmer.pass_requests(requests);
+        }
+        *self.node.client_traffic.lock() = self.clients.traffic();
+        self.clients.flush(self.node.clock.monotonic_us())
+    }
+}
