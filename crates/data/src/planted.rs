@@ -59,6 +59,48 @@ bugs! {
     ForgetBeforeOthersEnd,
     /// A delegate refuses a transaction that it has already sent, when it runs out of patience.
     DelegateGuessesRefusal,
+    /// A delegate refuses a transaction when one copy of a part is given back, though another went out.
+    OneUnsentCopyRefuses,
+    /// A follower acks before its log has the leader's start.
+    AckBeforeStart,
+    /// The peers of a restarted replica answer it without promising its fence.
+    RestartWithoutFence,
+    /// A restarted replica goes on although most of the shard's disks are empty.
+    RestartTrustsEmptyDisks,
+    /// A restarted replica keeps its own clock, whatever its peers' are.
+    RestartIgnoresClocks,
+    /// A follower that misses its leader campaigns without asking whether the others do.
+    CampaignWithoutCanvass,
+    /// A vote counts whatever ballot it was cast under.
+    VoteCountsForAnyBallot,
+    /// A leader goes on proposing below a stamp that it has voted for.
+    ProposeBelowVote,
+    /// A leader that is told an outcome delivers at once.
+    DeliverWithoutWait,
+    /// A leader forgets its own deliveries before its store shows them.
+    OverlayPrunedEarly,
+    /// A transaction that another shard has no record of counts as refused at once.
+    TooOldIsAnOutcome,
+    /// An abandoned transaction frees its keys before a majority holds the abandon.
+    AbandonFreesKeysEarly,
+    /// A stalled transaction is never got out of others' way.
+    NeverLetsGo,
+    /// One that waits for a stalled transaction does not step aside for those behind it.
+    WaitersStayInTheWay,
+    /// Reads that wait for a stalled transaction keep their place, and hold up writers.
+    ReadsNeverYield,
+    /// Writers vote without regard to the reads that wait before them.
+    WritersPassWaitingReads,
+    /// Adds pass each other although together they may overflow.
+    CounterIgnoresOverflow,
+    /// The shard's time follows a wall clock that jumps ahead.
+    TimeFollowsJumps,
+    /// A delegate never says what may be forgotten.
+    NeverReleases,
+    /// A leader logs refusals however long its log has grown.
+    RefusalsOverfillLog,
+    /// The first shard is told of every transaction.
+    FirstShardHearsAll,
 }
 
 #[cfg(feature = "planted-bugs")]

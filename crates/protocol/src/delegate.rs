@@ -172,7 +172,7 @@ impl Delegate {
             return None;
         }
         let job = self.sent.remove(&id.sequence)?.job;
-        if !job.is_read() {
+        if !job.is_read() && !planted(Bug::NeverReleases) {
             self.to_release.extend(job.shards());
         }
         Some(job)
@@ -203,7 +203,7 @@ impl Delegate {
         let Some(attempt) = self.sent.get_mut(&id.sequence) else { return };
         let Some(at) = attempt.job.shards().position(|other| other == shard) else { return };
         attempt.copies[at] -= 1;
-        if attempt.copies[at] == 0 {
+        if attempt.copies[at] == 0 || planted(Bug::OneUnsentCopyRefuses) {
             self.on_outcome(id, &Outcome::Refused, cx);
         }
     }

@@ -67,12 +67,15 @@ impl Leader {
     pub(super) fn on_too_old(&mut self, id: TxnId, parts: &mut Parts) {
         if self.open.get(&id).is_some_and(|open| open.outcome.is_none() && !open.abandoned) {
             self.abandon(id, Mark::AbandonedTooOld, parts);
+            if planted(Bug::TooOldIsAnOutcome) {
+                self.finish_abandoning(id, parts);
+            }
         }
     }
 
     /// Abandons a transaction that was never proposed here, if the log has room. If not, it is asked about again.
     pub(super) fn turn_away(&mut self, id: TxnId, why: Mark, parts: &mut Parts) {
-        if parts.group.is_swamped(parts.cx) {
+        if parts.group.is_swamped(parts.cx) && !planted(Bug::RefusalsOverfillLog) {
             parts.cx.mark(Mark::Swamped);
         } else {
             self.abandon(id, why, parts);
@@ -85,6 +88,9 @@ impl Leader {
         parts.group.hurry();
         if let Some(open) = self.open.get_mut(&id) {
             open.abandoned = true;
+            if planted(Bug::AbandonFreesKeysEarly) {
+                self.conflicts.settle(open.place, skein_data::Stamp { counter: u64::MAX, shard: 0 });
+            }
         }
         if planted(Bug::AbandonToldEarly) {
             self.finish_abandoning(id, parts);
@@ -122,7 +128,8 @@ impl Leader {
             else {
                 continue;
             };
-            if !self.move_aside(cause, parts) && cause != blocker && !self.conflicts.collide(waiter, cause) {
+            let is_bystander = cause != blocker && !self.conflicts.collide(waiter, cause);
+            if !self.move_aside(cause, parts) && is_bystander && !planted(Bug::WaitersStayInTheWay) {
                 self.move_aside(blocker, parts);
             }
             // An add that waits for a stalled one may be let through by any other add that ends meanwhile.
@@ -138,11 +145,13 @@ impl Leader {
         self.conflicts.waits_for(place).is_none()
             && !open.abandoned
             && open.others().any(|shard| slow || parts.directory.is_lost(shard))
+            && !planted(Bug::NeverLetsGo)
     }
 
     /// Takes the place's holder out of the order, if that is allowed.
     fn move_aside(&mut self, place: PlaceId, parts: &mut Parts) -> bool {
         match self.conflicts.holder(place) {
+            Holder::Reads if planted(Bug::ReadsNeverYield) => {}
             Holder::Reads => self.yield_reads(place, parts),
             Holder::Transaction(id) if self.open[&id].may_be_abandoned() => {
                 self.abandon(id, Mark::AbandonedInTheWay, parts);

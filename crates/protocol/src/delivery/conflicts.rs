@@ -10,6 +10,7 @@
 
 use std::collections::VecDeque;
 
+use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Key, Stamp, Swing, View};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -216,7 +217,8 @@ impl Conflicts {
         cx: &mut Context,
     ) -> Option<PlaceId> {
         let place = &self.places[id];
-        let ahead = |line: &Line| line.up_to(stamp).find(|&other| other != id);
+        let counts = |other| !planted(Bug::WritersPassWaitingReads) || self.holder(other) != Holder::Reads;
+        let ahead = |line: &Line| line.up_to(stamp).find(|&other| other != id && counts(other));
         if let (Some(everyone), Holder::Transaction(_)) = (&self.everyone, place.holder)
             && let Some(blocker) = ahead(everyone)
         {

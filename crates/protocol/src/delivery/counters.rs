@@ -47,7 +47,8 @@ impl Reach {
                 .get(self.thresholds.partition_point(|&threshold| threshold <= low))
                 .is_some_and(crosses)
         };
-        !crossed && low >= i64::MIN.into() && high <= i64::MAX.into()
+        let fits = low >= i64::MIN.into() && high <= i64::MAX.into();
+        !crossed && (fits || planted(Bug::CounterIgnoresOverflow))
     }
 }
 

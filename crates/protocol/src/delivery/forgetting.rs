@@ -14,6 +14,7 @@
 
 use std::collections::BTreeMap;
 
+use skein_data::planted::{Bug, planted};
 use skein_data::{Map, ShardId, TokenWindow};
 
 use super::{Entry, Ledger, Parts};
@@ -59,6 +60,9 @@ impl Forgetting {
     pub fn window(&mut self, cx: &Context) -> TokenWindow {
         let elapsed_us = cx.now_us - std::mem::replace(&mut self.read_us, cx.now_us);
         self.time_us = cx.wall_us.clamp(self.time_us, self.time_us + elapsed_us + elapsed_us / SLEW);
+        if planted(Bug::TimeFollowsJumps) {
+            self.time_us = self.time_us.max(cx.wall_us);
+        }
         let (now_ms, keep_ms) = (self.time_us / 1_000, cx.settings.keep_tokens_ms);
         self.floor_ms = self.floor_ms.max(now_ms.saturating_sub(keep_ms + keep_ms / SLEW + 1));
         TokenWindow { now_ms, floor_ms: self.floor_ms }

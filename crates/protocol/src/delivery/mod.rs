@@ -34,6 +34,7 @@ use std::sync::Arc;
 pub(crate) use applying::Applying;
 pub(crate) use ledger::Ledger;
 pub use ledger::{Delivery, Entry, Packed, Proposed};
+use skein_data::planted::{Bug, planted};
 use skein_data::{Map, Part, Stamp, View};
 
 use self::conflicts::{Conflicts, Holder, PlaceId};
@@ -159,13 +160,13 @@ impl Leader {
 
     /// Acts on what the majority, the ledger and the store have taken in since the last call.
     pub fn catch_up(&mut self, applied: Index, parts: &mut Parts) {
-        self.overlay.prune(applied);
         let commit = parts.group.commit();
         while let Some((_, id, stamp)) = self.solitary.pop_front_if(|(index, ..)| *index <= commit) {
             parts.cx.trace(|| Event::Final(id, stamp));
             self.on_learned(id, &Learned::Final(stamp), parts);
         }
         let absorbed = parts.ledger.position.index;
+        self.overlay.prune(if planted(Bug::OverlayPrunedEarly) { absorbed } else { applied });
         while let Some((_, id)) = self.ending_in_order.pop_front_if(|(index, _)| *index <= absorbed) {
             if let Some(None) = self.ending.remove(&id) {
                 self.finish_abandoning(id, parts);

@@ -15,6 +15,9 @@ impl Parts<'_> {
     pub(super) fn audience(&self, id: TxnId, destinations: &[ShardId]) -> SmallVec<[NodeId; 4]> {
         let others = destinations.iter().filter(|&&shard| shard != self.cx.me.shard);
         let mut audience: SmallVec<_> = others.map(|&shard| self.directory.leader(shard)).collect();
+        if planted(Bug::FirstShardHearsAll) && !destinations.contains(&0) {
+            audience.push(self.directory.leader(0));
+        }
         if id.delegate != self.cx.me && !audience.contains(&id.delegate) {
             audience.push(id.delegate);
         }

@@ -32,7 +32,9 @@ impl Leader {
         }
         // From now on this leader proposes nothing below the stamp. Nor will a later one, once a majority has
         // saved its clock.
-        self.clock = self.clock.max(stamp.counter);
+        if !planted(Bug::ProposeBelowVote) {
+            self.clock = self.clock.max(stamp.counter);
+        }
         if !is_final && stamp.counter > open.reserved {
             let audience = parts.audience(id, &open.proposed.destinations);
             open.reserved = parts.reserve(stamp, &audience);
@@ -52,7 +54,8 @@ impl Leader {
         }
         let Some(stamp) = open.stamp else { return };
         // Whoever has had its turn keeps it: nothing can come before it any more.
-        let had_turn = open.vote.as_ref().is_some_and(|vote| vote.stamp == stamp);
+        let had_turn = open.vote.as_ref().is_some_and(|vote| vote.stamp == stamp)
+            || (open.outcome.is_some() && planted(Bug::DeliverWithoutWait));
         if !had_turn && !self.conflicts.may_pass(open.place, stamp, &self.overlay, store, parts.cx) {
             return;
         }

@@ -49,7 +49,7 @@ impl Group {
         }
         follower.canvass_us = cx.now_us + cx.settings.timing.probe_us;
         follower.supporters = Some(0);
-        if fit && is_majority(0, cx) {
+        if fit && (is_majority(0, cx) || planted(Bug::CampaignWithoutCanvass)) {
             self.campaign(cx);
         } else if fit {
             cx.peers().for_each(|peer| cx.send(peer, GroupMessage::Canvass { tail: self.log.tail() }));

@@ -1,5 +1,7 @@
 //! The follower's side of replication: take the leader's blocks and clock, save them, and ack.
 
+use skein_data::planted::{Bug, planted};
+
 use super::lead::add_listeners;
 use super::{Group, Log, Role};
 use crate::context::Context;
@@ -61,7 +63,8 @@ impl Follower {
 
     pub fn ack(&mut self, hard: HardState, log: &Log, me: NodeId, out: &mut Vec<(NodeId, Message)>) {
         // Before the leader's start is matched, a majority could hold a block that a later leader overwrites.
-        let started = self.matched >= log.base().index && log.position(self.matched).ballot == hard.promised;
+        let started = self.matched >= log.base().index
+            && (log.position(self.matched).ballot == hard.promised || planted(Bug::AckBeforeStart));
         let Some(replica) = hard.promised.owner.filter(|_| started) else { return };
         let Some(listeners) = self.ack_due.take() else { return };
         let ack = Ack { ballot: hard.promised, index: self.matched, clock: hard.clock, round: self.round };

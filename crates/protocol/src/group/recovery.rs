@@ -99,7 +99,10 @@ impl Group {
     /// Whether the disks that answered must, between them, have every block that a majority ever held.
     fn is_trustworthy(&self, recovery: &Recovery, cx: &Context) -> bool {
         let whole = recovery.states().filter(|(hard, _)| hard.whole).count() + usize::from(self.hard.whole);
-        whole >= cx.settings.majority() || self.is_newborn(recovery) || recovery.vouched
+        whole >= cx.settings.majority()
+            || planted(Bug::RestartTrustsEmptyDisks)
+            || self.is_newborn(recovery)
+            || recovery.vouched
     }
 
     fn is_newborn(&self, recovery: &Recovery) -> bool {
@@ -160,7 +163,9 @@ impl Group {
         let Role::Recovering(recovery) = &self.role else { return };
         for (hard, _) in recovery.states() {
             self.hard.promised = self.hard.promised.max(hard.promised);
-            self.hard.clock = self.hard.clock.max(hard.clock);
+            if !planted(Bug::RestartIgnoresClocks) {
+                self.hard.clock = self.hard.clock.max(hard.clock);
+            }
         }
         self.hard.promised = self.hard.promised.max(self.log.tail().ballot);
         self.hard.whole = true;
@@ -175,7 +180,7 @@ impl Group {
     }
 
     pub(super) fn on_recover(&mut self, from: NodeId, nonce: u64, fence: Option<Ballot>, cx: &mut Context) {
-        self.observe(fence.unwrap_or_default(), cx);
+        self.observe(fence.filter(|_| !planted(Bug::RestartWithoutFence)).unwrap_or_default(), cx);
         self.saving
             .send_after(from, GroupMessage::Standing { nonce, hard: self.hard, tail: self.log.tail() });
     }

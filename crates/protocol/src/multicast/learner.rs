@@ -77,7 +77,8 @@ impl Case {
     fn all_votes_count(&self, stamp: Stamp) -> bool {
         self.sides.iter().all(|side| match (&side.vote, side.proposal) {
             (Some(vote), Some((_, needed))) => {
-                vote.ballot == needed.ballot && (vote.stamp == stamp || planted(Bug::VoteCountsForAnyStamp))
+                (vote.ballot == needed.ballot || planted(Bug::VoteCountsForAnyBallot))
+                    && (vote.stamp == stamp || planted(Bug::VoteCountsForAnyStamp))
             }
             _ => false,
         })
