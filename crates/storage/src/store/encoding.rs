@@ -12,17 +12,25 @@ use crate::Error;
 pub(super) const ABSENT: &[u8] = &[];
 
 /// Tests keep so few bits of a name's hash that different keys often share a place.
-const PLACE_HASH_BITS: u32 = if cfg!(test) { 1 } else { 48 };
+const PLACE_HASH_BITS: u32 = if cfg!(test) { 1 } else { 32 };
 
-/// Where a key sorts: by its slot, so that a slot can be scanned or moved, and then by a hash of its name.
+/// Where a key sorts: by its slot, so that a slot can be scanned or moved; then by its *family*, the part of
+/// its name before any digit or tag, so that small busy records are not strewn among large idle ones and fit
+/// in fewer cached pages; then by a hash of its name. Keys that share a place sort by name.
+///
 /// Places compare in one instruction, and are the same on every replica, so one can serve as the cursor of a
-/// scan. Keys that share a place sort by name.
+/// scan.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Place(u64);
 
 impl Place {
     pub fn of(name: &[u8]) -> Self {
-        Self(u64::from(slot_of(name)) << 48 | xxh3_64(name) >> (64 - PLACE_HASH_BITS))
+        let family = name.split(|&byte| byte == b'{' || byte.is_ascii_digit()).next().unwrap_or(name);
+        Self(
+            u64::from(slot_of(name)) << 48
+                | xxh3_64(family) >> 48 << 32
+                | xxh3_64(name) >> (64 - PLACE_HASH_BITS),
+        )
     }
 }
 
