@@ -2,8 +2,7 @@
 
 use std::time::Instant;
 
-use bytes::Bytes;
-use skein_data::{Answer, Key, Record, Stamp, TokenRecord, Value, Version, Write};
+use skein_data::{Answer, Blob, Key, Record, Stamp, TokenRecord, Value, Version, Write};
 use skein_protocol::Checkpoint;
 use skein_storage::{Reader, Writer};
 
@@ -104,7 +103,7 @@ fn archive_key(number: u64) -> Key {
     Key::data(format!("past:{{w{}}}:{}", number / 12, number % 12))
 }
 
-fn set(key: Key, value: impl Into<Bytes>, counter: u64) -> Write {
+fn set(key: Key, value: impl Into<Blob>, counter: u64) -> Write {
     let version = Version { overwritten: Stamp { counter, shard: 0 }, ..Version::default() };
     (key, Some(Record { value: Value::String(value.into()), version, deadline_ms: None }))
 }
