@@ -107,8 +107,9 @@ fn infer(before: &ShardStatus, now: &ShardStatus, from_us: Micros, to_us: Micros
             (Some(_), Some(_)) => return None,
         };
         let event = Event::new(what, Some(now.id), from_us, demand);
+        let event = Event { until_us: to_us + AFTERMATH, ..event };
         let stalls = was.role == Some(Role::Leader);
-        Some(Event { surely_us: to_us, until_us: to_us + AFTERMATH, starts_with_stall: stalls, ..event })
+        Some(if stalls { Event { surely_us: to_us, starts_with_stall: true, ..event } } else { event })
     });
     changes.collect()
 }

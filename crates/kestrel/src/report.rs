@@ -100,7 +100,11 @@ impl Report {
         let (memory, used) = (bytes(setup.memory_bytes), bytes(setup.peak_rss_bytes));
         let archive = if setup.archive_bytes == 0 { "no".into() } else { bytes(setup.archive_bytes) };
         let (traffic, client) = (option_name(self.traffic), option_name(self.client));
+        let full_size =
+            setup.shards >= 60 && setup.riders >= 40_000_000 && setup.archive_bytes >= 2_000_000_000_000;
+        let scale = if full_size { "that of the target" } else { "smaller than the target" };
         vec![
+            ("scale", format!("{scale} (60 shards, 40 million riders, 2 TB)")),
             ("cluster", format!("{} × {} (shards × replicas), {order}", setup.shards, setup.replicas)),
             ("hardware", format!("{machines}, {cores}, {memory} of memory ({used} used by nodes)")),
             (
