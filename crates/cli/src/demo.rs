@@ -27,7 +27,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cores = thread::available_parallelism().map_or(2, usize::from).min(32) as u16;
     // With fewer than four shards none is busier than the rest, and few bookings are bystanders.
     let shards = (cores / 4).max(4);
-    let plan = Plan { fault: Some(Fault::Kill), ..Plan::new(u32::from(cores) * BOOKINGS_PER_CORE, SALE) };
+    // One core is left for the riders, and for whatever else the machine is doing.
+    let rate = u32::from(cores - 1).max(1) * BOOKINGS_PER_CORE;
+    let plan = Plan { fault: Some(Fault::Kill), ..Plan::new(rate, SALE) };
 
     // Dropped in reverse order, however this function ends: the nodes stop, and then their folder goes.
     let dir = tempfile::Builder::new().prefix("skein-demo-").tempdir().context("cannot make a folder")?;

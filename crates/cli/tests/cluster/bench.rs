@@ -1,0 +1,66 @@
+//! `skein bench` and `skein demo`. Whether a rate holds depends on the machine, so only the audit is asserted.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use skein_cluster::ClusterStatus;
+use tempfile::TempDir;
+
+use crate::harness::{Cluster, SKEIN, skein, succeeds};
+
+/// Runs the bench, which must find the cluster clean and leave it whole, and returns its JSON.
+fn bench(cluster: &Cluster, options: &str) -> Value {
+    let json = cluster.local.dir().join("bench.json");
+    let mut command = skein(cluster.local.dir(), &format!("bench --rate 300 {options}"));
+    succeeds(command.arg("--json").arg(&json));
+    let report: Value = serde_json::from_slice(&fs::read(json).unwrap()).unwrap();
+    assert_eq!(report["audit"], "clean");
+    cluster.wait_until(ClusterStatus::is_whole);
+    report
+}
+
+#[test]
+fn runs_on_one_cluster_each_have_fresh_data() {
+    let cluster = Cluster::start(1);
+    for client in ["skein", "plain", "watch"] {
+        let report =
+            bench(&cluster, &format!("--duration 2s --archive 1MiB --archive-reads 20 --client {client}"));
+        for figure in ["committed_per_s", "p99_ms", "cross_shard_p99_ms", "server_cpu_us_per_booking"] {
+            assert!(report[figure].is_number(), "{figure}");
+        }
+        assert!(report["booked"].as_u64() > report["declined"].as_u64());
+        assert_eq!(report["setup"]["archive_bytes"], 1 << 20);
+    }
+}
+
+#[test]
+fn bookings_survive_a_killed_leader_and_then_a_crash_of_every_node() {
+    let cluster = Cluster::start(3);
+    let report = bench(&cluster, "--duration 7s --fault kill --seed 1");
+    assert_eq!(report["events"][0]["shard"], 1);
+    assert!(report["elections"].as_u64() > Some(0));
+    let report = bench(&cluster, "--duration 12s --fault crash-all");
+    assert_eq!(report["events"][0]["what"], "every node killed and restarted");
+}
+
+#[test]
+fn an_interrupted_demo_leaves_nothing_behind() {
+    let scratch = TempDir::new().unwrap();
+    let mut command = Command::new(SKEIN);
+    command.arg("demo").current_dir(&scratch).env("TMPDIR", scratch.path()).stderr(Stdio::piped());
+    let mut demo = command.spawn().unwrap();
+    let mut lines = BufReader::new(demo.stderr.take().unwrap()).lines().map(Result::unwrap);
+    lines.find(|line| line.contains("redis-cli")).unwrap();
+    let dir = fs::read_dir(&scratch).unwrap().next().unwrap().unwrap().path();
+    let nodes = skein_cluster::LocalCluster::open(dir).unwrap().config().clone();
+
+    kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
+    assert!(lines.any(|line| line.contains("interrupted")));
+    assert!(!demo.wait().unwrap().success());
+    assert_eq!(fs::read_dir(&scratch).unwrap().count(), 0);
+    let status = ClusterStatus::fetch(&nodes, ClusterStatus::PATIENCE).unwrap();
+    assert!(status.nodes().all(|node| node.role.is_none()));
+}
