@@ -1,6 +1,7 @@
 //! One checker for each invariant. They watch the replicas from outside, through their effects and their status.
 
 pub(crate) mod agreement;
+pub(crate) mod durability;
 pub(crate) mod genuineness;
 pub(crate) mod history;
 pub(crate) mod liveness;
@@ -14,6 +15,7 @@ use skein_data::{Answer, Transaction};
 use skein_protocol::{Delivery, Event, NodeId, Outcome, Refusal, Settings, Ticket};
 
 use self::agreement::Agreement;
+use self::durability::Finality;
 use self::genuineness::Genuineness;
 use self::history::History;
 use self::order::Order;
@@ -27,6 +29,8 @@ pub enum Invariant {
     Agreement,
     /// Conflicting transactions take effect in the order of their final stamps.
     Order,
+    /// What is committed, or final, survives whoever is elected next.
+    Durability,
     /// A ballot has one leader, and a shard's replicas apply the same deliveries.
     Replication,
     /// A request is answered once, takes effect at most once, and never if it was refused.
@@ -70,6 +74,7 @@ pub(crate) use ensure;
 /// The checkers that keep a record.
 pub(crate) struct Checkers {
     pub agreement: Agreement,
+    pub finality: Finality,
     pub genuineness: Genuineness,
     pub history: History,
     pub order: Order,
@@ -81,6 +86,7 @@ impl Checkers {
     pub fn new(settings: &Settings) -> Self {
         Self {
             agreement: Agreement::default(),
+            finality: Finality::default(),
             genuineness: Genuineness::new(settings.slots),
             history: History::default(),
             order: Order::new(settings),
@@ -108,12 +114,16 @@ impl Checkers {
 
     pub fn on_event(&mut self, node: NodeId, event: &Event) -> Verdict {
         match event {
-            Event::Elected(ballot) => self.replication.on_elected(node, *ballot),
+            Event::Elected(ballot) => {
+                self.finality.on_elected(node.shard, *ballot);
+                self.replication.on_elected(node, *ballot)
+            }
             Event::Multicast(id, ticket) => {
                 self.genuineness.on_multicast(*id, *ticket);
                 self.history.on_multicast(*id, *ticket)
             }
             Event::Final(id, stamp) | Event::Delivered(id, stamp) => {
+                self.genuineness.destinations(*id).for_each(|shard| self.finality.on_final(shard, *stamp));
                 self.agreement.on_final(node, *id, *stamp)
             }
             Event::Learned(id, outcome) => {

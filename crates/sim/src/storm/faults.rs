@@ -29,6 +29,8 @@ listed! {
         PauseLeader,
         /// The leader is cut off from its followers, but still talks to clients and to other shards.
         Depose,
+        /// The leader is cut off from everybody, and is let back in by other shards before it is by its own.
+        Exile,
         /// The node is cut off from everybody.
         Isolate,
         /// The node either hears nobody, or is heard by nobody.
@@ -49,6 +51,7 @@ listed! {
         StallApplier,
         /// The store saves nothing for a long time.
         HangStore,
+        SlowSnapshot,
         EarlyCheckpoint,
         ClockJump,
         /// Other links become the slow ones.
@@ -84,6 +87,15 @@ impl Storm {
                 world.pause(leader, for_us);
                 self.alarm_followers(leader, 70, world);
             }
+            Fault::Exile => {
+                for other in world.nodes() {
+                    let cut_us = if other.shard == leader.shard { 3 * for_us } else { for_us };
+                    world.cut(leader, other, cut_us);
+                    world.cut(other, leader, cut_us);
+                }
+                self.over_us = self.over_us.max(world.now_us() + 3 * for_us);
+                self.alarm_everybody(leader, world);
+            }
             Fault::FalseAlarm => self.alarm_everybody(leader, world),
             Fault::HandOver => world.hand_over(leader),
             Fault::HangLog => world.stall(node, Device::Log, for_us),
@@ -95,6 +107,7 @@ impl Storm {
                 world.stall(self.dice.pick(&[node, leader]), Device::Checkpointer, 4 * for_us);
                 self.over_us = self.over_us.max(world.now_us() + 4 * for_us);
             }
+            Fault::SlowSnapshot => world.stall(node, Device::SnapshotCopier, for_us),
             Fault::EarlyCheckpoint => world.request_checkpoint(node),
             Fault::ClockJump => {
                 let node = self.dice.pick(&[node, leader]);

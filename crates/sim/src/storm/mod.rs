@@ -16,7 +16,7 @@ use skein_data::ShardId;
 use skein_protocol::NodeId;
 
 pub(crate) use self::faults::Fault;
-use self::plots::{Move, Plot};
+use self::plots::{Clocks, Move, Plot};
 use self::workload::Kind;
 pub(crate) use self::workload::Workload;
 use crate::agenda::Agenda;
@@ -45,8 +45,10 @@ pub(crate) struct Storm {
     aimed_faults: Aim,
     aimed_requests: Aim,
     /// The moves still to be made against one shard, the next one last.
-    plot: Plot,
+    moves: Vec<(Moment, Move)>,
     plot_shard: ShardId,
+    /// The node that gave the first cue.
+    victim: Option<NodeId>,
     backups: BTreeMap<NodeId, Disk>,
     operated_shards: Vec<ShardId>,
 }
@@ -58,8 +60,9 @@ struct Aim {
 }
 
 enum Deed {
-    /// A request, aimed at a node or not.
+    /// A request, aimed near a node or not.
     Ask(Kind, Option<NodeId>),
+    AskAt(Kind, NodeId),
     Open,
     Strike(Fault, NodeId),
     Start(NodeId),
@@ -79,19 +82,33 @@ impl Aim {
     }
 }
 
+/// Stamps follow the wall clocks. Only where those disagree is the protocol's own clock put to the test.
+fn skew_clocks(clocks: Clocks, plot_shard: ShardId, tick_us: u64, world: &mut World, dice: &mut Dice) {
+    let skew_us = dice.pick(&[0, 3, 100, 1_000]) * tick_us;
+    let far_us = 5_000 * tick_us as i64;
+    for node in world.nodes() {
+        let staged_us = match clocks {
+            Clocks::FirstLeaderAhead if node == (NodeId { shard: plot_shard, replica: 0 }) => far_us,
+            Clocks::FirstLeaderAhead | Clocks::Behind if node.shard == plot_shard => -far_us,
+            _ => 0,
+        };
+        world.set_clock(node, staged_us + dice.up_to(2 * skew_us) as i64 - skew_us as i64);
+    }
+}
+
 impl Storm {
     /// The cluster of this seed, and its adversary.
     pub fn draw(seed: u64) -> (World, Self) {
         let mut dice = Dice::new(seed);
         // The protocol has a few fixed durations, which only a long tick reaches.
         let tick_us = dice.pick(&[1_000, 1_000, 1_000, 100_000]);
-        let (settings, weather) = (shape::settings(tick_us, &mut dice), shape::weather(tick_us, &mut dice));
+        let (mut settings, mut weather) =
+            (shape::settings(tick_us, &mut dice), shape::weather(tick_us, &mut dice));
+        let plot = Plot::draw(&mut dice);
+        (plot.stage)(&mut settings, &mut weather, tick_us);
+        let plot_shard = dice.index(settings.slots.shards().into()) as ShardId;
         let mut world = World::new(settings, weather, EPOCH_US, dice.any());
-        // Stamps follow the wall clocks. Only where those disagree is the protocol's own clock put to the test.
-        let skew_us = dice.pick(&[0, 3, 100, 1_000]) * tick_us;
-        for node in world.nodes() {
-            world.set_clock(node, dice.up_to(2 * skew_us) as i64 - skew_us as i64);
-        }
+        skew_clocks(plot.clocks, plot_shard, tick_us, &mut world, &mut dice);
 
         // A few runs are long enough for a leak to show.
         let scale = if dice.percent(1) { 12 } else { 1 };
@@ -99,7 +116,7 @@ impl Storm {
         let ends_us = begins_us + dice.pick(&[30, 60, 120, 200]) * scale * tick_us;
         let mut storm = Self {
             tick_us,
-            workload: Workload::draw(&world, &mut dice),
+            workload: Workload::draw(plot.kinds, &world, &mut dice),
             agenda: Agenda::new(),
             begins_us,
             ends_us,
@@ -107,13 +124,13 @@ impl Storm {
             fault_mix: dice.mix(Fault::ALL),
             aimed_faults: Aim::draw(&[0, 0, 0, 10, 50], &[0, 1, 2, 4, 8], &mut dice),
             aimed_requests: Aim::draw(&[0, 0, 20, 80], &[0, 4, 8, 14], &mut dice),
-            plot: if dice.percent(50) { plots::draw(&mut dice) } else { Plot::new() },
-            plot_shard: dice.up_to(u64::from(world.settings.slots.shards()) - 1) as ShardId,
+            moves: plot.moves.into_iter().rev().collect(),
+            plot_shard,
+            victim: None,
             backups: BTreeMap::new(),
             operated_shards: Vec::new(),
             dice,
         };
-        storm.plot.reverse();
         storm.plan_at_random(scale, &world);
         (world, storm)
     }
@@ -171,7 +188,8 @@ impl Storm {
         }
         for &(node, moment) in &world.moments {
             let is_cue = |&mut (cue, _): &mut (Moment, Move)| cue == moment && node.shard == self.plot_shard;
-            if let Some((_, next)) = self.plot.pop_if(|next| is_cue(next) && self.dice.percent(70)) {
+            if let Some((_, next)) = self.moves.pop_if(|next| is_cue(next) && self.dice.percent(70)) {
+                self.victim.get_or_insert(node);
                 // There must be time for what the move sets off.
                 self.ends_us = self.ends_us.max(world.now_us() + 30 * self.tick_us);
                 self.over_us = self.over_us.max(self.ends_us);
@@ -197,6 +215,9 @@ impl Storm {
         match next {
             Move::Strike(fault) => self.plan(world, after_us, Deed::Strike(fault, node)),
             Move::Ask(kind) => self.plan(world, after_us, Deed::Ask(kind, Some(node))),
+            Move::AskVictim(kind) => {
+                self.plan(world, 3 * self.tick_us, Deed::AskAt(kind, self.victim.unwrap_or(node)))
+            }
         }
     }
 
@@ -208,6 +229,9 @@ impl Storm {
                 let home = near.filter(|_| dice.percent(70)).map_or(anywhere, |node| node.shard);
                 let delegate = near.filter(|_| dice.percent(40)).unwrap_or(self.workload.delegate(dice));
                 world.submit(delegate, self.workload.request(kind, home, world, dice));
+            }
+            Deed::AskAt(kind, node) => {
+                _ = world.submit(node, self.workload.request(kind, node.shard, world, dice))
             }
             Deed::Open => {
                 _ = self.workload.opening().map(|first| world.submit(self.workload.delegate(dice), first))

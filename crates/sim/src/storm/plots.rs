@@ -1,58 +1,187 @@
 //! Sequences of faults, each of which waits for its cue.
 //!
-//! The worst bugs need three or four things to go wrong in a row, each within a message delay of the right moment.
-//! Chance alone gets there once in billions of runs. A plot names the moments, and leaves the rest to chance.
+//! The worst bugs need three or four things to go wrong in a row, each within a message delay of the right moment,
+//! and the right requests to be under way. Chance alone gets there once in billions of runs. A plot sets the stage
+//! and names the moments, and leaves the rest to chance.
 
-use skein_protocol::Mark;
+use skein_data::SlotMap;
+use skein_protocol::{Mark, Settings};
 
 use super::Fault::{self, *};
-use super::workload::Kind;
+use super::workload::Kind::{self, *};
 use crate::dice::Dice;
-use crate::world::{Moment, Step};
+use crate::world::{Moment, Step, Weather};
 
-/// What is done at a cue, to the node that gave it.
+/// What is done at a cue.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Move {
+    /// To the node that gave the cue.
     Strike(Fault),
+    /// Near that node.
     Ask(Kind),
+    /// At the node that gave the plot's first cue.
+    AskVictim(Kind),
 }
 
-pub(super) type Plot = Vec<(Moment, Move)>;
-
-const fn at(step: Step, fault: Fault) -> (Moment, Move) {
-    (Moment::Step(step), Move::Strike(fault))
+/// How the wall clocks of the plot's shard stand against the others'.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Clocks {
+    AsDrawn,
+    /// Final stamps come from other shards, and this one knows them only through the protocol's clock.
+    Behind,
+    /// What the first leader proposes, its successors propose lower.
+    FirstLeaderAhead,
 }
 
-const fn on(mark: Mark, fault: Fault) -> (Moment, Move) {
-    (Moment::Mark(mark), Move::Strike(fault))
+#[derive(Clone, Debug)]
+pub(super) struct Plot {
+    pub moves: Vec<(Moment, Move)>,
+    /// If any, the only kinds of request, all on one key of each shard.
+    pub kinds: &'static [Kind],
+    pub clocks: Clocks,
+    /// Changes what was drawn, given the length of a tick.
+    pub stage: fn(&mut Settings, &mut Weather, u64),
 }
 
-const fn ask(moment: Moment, kind: Kind) -> (Moment, Move) {
-    (moment, Move::Ask(kind))
-}
-
-const CLASSICS: &[&[(Moment, Move)]] = &[
-    // An ack is forgotten, and then the only other witness is silenced.
-    &[at(Step::Proposed, CutFollower), at(Step::SavedBlocks, Wipe), at(Step::Recovered, Depose)],
-    &[at(Step::SavedClock, OldDisk), at(Step::Recovered, Depose)],
-    &[at(Step::Proposed, CutFollower), at(Step::Final, CrashLeaderAndWipe)],
-    // Leaders follow each other, each leaving blocks that no majority holds.
-    &[at(Step::Proposed, Depose), on(Mark::Elected, Depose), on(Mark::Elected, Depose)],
-    // A leader dies with a vote out, and its successor is asked about the same keys.
-    &[at(Step::Voted, Depose), ask(Moment::Mark(Mark::Inherited), Kind::Read)],
-    &[at(Step::Voted, Muffle), at(Step::Final, CrashLeader), ask(Moment::Mark(Mark::Elected), Kind::Write)],
-    // An abandon comes to nothing.
-    &[at(Step::Proposed, Muffle), on(Mark::AbandonedInTheWay, Depose)],
-    &[on(Mark::AbandonedUnknown, Depose)],
-    // A deposed leader goes on serving.
-    &[at(Step::Delivered, Depose), ask(Moment::Step(Step::Answered), Kind::Read)],
-];
-
-/// One of the classics, or a new one.
-pub(super) fn draw(dice: &mut Dice) -> Plot {
-    if dice.percent(60) {
-        return dice.pick(CLASSICS).to_vec();
+impl From<Step> for Moment {
+    fn from(step: Step) -> Self {
+        Self::Step(step)
     }
-    let length = dice.pick(&[1, 2, 3, 4]);
-    (0..length).map(|_| at(dice.pick(Step::ALL), dice.pick(Fault::ALL))).collect()
 }
+
+impl From<Mark> for Moment {
+    fn from(mark: Mark) -> Self {
+        Self::Mark(mark)
+    }
+}
+
+impl Plot {
+    /// A classic, a new one, or none.
+    pub fn draw(dice: &mut Dice) -> Self {
+        let mut plot = Self::new(&[]).staged(|_, _, _| {});
+        if dice.percent(45) {
+            return dice.pick(CLASSICS)();
+        }
+        for _ in 0..dice.pick(&[0, 0, 0, 0, 1, 2, 3, 4]) {
+            plot = plot.strike(dice.pick(Step::ALL), dice.pick(Fault::ALL));
+        }
+        plot
+    }
+
+    fn new(kinds: &'static [Kind]) -> Self {
+        Self { moves: Vec::new(), kinds, clocks: Clocks::AsDrawn, stage: roomy }
+    }
+
+    fn staged(self, stage: fn(&mut Settings, &mut Weather, u64)) -> Self {
+        Self { stage, ..self }
+    }
+
+    fn clocks(self, clocks: Clocks) -> Self {
+        Self { clocks, ..self }
+    }
+
+    fn then(mut self, cue: impl Into<Moment>, next: Move) -> Self {
+        self.moves.push((cue.into(), next));
+        self
+    }
+
+    fn strike(self, cue: impl Into<Moment>, fault: Fault) -> Self {
+        self.then(cue, Move::Strike(fault))
+    }
+
+    fn ask(self, cue: impl Into<Moment>, kind: Kind) -> Self {
+        self.then(cue, Move::Ask(kind))
+    }
+}
+
+/// Two or more replicated shards that refuse little, and whose deposed leaders are slow to notice.
+fn roomy(settings: &mut Settings, _: &mut Weather, tick_us: u64) {
+    settings.slots = SlotMap::even(settings.slots.shards().clamp(2, 3));
+    settings.replicas = settings.replicas.max(3);
+    let Settings { limits, timing, .. } = settings;
+    (limits.requests, limits.request_bytes, limits.open, limits.backlog_bytes) = (100, 1 << 20, 40, 20_000);
+    (timing.quorum_us, timing.refuse_us) = (timing.election_us + 150 * tick_us, 200 * tick_us);
+}
+
+const CLASSICS: &[fn() -> Plot] = &[
+    // An ack is forgotten, and then the only other witness is silenced.
+    || {
+        let plot = Plot::new(&[]).strike(Step::Proposed, HangLog).strike(Step::SavedBlocks, Wipe);
+        plot.strike(Step::Recovered, Depose)
+    },
+    || Plot::new(&[]).strike(Step::Proposed, CutFollower).strike(Step::Final, CrashLeaderAndWipe),
+    || Plot::new(&[]).strike(Step::Proposed, CutFollower).strike(Step::Final, WipeMajority),
+    // The same with a clock.
+    || {
+        let plot = Plot::new(&[Write]).clocks(Clocks::Behind).strike(Step::Multicast, CutFollower);
+        plot.strike(Step::Final, CrashLeaderAndWipe).ask(Mark::Elected, Write)
+    },
+    || {
+        let plot = Plot::new(&[Write]).clocks(Clocks::Behind).strike(Step::Proposed, CutFollower);
+        plot.strike(Step::Final, Depose).ask(Mark::Elected, Write)
+    },
+    // Leaders follow each other, each leaving blocks that no majority holds, and catch up a block at a time.
+    || {
+        let plot = Plot::new(&[]).staged(|settings, weather, tick_us| {
+            roomy(settings, weather, tick_us);
+            settings.limits.block_bytes = 1;
+        });
+        plot.strike(Step::Proposed, Depose).strike(Mark::Elected, Depose).strike(Mark::Elected, Flap)
+    },
+    // A leader goes with a vote out, and its successor is asked about the same keys.
+    || Plot::new(&[]).strike(Step::Voted, Depose).ask(Mark::Inherited, Read),
+    || Plot::new(&[Append]).clocks(Clocks::Behind).strike(Step::Proposed, Depose).ask(Mark::Elected, Append),
+    // A proposal that others have seen is lost, and made again lower.
+    || Plot::new(&[Append]).clocks(Clocks::FirstLeaderAhead).strike(Step::Proposed, Depose),
+    // Adds are delivered in one order, and by the next leader in another.
+    || {
+        let plot = Plot::new(&[Count, Count, ReadSeveral]).ask(Mark::CounterPassed, ReadSeveral);
+        plot.strike(Step::Delivered, Depose)
+    },
+    // An abandon comes to nothing.
+    || Plot::new(&[]).strike(Step::Proposed, Muffle).strike(Mark::AbandonedInTheWay, Depose),
+    || Plot::new(&[]).strike(Mark::AbandonedUnknown, Depose),
+    // A deposed leader goes on serving.
+    || {
+        let plot = Plot::new(&[Write, Read]).strike(Step::Delivered, Depose).ask(Mark::Elected, Write);
+        plot.then(Step::Delivered, Move::AskVictim(Read))
+    },
+    // It asks about a transaction that everybody else has forgotten.
+    || {
+        let plot = Plot::new(&[Write]).staged(|settings, weather, tick_us| {
+            roomy(settings, weather, tick_us);
+            (settings.timing.forget_us, settings.timing.heartbeat_us) = (4 * tick_us, 6 * tick_us);
+        });
+        plot.strike(Step::Voted, Exile)
+    },
+    // Clients hear of commits long before the leaders do, and read at once.
+    || {
+        let plot = Plot::new(&[Count, Read]).staged(|settings, weather, tick_us| {
+            roomy(settings, weather, tick_us);
+            weather.starved = vec![("vote", 50)];
+            settings.timing.patience_us = 100 * tick_us;
+        });
+        plot.ask(Step::Voted, Read).ask(Mark::ReadQueued, Count).ask(Step::Answered, Read)
+    },
+    // A snapshot is slow to come, and its shard moves on meanwhile.
+    || {
+        let plot = Plot::new(&[]).staged(|settings, weather, tick_us| {
+            roomy(settings, weather, tick_us);
+            (settings.limits.checkpoint_bytes, settings.limits.retained_bytes) = (1, 0);
+            weather.repeat_percent = 15;
+        });
+        plot.strike(Step::Proposed, CutFollower)
+            .strike(Step::AskedForSnapshot, SlowSnapshot)
+            .strike(Step::Proposed, Depose)
+    },
+    // A store stops saving, and clients keep trying.
+    || {
+        let plot = Plot::new(&[Write]).staged(|settings, _, tick_us| {
+            let Settings { limits, timing, .. } = settings;
+            (limits.open, limits.block_bytes, limits.backlog_bytes) = (2, 1, 400);
+            (limits.checkpoint_bytes, limits.retained_bytes) = (1, 0);
+            (timing.patience_us, timing.refuse_us) = (tick_us, 200 * tick_us);
+        });
+        plot.strike(Step::Delivered, HangStore)
+    },
+];

@@ -46,22 +46,22 @@ pub(crate) struct Workload {
     delegates: Vec<NodeId>,
     /// Only the first so many shards are used. The others must hear nothing.
     used_shards: usize,
-    pub(super) used_strings: usize,
+    used_strings: usize,
     /// The chance that a transaction touches any one shard besides its home.
-    pub(super) spread_percent: u64,
+    spread_percent: u64,
     /// The chance that reads and writes go to the counter.
-    pub(super) counter_percent: u64,
-    pub(super) token_percent: u64,
+    counter_percent: u64,
+    token_percent: u64,
     /// What counters are set to: near zero, or near overflow.
     counter_base: i64,
 }
 
 impl Workload {
-    pub(super) fn draw(world: &World, dice: &mut Dice) -> Self {
+    pub(super) fn draw(staged: &[Kind], world: &World, dice: &mut Dice) -> Self {
         let nodes: Vec<_> = world.nodes().collect();
         let shards: Vec<_> =
             (0..world.settings.slots.shards()).map(|s| Keys::of(s, &world.settings)).collect();
-        Self {
+        let drawn = Self {
             mix: dice.mix(Kind::ALL),
             delegates: (0..dice.pick(&[1, 2, 4, 8])).map(|_| dice.pick(&nodes)).collect(),
             used_shards: shards.len() - usize::from(shards.len() > 2 && dice.percent(25)),
@@ -71,6 +71,19 @@ impl Workload {
             counter_percent: dice.pick(&[0, 30, 100]),
             token_percent: dice.pick(&[0, 0, 30, 90]),
             counter_base: dice.pick(&[0, 0, 0, i64::MAX - 5, i64::MIN + 5]),
+        };
+        if staged.is_empty() {
+            return drawn;
+        }
+        let counter_percent = if staged.contains(&Kind::Count) { 100 } else { 0 };
+        let used_shards = drawn.shards.len();
+        Self {
+            mix: staged.to_vec(),
+            used_shards,
+            used_strings: 1,
+            spread_percent: 60,
+            counter_percent,
+            ..drawn
         }
     }
 

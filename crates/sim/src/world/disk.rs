@@ -25,7 +25,13 @@ impl Disk {
         self.position(self.log.base.index + self.log.blocks.len() as u64)
     }
 
-    fn position(&self, index: u64) -> Position {
+    /// Whether it has a committed position in its log, or has left that behind.
+    pub fn reaches(&self, position: Position) -> bool {
+        position.index <= self.log.base.index
+            || (position.index <= self.tail().index && self.position(position.index) == position)
+    }
+
+    pub fn position(&self, index: u64) -> Position {
         let base = self.log.base;
         let block = (index - base.index).checked_sub(1).map(|at| &self.log.blocks[at as usize]);
         block.map_or(base, |block| Position { ballot: block.ballot, index })

@@ -34,7 +34,10 @@ impl World {
             Input::Message(from, message) => replica.handle_message(from, message),
             Input::Unsent(to, message) => replica.handle_unsent(to, message),
             Input::PeerLost(peer) => replica.handle_peer_lost(peer),
-            Input::Saved(receipt) => replica.handle_saved(receipt),
+            Input::Saved(receipt) => {
+                process.awaits_receipt = false;
+                replica.handle_saved(receipt);
+            }
             Input::Applied(index) => replica.handle_applied(index),
             Input::Checkpointed(index) => replica.handle_checkpointed(index),
             Input::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
@@ -92,7 +95,19 @@ impl World {
             self.moments.extend(moment.filter(|moment| !self.moments.contains(moment)));
             self.carry_out(node, effect)?;
         }
-        Ok(())
+        self.check_commit(node)
+    }
+
+    fn check_commit(&mut self, node: NodeId) -> Verdict {
+        let process = self.process(node);
+        let commit = process.replica.status().commit_index;
+        // With no save under way, the disk says which block that is.
+        if process.awaits_receipt || std::mem::replace(&mut process.checked_commit, commit) == commit {
+            return Ok(());
+        }
+        let first = self.number(NodeId { replica: 0, ..node });
+        let shard = &self.machines[first..][..self.settings.replicas.into()];
+        check::durability::check_committed(node, self.machine(node).disk.position(commit), shard)
     }
 
     fn carry_out(&mut self, node: NodeId, effect: Effect) -> Verdict {
@@ -102,9 +117,11 @@ impl World {
                 self.send(node, to, message);
             }
             Effect::Save(save) => {
+                self.checkers.finality.on_blocks(node, &save.blocks)?;
                 let process = self.process(node);
                 let status = process.replica.status();
-                assert!(process.save.replace((save, process.recovered)).is_none(), "two saves are under way");
+                assert!(!std::mem::replace(&mut process.awaits_receipt, true), "two saves are under way");
+                process.save = Some((save, process.recovered));
                 check::memory::check_bounds(node, &status, &self.settings)?;
                 self.set_to_work(node, Device::Log);
             }

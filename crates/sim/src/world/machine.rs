@@ -39,6 +39,8 @@ pub(crate) struct Process {
     pub(super) recovered: bool,
     /// The save under way, and whether it was asked for after the recovery.
     pub(super) save: Option<(Save, bool)>,
+    /// The replica has asked for a save, and has not yet been handed the receipt.
+    pub(super) awaits_receipt: bool,
     pub(super) store_jobs: VecDeque<StoreJob>,
     pub(super) unflushed: VecDeque<(Checkpoint, Image)>,
     pub(super) snapshot_wanted: Option<(NodeId, Index)>,
@@ -46,6 +48,8 @@ pub(crate) struct Process {
     pub(super) alarm_us: u64,
     /// The earliest alarm on the agenda. Putting one off is common, and costs nothing until this one rings.
     pub(super) ringing_us: u64,
+    /// The commit index that was last checked against the disks.
+    pub(super) checked_commit: Index,
     pub(super) marks: [u64; Mark::ALL.len()],
 }
 
@@ -83,11 +87,13 @@ impl World {
             store: store.unwrap_or_default(),
             recovered: false,
             save: None,
+            awaits_receipt: false,
             store_jobs: VecDeque::new(),
             unflushed: VecDeque::new(),
             snapshot_wanted: None,
             alarm_us: 0,
             ringing_us: u64::MAX,
+            checked_commit: 0,
             marks: [0; _],
         }));
         self.set_alarm(node, self.now_us);

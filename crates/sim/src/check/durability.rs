@@ -1,0 +1,67 @@
+//! What is committed, or final, survives whoever is elected next.
+//!
+//! A lost block or a forgotten clock does harm only after one more unlucky election, and a conflict on top of that.
+//! This checker does not wait for either.
+
+use std::collections::BTreeMap;
+
+use skein_data::{ShardId, Stamp};
+use skein_protocol::{Ballot, Block, Entry, NodeId, Position};
+
+use super::{Invariant, Verdict, ensure};
+use crate::world::Machine;
+
+/// No replica that lacks a committed block could win an election, were the power to fail now.
+pub(crate) fn check_committed(node: NodeId, committed: Position, shard: &[Machine]) -> Verdict {
+    // With a bad disk among them, there is no election before that replica has recovered.
+    if shard.iter().any(|machine| machine.suspect) {
+        return Ok(());
+    }
+    for rival in shard.iter().filter(|machine| !machine.disk.reaches(committed)) {
+        let voters = shard.iter().filter(|voter| voter.disk.tail() <= rival.disk.tail()).count();
+        let tail = rival.disk.tail();
+        let loses = voters <= shard.len() / 2;
+        ensure!(
+            loses,
+            Invariant::Durability,
+            "{node:?} commits {committed:?}, yet {tail:?} could be elected"
+        );
+    }
+    Ok(())
+}
+
+/// A leader never proposes below a stamp that was final at its shard before its election.
+#[derive(Default)]
+pub(crate) struct Finality {
+    highest: BTreeMap<ShardId, Stamp>,
+    /// Each shard's latest leader, and what was final when it was elected.
+    floors: BTreeMap<ShardId, (Ballot, Stamp)>,
+}
+
+impl Finality {
+    pub fn on_final(&mut self, shard: ShardId, stamp: Stamp) {
+        let highest = self.highest.entry(shard).or_default();
+        *highest = stamp.max(*highest);
+    }
+
+    pub fn on_elected(&mut self, shard: ShardId, ballot: Ballot) {
+        let latest = self.floors.entry(shard).or_default();
+        *latest = (ballot, self.highest.get(&shard).copied().unwrap_or_default()).max(*latest);
+    }
+
+    pub fn on_blocks(&self, node: NodeId, blocks: &[Block]) -> Verdict {
+        let Some(&(ballot, floor)) = self.floors.get(&node.shard) else { return Ok(()) };
+        let own = blocks.iter().filter(|block| block.ballot == ballot && ballot.owner == Some(node.replica));
+        for entry in own.flat_map(Entry::all_in) {
+            if let Entry::Propose(id, proposed) = entry {
+                let stamp = proposed.stamp;
+                ensure!(
+                    stamp > floor,
+                    Invariant::Durability,
+                    "{node:?} bids {stamp:?} for {id:?}, below {floor:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+}
