@@ -260,7 +260,8 @@ impl Replica {
             }
             Message::Request(request) => {
                 self.directory.hear(from);
-                if self.lobby.len() < 2 * cx.settings.limits.open {
+                // A leader that serves empties the lobby before it next sleeps.
+                if self.leader.is_some() || self.lobby.len() < 2 * cx.settings.limits.open {
                     self.lobby.push_back((from, request));
                 }
             }
