@@ -21,10 +21,10 @@ const RESTART_WATCH: Duration = Duration::from_millis(500);
 const REQUEST_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Something done to one node. Undoing what was never done is no error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Fault {
-    /// SIGKILL. This also ends a pause or a cut.
+    /// SIGKILL; nothing restarts the node by itself. This also ends a pause or a cut.
     Kill,
     /// Starts the node, after killing it if it runs.
     Restart,
