@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::Context;
-use skein_server::Config;
+use skein_server::{Config, Security};
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -20,6 +20,9 @@ pub struct Args {
     /// The folder for this node's data; made if need be
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// Listen beyond loopback without TLS or passwords. Whoever can reach the node can then do anything
+    #[arg(long)]
+    insecure: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -32,7 +35,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         report(panic);
         std::process::abort()
     }));
-    match skein_server::run(Config::load(&args.config)?, &args.id, &args.data) {
+    let security = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
+    match skein_server::run(Config::load(&args.config)?, &args.id, &args.data, security) {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
         Err(error) if error.is_damage() => {
             tracing::error!("{error}");

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use crate::ConfigError;
+use crate::{Address, ConfigError};
 
 /// Why a node could not start, or could not go on.
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +23,12 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
+    /// It would be open to the network, and nobody has said that it may be.
+    #[error(
+        "{0} can be reached from other machines, and nothing keeps strangers out; on a network that you trust \
+         wholly, add --insecure"
+    )]
+    Unlocked(Address),
     /// Its disk failed it.
     #[error(transparent)]
     Storage(#[from] skein_storage::Error),

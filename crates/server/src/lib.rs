@@ -25,9 +25,11 @@ mod metrics;
 mod net;
 mod node;
 mod run;
+mod security;
 mod status;
 
 pub use config::{Address, ClusterId, Config, ConfigError, Delivery, NodeConfig, Place, ShardConfig};
 pub use error::Error;
 pub use run::run;
+pub use security::Security;
 pub use status::{NodeStatus, Role};

@@ -17,25 +17,26 @@ use crate::event_loop::EventLoop;
 use crate::mailbox::{Mail, Mailbox};
 use crate::net::handshake;
 use crate::node::Node;
-use crate::{Address, Config, Error, http};
+use crate::{Address, Config, Error, Security, http};
 
 /// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
 const BLOCKING_THREADS: usize = 32;
 
 /// Runs the node `id` on the folder `data`, until it gets SIGTERM or SIGINT or cannot go on. The process must end
 /// when this returns: the node's threads stop where they are, as in a crash, which it is built to survive.
-pub fn run(config: Config, id: &str, data: &Path) -> Result<(), Error> {
+pub fn run(config: Config, id: &str, data: &Path, security: Security) -> Result<(), Error> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(BLOCKING_THREADS)
         .build()?;
-    let result = runtime.block_on(serve(config, id, data));
+    let result = runtime.block_on(serve(config, id, data, security));
     runtime.shutdown_background();
     result
 }
 
-async fn serve(config: Config, id: &str, data: &Path) -> Result<(), Error> {
+async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Result<(), Error> {
     let (place, own) = config.find(id)?;
+    security.check(own)?;
     let dir = DataDir::open(data, &config.cluster.to_string(), id)?;
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
