@@ -5,6 +5,7 @@ mod check;
 mod demo;
 mod down;
 mod fault;
+mod init;
 mod interrupt;
 mod node;
 mod sim;
@@ -35,6 +36,8 @@ enum Command {
     Status(status::Args),
     /// Break or mend one node of a cluster on this machine
     Fault(fault::Args),
+    /// Write the files for a real deployment, from a list of hosts
+    Init(init::Args),
     /// Run one server of a real deployment
     Node(node::Args),
     /// Let a recovering replica go on without peers that are gone for good (can lose data)
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
         Command::Down(args) => down::run(args),
         Command::Status(args) => status::run(args),
         Command::Fault(args) => fault::run(args),
+        Command::Init(args) => init::run(args),
         Command::Node(args) => node::run(args),
         Command::Vouch(args) => vouch::run(args),
         Command::Check(args) => check::run(args),

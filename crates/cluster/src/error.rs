@@ -33,6 +33,17 @@ pub enum Error {
     Exited { node: String, log: PathBuf, tail: String },
     #[error("the cluster is not ready after {waited_s} s: {problem}; see the logs in {}", logs.display())]
     NotReady { waited_s: u64, problem: String, logs: PathBuf },
+    #[error("line {line} of the list of hosts: {advice}")]
+    HostList { line: usize, advice: &'static str },
+    #[error("{hosts} hosts cannot keep {replicas} replicas apart; list at least {replicas}")]
+    TooFewHosts { hosts: usize, replicas: usize },
+    #[error(
+        "with these zones, losing one would take the majority of a shard's {replicas} replicas; list hosts in \
+         more zones, or leave the zones out if you accept that"
+    )]
+    TooFewZones { replicas: usize },
+    #[error("{} holds files already, perhaps another cluster's; give an empty or new folder", .0.display())]
+    WouldOverwrite(PathBuf),
     #[error("interrupted")]
     Interrupted,
     #[error("{0} is running; `kill` it first")]

@@ -2,10 +2,11 @@
 //!
 //! [`ClusterStatus`] asks every node of any cluster how it is, and [`discover`] finds the nodes from the
 //! address of one. A [`LocalCluster`] runs a whole cluster on this machine, one process for each node, and
-//! inflicts [`Fault`]s on it.
+//! inflicts [`Fault`]s on it. A [`Deployment`] lays one out over many machines.
 //!
 //! Every call here blocks, none for long, and all may be made from any thread.
 
+mod deploy;
 mod error;
 mod http;
 mod local;
@@ -13,6 +14,7 @@ mod remote;
 pub mod resp;
 mod status;
 
+pub use deploy::{Deployment, Host};
 pub use error::Error;
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{discover, metrics, vouch};

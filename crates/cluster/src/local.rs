@@ -28,6 +28,7 @@ use crate::status::NO_ANSWER;
 use crate::{ClusterStatus, Error};
 pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
+pub(crate) use ports::PORTS_PER_NODE;
 pub use ports::Ports;
 use process::{Lock, Process};
 pub use spec::Spec;

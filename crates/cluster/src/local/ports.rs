@@ -17,7 +17,7 @@ const BLOCKS: u16 = 250;
 const BLOCK_PORTS: u16 = 64;
 
 /// Each node has a client, a peer and an HTTP port, in that order.
-pub(super) const PORTS_PER_NODE: usize = 3;
+pub(crate) const PORTS_PER_NODE: usize = 3;
 
 /// A run of free ports that no other `Ports` on this machine overlaps, for as long as this is kept.
 #[derive(Debug)]

@@ -1,0 +1,60 @@
+//! `skein init`
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use humantime::parse_duration;
+use skein_cluster::{Deployment, Host};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The machines, one `HOST [ZONE]` on each line
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    /// A new folder for the cluster's files
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// How many shards, for good. With more nodes than hosts, each host gets several [default: a node on each]
+    #[arg(long, value_name = "N")]
+    shards: Option<u16>,
+    /// How many replicas each shard has: 1, 3 or 5
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    replicas: u8,
+    /// The client port of each host's first node. Each node takes the next three ports
+    #[arg(long, default_value_t = 6379)]
+    port: u16,
+    /// Each node's budget for caches [default: 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// How long the answers to ONCE tokens are kept [default: 1h]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    keep_tokens: Option<Duration>,
+    /// For benchmarks: a delay to add one way on every link, such as 1ms
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    delay: Option<Duration>,
+    /// Make no certificates or users. Whoever can reach a node can then do anything
+    #[arg(long, required = true)]
+    insecure: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let list = std::fs::read_to_string(&args.hosts);
+    let hosts = Host::parse_list(&list.with_context(|| format!("cannot read {}", args.hosts.display()))?)?;
+    let (machines, replicas) = (hosts.len(), usize::from(args.replicas));
+    let shards = args.shards.map_or((machines / replicas.max(1)).max(1), usize::from);
+    let mut deployment = Deployment::plan(hosts, shards, replicas, args.port)?;
+    let config = &mut deployment.config;
+    config.memory = args.memory.unwrap_or(config.memory);
+    config.keep_tokens = args.keep_tokens.unwrap_or(config.keep_tokens);
+    config.delay = args.delay.unwrap_or(config.delay);
+    deployment.write(&args.out)?;
+
+    let (out, first) = (args.out.display(), &deployment.config.shards[0].nodes[0].client);
+    println!("Wrote {out}: {shards} × {replicas} (shards × replicas) on {machines} hosts.");
+    println!("Copy {out}/cluster.toml to every host. For each `HOST NODE` in {out}/nodes.txt, run on HOST:");
+    println!("  skein node --config cluster.toml --id NODE --data DIR --insecure");
+    println!("Then look:\n  skein status --connect {first}");
+    Ok(())
+}
