@@ -7,7 +7,7 @@ to a leader that was only busy. And whatever it does, its caller must learn whet
 **The design.** Each shard has one task, a route, which owns the connection and every request in flight on it.
 There is no timer for a request and no lock between shards.
 
-- *Silence starts a search, and nothing more.* After 60 ms in which requests waited and none got a real answer, the
+- *Silence starts a search, and nothing more.* After 100 ms in which requests waited and none got a real answer, the
   route asks the other replicas for their `INFO`. It resends only once one of them claims to lead under a ballot at
   least as high. A false alarm costs a few small messages.
 - *Refusals are silence too.* A leader that is cut off from its peers still talks to clients, so "no bytes arrived"
@@ -33,6 +33,11 @@ transaction sent after it, so it includes the election and a whole commit.
 | paused | 174 ms | 27 ms | 148 ms | 0 |
 
 With a whole shard of 4 × 3 down for 30 s, 99% of the refusals came within 821 ms, and bystanders' p99 was 30 ms.
+
+**Changed after those runs.** They had a silence of 60 ms and a question every 3 ms. Then a run on 60 × 3 on a starved machine had
+waits of seconds, and made me count: with every route silent, that allows up to 40,000 questions a second to a cluster that is
+already behind. (I did not measure how many were sent.) No election ends within 100 ms of a pause anyway. So the silence is now
+100 ms, doubling to 400 ms after false alarms, and the questions come every 10 ms unless the connection closed.
 
 **Still open.** A route holds up to 32,768 requests and sends them as fast as the node reads. When 100,000 bookings a second
 were offered to a cluster that committed 39,000, the median wait was 2.4 s: the queue is bounded, but long.

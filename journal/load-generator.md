@@ -25,7 +25,7 @@ fall, so a decline can be checked against the final balance without any clock.
 | real nodes, 8 × 3 (12 s) | 4,000 | 1 | 66 | 51 |
 
 In the first row the profile is flat: a quarter in the kernel, and no function above 7%. Decoding replies with the
-`redis-protocol` crate takes about 5%, so it stays. The rest of the table is wakeups and packets, which grow with the number of
+`redis-protocol` crate takes about 6%, so it stays. The rest of the table is wakeups and packets, which grow with the number of
 shards and with how scattered the replies are.
 
 **A wrong guess.** I gave a thread 40,000 bookings a second, expecting 10 µs each. Against real nodes 30,000 already kept one

@@ -25,7 +25,11 @@ use crate::search::{Found, Goal, search};
 /// The most requests that a route holds. Beyond it they are refused.
 const MOST_REQUESTS: usize = 1 << 15;
 /// How long requests may go without any real answer before the other replicas are asked who leads.
-const SILENCE: Duration = Duration::from_millis(60);
+const SILENCE: Duration = Duration::from_millis(100);
+/// Each false alarm doubles that, up to this, so that a slow cluster is not kept busy with questions as well.
+const LONGEST_SILENCE: Duration = Duration::from_millis(400);
+/// How long a false alarm is remembered.
+const WARINESS: Duration = Duration::from_secs(2);
 /// How long a search goes on after the last request, for the sake of the next one.
 const LINGER: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(20);
@@ -83,6 +87,8 @@ impl Route {
             next_id: 0,
             waiting_since: None,
             used_at: Instant::now(),
+            silence: SILENCE,
+            false_alarm_at: Instant::now(),
         };
         tokio::spawn(carrier.run(arrivals));
         Self { inbox, linked }
@@ -121,6 +127,9 @@ struct Carrier {
     /// all that a leader can say once it is cut off.
     waiting_since: Option<Instant>,
     used_at: Instant,
+    /// How long that may last before a search starts.
+    silence: Duration,
+    false_alarm_at: Instant,
 }
 
 impl Carrier {
@@ -200,12 +209,19 @@ impl Carrier {
         if self.link.as_mut().is_some_and(|link| !link.check(now)) {
             self.unlink();
         }
-        let silent = self.waiting_since.is_some_and(|since| now >= since + SILENCE);
+        if self.search.is_none() && now >= self.false_alarm_at + WARINESS {
+            self.silence = SILENCE;
+        }
+        let silent = self.waiting_since.is_some_and(|since| now >= since + self.silence);
         if silent || !self.unsent.is_empty() {
             self.refuse_overdue(now, silent);
         }
         let leads = self.link.as_ref().is_some_and(|link| link.standing.leads);
-        if (leads && !silent) || now >= self.used_at + LINGER && self.pending.is_empty() {
+        if leads && !silent {
+            if self.search.take().is_some() {
+                (self.silence, self.false_alarm_at) = ((self.silence * 2).min(LONGEST_SILENCE), now);
+            }
+        } else if self.pending.is_empty() && now >= self.used_at + LINGER {
             self.search = None;
         } else {
             self.start_search();

@@ -18,7 +18,6 @@ const HEAD_START: Duration = Duration::from_millis(100);
 const SETTLE_AFTER: Duration = Duration::from_millis(400);
 /// After this long without an answer a replica is asked on a fresh connection.
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
-const SHORTEST_PAUSE: Duration = Duration::from_millis(3);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 /// What a node says of itself.
@@ -52,6 +51,11 @@ pub(crate) enum Goal {
 }
 
 impl Goal {
+    /// A closed connection is near proof of an election, and a quick one. Silence is often nothing.
+    fn shortest_pause(self) -> Duration {
+        Duration::from_millis(if matches!(self, Self::Successor { .. }) { 10 } else { 3 })
+    }
+
     fn is_met_by(self, standing: Standing, searched_for: Duration) -> bool {
         let will_do = searched_for >= SETTLE_AFTER && !standing.recovering;
         match self {
@@ -102,7 +106,7 @@ async fn probe(replica: usize, address: String, goal: Goal) -> Found {
             kept = Some(connection);
         }
         // Never adds more than a sixteenth to an outage, and dies down during a long one.
-        sleep((began.elapsed() / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+        sleep((began.elapsed() / 16).clamp(goal.shortest_pause(), LONGEST_PAUSE)).await;
     }
 }
 

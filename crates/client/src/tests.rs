@@ -112,6 +112,7 @@ async fn a_leader_that_is_cut_off_is_left_for_a_higher_ballot_only() {
     let cluster = StandIn::start(1, cut_off).unwrap();
     cluster.set(0, Health::Leading(5));
     let client = connect(&cluster).await;
+    client.read(Command::new("PING")).await.unwrap();
     let counting = count_many(&client, 1).await;
     cluster.set(1, Health::Leading(4));
     sleep(Duration::from_millis(300)).await;
