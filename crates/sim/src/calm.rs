@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use skein_data::{Answer, ShardId, Transaction};
 use skein_protocol::NodeId;
 
-use crate::check::{Invariant, Verdict, ensure, liveness, memory, serializability};
+use crate::check::{Invariant, Verdict, ensure, liveness, memory};
 use crate::storm::Storm;
 use crate::world::{Topic, World};
 
@@ -34,7 +34,7 @@ pub(crate) fn settle(world: &mut World, storm: &Storm) -> Verdict {
     if calm.world.dice.percent(15) {
         calm.await_forgetting()?;
     }
-    serializability::check(&calm.world.checkers.history.calls)
+    calm.world.check_history()
 }
 
 impl Calm<'_> {

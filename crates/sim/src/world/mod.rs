@@ -22,7 +22,7 @@ pub use self::narration::{Line, Topic};
 use self::network::Link;
 pub use self::weather::Weather;
 use crate::agenda::Agenda;
-use crate::check::{Checkers, Invariant, Verdict, ensure};
+use crate::check::{Checkers, Invariant, Verdict, ensure, serializability};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 
@@ -181,6 +181,11 @@ impl World {
     pub fn run_until(&mut self, until_us: u64) -> Verdict {
         while self.step(until_us)? {}
         Ok(())
+    }
+
+    /// Checks that what the clients have seen so far is strictly serializable.
+    pub fn check_history(&self) -> Verdict {
+        serializability::check(&self.checkers.history.calls)
     }
 
     fn schedule(&mut self, after_us: u64, node: NodeId, what: Local) {

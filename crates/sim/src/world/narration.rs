@@ -176,6 +176,14 @@ pub(super) fn message(message: &Message) -> String {
         Message::Group(GroupMessage::Blocks { after, blocks: sent, tail, .. }) => {
             format!("blocks after {after:?}{}, of {tail:?}", blocks(sent))
         }
+        Message::Group(GroupMessage::Recover { fence: None, .. }) => "how do you stand?".into(),
+        Message::Group(GroupMessage::Recover { fence: Some(fence), .. }) => {
+            format!("promise {fence:?}; how do you stand?")
+        }
+        Message::Group(GroupMessage::Standing { hard, tail, .. }) => {
+            let whole = if hard.whole { "" } else { ", not whole" };
+            format!("promised {:?}, clock {}, log up to {tail:?}{whole}", hard.promised, hard.clock)
+        }
         Message::Group(other) => format!("{other:?}"),
         Message::Ack(ack) => format!("ack {:?} up to {}, clock {}", ack.ballot, ack.index, ack.clock),
         Message::Evidence(Evidence::Proposal(bid)) => {

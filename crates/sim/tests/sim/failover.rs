@@ -1,0 +1,74 @@
+//! A leader dies at each step of a transaction, having got through to each subset of those it was talking to. The
+//! transcript `leader_dies` narrates three of these cases.
+
+use std::collections::BTreeSet;
+
+use skein_data::{Answer, Output};
+use skein_protocol::Settings;
+
+use crate::stage::{DELAY_US, Outcome, Stage, node, settings};
+
+/// Its followers, the other shard's replicas, and the delegate.
+const LISTENERS: [&str; 6] = ["s1b", "s1c", "s0a", "s0b", "s0c", "s2a"];
+
+/// What became of the dead leader's proposal.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Fate {
+    /// Somebody knew it to be the final stamp before there was a new leader.
+    ActedOn,
+    /// It became the final stamp under the new leader.
+    Inherited,
+    /// Another shard had seen it, and yet the transaction ended with a lower stamp.
+    Replaced,
+    Unseen,
+}
+
+/// The leader of shard 1 sends its last messages `step` delays after the multicast, and only those to the listeners
+/// in `reached` arrive.
+fn play(settings: &Settings, step: u64, reached: u32) -> Outcome<Fate> {
+    let (mut stage, leader) = (Stage::new(settings.clone())?, node("s1a")?);
+    // With its clock ahead its proposal is the largest, and no successor would make the same.
+    stage.world.set_clock(leader, 50_000);
+    let ticket = stage.ask("s2a", "append x0 a, append x1 a")?;
+    stage.run(step * DELAY_US)?;
+    for (_, listener) in LISTENERS.iter().enumerate().filter(|(bit, _)| reached >> bit & 1 == 0) {
+        stage.world.cut(leader, node(listener)?, 2 * DELAY_US);
+    }
+    stage.world.crash(leader, 0);
+    stage.run(400 * DELAY_US)?;
+    stage.committed_after_us(ticket)?;
+
+    let read = stage.ask("s0b", "get x0, get x1")?;
+    stage.run(200 * DELAY_US)?;
+    let once = |position| (position, Output::String("a".to_owned().into()));
+    assert_eq!(stage.world.reply(read), Some(&Ok(Answer::Committed(vec![once(0), once(1)]))));
+    stage.world.check_history()?;
+    Ok(fate(&stage))
+}
+
+/// The checkers insist all along that nobody's final stamp differs from another's. This says which case was met.
+fn fate(stage: &Stage) -> Fate {
+    let first =
+        |words: &[&str]| stage.lines.iter().position(|line| words.iter().all(|w| line.text.contains(w)));
+    match first(&["knows the final stamp", "151000.1"]) {
+        Some(known) if Some(known) < first(&["is elected"]) => Fate::ActedOn,
+        Some(_) => Fate::Inherited,
+        None if stage.lines.iter().any(|line| line.text.starts_with("from s1a: proposal")) => Fate::Replaced,
+        None => Fate::Unseen,
+    }
+}
+
+#[test]
+fn the_final_stamp_never_differs_from_one_that_was_acted_on() -> Outcome {
+    for settings in [settings(3), Settings { reservation_us: 0, ..settings(3) }] {
+        let mut fates = BTreeSet::new();
+        for (step, reached) in
+            (0..=4).flat_map(|step| (0..1 << LISTENERS.len()).map(move |bits| (step, bits)))
+        {
+            let fate = play(&settings, step, reached);
+            fates.insert(fate.map_err(|error| format!("step {step}, reaching {reached:06b}: {error}"))?);
+        }
+        assert_eq!(Vec::from_iter(fates), [Fate::ActedOn, Fate::Inherited, Fate::Replaced, Fate::Unseen]);
+    }
+    Ok(())
+}

@@ -1,0 +1,9 @@
+//! The protocol's tests. `seeds` and `planted` let the adversary loose; the others play chosen cases on a `stage`,
+//! where every message takes exactly one delay and nothing else takes any time.
+
+mod delays;
+mod failover;
+mod planted;
+mod script;
+mod seeds;
+mod stage;

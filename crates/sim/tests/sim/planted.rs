@@ -1,0 +1,55 @@
+//! Every planted bug is caught. Otherwise a million seeds that pass would say little.
+
+use std::sync::Mutex;
+
+use skein_data::planted::{Bug, plant};
+
+use crate::script::Script;
+
+/// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
+/// lose it.
+const MOST_SEEDS: u64 = 40_000;
+
+/// The script for a bug that the seeds cannot be counted on to catch, mostly because it only costs time.
+fn script_for(bug: Bug) -> Option<&'static str> {
+    match bug {
+        Bug::CampaignWithoutCanvass => Some(include_str!("../transcripts/rejoin")),
+        Bug::NeverLetsGo => Some(include_str!("../transcripts/letting_go")),
+        Bug::WaitersStayInTheWay => Some(include_str!("../transcripts/convoy")),
+        Bug::ReadsNeverYield | Bug::WritersPassWaitingReads => Some(include_str!("../transcripts/hot_reads")),
+        _ => None,
+    }
+}
+
+/// Says what caught the bug, if anything.
+fn hunt(bug: Bug) -> Option<String> {
+    plant(Some(bug));
+    if let Some(script) = script_for(bug) {
+        return goldenscript::generate(&mut Script::default(), script)
+            .err()
+            .map(|error| format!("script: {error}"));
+    }
+    let (seed, violation) = (0..MOST_SEEDS).find_map(|seed| Some((seed, skein_sim::run(seed).violation?)))?;
+    plant(None);
+    assert_eq!(skein_sim::run(seed).violation, None, "seed {seed} fails without any planted bug");
+    Some(format!("seed {seed}: {:?}", violation.invariant))
+}
+
+#[test]
+fn every_planted_bug_is_caught() {
+    let (bugs, missed) = (Mutex::new(Bug::ALL.iter()), Mutex::new(Vec::new()));
+    let next = || bugs.lock().unwrap().next();
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8)) {
+            scope.spawn(|| {
+                for &bug in std::iter::from_fn(next) {
+                    match hunt(bug) {
+                        Some(how) => println!("{bug:?} is caught by {how}"),
+                        None => missed.lock().unwrap().push(bug),
+                    }
+                }
+            });
+        }
+    });
+    assert_eq!(missed.into_inner().unwrap(), []);
+}

@@ -1,0 +1,104 @@
+//! A cluster in a perfect world, and a short way to write transactions for it.
+
+use std::error::Error;
+
+use skein_data::{Answer, Condition, Key, Op, SlotMap, Step, Transaction};
+use skein_protocol::{NodeId, Settings, Ticket};
+use skein_sim::world::{Line, Weather, World};
+
+pub type Outcome<T = ()> = Result<T, Box<dyn Error>>;
+
+/// One message delay, δ.
+pub const DELAY_US: u64 = 1_000;
+
+/// The cluster has settled down by then. Times in the tests count from here.
+pub const CURTAIN_US: u64 = 100 * DELAY_US;
+
+pub struct Stage {
+    pub world: World,
+    slots: SlotMap,
+    /// All that has happened since the curtain rose.
+    pub lines: Vec<Line>,
+}
+
+/// The usual settings, but that a leader never waits to fill a block.
+pub fn settings(shards: u16) -> Settings {
+    let mut settings = Settings::new(SlotMap::even(shards), 3, DELAY_US);
+    settings.timing.pace_us = 0;
+    settings
+}
+
+/// Reads a name such as `s1b`.
+pub fn node(name: &str) -> Outcome<NodeId> {
+    match name.as_bytes() {
+        [b's', shard @ b'0'..=b'9', replica @ b'a'..=b'e'] => {
+            Ok(NodeId { shard: (shard - b'0').into(), replica: replica - b'a' })
+        }
+        _ => Err(format!("{name} is no node").into()),
+    }
+}
+
+impl Stage {
+    pub fn new(settings: Settings) -> Outcome<Self> {
+        let slots = settings.slots;
+        let mut world = World::new(settings, Weather::exact(DELAY_US), 0, 0);
+        world.run_until(CURTAIN_US)?;
+        world.take_lines();
+        Ok(Self { world, slots, lines: Vec::new() })
+    }
+
+    pub fn run(&mut self, for_us: u64) -> Outcome {
+        self.world.run_until(self.world.now_us() + for_us)?;
+        self.lines.extend(self.world.take_lines());
+        Ok(())
+    }
+
+    /// Submits steps such as `require n0 >= 2, add n0 -2, set x1 a`. A key's last digit is its shard.
+    pub fn ask(&mut self, delegate: &str, text: &str) -> Outcome<Ticket> {
+        let steps = text.split(", ").zip(0..).map(|(step, position)| self.step(step, position));
+        let transaction = Transaction { steps: steps.collect::<Outcome<_>>()?, token: None };
+        Ok(self.world.submit(node(delegate)?, transaction).ok_or("the delegate is down")?)
+    }
+
+    fn step(&self, text: &str, position: u32) -> Outcome<Step> {
+        let (name, op) = match text.split(' ').collect::<Vec<_>>()[..] {
+            ["get", name] => (name, Op::Get),
+            ["set", name, value] => (name, Op::Set(value.to_owned().into())),
+            ["append", name, value] => (name, Op::Append(value.to_owned().into())),
+            ["add", name, n] => (name, Op::Add(n.parse()?)),
+            ["require", name, ">=", n] => (name, Op::Require(Condition::AtLeast(n.parse()?))),
+            ["require", name, "=", value] => (name, Op::Require(Condition::Equals(value.to_owned().into()))),
+            _ => return Err(format!("`{text}` is no step").into()),
+        };
+        let shard: u16 = name[name.len() - 1..].parse()?;
+        let mut names = ('a'..='z').map(|tag| format!("{name}{{{tag}}}"));
+        let name = names.find(|name| self.slots.shard_of(name.as_bytes()) == shard).ok_or("no such shard")?;
+        Ok(Step { position, key: Key::data(name), op })
+    }
+
+    /// The first line that begins with `text`, at `node` if one is given.
+    fn find(&self, node: Option<NodeId>, text: &str) -> Outcome<&Line> {
+        let is_it = |line: &&Line| node.is_none_or(|node| node == line.node) && line.text.starts_with(text);
+        Ok(self.lines.iter().find(is_it).ok_or_else(|| format!("nobody {text}"))?)
+    }
+
+    /// How long after its asking a request was answered, which must have been with a commit.
+    pub fn committed_after_us(&self, ticket: Ticket) -> Outcome<u64> {
+        match self.world.reply(ticket) {
+            Some(Ok(Answer::Committed(_))) => {}
+            other => return Err(format!("#{ticket} has got {other:?}").into()),
+        }
+        Ok(self.find(None, &format!("answers #{ticket}:"))?.at_us - self.asked_us(ticket)?)
+    }
+
+    /// How long after its asking `leader` delivered a request's first attempt.
+    pub fn delivered_after_us(&self, ticket: Ticket, leader: &str) -> Outcome<u64> {
+        let multicast = format!("multicasts #{ticket} as ");
+        let id = &self.find(None, &multicast)?.text[multicast.len()..];
+        Ok(self.find(Some(node(leader)?), &format!("delivers {id} "))?.at_us - self.asked_us(ticket)?)
+    }
+
+    fn asked_us(&self, ticket: Ticket) -> Outcome<u64> {
+        Ok(self.find(None, &format!("is asked #{ticket}:"))?.at_us)
+    }
+}
