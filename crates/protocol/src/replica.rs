@@ -271,7 +271,7 @@ impl Replica {
                 self.delegate.on_read_reply(id, verdict, cx);
             }
             Message::WhoLeads => {
-                if let Some(leader) = &self.leader {
+                if let Some(leader) = self.leader.as_ref().filter(|_| !self.group.is_swamped(cx)) {
                     cx.send(from, Message::Leading(leader.ballot()));
                 }
             }

@@ -9,7 +9,7 @@ use skein_data::ShardId;
 use skein_data::planted::{Bug, planted};
 
 use super::{Entry, Holder, Leader, Open, Parts, PlaceId};
-use crate::{Evidence, Mark, NodeId, Outcome, Request, TxnId};
+use crate::{Evidence, Mark, Message, NodeId, Outcome, Request, TxnId};
 
 /// How far along a chain of waits a sweep looks for its cause.
 const LONGEST_CHAIN: usize = 8;
@@ -58,7 +58,7 @@ impl Leader {
             parts.cx.send(from, Request::TooOld(id));
         } else {
             // The delegate may have died before it sent this shard's part, and nothing must depend on it.
-            self.turn_away(id, Mark::AbandonedUnknown, parts);
+            self.turn_away(id, from, Mark::AbandonedUnknown, parts);
         }
     }
 
@@ -73,10 +73,12 @@ impl Leader {
         }
     }
 
-    /// Abandons a transaction that was never proposed here, if the log has room. If not, it is asked about again.
-    pub(super) fn turn_away(&mut self, id: TxnId, why: Mark, parts: &mut Parts) {
+    /// Abandons a transaction that was never proposed here, if the log has room. If not, the asker is to act as
+    /// if the shard had no leader: it holds or refuses new work, and asks again as soon as there is room.
+    pub(super) fn turn_away(&mut self, id: TxnId, asker: NodeId, why: Mark, parts: &mut Parts) {
         if parts.group.is_swamped(parts.cx) && !planted(Bug::RefusalsOverfillLog) {
             parts.cx.mark(Mark::Swamped);
+            parts.cx.send(asker, Message::NotLeader(None));
         } else {
             self.abandon(id, why, parts);
         }

@@ -90,7 +90,7 @@ impl Forgetting {
     }
 
     pub fn sweep(&mut self, parts: &mut Parts) {
-        if parts.cx.now_us < self.due_us {
+        if parts.cx.now_us < self.due_us || parts.group.is_swamped(parts.cx) {
             return;
         }
         self.due_us = parts.cx.now_us + parts.cx.settings.timing.forget_us;

@@ -66,7 +66,7 @@ impl Leader {
             return parts.cx.mark(Mark::LatePartIgnored);
         }
         if self.is_overloaded(parts) {
-            return self.turn_away(id, Mark::AbandonedOverloaded, parts);
+            return self.turn_away(id, id.delegate, Mark::AbandonedOverloaded, parts);
         }
         let stamp = self.next_stamp(parts);
         let packed = Packed::new(&part, &mut self.packing_buffer);
