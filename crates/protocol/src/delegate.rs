@@ -172,7 +172,7 @@ impl Delegate {
             return None;
         }
         let job = self.sent.remove(&id.sequence)?.job;
-        if !job.is_read() && !planted(Bug::NeverReleases) {
+        if !job.is_read() {
             self.to_release.extend(job.shards());
         }
         Some(job)
@@ -244,10 +244,14 @@ impl Delegate {
             self.held.extend(job);
         }
         self.dispatch_held(directory, cx);
-        if cx.now_us >= self.release_us {
+        if cx.now_us >= self.release_us && !planted(Bug::NeverReleases) {
             self.release_us = cx.now_us + cx.settings.timing.forget_us;
             self.release(directory, cx);
         }
+    }
+
+    pub fn on_ask_release(&mut self, shard: ShardId) {
+        self.to_release.extend(self.incarnation.map(|_| shard));
     }
 
     /// Tells each shard what it may forget.

@@ -37,6 +37,8 @@ pub enum Message {
     Leading(Ballot),
     /// The sender does not lead. It follows the leader of this ballot, if any.
     NotLeader(Option<Ballot>),
+    /// Asks a delegate for a [`Request::Release`].
+    AskRelease,
 }
 
 /// Replication, election and recovery.
@@ -294,7 +296,8 @@ impl Message {
             Self::Request(Request::Part { .. }) => "part",
             Self::Request(Request::Read(..)) | Self::ReadReply(..) => "read",
             Self::Request(Request::Chase(_) | Request::TooOld(_)) => "chase",
-            Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_)) => "forget",
+            Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
+            | Self::AskRelease => "forget",
             Self::WhoLeads | Self::Leading(_) | Self::NotLeader(_) => "directory",
         }
     }

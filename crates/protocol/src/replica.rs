@@ -270,6 +270,7 @@ impl Replica {
                 self.directory.hear(from);
                 self.delegate.on_read_reply(id, verdict, cx);
             }
+            Message::AskRelease => self.delegate.on_ask_release(from.shard),
             Message::WhoLeads => {
                 if let Some(leader) = self.leader.as_ref().filter(|_| !self.group.is_swamped(cx)) {
                     cx.send(from, Message::Leading(leader.ballot()));

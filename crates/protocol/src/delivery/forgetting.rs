@@ -19,7 +19,7 @@ use skein_data::{Map, ShardId, TokenWindow};
 
 use super::{Entry, Ledger, Parts};
 use crate::context::Context;
-use crate::{Destinations, Horizon, NodeId, Request, TxnId};
+use crate::{Destinations, Horizon, Message, NodeId, Request, TxnId};
 
 /// The shard's time may gain one part in this many on real time, to catch up with the wall clock. Tokens are kept
 /// longer by as much.
@@ -115,12 +115,27 @@ impl Forgetting {
             }
         }
 
+        self.remind_delegates(parts);
         let horizons: Vec<_> =
             self.unlogged.drain(..).map(|delegate| self.horizons[&delegate].clone()).collect();
         let window = self.window(parts.cx);
         let idle = window.now_ms >= parts.ledger.window.now_ms + LOG_TIME_MS;
         if idle || !horizons.is_empty() || !ended_everywhere.is_empty() {
             parts.group.append(&Entry::Forget { horizons, ended_everywhere, window }, parts.cx);
+        }
+    }
+
+    /// A delegate's last word may have been lost, or it may have restarted, and have no more dealings here.
+    fn remind_delegates(&self, parts: &mut Parts) {
+        let mut delegates: Vec<_> = parts.ledger.ended.keys().map(|id| id.delegate).collect();
+        delegates.dedup();
+        for delegate in delegates.into_iter().filter(|delegate| !self.unlogged.contains(delegate)) {
+            let first = TxnId { delegate, incarnation: 0, sequence: 0 };
+            let mut own =
+                parts.ledger.ended.range(first..).map(|(id, _)| *id).take_while(|id| id.delegate == delegate);
+            if own.any(|id| !self.is_released(id, parts.ledger)) {
+                parts.cx.send(delegate, Message::AskRelease);
+            }
         }
     }
 }
