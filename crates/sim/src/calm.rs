@@ -1,8 +1,6 @@
 //! The end of a run: the faults have stopped, and everything must finish.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use skein_data::{Answer, ShardId, Transaction};
+use skein_data::{Answer, Transaction};
 use skein_protocol::NodeId;
 
 use crate::check::{Invariant, Verdict, ensure, liveness, memory};
@@ -29,10 +27,10 @@ pub(crate) fn settle(world: &mut World, storm: &Storm) -> Verdict {
     // No new request helps it along until it has finished the old ones.
     calm.wait_for(|world| liveness::check_answered(world).and_then(|()| liveness::check_settled(world)))?;
     liveness::check_converged(calm.world)?;
-    calm.commit(auditor, &storm.workload.audit(0..calm.world.settings.slots.shards()))?;
-    // Forgetting takes as long to watch as all the rest of a run.
-    if calm.world.dice.percent(15) {
-        calm.await_forgetting()?;
+    calm.commit(auditor, &storm.workload.audit())?;
+    // Forgetting takes almost as long to watch as all the rest of a run.
+    if calm.world.dice.percent(25) {
+        calm.wait_for(memory::check_forgotten)?;
     }
     calm.world.check_history()
 }
@@ -61,18 +59,5 @@ impl Calm<'_> {
                 }
             }
         }
-    }
-
-    /// A delegate tells a shard what to forget only when it has dealings with it. So each has some once more.
-    fn await_forgetting(&mut self) -> Verdict {
-        let mut dealings = BTreeMap::<NodeId, BTreeSet<ShardId>>::new();
-        for call in &self.world.checkers.history.calls {
-            let parts = call.transaction.clone().cut(&self.world.settings.slots);
-            dealings.entry(call.node).or_default().extend(parts.iter().map(|(shard, _)| shard));
-        }
-        for (node, shards) in dealings {
-            self.commit(node, &self.storm.workload.audit(shards.into_iter()))?;
-        }
-        self.wait_for(memory::check_forgotten)
     }
 }

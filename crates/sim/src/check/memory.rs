@@ -23,7 +23,7 @@ pub(crate) fn check_bounds(node: NodeId, status: &Status, settings: &Settings) -
     Ok(())
 }
 
-/// Comes to hold in a calm, once every delegate has been in touch with the shards that it ever used.
+/// Comes to hold once the faults have stopped.
 pub(crate) fn check_forgotten(world: &World) -> Verdict {
     let limits = &world.settings.limits;
     for (node, status) in world.nodes().filter_map(|node| Some((node, world.status(node)?))) {

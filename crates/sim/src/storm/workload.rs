@@ -98,9 +98,9 @@ impl Workload {
         (self.counter_base != 0).then(|| transaction(steps))
     }
 
-    /// Reads every key of these shards, and writes on each, so that it goes through their logs.
-    pub fn audit(&self, shards: impl Iterator<Item = ShardId>) -> Transaction {
-        transaction(shards.map(|shard| &self.shards[usize::from(shard)]).flat_map(|keys| {
+    /// Reads every key, and writes on every shard.
+    pub fn audit(&self) -> Transaction {
+        transaction(self.shards.iter().flat_map(|keys| {
             let reads = keys.strings.iter().chain([&keys.counter]).map(|key| (key.clone(), Op::Get));
             reads.chain([(Key::data(format!("audit{}", keys.tag)), Op::Add(1))])
         }))
