@@ -45,6 +45,10 @@ bugs! {
     ReadIgnoresVoted,
     /// A read does not wait for inherited writers.
     ReadIgnoresInherited,
+    /// A read is answered before a majority holds a transaction that was run at once, and that it saw.
+    ReadSeesUnheldWrite,
+    /// A transaction that was run at once is answered before a majority holds it.
+    SolitaryToldEarly,
     /// A read is answered without confirming the ballot.
     ReadUnconfirmed,
     /// Adds pass each other if the voter's own conditions are settled, whatever the others' are.

@@ -30,6 +30,7 @@ pub(crate) struct Delegate {
     bytes: usize,
     /// The shards that remember transactions which this delegate is done with.
     to_release: BTreeSet<ShardId>,
+    unreleased: u64,
     release_us: u64,
 }
 
@@ -174,6 +175,7 @@ impl Delegate {
         let job = self.sent.remove(&id.sequence)?.job;
         if !job.is_read() {
             self.to_release.extend(job.shards());
+            self.unreleased += 1;
         }
         Some(job)
     }
@@ -244,8 +246,9 @@ impl Delegate {
             self.held.extend(job);
         }
         self.dispatch_held(directory, cx);
-        if cx.now_us >= self.release_us && !planted(Bug::NeverReleases) {
-            self.release_us = cx.now_us + cx.settings.timing.forget_us;
+        let due = cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch;
+        if due && !planted(Bug::NeverReleases) {
+            (self.release_us, self.unreleased) = (cx.now_us + cx.settings.timing.forget_us, 0);
             self.release(directory, cx);
         }
     }

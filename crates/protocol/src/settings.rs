@@ -80,7 +80,7 @@ pub struct Timing {
     pub refuse_us: u64,
     /// How often waiting transactions are looked over.
     pub sweep_us: u64,
-    /// How often ended transactions are forgotten.
+    /// How often ended transactions are forgotten, if they do not gather sooner.
     pub forget_us: u64,
 }
 
@@ -96,7 +96,7 @@ impl Timing {
             patience_us: 12 * MS + 5 * delay_us,
             refuse_us: 700 * MS + 24 * delay_us,
             sweep_us: 3 * MS,
-            forget_us: 500 * MS,
+            forget_us: 1_000 * MS,
         }
     }
 }
@@ -110,6 +110,8 @@ pub struct Limits {
     pub request_bytes: usize,
     /// The most undelivered transactions, and the most waiting reads, at a leader.
     pub open: usize,
+    /// How many ended transactions gather before they are forgotten. All who forget stand still meanwhile.
+    pub forget_batch: u64,
     /// The size at which a block, or a message of blocks, is cut.
     pub block_bytes: u64,
     /// How far the log may run ahead of the disk, the majority or the store before new work is refused.
@@ -126,6 +128,7 @@ impl Default for Limits {
             requests: 32_768,
             request_bytes: 256 << 20,
             open: 32_768,
+            forget_batch: 2_048,
             block_bytes: 1 << 20,
             backlog_bytes: 64 << 20,
             checkpoint_bytes: 32 << 20,

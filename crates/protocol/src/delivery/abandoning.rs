@@ -8,8 +8,8 @@
 use skein_data::ShardId;
 use skein_data::planted::{Bug, planted};
 
-use super::{Entry, Holder, Leader, Open, Parts, PlaceId};
-use crate::{Evidence, Mark, Message, NodeId, Outcome, Request, TxnId};
+use super::{Ending, Entry, Holder, Leader, Open, Parts, PlaceId};
+use crate::{Mark, Message, NodeId, Outcome, Request, TxnId};
 
 /// How far along a chain of waits a sweep looks for its cause.
 const LONGEST_CHAIN: usize = 8;
@@ -68,7 +68,7 @@ impl Leader {
         if self.open.get(&id).is_some_and(|open| open.outcome.is_none() && !open.abandoned) {
             self.abandon(id, Mark::AbandonedTooOld, parts);
             if planted(Bug::TooOldIsAnOutcome) {
-                self.finish_abandoning(id, parts);
+                self.announce(id, Outcome::Refused, parts);
             }
         }
     }
@@ -86,7 +86,7 @@ impl Leader {
 
     fn abandon(&mut self, id: TxnId, why: Mark, parts: &mut Parts) {
         parts.cx.mark(why);
-        self.log_end(id, &Entry::Abandon(id), None, parts);
+        self.log_end(id, &Entry::Abandon(id), Ending::IfHeld(Outcome::Refused), parts);
         parts.group.hurry();
         if let Some(open) = self.open.get_mut(&id) {
             open.abandoned = true;
@@ -95,14 +95,8 @@ impl Leader {
             }
         }
         if planted(Bug::AbandonToldEarly) {
-            self.finish_abandoning(id, parts);
+            self.announce(id, Outcome::Refused, parts);
         }
-    }
-
-    /// A majority holds the abandon.
-    pub(super) fn finish_abandoning(&mut self, id: TxnId, parts: &mut Parts) {
-        let destinations = self.close(id).map(|open| open.proposed.destinations).unwrap_or_default();
-        parts.publish(&parts.audience(id, &destinations), Evidence::Outcome(id, Outcome::Refused));
     }
 
     pub(super) fn chase_overdue(&mut self, parts: &mut Parts) {

@@ -36,6 +36,8 @@ pub(super) struct Forgetting {
     unlogged: Vec<NodeId>,
     /// The other destinations that have confirmed each transaction's end.
     confirmed: Map<TxnId, Destinations>,
+    /// The transactions that have ended since the last sweep.
+    pub ends: u64,
     due_us: u64,
     time_us: u64,
     floor_ms: u64,
@@ -49,6 +51,7 @@ impl Forgetting {
             horizons: BTreeMap::new(),
             unlogged: Vec::new(),
             confirmed: Map::default(),
+            ends: 0,
             due_us: cx.now_us + cx.settings.timing.forget_us,
             time_us: if window.now_ms == 0 { cx.wall_us } else { window.now_ms * 1_000 },
             floor_ms: window.floor_ms,
@@ -90,10 +93,11 @@ impl Forgetting {
     }
 
     pub fn sweep(&mut self, parts: &mut Parts) {
-        if parts.cx.now_us < self.due_us || parts.group.is_swamped(parts.cx) {
+        let due = parts.cx.now_us >= self.due_us || self.ends >= parts.cx.settings.limits.forget_batch;
+        if !due || parts.group.is_swamped(parts.cx) {
             return;
         }
-        self.due_us = parts.cx.now_us + parts.cx.settings.timing.forget_us;
+        (self.due_us, self.ends) = (parts.cx.now_us + parts.cx.settings.timing.forget_us, 0);
 
         let mut confirmed = std::mem::take(&mut self.confirmed);
         let mut ended_everywhere = Vec::new();

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::planted::{Bug, planted};
 use skein_data::{Blob, Part, ShardId, Stamp, TokenWindow, View, Write};
+use smallvec::SmallVec;
 
 use crate::{Block, Checkpoint, Decision, Destinations, Horizon, NodeId, Outcome, Position, TxnId};
 
@@ -123,7 +124,9 @@ pub(crate) struct Ledger {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ended {
-    pub outcome: Outcome,
+    /// Encoded, and so nearly always inline: a busy shard remembers tens of thousands, and goes through them all for
+    /// every checkpoint.
+    outcome: Blob,
     /// The other destinations, for as long as any of them might still chase it.
     pub others: Destinations,
 }
@@ -147,6 +150,11 @@ impl Ledger {
         self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id))
     }
 
+    /// How the transaction ended, if that is remembered.
+    pub fn outcome(&self, id: TxnId) -> Option<Outcome> {
+        Some(postcard::from_bytes(&self.ended.get(&id)?.outcome).expect("the ledger encoded it"))
+    }
+
     /// Takes in the log's next block.
     pub fn absorb(&mut self, block: &Block, shard: ShardId, deliveries: &mut Vec<Delivery>) {
         self.position = Position { ballot: block.ballot, index: self.position.index + 1 };
@@ -162,12 +170,12 @@ impl Ledger {
                     self.highest = self.highest.max(decision.stamp.counter);
                     let others =
                         proposed.destinations.iter().copied().filter(|&other| other != shard).collect();
-                    self.end(id, Ended { outcome: Outcome::Decided(decision.clone()), others });
+                    self.end(id, &Outcome::Decided(decision.clone()), others);
                     deliveries.push(Delivery { id, proposed, decision });
                 }
                 Entry::Abandon(id) => {
                     self.open.remove(&id);
-                    self.end(id, Ended { outcome: Outcome::Refused, others: Destinations::new() });
+                    self.end(id, &Outcome::Refused, Destinations::new());
                 }
                 Entry::Forget { horizons, ended_everywhere, window } => {
                     self.window = window;
@@ -177,9 +185,12 @@ impl Ledger {
         }
     }
 
-    fn end(&mut self, id: TxnId, ended: Ended) {
+    fn end(&mut self, id: TxnId, outcome: &Outcome, others: Destinations) {
         // Its delegate's horizon may have been logged first, and need not be followed by another.
-        if !(ended.others.is_empty() && self.is_released(id)) {
+        if !(others.is_empty() && self.is_released(id)) {
+            let encoded: SmallVec<[u8; 64]> =
+                postcard::to_extend(outcome, SmallVec::new()).expect("an outcome can be encoded");
+            let ended = Ended { outcome: Blob::new(&encoded), others };
             assert!(self.ended.insert(id, ended).is_none(), "{id:?} ended twice");
         }
     }

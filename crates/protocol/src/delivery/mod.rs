@@ -8,6 +8,8 @@
 //!    ([`conflicts`], [`counters`]), certifies the part, and **votes** ([`voting`]).
 //! 3. With the outcome, it **delivers**: it logs the decision, and acts on it at once ([`overlay`]).
 //!
+//! A transaction of this shard alone, from the leader's own client and in nobody's way, takes all three at once.
+//!
 //! Every replica then applies the deliveries in the order of the log ([`ledger`], [`applying`]). A transaction
 //! that makes no progress is chased or abandoned ([`abandoning`]); one that has ended is in time forgotten
 //! ([`forgetting`]). Reads of one shard bypass the log ([`reads`]).
@@ -43,9 +45,9 @@ use self::overlay::Overlay;
 use self::reads::Reads;
 use crate::context::Context;
 use crate::group::Group;
-use crate::multicast::{Directory, Learned, Learner};
+use crate::multicast::{Directory, Learner};
 use crate::time::Backoff;
-use crate::{Ballot, Event, Index, NodeId, Outcome, Request, TxnId, Vote};
+use crate::{Ballot, Event, Evidence, Index, NodeId, Outcome, Request, TxnId, Vote};
 
 /// The rest of the replica, as its leader uses it.
 pub(crate) struct Parts<'a> {
@@ -66,16 +68,24 @@ pub(crate) struct Leader {
     open: Map<TxnId, Open>,
     conflicts: Conflicts,
     overlay: Overlay,
-    /// Transactions whose end it has logged, until the ledger has that too. `None` is an abandon that a majority
-    /// does not hold yet, and that may therefore still come to nothing.
-    ending: Map<TxnId, Option<Outcome>>,
+    /// Transactions whose end it has logged, until the ledger has that too.
+    ending: Map<TxnId, Ending>,
     ending_in_order: VecDeque<(Index, TxnId)>,
-    /// Its own clients' transactions of this shard alone, until a majority holds their proposals. Nobody else
-    /// waits for evidence about these, so none is gathered.
-    solitary: VecDeque<(Index, TxnId, Stamp)>,
+    /// The block of the last transaction that it ran at once. Until a majority holds that, the overlay shows
+    /// writes that may yet come to nothing.
+    ran_ahead: Index,
     reads: Reads,
     forgetting: Forgetting,
     packing_buffer: Vec<u8>,
+}
+
+/// A logged end that the ledger does not have yet.
+#[derive(Clone, Debug)]
+enum Ending {
+    /// The evidence proves it, whatever becomes of the entry.
+    Proven(Outcome),
+    /// The entry itself makes it so. Nobody is told before a majority holds that.
+    IfHeld(Outcome),
 }
 
 /// A transaction that is proposed and has not ended.
@@ -113,7 +123,7 @@ impl Leader {
             overlay: Overlay::new(parts.cx.wall_us),
             ending: Map::default(),
             ending_in_order: VecDeque::new(),
-            solitary: VecDeque::new(),
+            ran_ahead: 0,
             reads: Reads::default(),
             forgetting: Forgetting::new(parts.ledger.window, parts.cx),
             packing_buffer: Vec::new(),
@@ -135,7 +145,7 @@ impl Leader {
 
     pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, parts: &mut Parts) {
         match request {
-            Request::Part { id, destinations, part } => self.on_part(id, destinations, part, parts),
+            Request::Part { id, destinations, part } => self.on_part(id, destinations, part, store, parts),
             Request::Read(id, part) => self.on_read(id, part, store, parts),
             Request::Chase(id) => self.on_chase(from, id, parts),
             Request::TooOld(id) => self.on_too_old(id, parts),
@@ -160,16 +170,11 @@ impl Leader {
 
     /// Acts on what the majority, the ledger and the store have taken in since the last call.
     pub fn catch_up(&mut self, applied: Index, parts: &mut Parts) {
-        let commit = parts.group.commit();
-        while let Some((_, id, stamp)) = self.solitary.pop_front_if(|(index, ..)| *index <= commit) {
-            parts.cx.trace(|| Event::Final(id, stamp));
-            self.on_learned(id, &Learned::Final(stamp), parts);
-        }
         let absorbed = parts.ledger.position.index;
         self.overlay.prune(if planted(Bug::OverlayPrunedEarly) { absorbed } else { applied });
         while let Some((_, id)) = self.ending_in_order.pop_front_if(|(index, _)| *index <= absorbed) {
-            if let Some(None) = self.ending.remove(&id) {
-                self.finish_abandoning(id, parts);
+            if let Some(Ending::IfHeld(outcome)) = self.ending.remove(&id) {
+                self.announce(id, outcome, parts);
             }
         }
         self.answer_confirmed_reads(parts);
@@ -183,12 +188,22 @@ impl Leader {
         self.forgetting.sweep(parts);
     }
 
-    /// Logs a transaction's end, which `outcome` gives if it is certain already. Returns the entry's block.
-    fn log_end(&mut self, id: TxnId, entry: &Entry, outcome: Option<Outcome>, parts: &mut Parts) -> Index {
+    /// Logs a transaction's end, and returns the entry's block.
+    fn log_end(&mut self, id: TxnId, entry: &Entry, ending: Ending, parts: &mut Parts) -> Index {
         let index = parts.group.append(entry, parts.cx);
-        self.ending.insert(id, outcome);
+        self.forgetting.ends += 1;
+        self.ending.insert(id, ending);
         self.ending_in_order.push_back((index, id));
         index
+    }
+
+    /// Tells of an outcome that this shard's log has settled alone.
+    fn announce(&mut self, id: TxnId, outcome: Outcome, parts: &mut Parts) {
+        if let Outcome::Decided(decision) = &outcome {
+            parts.cx.trace(|| Event::Delivered(id, decision.stamp));
+        }
+        let destinations = self.close(id).map(|open| open.proposed.destinations).unwrap_or_default();
+        parts.publish(&parts.audience(id, &destinations), Evidence::Outcome(id, outcome));
     }
 
     fn close(&mut self, id: TxnId) -> Option<Open> {

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Part, ShardId, Stamp};
+use skein_data::{Part, ShardId, Stamp, View};
 use smallvec::SmallVec;
 
-use super::{Entry, Holder, Leader, Open, Packed, Parts, Proposed};
+use super::{Ending, Entry, Holder, Leader, Open, Packed, Parts, PlaceId, Proposed};
+use crate::context::Context;
 use crate::time::Backoff;
 use crate::{Ballot, Destinations, Evidence, Index, Mark, Message, NodeId, Proposal, TxnId};
 
@@ -39,6 +40,25 @@ impl Parts<'_> {
 }
 
 impl Open {
+    fn new(proposed: Proposed, part: Arc<Part>, index: Index, place: PlaceId, cx: &Context) -> Self {
+        Self {
+            proposed,
+            part,
+            index,
+            reserved: 0,
+            place,
+            inherited: false,
+            stamp: None,
+            is_final: false,
+            vote: None,
+            outcome: None,
+            abandoned: false,
+            opened_us: cx.now_us,
+            progress_us: cx.now_us,
+            chase: Backoff::new(cx.now_us, cx.settings.timing.retry_us),
+        }
+    }
+
     pub(super) fn proposal(&self, id: TxnId, ballot: Ballot) -> Evidence {
         let Proposed { stamp, destinations, .. } = &self.proposed;
         Evidence::Proposal(Proposal {
@@ -57,6 +77,7 @@ impl Leader {
         id: TxnId,
         destinations: Destinations,
         part: Arc<Part>,
+        store: &impl View,
         parts: &mut Parts,
     ) {
         if self.has_record(id, parts) {
@@ -73,7 +94,14 @@ impl Leader {
         let proposed =
             Proposed { stamp, destinations, part: packed, window: self.forgetting.window(parts.cx) };
         let index = parts.group.append(&Entry::Propose(id, proposed.clone()), parts.cx);
-        self.propose(id, proposed, part, index, false, parts);
+        let place = self.take_place(id, &part, stamp);
+        let is_solitary = proposed.destinations.len() == 1 && id.delegate == parts.cx.me;
+        if is_solitary && self.conflicts.may_pass(place, stamp, &self.overlay, store, parts.cx) {
+            self.run_at_once(id, &proposed, &part, store, parts);
+            self.conflicts.leave(place, &mut self.overlay);
+        } else {
+            self.propose(id, Open::new(proposed, part, index, place, parts.cx), parts);
+        }
     }
 
     /// Stands by an earlier leader's proposal: the same stamp, under this ballot.
@@ -82,23 +110,29 @@ impl Leader {
             parts.cx.mark(Mark::Inherited);
         }
         let part = Arc::new(proposed.part.unpack());
-        self.propose(id, proposed, part, start, true, parts);
+        let place = self.take_place(id, &part, proposed.stamp);
+        if !planted(Bug::ReadIgnoresInherited) {
+            self.conflicts.expose(place);
+        }
+        self.propose(
+            id,
+            Open { inherited: true, ..Open::new(proposed, part, start, place, parts.cx) },
+            parts,
+        );
         // The other destinations may have sent their proposals only to the old leader, or be done already.
         self.chase(id, parts);
     }
 
-    fn propose(
-        &mut self,
-        id: TxnId,
-        proposed: Proposed,
-        part: Arc<Part>,
-        index: Index,
-        inherited: bool,
-        parts: &mut Parts,
-    ) {
+    fn take_place(&mut self, id: TxnId, part: &Part, stamp: Stamp) -> PlaceId {
+        let claims = part.claims_by(|key| self.overlay.row(key));
+        self.conflicts.enter(Holder::Transaction(id), claims, stamp, &mut self.overlay)
+    }
+
+    fn propose(&mut self, id: TxnId, mut open: Open, parts: &mut Parts) {
+        let proposed = &open.proposed;
         let audience = parts.audience(id, &proposed.destinations);
         let clock = proposed.stamp.counter;
-        let reserved = parts.reserve(proposed.stamp, &audience);
+        open.reserved = parts.reserve(proposed.stamp, &audience);
         for &shard in proposed.destinations.iter().filter(|&&shard| shard != proposed.stamp.shard) {
             parts.directory.expect(shard, parts.cx);
             if parts.cx.settings.reservation_us == 0 {
@@ -110,34 +144,7 @@ impl Leader {
                 }
             }
         }
-
-        let claims = part.claims_by(|key| self.overlay.row(key));
-        let place = self.conflicts.enter(Holder::Transaction(id), claims, proposed.stamp, &mut self.overlay);
-        if inherited && !planted(Bug::ReadIgnoresInherited) {
-            self.conflicts.expose(place);
-        }
-        let now_us = parts.cx.now_us;
-        let open = Open {
-            proposed,
-            part,
-            index,
-            reserved,
-            place,
-            inherited,
-            stamp: None,
-            is_final: false,
-            vote: None,
-            outcome: None,
-            abandoned: false,
-            opened_us: now_us,
-            progress_us: now_us,
-            chase: Backoff::new(now_us, parts.cx.settings.timing.retry_us),
-        };
-        if audience.is_empty() {
-            self.solitary.push_back((index, id, open.proposed.stamp));
-        } else {
-            parts.publish(&audience, open.proposal(id, self.ballot));
-        }
+        parts.publish(&audience, open.proposal(id, self.ballot));
         self.open.insert(id, open);
     }
 
@@ -159,11 +166,13 @@ impl Leader {
     /// Tells `to` all that this shard can say about a transaction.
     pub(super) fn recount(&self, id: TxnId, to: NodeId, parts: &mut Parts) {
         let open = self.open.get(&id);
-        let outcome = (open.and_then(|open| open.outcome.as_ref()))
-            .or_else(|| self.ending.get(&id)?.as_ref())
-            .or_else(|| Some(&parts.ledger.ended.get(&id)?.outcome));
+        let outcome = match self.ending.get(&id) {
+            Some(Ending::Proven(outcome)) => Some(outcome.clone()),
+            Some(Ending::IfHeld(_)) => None,
+            None => open.and_then(|open| open.outcome.clone()).or_else(|| parts.ledger.outcome(id)),
+        };
         if let Some(outcome) = outcome {
-            parts.cx.send(to, Evidence::Outcome(id, outcome.clone()));
+            parts.cx.send(to, Evidence::Outcome(id, outcome));
         } else if let Some(open) = open {
             parts.cx.send(to, open.proposal(id, self.ballot));
             parts.cx.send(to, Evidence::Held(parts.learner.held(parts.cx.me.shard)));

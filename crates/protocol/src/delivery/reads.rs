@@ -16,7 +16,7 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Key, Map, Part, Stamp, TokenWindow, Verdict, View};
 
 use super::{Holder, Leader, Parts, PlaceId};
-use crate::{Mark, Message, TxnId};
+use crate::{Index, Mark, Message, TxnId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
@@ -25,8 +25,8 @@ pub(super) struct Reads {
     /// The keys and the stamp of each party that has a place.
     placed: Map<PlaceId, (Vec<Key>, Stamp)>,
     waiting_count: usize,
-    /// Evaluated reads, and the round that confirms each.
-    evaluated: VecDeque<(u64, TxnId, Verdict)>,
+    /// Evaluated reads, each with the round that confirms it and the block that what it saw depends on.
+    evaluated: VecDeque<(u64, Index, TxnId, Verdict)>,
 }
 
 /// The waiting reads of one set of keys.
@@ -116,13 +116,14 @@ impl Leader {
     fn evaluate(&mut self, id: TxnId, part: &Part, store: &impl View, parts: &mut Parts) {
         let verdict = skein_data::certify(part, TokenWindow::default(), &self.overlay.over(store));
         let round = if planted(Bug::ReadUnconfirmed) { 0 } else { parts.group.hurry() };
-        self.reads.evaluated.push_back((round, id, verdict));
+        let index = if planted(Bug::ReadSeesUnheldWrite) { 0 } else { self.ran_ahead };
+        self.reads.evaluated.push_back((round, index, id, verdict));
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, parts: &mut Parts) {
-        let confirmed = parts.group.confirmed_round(parts.cx);
-        while let Some((_, id, verdict)) =
-            self.reads.evaluated.pop_front_if(|(round, ..)| *round <= confirmed)
+        let (confirmed, commit) = (parts.group.confirmed_round(parts.cx), parts.group.commit());
+        while let Some((_, _, id, verdict)) =
+            self.reads.evaluated.pop_front_if(|(round, index, ..)| *round <= confirmed && *index <= commit)
         {
             parts.cx.send(id.delegate, Message::ReadReply(id, verdict));
         }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Applied, Stamp, View, Write, apply, apply_alone, certify};
+use skein_data::{Applied, Part, Stamp, View, Write, apply, apply_alone, certify};
 use smallvec::smallvec;
 
-use super::{Entry, Leader, Open, Parts};
+use super::{Ending, Entry, Leader, Open, Parts, Proposed};
 use crate::multicast::Learned;
-use crate::{Decision, Event, Evidence, Mark, Outcome, TxnId, Vote};
+use crate::{Decision, Event, Evidence, Index, Mark, Outcome, TxnId, Vote};
 
 impl Leader {
     pub fn on_learned(&mut self, id: TxnId, learned: &Learned, parts: &mut Parts) {
@@ -49,7 +49,7 @@ impl Leader {
         }
         if open.outcome == Some(Outcome::Refused) {
             self.close(id);
-            self.log_end(id, &Entry::Abandon(id), Some(Outcome::Refused), parts);
+            self.log_end(id, &Entry::Abandon(id), Ending::Proven(Outcome::Refused), parts);
             return;
         }
         let Some(stamp) = open.stamp else { return };
@@ -62,9 +62,6 @@ impl Leader {
         match open.outcome.clone() {
             Some(Outcome::Decided(decision)) => self.deliver(id, decision, store, parts),
             _ if had_turn || (open.vote.is_some() && planted(Bug::NoRevote)) => {}
-            _ if open.is_final && open.proposed.destinations.len() == 1 => {
-                self.decide(id, stamp, store, parts)
-            }
             _ => self.vote(id, stamp, store, parts),
         }
     }
@@ -83,30 +80,52 @@ impl Leader {
         parts.publish(&parts.audience(id, &open.proposed.destinations), Evidence::Vote(vote));
     }
 
-    /// Votes and delivers in one, for a transaction that has its final stamp and needs no other shard's vote.
-    fn decide(&mut self, id: TxnId, stamp: Stamp, store: &impl View, parts: &mut Parts) {
-        let Open { proposed, part, .. } = &self.open[&id];
-        let Applied { verdict, writes } =
-            apply_alone(part, proposed.window, stamp, &self.overlay.over(store));
-        let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict] });
-        let audience = parts.audience(id, &proposed.destinations);
-        parts.publish(&audience, Evidence::Outcome(id, Outcome::Decided(decision.clone())));
-        self.log_delivery(id, decision, writes, parts);
-    }
-
+    /// Nobody waits for this entry: the proposals that a majority holds already determine the outcome.
     fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, parts: &mut Parts) {
         let Open { proposed, part, .. } = &self.open[&id];
         let applied =
             apply(part, proposed.window, decision.stamp, &decision.verdicts, &self.overlay.over(store));
-        self.log_delivery(id, decision, applied.writes, parts);
+        parts.cx.trace(|| Event::Delivered(id, decision.stamp));
+        self.log_delivery(id, decision, Ending::Proven, applied.writes, parts);
+        self.close(id);
     }
 
-    /// Nobody waits for this entry: the proposals that a majority holds already determine the outcome.
-    fn log_delivery(&mut self, id: TxnId, decision: Arc<Decision>, writes: Vec<Write>, parts: &mut Parts) {
-        parts.cx.trace(|| Event::Delivered(id, decision.stamp));
-        let entry = Entry::Deliver(id, decision.clone());
-        let index = self.log_end(id, &entry, Some(Outcome::Decided(decision)), parts);
+    /// Votes on a transaction and delivers it in the same breath as it is proposed, while all that it touches is still
+    /// in the processor's cache. No other shard can move its stamp, and it waits for nobody, so nothing can come before
+    /// it unless this leader is deposed. Whatever is proposed after it lies behind it in the log, and falls with it.
+    pub(super) fn run_at_once(
+        &mut self,
+        id: TxnId,
+        proposed: &Proposed,
+        part: &Part,
+        store: &impl View,
+        parts: &mut Parts,
+    ) {
+        let &Proposed { stamp, window, .. } = proposed;
+        let Applied { verdict, writes } = apply_alone(part, window, stamp, &self.overlay.over(store));
+        let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict] });
+        if planted(Bug::SolitaryToldEarly) {
+            self.announce(id, Outcome::Decided(decision.clone()), parts);
+        }
+        self.ran_ahead = self.log_delivery(id, decision, Ending::IfHeld, writes, parts);
+        parts.reserve(stamp, &[]);
+    }
+
+    fn log_delivery(
+        &mut self,
+        id: TxnId,
+        decision: Arc<Decision>,
+        ending: fn(Outcome) -> Ending,
+        writes: Vec<Write>,
+        parts: &mut Parts,
+    ) -> Index {
+        let index = self.log_end(
+            id,
+            &Entry::Deliver(id, decision.clone()),
+            ending(Outcome::Decided(decision)),
+            parts,
+        );
         self.overlay.write(index, writes);
-        self.close(id);
+        index
     }
 }
