@@ -69,7 +69,9 @@ impl EventLoop {
         clock::sharpen_timers();
         let mut events = mio::Events::with_capacity(1024);
         while self.node.clock.monotonic_us() < self.stop_us {
+            let began_us = self.node.clock.monotonic_us();
             let wake_us = self.turn(&events).min(self.stop_us);
+            self.node.note_if_slow("a turn of the event loop", began_us);
             let timeout = Duration::from_micros(wake_us.saturating_sub(self.node.clock.monotonic_us()));
             clock::wait(&mut self.poll, &mut events, timeout).unwrap_or_else(|error| self.node.halt(error));
         }

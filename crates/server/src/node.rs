@@ -14,6 +14,8 @@ use crate::mailbox::{Mail, Mailbox};
 use crate::metrics::Readings;
 use crate::{Config, Delivery, Error, NodeConfig, Place};
 
+const SLOW_US: u64 = 15_000;
+
 pub(crate) struct Node {
     pub config: Config,
     pub me: NodeId,
@@ -73,6 +75,15 @@ impl Node {
             trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
             ..Settings::new(self.config.slot_map(), self.config.replicas() as u8, self.delay_us())
         }
+    }
+
+    /// Returns how long ago `began_us` was, and logs it if that would show in clients' waits.
+    pub fn note_if_slow(&self, what: &str, began_us: u64) -> u64 {
+        let took_us = self.clock.monotonic_us() - began_us;
+        if took_us > SLOW_US {
+            tracing::debug!(target: "skein::stalls", "{what} took {} ms", took_us / 1_000);
+        }
+        took_us
     }
 
     /// Ends the node. The calling thread has no right answer to go on with, so it goes no further.

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use skein_protocol::Save;
 use skein_storage::{Error, Log};
@@ -19,9 +19,9 @@ const WRITTEN_BETWEEN_CHECKPOINTS_BYTES: u64 = 64 << 20;
 pub(super) fn run(node: &Node, mut log: Log, saves: &mpsc::Receiver<Save>) {
     let (mut base, mut written_bytes) = (0, 0);
     for save in saves {
-        let started = Instant::now();
+        let began_us = node.clock.monotonic_us();
         save_when_there_is_room(node, &mut log, &save);
-        let took_us = started.elapsed().as_micros() as u64;
+        let took_us = node.note_if_slow("a save", began_us);
         node.save_us.store((15 * node.save_us.load(Relaxed) + took_us) / 16, Relaxed);
 
         let trimmed = std::mem::replace(&mut base, save.base.index) != base;

@@ -53,8 +53,10 @@ impl Door {
         clock::sharpen_timers();
         let mut events = mio::Events::with_capacity(1024);
         loop {
-            let timeout =
-                Duration::from_micros(self.turn(&events).saturating_sub(self.node.clock.monotonic_us()));
+            let began_us = self.node.clock.monotonic_us();
+            let wake_us = self.turn(&events);
+            self.node.note_if_slow("a turn of the door", began_us);
+            let timeout = Duration::from_micros(wake_us.saturating_sub(self.node.clock.monotonic_us()));
             clock::wait(&mut self.poll, &mut events, timeout).unwrap_or_else(|error| self.node.halt(error));
         }
     }
