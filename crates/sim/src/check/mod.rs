@@ -12,7 +12,7 @@ pub(crate) mod serializability;
 pub(crate) mod tokens;
 
 use skein_data::{Answer, Transaction};
-use skein_protocol::{Delivery, Event, NodeId, Outcome, Refusal, Settings, Ticket};
+use skein_protocol::{Delivery, Event, NodeId, Outcome, Refusal, Settings, Ticket, TxnId};
 
 use self::agreement::Agreement;
 use self::durability::Finality;
@@ -126,20 +126,23 @@ impl Checkers {
                 self.genuineness.destinations(*id).for_each(|shard| self.finality.on_final(shard, *stamp));
                 self.agreement.on_final(node, *id, *stamp)
             }
-            Event::Learned(id, outcome) => {
-                let is_news = self.agreement.on_outcome(node, *id, outcome)?;
-                match outcome {
-                    Outcome::Decided(decision) if is_news => self.history.on_decided(*id, decision),
-                    _ => Ok(()),
-                }
-            }
+            Event::Learned(id, outcome) => self.on_outcome(node, *id, outcome),
             Event::Recovered | Event::SteppedDown(_) => Ok(()),
+        }
+    }
+
+    /// A follower may be the first to know, by applying what its leader ran at once.
+    fn on_outcome(&mut self, node: NodeId, id: TxnId, outcome: &Outcome) -> Verdict {
+        let is_news = self.agreement.on_outcome(node, id, outcome)?;
+        match outcome {
+            Outcome::Decided(decision) if is_news => self.history.on_decided(id, decision),
+            _ => Ok(()),
         }
     }
 
     /// `node` applies a delivery to a store that reflects `earlier` others.
     pub fn on_applied(&mut self, node: NodeId, earlier: usize, delivery: &Delivery) -> Verdict {
-        self.agreement.on_outcome(node, delivery.id, &Outcome::Decided(delivery.decision.clone()))?;
+        self.on_outcome(node, delivery.id, &Outcome::Decided(delivery.decision.clone()))?;
         if self.replication.on_applied(node, earlier, delivery.id)? {
             self.order.on_delivery(node.shard, delivery)?;
         }

@@ -51,6 +51,7 @@ fn limits(dice: &mut Dice) -> Limits {
         requests: dice.pick(&[2, 100, 100, 100]),
         request_bytes: dice.pick(&[500, 1 << 20, 1 << 20, 1 << 20]),
         open: dice.pick(&[2, 6, 40, 40]),
+        forget_batch: 4,
         block_bytes: dice.pick(&[1, 300, 2_000, 2_000]),
         backlog_bytes: dice.pick(&[400, 2_000, 20_000]),
         checkpoint_bytes: dice.pick(&[1, 400, 1_500, 20_000]),
