@@ -80,6 +80,8 @@ pub enum Event {
     Final(TxnId, Stamp),
     /// It has learned an outcome.
     Learned(TxnId, Outcome),
+    /// As leader, it has run a transaction at once. That counts only if a majority comes to hold it.
+    RanAhead(TxnId, Stamp),
     /// As leader, it has delivered a transaction.
     Delivered(TxnId, Stamp),
 }

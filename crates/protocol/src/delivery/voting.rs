@@ -107,6 +107,7 @@ impl Leader {
         if planted(Bug::SolitaryToldEarly) {
             self.announce(id, Outcome::Decided(decision.clone()), parts);
         }
+        parts.cx.trace(|| Event::RanAhead(id, stamp));
         self.ran_ahead = self.log_delivery(id, decision, Ending::IfHeld, writes, parts);
         parts.reserve(stamp, &[]);
     }

@@ -10,6 +10,8 @@ use super::{Invariant, Verdict, ensure};
 pub(crate) struct History {
     /// By ticket.
     pub calls: Vec<Call>,
+    /// When each transaction that a leader ran at once was run.
+    ran_ahead: Map<(TxnId, Stamp), u64>,
     attempts: Map<TxnId, Ticket>,
     /// Counts what is recorded. It orders things that the simulated clock cannot tell apart.
     instant: u64,
@@ -31,7 +33,7 @@ pub(crate) struct Call {
 /// What the replicas know of a request, and no client sees.
 #[derive(Clone, Copy)]
 pub(crate) struct Decided {
-    /// When one of them first knew it.
+    /// When one of them first knew it, or ran it.
     pub instant: u64,
     pub stamp: Stamp,
     /// Its token was too old for it to run.
@@ -84,8 +86,14 @@ impl History {
         Ok(())
     }
 
+    pub fn on_ran_ahead(&mut self, id: TxnId, stamp: Stamp) {
+        let instant = self.tick();
+        self.ran_ahead.insert((id, stamp), instant);
+    }
+
     pub fn on_decided(&mut self, id: TxnId, decision: &Decision) -> Verdict {
         let (ticket, instant) = (self.attempts[&id], self.tick());
+        let instant = self.ran_ahead.get(&(id, decision.stamp)).copied().unwrap_or(instant);
         let call = &mut self.calls[ticket as usize];
         let expired = Answer::of(&decision.verdicts) == Answer::TokenExpired;
         let decided = Decided { instant, stamp: decision.stamp, expired };

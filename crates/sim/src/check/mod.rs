@@ -127,6 +127,10 @@ impl Checkers {
                 self.agreement.on_final(node, *id, *stamp)
             }
             Event::Learned(id, outcome) => self.on_outcome(node, *id, outcome),
+            Event::RanAhead(id, stamp) => {
+                self.history.on_ran_ahead(*id, *stamp);
+                Ok(())
+            }
             Event::Recovered | Event::SteppedDown(_) => Ok(()),
         }
     }

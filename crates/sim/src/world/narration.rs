@@ -141,6 +141,7 @@ pub(super) fn event(event: &Event) -> String {
         Event::Multicast(id, ticket) => format!("multicasts #{ticket} as {id:?}"),
         Event::Final(id, stamp) => format!("knows the final stamp of {id:?}: {stamp:?}"),
         Event::Learned(id, learned) => format!("knows the outcome of {id:?}: {}", outcome(learned)),
+        Event::RanAhead(id, stamp) => format!("runs {id:?} at once, at {stamp:?}"),
         Event::Delivered(id, stamp) => format!("delivers {id:?} at {stamp:?}"),
     }
 }
