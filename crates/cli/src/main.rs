@@ -1,5 +1,6 @@
 //! The `skein` command. Each subcommand has a file of its own, with its arguments and its printing.
 
+mod allocator;
 mod bench;
 mod check;
 mod demo;
@@ -18,9 +19,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A sharded, replicated, strictly serializable database that speaks the Redis protocol.
 #[derive(Parser)]
@@ -52,6 +50,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
+    allocator::keep_freed_memory();
     raise_open_files_limit();
     let result = match command {
         Command::Demo(args) => demo::run(args),
