@@ -10,6 +10,9 @@ use crate::context::Context;
 use crate::{Ack, Append, Block, Event, GroupMessage, HardState, Index, MAX_REPLICAS, Mark, Message};
 use crate::{NodeId, Position};
 
+/// A round costs about as much as a few transactions do, so with this many it is cheap enough to send at once.
+const FULL_ROUND: u32 = 48;
+
 #[derive(Clone, Debug)]
 pub(super) struct Leader {
     /// Its first block. Those before it are inherited.
@@ -20,8 +23,8 @@ pub(super) struct Leader {
     clock: u64,
     /// Who, outside the group, waits for the next round's acks.
     listeners: Vec<NodeId>,
-    /// Somebody waits for the next round.
-    urgent: bool,
+    /// How many wait for the next round.
+    waiting: u32,
     /// The last round sent, when it was sent, and the end of the log at the time.
     round: u64,
     sent_us: u64,
@@ -45,11 +48,11 @@ struct Progress {
 impl Leader {
     pub fn wake_us(&self, cx: &Context) -> u64 {
         let timing = &cx.settings.timing;
-        match self.urgent {
-            // With nothing in flight there is nothing to be gained by waiting.
-            true if self.confirmed_round(cx) >= self.urgent_round => 0,
-            true => self.sent_us + timing.pace_us,
-            false => self.sent_us + timing.heartbeat_us,
+        match self.waiting {
+            0 => self.sent_us + timing.heartbeat_us,
+            // There is nothing to be gained by waiting if nothing is in flight, or if enough share the round's cost.
+            waiting if waiting >= FULL_ROUND || self.confirmed_round(cx) >= self.urgent_round => 0,
+            _ => self.sent_us + timing.pace_us,
         }
     }
 
@@ -79,7 +82,7 @@ impl Group {
             draft: Vec::new(),
             clock: self.hard.clock,
             listeners: Vec::new(),
-            urgent: true,
+            waiting: 1,
             round: 0,
             sent_us: cx.now_us,
             sent,
@@ -108,7 +111,7 @@ impl Group {
         let leader = self.leader();
         postcard::to_io(entry, &mut leader.draft).expect("entries can be encoded");
         if leader.draft.len() as u64 >= cx.settings.limits.block_bytes {
-            leader.urgent = true;
+            leader.waiting += FULL_ROUND;
             self.seal();
         }
         index
@@ -126,7 +129,7 @@ impl Group {
     /// Has the next round sent soon, and returns its number.
     pub fn hurry(&mut self) -> u64 {
         let leader = self.leader();
-        leader.urgent = true;
+        leader.waiting += 1;
         leader.round + 1
     }
 
@@ -134,7 +137,8 @@ impl Group {
     /// as well.
     pub fn reserve(&mut self, clock: u64, listeners: &[NodeId]) {
         let leader = self.leader();
-        (leader.clock, leader.urgent) = (leader.clock.max(clock), true);
+        leader.clock = leader.clock.max(clock);
+        leader.waiting += 1;
         add_listeners(&mut leader.listeners, listeners.iter().copied());
     }
 
@@ -166,7 +170,7 @@ impl Group {
         let leader = self.leader();
         leader.round += 1;
         leader.sent_us = cx.now_us;
-        if std::mem::take(&mut leader.urgent) {
+        if std::mem::take(&mut leader.waiting) > 0 {
             leader.urgent_round = leader.round;
         }
         let own = &mut leader.replicas[usize::from(cx.me.replica)];
@@ -255,7 +259,7 @@ impl Group {
             return false;
         };
         // The heir needs the whole log to be elected, so send the rest of it now.
-        (leader.urgent, leader.urgent_round) = (true, 0);
+        leader.waiting += FULL_ROUND;
         self.replicate(cx);
         cx.send(heir, GroupMessage::TakeOver(self.hard.promised));
         cx.mark(Mark::HandedOver);
