@@ -30,6 +30,10 @@ impl Block {
         Self { plan, queued, fingerprint: 0, doom: None }
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.plan.size_bytes() + size_of_val(&self.queued[..])
+    }
+
     /// Queues the command that `plan` plans. As in Redis, a bad argument shows only at `EXEC`.
     pub fn queue(&mut self, name: &str, args: Args, plan: impl FnOnce(&mut Plan) -> Result<Shape, Error>) {
         if self.doom.is_some() {

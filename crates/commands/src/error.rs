@@ -1,9 +1,9 @@
 //! Every error that a client can be told. Where Redis has the same error, the words are Redis's.
 
-use skein_data::Fault;
 use skein_data::limits::{
     MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
 };
+use skein_data::{Fault, Rights};
 
 use crate::limits::{MAX_CLIENT_NAME_BYTES, MAX_REQUEST_BYTES, MAX_WORDS};
 
@@ -34,6 +34,14 @@ pub(crate) enum Error {
     HelloOption(String),
     #[error("ERR {0} can not be used {1}")]
     Misplaced(String, &'static str),
+    #[error("NOAUTH Authentication required.")]
+    NoAuth,
+    #[error("WRONGPASS invalid username-password pair or user is disabled.")]
+    WrongPassword,
+    #[error(
+        "NOPERM this user has no permissions to run the '{command}' command; that takes the {needed} role"
+    )]
+    NoPermission { command: &'static str, needed: Rights },
     /// A complaint that one command alone can make.
     #[error("ERR {0}")]
     Invalid(&'static str),
@@ -83,6 +91,8 @@ pub(crate) enum ProtocolError {
     BulkEnd,
     #[error("too big inline request")]
     InlineTooLong,
+    #[error("too much was sent before AUTH")]
+    Unauthenticated,
     #[error("unbalanced quotes in request")]
     Quotes,
     #[error("ASYNC takes an id from 0 to 2^63-1, and comes before a command or a whole MULTI block")]

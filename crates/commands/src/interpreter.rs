@@ -11,6 +11,8 @@ use crate::block::Block;
 use crate::error::{Error, ProtocolError};
 use crate::family::cluster::Chart;
 use crate::family::{Client, Context, conditions};
+use crate::limits::MAX_COMMANDS_BEFORE_LOGIN;
+use crate::login::Login;
 use crate::plan::{Plan, is};
 use crate::reply::{Form, Shape};
 use crate::resp::{Frame, Protocol, Writer};
@@ -64,18 +66,32 @@ pub(crate) struct Interpreter {
     block: Option<Block>,
     /// The id of the `ASYNC` unit that is being read.
     tag: Option<u64>,
+    commands_before_login: usize,
 }
 
 impl Interpreter {
-    pub fn new(client_id: u64) -> Self {
-        Self { client: Client::new(client_id), block: None, tag: None }
+    pub fn new(client_id: u64, login: Login) -> Self {
+        Self { client: Client::new(client_id, login), block: None, tag: None, commands_before_login: 0 }
+    }
+
+    pub fn awaits_login(&self) -> bool {
+        self.client.login == Login::Awaited
+    }
+
+    /// Roughly the memory that an unfinished block takes.
+    pub fn size_bytes(&self) -> usize {
+        self.block.as_ref().map_or(0, Block::size_bytes)
     }
 
     /// The unit that `frame` completes. There is none for `ASYNC`, or in the midst of its block.
     pub fn interpret(&mut self, frame: Frame, node: &dyn NodeInfo) -> Option<Unit> {
         let (name, args) = frame.words.split_first().map_or((&[][..], &[][..]), |(name, args)| (*name, args));
         let command = table::find(name);
-        let outcome = match (command, frame.oversized) {
+        self.commands_before_login = if self.awaits_login() { self.commands_before_login + 1 } else { 0 };
+        if self.commands_before_login > MAX_COMMANDS_BEFORE_LOGIN {
+            return Some(self.give_up(ProtocolError::Unauthenticated));
+        }
+        let outcome = match (command, self.client.login.permits(command).err().or(frame.oversized)) {
             // A web page can make a browser post commands to a local port.
             (None, _) if is(name, "POST") || is(name, "Host:") => return Some(self.untagged(Work::Drop)),
             (_, Some(error)) => Err(error),
@@ -188,7 +204,8 @@ impl Interpreter {
                 Work::Run(plan, Form::Command(Shape::Outcome))
             }
             (Control::Reset, _) => {
-                *self = Self::new(self.client.id);
+                self.client = Client::new(self.client.id, self.client.login.forgotten());
+                self.block = None;
                 Work::Unwatch(RESET)
             }
             (Control::Quit, _) => Work::Quit(OK),

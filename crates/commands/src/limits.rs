@@ -11,6 +11,11 @@ pub const MAX_REQUEST_BYTES: usize = MAX_TRANSACTION_BYTES + 16 * MAX_WORDS;
 /// The longest name that a client may give its connection.
 pub const MAX_CLIENT_NAME_BYTES: usize = 1 << 10;
 
+/// Before it has logged in, a connection is closed after this many commands.
+pub const MAX_COMMANDS_BEFORE_LOGIN: usize = 32;
+/// Before it has logged in, a connection is closed once an unfinished request is longer than this.
+pub const MAX_REQUEST_BYTES_BEFORE_LOGIN: usize = 16 << 10;
+
 /// Reading pauses while this many `ASYNC` units are running.
 pub const MAX_ASYNC_UNITS: usize = 16 << 10;
 /// Reading pauses while this many ordinary commands wait for their turn.

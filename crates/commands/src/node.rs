@@ -1,6 +1,6 @@
-//! What the door must know of the node behind it, for `INFO` and `CLUSTER`.
+//! What the door must know of the node behind it, for `AUTH`, `INFO` and `CLUSTER`.
 
-use skein_data::{ShardId, SlotMap};
+use skein_data::{Rights, ShardId, SlotMap};
 
 /// One node, as clients reach it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +27,10 @@ pub trait NodeInfo {
     fn slot_map(&self) -> SlotMap;
     /// A shard's nodes, with the one believed to lead first.
     fn members(&self, shard: ShardId) -> Vec<Member>;
+    /// What the user with this password may do, if there is one. Only a locked session asks.
+    fn authenticate(&self, _user: &[u8], _password: &[u8]) -> Option<Rights> {
+        None
+    }
     /// More names and values for the `Skein` section of `INFO`.
     fn extra_info(&self) -> Vec<(&'static str, String)> {
         Vec::new()

@@ -151,6 +151,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             control("async", 2, Async, "Lets the next command or transaction be answered out of order."),
             control("reset", 1, Reset, "Makes the connection as new.").only(InOrder),
             control("quit", -1, Quit, "Closes the connection.").only(InOrder),
+            local("auth", -2, connection::auth, "Logs in.").only(Alone),
             local("hello", -1, connection::hello, "Chooses RESP2 or RESP3.").only(Alone),
             local("client", -2, connection::client, "Names or describes the connection.").only(Alone),
             local("ping", -1, connection::ping, "Returns PONG, or its argument."),
@@ -171,7 +172,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
 };
 
 /// Commands that Skein is to have. `COMMAND` does not list them until it does.
-const PLANNED: &str = "auth setex psetex expire pexpire expireat pexpireat ttl pttl persist scan dbsize flushall \
+const PLANNED: &str = "setex psetex expire pexpire expireat pexpireat ttl pttl persist scan dbsize flushall \
     flushdb hget hset hmset hsetnx hmget hdel hgetall hkeys hvals hlen hexists hincrby hscan";
 
 /// Every command that works, with its group.

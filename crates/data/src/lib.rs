@@ -17,6 +17,7 @@ pub mod limits;
 mod op;
 pub mod planted;
 mod record;
+mod rights;
 mod token;
 mod transaction;
 
@@ -27,6 +28,7 @@ pub use execute::{Applied, View, Write, apply, apply_alone, certify};
 pub use key::{Key, SLOTS, ShardId, SlotMap, Space, slot_of};
 pub use op::{Condition, Op};
 pub use record::{Record, Stamp, Value, Version, parse_integer};
+pub use rights::Rights;
 pub use token::{Token, TokenRecord, TokenUse, TokenWindow};
 pub use transaction::{Part, Step, Transaction};
 

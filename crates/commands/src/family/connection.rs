@@ -6,6 +6,7 @@ use super::{Context, REDIS_VERSION, Subcommands};
 use crate::Args;
 use crate::error::{Error, quote};
 use crate::limits::MAX_CLIENT_NAME_BYTES;
+use crate::login::{DEFAULT_USER, Login};
 use crate::plan::{integer, is};
 use crate::resp::Protocol;
 
@@ -20,6 +21,24 @@ const CLIENT: Subcommands = Subcommands {
     ],
 };
 
+/// `AUTH [user] password`
+pub fn auth(Context { client, node, out }: &mut Context, args: Args) -> Result<(), Error> {
+    let (user, password) = match *args {
+        [_] if client.login == Login::Unneeded => {
+            return Err(Error::Invalid(
+                "AUTH <password> called without any password configured for the default user. Are you sure \
+                 your configuration is correct?",
+            ));
+        }
+        [password] => (DEFAULT_USER, password),
+        [user, password] => (user, password),
+        _ => return Err(Error::Syntax),
+    };
+    client.login.attempt(*node, user, password)?;
+    out.ok();
+    Ok(())
+}
+
 /// `HELLO [version [AUTH user password] [SETNAME name]]`
 pub fn hello(context: &mut Context, args: Args) -> Result<(), Error> {
     let protocol = match args.first().map(|version| parse_integer(version)) {
@@ -29,15 +48,21 @@ pub fn hello(context: &mut Context, args: Args) -> Result<(), Error> {
         Some(Some(_)) => return Err(Error::NoSuchProtocol),
         Some(None) => return Err(Error::Invalid("Protocol version is not an integer or out of range")),
     };
-    let (mut options, mut name) = (args.get(1..).unwrap_or_default(), None);
+    let (mut options, mut name, mut credentials) = (args.get(1..).unwrap_or_default(), None, None);
     while let [option, rest @ ..] = options {
-        (name, options) = match rest {
-            [_, _, ..] if is(option, "AUTH") => return Err(Error::NotYet("AUTH".into())),
-            [word, rest @ ..] if is(option, "SETNAME") => (Some(client_name(word)?), rest),
+        match rest {
+            [user, password, rest @ ..] if is(option, "AUTH") => {
+                (credentials, options) = (Some((user, password)), rest)
+            }
+            [word, rest @ ..] if is(option, "SETNAME") => (name, options) = (Some(client_name(word)?), rest),
             _ => return Err(Error::HelloOption(quote(option))),
-        };
+        }
     }
-    let Context { client, out, .. } = context;
+    let Context { client, out, node } = context;
+    match credentials {
+        Some((user, password)) => client.login.attempt(*node, user, password)?,
+        None => client.login.permits(None)?,
+    }
     if let Some(name) = name {
         client.name = name;
     }

@@ -10,6 +10,7 @@ pub(crate) mod strings;
 
 use crate::NodeInfo;
 use crate::error::{Error, quote};
+use crate::login::Login;
 use crate::resp::{Protocol, Writer};
 
 /// The release of Redis whose replies Skein gives. Clients choose features by it.
@@ -19,12 +20,13 @@ const REDIS_VERSION: &str = "7.0.15";
 pub(crate) struct Client {
     pub id: u64,
     pub protocol: Protocol,
+    pub login: Login,
     name: String,
 }
 
 impl Client {
-    pub fn new(id: u64) -> Self {
-        Self { id, protocol: Protocol::default(), name: String::new() }
+    pub fn new(id: u64, login: Login) -> Self {
+        Self { id, protocol: Protocol::default(), login, name: String::new() }
     }
 }
 

@@ -9,12 +9,14 @@ use skein_data::{Answer, Map, Transaction};
 
 use self::ordered::Ordered;
 use crate::NodeInfo;
-use crate::error::Error;
+use crate::error::{Error, ProtocolError};
 use crate::family::cluster::Chart;
 use crate::interpreter::{Interpreter, Unit, Work};
 use crate::limits::{
-    MAX_ASYNC_UNITS, MAX_PENDING_BYTES, MAX_UNREAD_OUTPUT_BYTES, MAX_WAITING_COMMANDS, PAUSE_OUTPUT_BYTES,
+    MAX_ASYNC_UNITS, MAX_PENDING_BYTES, MAX_REQUEST_BYTES_BEFORE_LOGIN, MAX_UNREAD_OUTPUT_BYTES,
+    MAX_WAITING_COMMANDS, PAUSE_OUTPUT_BYTES,
 };
+use crate::login::Login;
 use crate::reply::Form;
 use crate::resp::{Buffer, Protocol, Reader, Writer};
 
@@ -78,7 +80,7 @@ impl Session {
     pub fn new(client_id: u64) -> Self {
         Self {
             reader: Reader::default(),
-            interpreter: Interpreter::new(client_id),
+            interpreter: Interpreter::new(client_id, Login::Unneeded),
             ordered: Ordered::default(),
             ordered_ticket: None,
             flights: Map::default(),
@@ -87,6 +89,16 @@ impl Session {
             output: Buffer::default(),
             phase: Phase::Open,
         }
+    }
+
+    /// A new connection that may do nothing until it has logged in, by [`NodeInfo::authenticate`].
+    pub fn locked(client_id: u64) -> Self {
+        Self { interpreter: Interpreter::new(client_id, Login::Awaited), ..Self::new(client_id) }
+    }
+
+    /// Whether the client has yet to log in.
+    pub fn awaits_login(&self) -> bool {
+        self.interpreter.awaits_login()
     }
 
     /// Takes bytes from the client.
@@ -129,9 +141,10 @@ impl Session {
         self.output.consume(count);
     }
 
-    /// Roughly the memory held for unparsed input, pending requests and unread output.
+    /// Roughly the memory held for unparsed input, an open block, watches, pending requests and unread output.
     pub fn buffered_bytes(&self) -> usize {
-        self.reader.buffered_bytes() + self.pending_bytes() + self.output().len()
+        let preparing = self.interpreter.size_bytes() + self.ordered.watched_bytes();
+        self.reader.buffered_bytes() + preparing + self.pending_bytes() + self.output().len()
     }
 
     /// The next thing for the node to do. Commands that need no shard are answered on the way.
@@ -223,13 +236,16 @@ impl Session {
         }
         loop {
             let unit = match self.reader.next() {
-                Ok(frame) => self.interpreter.interpret(frame?, node),
+                Ok(Some(frame)) => self.interpreter.interpret(frame, node),
+                Ok(None) => break,
                 Err(error) => Some(self.interpreter.give_up(error)),
             };
             if unit.is_some() {
                 return unit;
             }
         }
+        let presumes = self.awaits_login() && self.reader.buffered_bytes() > MAX_REQUEST_BYTES_BEFORE_LOGIN;
+        presumes.then(|| self.interpreter.give_up(ProtocolError::Unauthenticated))
     }
 
     fn accept(&mut self, Unit { work, tag, protocol }: Unit) -> Option<(Ticket, Request)> {

@@ -64,6 +64,10 @@ impl Ordered {
         self.size_bytes
     }
 
+    pub fn watched_bytes(&self) -> usize {
+        self.watches.size_bytes()
+    }
+
     pub fn push(&mut self, work: Work, protocol: Protocol, output: &mut Buffer) {
         if let (Work::Say(text), true) = (&work, self.queue.is_empty()) {
             return output.tail().extend_from_slice(text);

@@ -35,6 +35,10 @@ impl Watches {
         }
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.key_bytes + self.versions.len() * size_of::<(Key, Option<Version>)>()
+    }
+
     pub fn spoil(&mut self, reply: Error) {
         self.spoilt.get_or_insert(reply);
     }

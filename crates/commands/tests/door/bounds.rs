@@ -2,8 +2,8 @@
 
 use skein_commands::Session;
 use skein_commands::limits::{
-    MAX_ASYNC_UNITS, MAX_INLINE_BYTES, MAX_MERGED_COMMANDS, MAX_PENDING_BYTES, MAX_UNREAD_OUTPUT_BYTES,
-    MAX_WORDS, PAUSE_OUTPUT_BYTES,
+    MAX_ASYNC_UNITS, MAX_COMMANDS_BEFORE_LOGIN, MAX_INLINE_BYTES, MAX_MERGED_COMMANDS, MAX_PENDING_BYTES,
+    MAX_REQUEST_BYTES_BEFORE_LOGIN, MAX_UNREAD_OUTPUT_BYTES, MAX_WORDS, PAUSE_OUTPUT_BYTES,
 };
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_VALUE_BYTES};
 
@@ -173,4 +173,28 @@ fn a_client_that_lets_async_replies_pile_up_is_dropped() {
         assert!(session.output().len() <= MAX_UNREAD_OUTPUT_BYTES);
     }
     assert!(session.is_closing() && session.buffered_bytes() == 0);
+}
+
+#[test]
+fn a_stranger_can_make_the_node_hold_little() {
+    let value =
+        format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$900000\r\n{}", "v".repeat(MAX_REQUEST_BYTES_BEFORE_LOGIN));
+    for input in [value, "RESET\r\nAUTH admin guess\r\n".repeat(MAX_COMMANDS_BEFORE_LOGIN)] {
+        for (login, closes) in [("", true), ("AUTH admin secret\r\n", input.starts_with("RESET"))] {
+            let mut session = Session::locked(1);
+            session.receive([login, &input].concat().as_bytes());
+            assert_eq!(session.poll_request(&Memory::default()), None);
+            assert_eq!(session.is_closing(), closes);
+            assert_eq!(session.output().ends_with(b"too much was sent before AUTH\r\n"), closes);
+        }
+    }
+}
+
+#[test]
+fn an_open_block_counts_as_buffered() {
+    let mut session = Session::new(1);
+    session
+        .receive(format!("MULTI\r\n{}", format!("SET k {}\r\n", "v".repeat(10_000)).repeat(100)).as_bytes());
+    assert_eq!(session.poll_request(&Memory::default()), None);
+    assert!(session.buffered_bytes() > 1_000_000);
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use skein_commands::{Member, NodeInfo, Request, Session, Ticket};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Answer, Key, Record, ShardId, SlotMap, Stamp, TokenWindow, Transaction, Value, apply, certify,
+    Answer, Key, Record, Rights, ShardId, SlotMap, Stamp, TokenWindow, Transaction, Value, apply, certify,
 };
 
 #[derive(Default)]
@@ -78,6 +78,11 @@ impl NodeInfo for Memory {
 
     fn http_address(&self) -> String {
         "127.0.0.1:8010".into()
+    }
+
+    /// There is a user for each role, named after it.
+    fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
+        Rights::ALL.into_iter().find(|rights| rights.name().as_bytes() == user && password == b"secret")
     }
 
     fn slot_map(&self) -> SlotMap {

@@ -7,6 +7,7 @@
 //!
 //! - `down SHARD`, `up SHARD`: refuse, or stop refusing, what touches a shard;
 //! - `clock NOW FLOOR`: set the window in which tokens are kept;
+//! - `lock`: new connections must log in, as the name of a role and with the password `secret`;
 //! - `trace`: from now on, show each transaction that leaves the door;
 //! - `hold`: from now on, answer nothing until `name: release TICKET`.
 
@@ -23,6 +24,7 @@ use crate::memory::Memory;
 struct Stage {
     memory: Memory,
     sessions: BTreeMap<String, Session>,
+    locked: bool,
     tracing: bool,
     holding: bool,
     held: BTreeMap<(String, Ticket), Request>,
@@ -39,6 +41,7 @@ impl Runner for Stage {
             "down" => _ = self.memory.down.insert(number()?.try_into()?),
             "up" => _ = self.memory.down.remove(&number()?.try_into()?),
             "clock" => self.memory.window = TokenWindow { now_ms: number()?, floor_ms: number()? },
+            "lock" => self.locked = true,
             "trace" => self.tracing = true,
             "hold" => self.holding = true,
             "release" => {
@@ -59,7 +62,8 @@ impl Runner for Stage {
 
 impl Stage {
     fn converse(&mut self, name: String, input: &str) -> String {
-        let session = self.sessions.entry(name.clone()).or_insert_with(|| Session::new(1));
+        let open = if self.locked { Session::locked } else { Session::new };
+        let session = self.sessions.entry(name.clone()).or_insert_with(|| open(1));
         session.receive(input.as_bytes());
         let mut lines = Vec::new();
         while let Some((ticket, request)) = session.poll_request(&self.memory) {
@@ -97,4 +101,15 @@ macro_rules! transcripts {
     )*};
 }
 
-transcripts!(strings, transactions, watch, tokens, pipelining, out_of_order, connection, cluster, malformed);
+transcripts!(
+    strings,
+    transactions,
+    watch,
+    tokens,
+    pipelining,
+    out_of_order,
+    connection,
+    login,
+    cluster,
+    malformed
+);
