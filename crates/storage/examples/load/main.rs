@@ -58,6 +58,9 @@ struct Args {
     /// Save by appending to a file and syncing it.
     #[arg(long)]
     append: bool,
+    /// Afterwards, time a restart and a snapshot.
+    #[arg(long)]
+    rebuild: bool,
 }
 
 /// How long each of some things took.
@@ -76,7 +79,7 @@ fn main() -> Outcome<()> {
     thread::scope(|scope| {
         let (args, gate, root) = (&args, &gate, &root);
         let spawn = |at: usize| {
-            scope.spawn(move || node(args, &root.join(at.to_string()), at, gate).expect("a node failed"))
+            scope.spawn(move || node(args, &root.join(at.to_string()), gate).expect("a node failed"))
         };
         let nodes: Vec<_> = (0..args.nodes).map(spawn).collect();
         gate.wait();
@@ -107,9 +110,8 @@ fn main() -> Outcome<()> {
     Ok(fs::remove_dir_all(root)?)
 }
 
-fn node(args: &Args, path: &Path, at: usize, gate: &Barrier) -> Outcome<Times> {
-    let Loaded { log, reader, writer, .. } =
-        DataDir::open(path, "load", "node")?.load(args.memory_mib << 20, |saved| assert!(saved.is_ok()))?;
+fn node(args: &Args, path: &Path, gate: &Barrier) -> Outcome<Times> {
+    let Loaded { log, reader, writer, .. } = load(args, path)?;
     let mut shard = Shard::load(reader, writer, args.riders, args.archive_mib << 20)?;
     // Merges that the loading began should not count against the bookings.
     thread::sleep(Duration::from_secs(if args.riders > 0 { 5 } else { 0 }));
@@ -117,19 +119,39 @@ fn node(args: &Args, path: &Path, at: usize, gate: &Barrier) -> Outcome<Times> {
     let end = Instant::now() + Duration::from_secs(args.seconds);
     let times = thread::scope(|scope| {
         let saves = scope.spawn(|| if args.log { save(args, path, log, end) } else { Ok(Vec::new()) });
-        let mut times = if args.riders > 0 { book(args, &mut shard, at, end)? } else { Times::default() };
+        let mut times = if args.riders > 0 { book(args, &mut shard, end)? } else { Times::default() };
         times.saves = saves.join().expect("a log failed")?;
         Ok(times)
     });
     gate.wait();
     gate.wait();
+    if args.rebuild {
+        drop(shard);
+        rebuild(args, path)?;
+    }
     times
 }
 
-fn book(args: &Args, shard: &mut Shard, at: usize, end: Instant) -> Outcome<Times> {
+/// Restarts a node, and copies its store to a new one through a pipe.
+fn rebuild(args: &Args, path: &Path) -> Outcome<()> {
+    let start = Instant::now();
+    let old = load(args, path)?;
+    println!("restarted on {} MB in {:.2?}", old.reader.disk_bytes() / 1_000_000, start.elapsed());
+    let (mut new, (source, sink), start) = (load(args, &path.join("new"))?, std::io::pipe()?, Instant::now());
+    let export = thread::spawn(move || old.reader.export(sink, u64::MAX));
+    new.writer.install(new.reader.stage(source)?)?;
+    export.join().expect("an export failed")?;
+    println!("copied in {:.2?}", start.elapsed());
+    Ok(())
+}
+
+fn load(args: &Args, path: &Path) -> Outcome<Loaded> {
+    Ok(DataDir::open(path, "load", "node")?.load(args.memory_mib << 20, |saved| assert!(saved.is_ok()))?)
+}
+
+fn book(args: &Args, shard: &mut Shard, end: Instant) -> Outcome<Times> {
     let (mut times, mut due) = (Times::default(), Instant::now());
-    // Three replicas checkpoint together, and shards at different times.
-    let mut logged_bytes = (at as u64 / 3 * 0x9e_3779 * 2) % CHECKPOINT_BYTES;
+    let mut logged_bytes = 0;
     let mut reads_owed = 0.0;
     while Instant::now() < end {
         thread::sleep(due.saturating_duration_since(Instant::now()));
