@@ -11,6 +11,7 @@
 //! frame says which edits are needed to put the log together again (see [`recover`]). A segment that holds
 //! none of those is reused, so a replica that saves nothing but its clock does not fill its disk.
 
+mod filling;
 mod frame;
 mod pool;
 mod recover;
@@ -117,9 +118,7 @@ impl Log {
             Err(_) => Health::Poisoned,
         };
         written?;
-        self.offset += frame_bytes;
-        self.written_bytes += frame_bytes;
-        self.advance(header);
+        self.advance(header, frame_bytes);
         Ok(())
     }
 
@@ -153,7 +152,9 @@ impl Log {
     }
 
     /// Takes note of a frame that has become durable.
-    fn advance(&mut self, header: Header) {
+    fn advance(&mut self, header: Header, frame_bytes: u64) {
+        self.offset += frame_bytes;
+        self.written_bytes += frame_bytes;
         if header.is_edit {
             self.edits.push_back(header.last_index);
             self.current.end_edit = header.end_edit;
@@ -161,8 +162,8 @@ impl Log {
         self.edits.drain(..(header.first_edit - self.newest.first_edit) as usize);
         self.newest = header;
         self.recycle();
-        if self.offset > self.current.bytes() / 2 {
-            self.pool.expect_demand();
+        if self.offset > self.current.bytes() / 4 {
+            self.pool.expect_demand(frame_bytes);
         }
     }
 

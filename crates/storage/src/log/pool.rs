@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use super::segment::Segment;
+use super::filling::Filling;
+use super::segment::{Pages, Segment};
 use crate::{Error, files};
 
 const LIST: &str = "segments";
@@ -38,17 +39,18 @@ pub(super) struct Pool {
     folder: PathBuf,
     list: List,
     next_number: u64,
-    next_bytes: u64,
     spares: Vec<Segment>,
     /// The one change to the list that is under way. It yields the segment that it made, if any.
     chore: Option<JoinHandle<Result<Option<Segment>, Error>>>,
+    filling: Filling,
     failed_at: Option<Instant>,
 }
 
 impl Pool {
     /// Starts a pool in an empty folder. Returns the log's salt and its first segment.
     pub fn create(folder: &Path) -> Result<(u64, Segment), Error> {
-        let segment = Segment::create(folder, 0, FIRST_SEGMENT_BYTES)?;
+        let mut segment = Segment::create(folder, 0)?;
+        segment.write(0, Pages::default().get(FIRST_SEGMENT_BYTES as usize))?;
         let list = List { salt: RandomState::new().hash_one(folder), numbers: vec![0] };
         list.save(folder)?;
         Ok((list.salt, segment))
@@ -65,10 +67,10 @@ impl Pool {
         let pool = Self {
             folder: folder.to_owned(),
             next_number: list.numbers.iter().max().map_or(0, |number| number + 1),
-            next_bytes: (FIRST_SEGMENT_BYTES << segments.len().min(16)).min(MAX_SEGMENT_BYTES),
             list,
             spares: Vec::new(),
             chore: None,
+            filling: Filling::default(),
             failed_at: None,
         };
         Ok((pool, segments))
@@ -89,8 +91,10 @@ impl Pool {
         self.spares.push(segment);
     }
 
-    /// Starts making a spare if there is none, or removing some if there are too many.
-    pub fn expect_demand(&mut self) {
+    /// Starts making a spare if there is none, or removing some if there are too many. `saved_bytes` have
+    /// just been written to the log.
+    pub fn expect_demand(&mut self, saved_bytes: u64) {
+        self.filling.pay(saved_bytes);
         self.finish_chore();
         if self.chore.is_some() || self.failed_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_FAILURE) {
             return;
@@ -106,6 +110,7 @@ impl Pool {
     /// Waits for the chore, so that a test does not depend on its speed.
     #[cfg(test)]
     pub fn settle(&mut self) {
+        self.filling.hurry();
         while self.chore.is_some() {
             thread::sleep(Duration::from_millis(1));
             self.finish_chore();
@@ -113,11 +118,15 @@ impl Pool {
     }
 
     fn grow(&mut self) {
-        let (number, bytes, mut list) = (self.next_number, self.next_bytes, self.list.clone());
+        let (number, mut list) = (self.next_number, self.list.clone());
+        let bytes = (FIRST_SEGMENT_BYTES << list.numbers.len().min(16)).min(MAX_SEGMENT_BYTES);
         self.next_number += 1;
+        self.filling = Filling::default();
+        let filling = self.filling.clone();
         self.start_chore(move |folder| {
             list.numbers.push(number);
-            let made = Segment::create(folder, number, bytes).and_then(|segment| {
+            let made = Segment::create(folder, number).and_then(|mut segment| {
+                filling.fill(&mut segment, bytes)?;
                 files::sync_folder(folder)?;
                 list.save(folder).map(|()| Some(segment))
             });
@@ -154,7 +163,6 @@ impl Pool {
             Ok(None) => {}
             Ok(Some(segment)) => {
                 self.list.numbers.push(segment.number());
-                self.next_bytes = (2 * self.next_bytes).min(MAX_SEGMENT_BYTES);
                 self.spares.push(segment);
             }
             Err(error) => self.fail(&error),
@@ -171,6 +179,7 @@ impl Pool {
 
 impl Drop for Pool {
     fn drop(&mut self) {
+        self.filling.hurry();
         // Whoever opens the folder next must have it alone.
         if let Some(thread) = self.chore.take() {
             drop(thread.join());

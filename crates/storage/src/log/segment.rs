@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::error::{At, Error};
-use crate::files::{self, BURST_BYTES};
+use crate::files;
 
 /// The largest physical sector in common use, and so the least that can be written without touching more.
 pub(super) const PAGE_BYTES: usize = 4096;
@@ -53,17 +53,11 @@ impl Segment {
         files::numbered(folder, number, "segment")
     }
 
-    /// Makes a segment of zeros. Merely reserving its blocks would leave the first write to each of them
-    /// with metadata to sync.
-    pub fn create(folder: &Path, number: u64, bytes: u64) -> Result<Self, Error> {
+    /// Makes an empty segment.
+    pub fn create(folder: &Path, number: u64) -> Result<Self, Error> {
         let path = Self::path(folder, number);
         File::create(&path).at(&path)?;
-        let mut segment = Self::open(folder, number)?;
-        let mut zeros = Pages::default();
-        while segment.bytes < bytes {
-            segment.write(segment.bytes, zeros.get(BURST_BYTES.min((bytes - segment.bytes) as usize)))?;
-        }
-        Ok(segment)
+        Self::open(folder, number)
     }
 
     pub fn open(folder: &Path, number: u64) -> Result<Self, Error> {
