@@ -16,8 +16,9 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use skein_data::Space;
 use skein_protocol::Checkpoint;
 
-use super::layout::Layout;
+use super::layout::{Layout, SPACES};
 use super::memory::{Frozen, Memory};
+use super::policy;
 use super::run::Run;
 use crate::Error;
 
@@ -76,6 +77,12 @@ impl Catalog {
 
     pub fn has_room(&self) -> bool {
         self.work.lock().has_room()
+    }
+
+    /// Whether the last checkpoint is not durable yet, or runs are piling up.
+    pub fn is_behind(&self) -> bool {
+        let flushing = !self.work.lock().pending.is_empty();
+        flushing || SPACES.iter().any(|&space| self.layout().runs(space).len() > policy::CROWD)
     }
 
     pub fn wait_for_room(&self) {

@@ -16,6 +16,7 @@ mod flush;
 mod layout;
 mod memory;
 mod merge;
+mod pace;
 mod policy;
 mod rows;
 mod run;
@@ -27,6 +28,7 @@ mod tests;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use skein_data::{Key, Record, Write};
 use skein_protocol::Checkpoint;
@@ -71,7 +73,12 @@ pub(crate) fn open(
         let store = store.clone();
         move || flush::run(&store)
     });
-    let writer = Writer { store: store.clone(), flusher: Some(flusher.at(folder)?), dirty_bytes: 0 };
+    let writer = Writer {
+        store: store.clone(),
+        flusher: Some(flusher.at(folder)?),
+        dirty_bytes: 0,
+        dirty_since: Instant::now(),
+    };
     Ok((Reader { store }, writer, checkpoint))
 }
 
@@ -125,11 +132,15 @@ pub struct Writer {
     store: Arc<Store>,
     flusher: Option<JoinHandle<()>>,
     dirty_bytes: u64,
+    dirty_since: Instant,
 }
 
 impl Writer {
     /// Makes the changes in memory. A concurrent reader may see some before the others.
     pub fn write(&mut self, writes: Vec<Write>) {
+        if self.dirty_bytes == 0 {
+            self.dirty_since = Instant::now();
+        }
         for (key, record) in &writes {
             self.dirty_bytes += self.store.memory.put(key, record.as_ref()) as u64;
         }
@@ -144,8 +155,14 @@ impl Writer {
     ///
     /// Returns at once, unless two earlier checkpoints are still being saved.
     pub fn checkpoint(&mut self, checkpoint: Checkpoint) {
-        self.store.catalog.wait_for_room();
-        self.store.catalog.enqueue(checkpoint, self.store.memory.freeze());
+        let Store { memory, catalog, shelf } = &*self.store;
+        if catalog.is_behind() {
+            shelf.pace.hurry();
+        } else {
+            shelf.pace.follow(self.dirty_bytes, self.dirty_since.elapsed());
+        }
+        catalog.wait_for_room();
+        catalog.enqueue(checkpoint, memory.freeze());
         self.dirty_bytes = 0;
     }
 
@@ -167,6 +184,7 @@ impl Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         self.store.catalog.stop();
+        self.store.shelf.pace.hurry();
         if let Some(flusher) = self.flusher.take() {
             drop(flusher.join());
         }

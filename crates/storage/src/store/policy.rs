@@ -15,7 +15,7 @@ const GROWTH: u64 = 6;
 const LARGE_BYTES: u64 = 1 << 30;
 const LARGE_GROWTH: u64 = 2;
 /// Sizes that rise slowly and steadily would escape the rules above. At this many runs the newest are merged.
-const CROWD: usize = 24;
+pub(super) const CROWD: usize = 24;
 
 /// What the policy needs to know of a run.
 #[derive(Clone, Copy, Debug)]

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 use std::sync::Arc;
+use std::time::Instant;
 
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
@@ -26,6 +27,7 @@ pub(in crate::store) struct Builder {
     /// What has not been written yet, and how much came before it.
     buffer: Vec<u8>,
     written_bytes: usize,
+    written_at: Instant,
     hasher: Xxh3Default,
     /// Where in `buffer` the current block begins.
     block_start: usize,
@@ -43,6 +45,7 @@ impl Builder {
             file,
             buffer: Vec::new(),
             written_bytes: 0,
+            written_at: Instant::now(),
             hasher: Xxh3Default::new(),
             block_start: 0,
             ends: Vec::new(),
@@ -114,7 +117,12 @@ impl Builder {
     }
 
     fn write_if_due(&mut self) -> Result<(), Error> {
-        if self.buffer.len() >= BURST_BYTES { self.write() } else { Ok(()) }
+        if self.buffer.len() < BURST_BYTES {
+            return Ok(());
+        }
+        self.file.shelf.pace.wait(self.written_at, self.buffer.len());
+        self.written_at = Instant::now();
+        self.write()
     }
 
     fn write(&mut self) -> Result<(), Error> {

@@ -11,6 +11,7 @@ use std::thread;
 
 use crate::error::{At, Error};
 use crate::files;
+use crate::store::pace::Pace;
 
 /// Shared by all stores in the process, so that a handle that outlives its store cannot remove a file of
 /// the store that is opened after it.
@@ -21,9 +22,10 @@ pub(in crate::store) fn fresh_number() -> u64 {
     NEXT_NUMBER.fetch_add(1, Relaxed)
 }
 
-/// The folder of tables, and the memory that their locators share.
+/// The folder of tables, and the memory and the disk time that they share.
 pub(in crate::store) struct Shelf {
     folder: PathBuf,
+    pub pace: Pace,
     reserved_bytes: AtomicU64,
     memory_bytes: u64,
     /// Removing a file can take long, and the last handle may be the event loop's. The queue is bounded by
@@ -36,7 +38,13 @@ impl Shelf {
         let (reaper, doomed) = mpsc::channel::<PathBuf>();
         let reap = move || doomed.iter().for_each(|path| files::remove(&path));
         thread::Builder::new().name("store-reap".into()).spawn(reap).at(folder)?;
-        Ok(Arc::new(Self { folder: folder.to_owned(), reserved_bytes: 0.into(), memory_bytes, reaper }))
+        Ok(Arc::new(Self {
+            folder: folder.to_owned(),
+            pace: Pace::new(),
+            reserved_bytes: 0.into(),
+            memory_bytes,
+            reaper,
+        }))
     }
 
     pub fn folder(&self) -> &Path {
@@ -62,7 +70,7 @@ impl Shelf {
 
 /// Owns a file, finished or not.
 pub(in crate::store) struct TableFile {
-    shelf: Arc<Shelf>,
+    pub(super) shelf: Arc<Shelf>,
     pub number: u64,
     pub path: PathBuf,
     listed: AtomicBool,
