@@ -1,0 +1,296 @@
+//! Every course that a small case can take, within stated bounds, checked by stateright on the real replicas.
+//!
+//! There are two shards of three replicas, with and without clock reservation, and two transactions that conflict on
+//! both. Each link keeps its messages in order, and the oldest message comes first. Into that, the search puts every
+//! combination of these, each between any two messages:
+//!
+//! - The second transaction is submitted.
+//! - Shard 1's leader is replaced. Either it dies, or it is cut off from its followers and goes on with the rest.
+//! - Up to `STALLS` times, a link stalls. With `RESUME_ANYWHERE`, it may resume at any later point.
+//!
+//! Timers fire when nothing else can happen. All that is held up comes through after [`STORMY_TICKS`] of them, and by
+//! [`MOST_TICKS`] both clients must have their answers. Disks take no time, and nobody restarts.
+//!
+//! `cargo test` allows no stall. The two names above are environment variables that widen the search:
+//!
+//! ```sh
+//! STALLS=1 RESUME_ANYWHERE=1 cargo test -p skein-sim --test exhaustive no_course -- --nocapture
+//! ```
+
+mod facts;
+mod node;
+
+use skein_data::planted::Bug;
+use skein_data::{Key, Op, SlotMap, Step, Transaction};
+use skein_protocol::{Mark, NodeId, Settings, Timing};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::facts::Facts;
+use crate::node::{Input, Kept, Node, Nodes};
+
+const TICK_US: u64 = 10_000;
+const STORMY_TICKS: u8 = 2;
+const MOST_TICKS: u8 = 30;
+
+/// The nodes are numbered s0a, s0b, s0c, s1a, s1b, s1c.
+const DOOMED: usize = 3;
+const DELEGATES: [usize; 2] = [1, 0];
+
+/// The doomed leader proposes the largest stamps, and its successors the smallest.
+const WALLS_US: [u64; 6] = [500_000, 500_000, 500_000, 900_000, 100_000, 100_000];
+
+struct Case {
+    nodes: Nodes,
+    stalls: u8,
+    resumes_anywhere: bool,
+    requests: [Kept<Input>; 2],
+    tick: Kept<Input>,
+    leader_lost: Kept<Input>,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct State {
+    nodes: [Kept<Node>; 6],
+    /// The oldest first.
+    in_flight: Vec<(Link, Kept<Input>)>,
+    stalled: Vec<Link>,
+    stalls_left: u8,
+    fate: Option<Fate>,
+    has_second: bool,
+    ticks: u8,
+    facts: Facts,
+}
+
+/// The numbers of a sender and a receiver.
+type Link = [usize; 2];
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Fate {
+    Dead,
+    CutOff,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Deliver(usize),
+    Stall(Link),
+    Resume(Link),
+    SubmitSecond,
+    Replace(Fate),
+    Tick,
+}
+
+fn id(number: usize) -> NodeId {
+    NodeId { shard: number as u16 / 3, replica: number as u8 % 3 }
+}
+
+/// Whatever chases, probes or lets go does so at every tick. No leader is replaced but by the search.
+fn settings(reservation_us: u64) -> Settings {
+    let (usual, soon_us, never_us) = (Settings::new(SlotMap::even(2), 3, 0), TICK_US / 2, 1_000 * TICK_US);
+    let timing = Timing {
+        pace_us: 0,
+        heartbeat_us: never_us,
+        election_us: never_us,
+        quorum_us: never_us,
+        probe_us: soon_us,
+        retry_us: soon_us,
+        patience_us: soon_us,
+        refuse_us: never_us,
+        sweep_us: soon_us,
+        forget_us: never_us,
+    };
+    Settings { reservation_us, timing, trace: true, ..usual }
+}
+
+impl State {
+    fn is_stormy(&self) -> bool {
+        self.ticks < STORMY_TICKS
+    }
+
+    fn is_open(&self, link @ [from, to]: Link) -> bool {
+        let is_cut = self.fate == Some(Fate::CutOff) && link.contains(&DOOMED) && from / 3 == to / 3;
+        !self.is_stormy() || !(is_cut || self.stalled.contains(&link))
+    }
+
+    fn is_answered(&self) -> bool {
+        self.facts.lengths.iter().all(Option::is_some)
+    }
+
+    fn has_marked(&self, mark: Mark) -> bool {
+        self.nodes.iter().any(|node| node.replica().marks().any(|(other, count)| other == mark && count > 0))
+    }
+}
+
+impl Case {
+    fn new(stalls: u8, resumes_anywhere: bool, bug: Option<Bug>) -> Self {
+        let request = |ticket| {
+            let step = |position, name: &str| Step {
+                position,
+                key: Key::data(name.to_owned()),
+                op: Op::Append("x".to_owned().into()),
+            };
+            Kept::new(Input::Request(
+                ticket,
+                Transaction { steps: vec![step(0, "b"), step(1, "a")], token: None },
+            ))
+        };
+        let (tick, leader_lost) = (Kept::new(Input::Wait(TICK_US)), Kept::new(Input::PeerLost(id(DOOMED))));
+        Self {
+            nodes: Nodes::new(bug),
+            stalls,
+            resumes_anywhere,
+            requests: [request(0), request(1)],
+            tick,
+            leader_lost,
+        }
+    }
+
+    fn give(&self, state: &mut State, to: usize, input: Kept<Input>) {
+        if to == DOOMED && state.fate == Some(Fate::Dead) {
+            return;
+        }
+        let reaction = self.nodes.react(state.nodes[to], input);
+        state.nodes[to] = reaction.node;
+        let link = |next: NodeId| [to, usize::from(next.shard) * 3 + usize::from(next.replica)];
+        state.in_flight.extend(reaction.sends.iter().map(|&(next, message)| (link(next), message)));
+        reaction.events.iter().for_each(|event| state.facts.on_event(event));
+        reaction.replies.iter().for_each(|(ticket, reply)| state.facts.on_reply(*ticket, reply));
+    }
+
+    /// A cluster in which all know the leaders, and the first transaction has just been submitted.
+    fn boot(&self, reservation_us: u64) -> State {
+        let mut state = State {
+            nodes: std::array::from_fn(|n| self.nodes.start(id(n), settings(reservation_us), WALLS_US[n])),
+            in_flight: Vec::new(),
+            stalled: Vec::new(),
+            stalls_left: self.stalls,
+            fate: None,
+            has_second: false,
+            ticks: 0,
+            facts: Facts::default(),
+        };
+        for input in [self.tick, self.tick, Kept::new(Input::Survey)] {
+            (0..6).for_each(|node| self.give(&mut state, node, input));
+            while !state.in_flight.is_empty() {
+                let ([_, to], message) = state.in_flight.remove(0);
+                self.give(&mut state, to, message);
+            }
+        }
+        assert!(state.nodes[0].replica().leads() && state.nodes[DOOMED].replica().leads());
+        self.give(&mut state, DELEGATES[0], self.requests[0]);
+        state
+    }
+}
+
+impl Model for Case {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![self.boot(0), self.boot(1_000_000)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        match state.in_flight.iter().position(|(link, _)| state.is_open(*link)) {
+            Some(next) => {
+                actions.push(Action::Deliver(next));
+                let may_stall = state.is_stormy() && state.stalls_left > 0;
+                actions.extend(may_stall.then_some(Action::Stall(state.in_flight[next].0)));
+            }
+            None if !state.has_second || state.ticks == MOST_TICKS => {}
+            None if state.is_answered() && !state.is_stormy() => {}
+            None => actions.push(Action::Tick),
+        }
+        if state.is_stormy() {
+            actions
+                .extend(state.stalled.iter().copied().filter(|_| self.resumes_anywhere).map(Action::Resume));
+            actions.extend((!state.has_second).then_some(Action::SubmitSecond));
+        }
+        if state.ticks == 0 && state.fate.is_none() {
+            actions.extend([Fate::Dead, Fate::CutOff].map(Action::Replace));
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        match action {
+            Action::Deliver(next) => {
+                let ([_, to], message) = state.in_flight.remove(next);
+                self.give(&mut state, to, message);
+            }
+            Action::Stall(link) => {
+                state.stalls_left -= 1;
+                state.stalled.insert(state.stalled.partition_point(|other| *other < link), link);
+            }
+            Action::Resume(link) => state.stalled.retain(|other| *other != link),
+            Action::SubmitSecond => {
+                (state.has_second, state.facts.in_sequence) = (true, state.facts.lengths[0].is_some());
+                self.give(&mut state, DELEGATES[1], self.requests[1]);
+            }
+            Action::Replace(fate) => {
+                state.fate = Some(fate);
+                // What a dead leader has sent on a link that is stalled dies with it.
+                let stalled = &state.stalled;
+                state
+                    .in_flight
+                    .retain(|(link, _)| fate != Fate::Dead || link[0] != DOOMED || !stalled.contains(link));
+                for follower in DOOMED + 1..6 {
+                    match fate {
+                        // The end of a connection comes after the last message on it.
+                        Fate::Dead => state.in_flight.push(([DOOMED, follower], self.leader_lost)),
+                        Fate::CutOff => self.give(&mut state, follower, self.leader_lost),
+                    }
+                }
+            }
+            Action::Tick => {
+                state.ticks += 1;
+                if !state.is_stormy() {
+                    (state.stalled, state.stalls_left) = (Vec::new(), 0);
+                }
+                (0..6).for_each(|node| self.give(&mut state, node, self.tick));
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always("agreement", |_, state| !state.facts.disagreement),
+            Property::<Self>::always("strict serializability", |_, state| {
+                state.facts.is_strictly_serializable()
+            }),
+            Property::<Self>::always("liveness", |_, state| state.ticks < MOST_TICKS || state.is_answered()),
+            Property::<Self>::sometimes("the second comes first", |_, state| {
+                state.facts.lengths[1] == Some([1, 1])
+            }),
+            Property::<Self>::sometimes("an attempt is refused", |_, state| state.facts.has_refusal()),
+            Property::<Self>::sometimes("a proposal is inherited", |_, state| {
+                state.has_marked(Mark::Inherited)
+            }),
+            Property::<Self>::sometimes("a stamp changes", |_, state| state.has_marked(Mark::Revoted)),
+        ]
+    }
+}
+
+fn search(case: Case) -> impl Checker<Case> {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    case.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join()
+}
+
+#[test]
+fn no_course_within_the_bounds_breaks_an_invariant() {
+    let stalls =
+        std::env::var("STALLS").map_or(0, |stalls| stalls.parse().expect("STALLS is a small number"));
+    let search = search(Case::new(stalls, std::env::var_os("RESUME_ANYWHERE").is_some(), None));
+    let (states, depth, local) =
+        (search.unique_state_count(), search.max_depth(), search.model().nodes.count());
+    println!("{stalls} stalls: {states} states of the cluster, {local} of single nodes, up to {depth} steps");
+    search.assert_properties();
+}
+
+#[test]
+fn the_search_finds_planted_bugs() {
+    for (bug, property) in [(Bug::NoRevote, "liveness"), (Bug::AbandonAfterVote, "agreement")] {
+        search(Case::new(1, false, Some(bug))).assert_any_discovery(property);
+    }
+}

@@ -1,0 +1,176 @@
+//! A real replica with an instant disk and store, as a value that a model checker can hash and copy for nothing.
+//!
+//! The cluster's states are many, but each node's own are few. So every state of a node is made once and kept for
+//! good, and remembers where each input took it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Mutex, MutexGuard, RwLock};
+
+use skein_data::planted::{Bug, plant};
+use skein_data::{Answer, Key, Map, Record, Transaction};
+use skein_protocol::{Effect, Event, Message, NodeId, Now, Refusal, Replica, Settings, Stored, Ticket};
+
+/// A value that lives for good, and is compared by a hash made once.
+#[derive(Debug)]
+pub struct Kept<T: 'static> {
+    fingerprint: u64,
+    value: &'static T,
+}
+
+impl<T> Clone for Kept<T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for Kept<T> {}
+
+impl<T> PartialEq for Kept<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.fingerprint == other.fingerprint
+    }
+}
+
+impl<T> Hash for Kept<T> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u64(self.fingerprint);
+    }
+}
+
+impl<T> std::ops::Deref for Kept<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.value
+    }
+}
+
+impl<T: Hash> Kept<T> {
+    pub fn new(value: T) -> Self {
+        Self { fingerprint: fingerprint(&value), value: Box::leak(Box::new(value)) }
+    }
+}
+
+pub fn fingerprint(value: &impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+#[derive(Debug, Hash)]
+pub enum Input {
+    Message(NodeId, Message),
+    Request(Ticket, Transaction),
+    PeerLost(NodeId),
+    Survey,
+    /// This many microseconds pass.
+    Wait(u64),
+}
+
+pub struct Node {
+    pub id: NodeId,
+    /// Locked only because a replica is not `Sync`.
+    replica: Mutex<Replica>,
+    store: BTreeMap<Key, Record>,
+    now: Now,
+    reactions: RwLock<Map<u64, &'static Reaction>>,
+}
+
+impl Node {
+    pub fn replica(&self) -> MutexGuard<'_, Replica> {
+        self.replica.lock().expect("no thread has panicked")
+    }
+}
+
+impl std::fmt::Debug for Node {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:?} {:?}", self.id, self.replica().status())
+    }
+}
+
+/// All that a node does with one input.
+pub struct Reaction {
+    pub node: Kept<Node>,
+    pub sends: Vec<(NodeId, Kept<Input>)>,
+    pub events: Vec<Event>,
+    pub replies: Vec<(Ticket, Result<Answer, Refusal>)>,
+}
+
+/// Every state that any node has been in.
+pub struct Nodes {
+    known: Mutex<HashMap<u64, Kept<Node>>>,
+    bug: Option<Bug>,
+}
+
+impl Nodes {
+    pub fn new(bug: Option<Bug>) -> Self {
+        Self { known: Mutex::default(), bug }
+    }
+
+    pub fn count(&self) -> usize {
+        self.known.lock().expect("no thread has panicked").len()
+    }
+
+    pub fn start(&self, id: NodeId, settings: Settings, wall_us: u64) -> Kept<Node> {
+        let now = Now { monotonic_us: 0, wall_us };
+        self.keep(id, Replica::new(id, settings, Stored::default(), None, 0, now), BTreeMap::new(), now)
+    }
+
+    /// Two replicas are taken to be the same if they print the same, which is with all their fields.
+    fn keep(&self, id: NodeId, replica: Replica, store: BTreeMap<Key, Record>, now: Now) -> Kept<Node> {
+        let fingerprint = fingerprint(&(format!("{replica:?}{now:?}"), &store));
+        *self.known.lock().expect("no thread has panicked").entry(fingerprint).or_insert_with(|| {
+            let node = Node { id, replica: Mutex::new(replica), store, now, reactions: RwLock::default() };
+            Kept { fingerprint, value: Box::leak(Box::new(node)) }
+        })
+    }
+
+    pub fn react(&self, node: Kept<Node>, input: Kept<Input>) -> &'static Reaction {
+        let known = node.reactions.read().expect("no thread has panicked").get(&input.fingerprint).copied();
+        known.unwrap_or_else(|| {
+            let reaction = &*Box::leak(Box::new(self.run(&node, &input)));
+            node.reactions.write().expect("no thread has panicked").insert(input.fingerprint, reaction);
+            reaction
+        })
+    }
+
+    fn run(&self, node: &Node, input: &Input) -> Reaction {
+        plant(self.bug);
+        let (mut replica, mut store, mut now) = (node.replica().clone(), node.store.clone(), node.now);
+        match input {
+            Input::Message(from, message) => replica.handle_message(*from, message.clone()),
+            Input::Request(ticket, transaction) => replica.handle_request(*ticket, transaction.clone()),
+            Input::PeerLost(peer) => replica.handle_peer_lost(*peer),
+            Input::Survey => replica.survey_leaders(),
+            Input::Wait(us) => now = Now { monotonic_us: now.monotonic_us + us, wall_us: now.wall_us + us },
+        }
+        let (mut sends, mut events, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+        let mut has_news = true;
+        while std::mem::take(&mut has_news) {
+            replica.advance(now, &store);
+            while let Some(effect) = replica.poll_effect() {
+                has_news |= matches!(effect, Effect::Save(_) | Effect::Apply { .. });
+                match effect {
+                    Effect::Send(to, message) => {
+                        sends.push((to, Kept::new(Input::Message(node.id, message))))
+                    }
+                    Effect::Save(save) => replica.handle_saved(save.done()),
+                    Effect::Apply { index, deliveries } => {
+                        for delivery in deliveries {
+                            let writes = delivery.apply(&store).into_iter();
+                            store.extend(
+                                writes.map(|(key, record)| (key, record.expect("nothing is deleted"))),
+                            );
+                        }
+                        replica.handle_applied(index);
+                    }
+                    Effect::Reply(ticket, reply) => replies.push((ticket, reply)),
+                    Effect::Report(event) => events.push(event),
+                    other => panic!("the logs are too short for {other:?}"),
+                }
+            }
+        }
+        Reaction { node: self.keep(node.id, replica, store, now), sends, events, replies }
+    }
+}
