@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use skein_data::ShardId;
 
+use crate::time::Vigour;
 use crate::{Effect, Event, Mark, Message, NodeId, Settings};
 
 #[derive(Clone, Debug)]
@@ -13,6 +14,7 @@ pub(crate) struct Context {
     /// The time awake; see [`Stopwatch`](crate::time::Stopwatch).
     pub now_us: u64,
     pub wall_us: u64,
+    pub vigour: Vigour,
     pub effects: VecDeque<Effect>,
     /// Messages to itself. A delegate that happens to lead a destination takes no short cut but this.
     pub loopback: VecDeque<Message>,
@@ -22,7 +24,7 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(me: NodeId, settings: Settings, wall_us: u64) -> Self {
         let (effects, loopback) = Default::default();
-        Self { me, settings, now_us: 0, wall_us, effects, loopback, marks: [0; _] }
+        Self { me, settings, now_us: 0, wall_us, vigour: Vigour::Brisk, effects, loopback, marks: [0; _] }
     }
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {

@@ -150,6 +150,8 @@ pub struct Ack {
     pub clock: u64,
     /// The latest round that it has seen.
     pub round: u64,
+    /// Its process has not been stalled lately.
+    pub brisk: bool,
 }
 
 /// What a shard's leader is asked to do.

@@ -12,6 +12,20 @@ pub struct Now {
 /// How late a wake-up may be before the replica takes itself to have been stalled.
 const STALL_US: u64 = 20_000;
 
+/// A replica is sluggish once it has been stalled this much longer than a tenth of the time. One stall counts for a
+/// third of it at most, for it takes several to make a habit.
+const SLUGGISH_US: u64 = 300_000;
+
+/// How a replica's process has fared lately.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Vigour {
+    #[default]
+    Brisk,
+    /// It has been stalled, but not often enough to act on.
+    Shaken,
+    Sluggish,
+}
+
 /// The time that this replica was awake to see.
 ///
 /// A process that was paused, or a machine that stood still, would otherwise find all its timers expired at
@@ -21,19 +35,34 @@ pub(crate) struct Stopwatch {
     host_us: u64,
     awake_us: u64,
     wake_us: u64,
+    /// The time stalled, less a tenth of the time awake since.
+    debt_us: u64,
 }
 
 impl Stopwatch {
     pub fn new(now: Now) -> Self {
-        Self { host_us: now.monotonic_us, awake_us: 0, wake_us: 0 }
+        Self { host_us: now.monotonic_us, awake_us: 0, wake_us: 0, debt_us: 0 }
     }
 
     /// Moves on to `now`, and returns the time awake.
     pub fn read(&mut self, now: Now) -> u64 {
         let elapsed_us = now.monotonic_us.saturating_sub(self.host_us);
         self.host_us += elapsed_us;
-        self.awake_us = (self.awake_us + elapsed_us).min(self.wake_us.max(self.awake_us) + STALL_US);
+        let counted_us = elapsed_us.min(self.wake_us.saturating_sub(self.awake_us) + STALL_US);
+        let stalled_us = if counted_us < elapsed_us { elapsed_us - counted_us + STALL_US } else { 0 };
+        self.debt_us = (self.debt_us + stalled_us.min(SLUGGISH_US / 3))
+            .saturating_sub(counted_us / 10)
+            .min(2 * SLUGGISH_US);
+        self.awake_us += counted_us;
         self.awake_us
+    }
+
+    pub fn vigour(&self) -> Vigour {
+        match self.debt_us {
+            debt_us if debt_us >= SLUGGISH_US => Vigour::Sluggish,
+            debt_us if debt_us >= SLUGGISH_US / 8 => Vigour::Shaken,
+            _ => Vigour::Brisk,
+        }
     }
 
     /// Notes when the next timer is due, and returns that moment on the host's clock.

@@ -5,6 +5,7 @@ use skein_data::planted::{Bug, planted};
 use super::lead::add_listeners;
 use super::{Group, Log, Role};
 use crate::context::Context;
+use crate::time::Vigour;
 use crate::{Ack, Append, GroupMessage, HardState, Index, Mark, Message, NodeId};
 
 /// All of this is relative to the promised ballot, and starts afresh when that changes.
@@ -61,14 +62,22 @@ impl Follower {
         self.supporters = None;
     }
 
-    pub fn ack(&mut self, hard: HardState, log: &Log, me: NodeId, out: &mut Vec<(NodeId, Message)>) {
+    pub fn ack(&mut self, hard: HardState, log: &Log, cx: &Context, out: &mut Vec<(NodeId, Message)>) {
         // Before the leader's start is matched, a majority could hold a block that a later leader overwrites.
         let started = self.matched >= log.base().index
             && (log.position(self.matched).ballot == hard.promised || planted(Bug::AckBeforeStart));
         let Some(replica) = hard.promised.owner.filter(|_| started) else { return };
         let Some(listeners) = self.ack_due.take() else { return };
-        let ack = Ack { ballot: hard.promised, index: self.matched, clock: hard.clock, round: self.round };
-        out.extend([NodeId { replica, ..me }].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))));
+        let ack = Ack {
+            ballot: hard.promised,
+            index: self.matched,
+            clock: hard.clock,
+            round: self.round,
+            brisk: cx.vigour == Vigour::Brisk,
+        };
+        out.extend(
+            [NodeId { replica, ..cx.me }].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))),
+        );
     }
 }
 

@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use super::{Group, Role};
 use crate::context::Context;
+use crate::time::Vigour;
 use crate::{Ack, Append, Block, Event, GroupMessage, HardState, Index, MAX_REPLICAS, Mark, Message};
 use crate::{NodeId, Position};
 
@@ -43,6 +44,7 @@ struct Progress {
     matched: Index,
     round: u64,
     heard_us: u64,
+    brisk: bool,
 }
 
 impl Leader {
@@ -60,13 +62,35 @@ impl Leader {
         cx.majority_of(self.replicas.map(|replica| replica.round))
     }
 
+    fn progress(&self, node: NodeId) -> Progress {
+        self.replicas[usize::from(node.replica)]
+    }
+
+    /// The follower that would best take over: one that is alive and well, and furthest along.
+    fn heir(&self, commit: Index, cx: &Context) -> Option<NodeId> {
+        let alive = |peer: &NodeId| {
+            let Progress { matched, heard_us, .. } = self.progress(*peer);
+            matched > 0 && cx.now_us - heard_us < cx.settings.timing.election_us
+        };
+        cx.peers().filter(alive).max_by_key(|&peer| {
+            let Progress { matched, brisk, .. } = self.progress(peer);
+            (brisk && matched >= commit, matched)
+        })
+    }
+
     pub fn hear(&mut self, from: NodeId, cx: &Context) {
         self.replicas[usize::from(from.replica)].heard_us = cx.now_us;
     }
 
     /// The leader's own ack, which like any other waits for the disk.
     pub fn ack(&mut self, hard: HardState, me: NodeId, out: &mut Vec<(NodeId, Message)>) {
-        let ack = Ack { ballot: hard.promised, index: self.sent, clock: hard.clock, round: self.round };
+        let ack = Ack {
+            ballot: hard.promised,
+            index: self.sent,
+            clock: hard.clock,
+            round: self.round,
+            brisk: false,
+        };
         if let Some(listeners) = self.ack_due.take() {
             out.extend([me].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))));
         }
@@ -219,6 +243,7 @@ impl Group {
         let progress = &mut leader.replicas[usize::from(from.replica)];
         progress.matched = progress.matched.max(ack.index);
         progress.round = progress.round.max(ack.round);
+        progress.brisk = ack.brisk;
         let matched = leader.replicas.map(|replica| replica.matched);
         self.commit = self.commit.max(cx.majority_of(matched));
         self.everyone_holds = matched.into_iter().take(cx.settings.replicas.into()).min().unwrap_or(0);
@@ -232,7 +257,7 @@ impl Group {
             self.step_down(cx);
         } else if self.saving.hangs(cx) && !self.hand_over(cx) {
             self.step_down(cx);
-        } else if self.is_the_bottleneck(cx) {
+        } else if self.is_the_bottleneck(cx) || self.is_outpaced(cx) {
             self.hand_over(cx);
         }
     }
@@ -248,16 +273,18 @@ impl Group {
         })
     }
 
+    /// Whether it keeps stalling, though never for long enough to be replaced, while a follower does not. On a machine
+    /// or a network that stalls them all, a new leader would be no better.
+    fn is_outpaced(&self, cx: &Context) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        cx.vigour == Vigour::Sluggish
+            && leader.heir(self.commit, cx).is_some_and(|heir| leader.progress(heir).brisk)
+    }
+
     /// Stops leading in favour of the follower that is furthest along. False if there is none to be had.
     pub fn hand_over(&mut self, cx: &mut Context) -> bool {
         let Role::Leader(leader) = &mut self.role else { return false };
-        let progress = |peer: &NodeId| leader.replicas[usize::from(peer.replica)];
-        let alive = |peer: &NodeId| {
-            progress(peer).matched > 0 && cx.now_us - progress(peer).heard_us < cx.settings.timing.election_us
-        };
-        let Some(heir) = cx.peers().filter(alive).max_by_key(|peer| progress(peer).matched) else {
-            return false;
-        };
+        let Some(heir) = leader.heir(self.commit, cx) else { return false };
         // The heir needs the whole log to be elected, so send the rest of it now.
         leader.waiting += FULL_ROUND;
         self.replicate(cx);

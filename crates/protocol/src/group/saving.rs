@@ -71,7 +71,7 @@ impl Group {
         }
         let mut messages = std::mem::take(&mut self.saving.deferred);
         match &mut self.role {
-            Role::Follower(follower) => follower.ack(self.hard, &self.log, cx.me, &mut messages),
+            Role::Follower(follower) => follower.ack(self.hard, &self.log, cx, &mut messages),
             Role::Leader(leader) => leader.ack(self.hard, cx.me, &mut messages),
             Role::Recovering(_) | Role::Candidate(_) => {}
         }
