@@ -1,0 +1,28 @@
+# Reads that neither starve nor throttle
+
+**Problem.** A read of one shard must wait until no writer of its keys has a vote out. On a hot counter there always is
+one, so a read that only waits starves. A read that holds writers back can deadlock with them across shards, and a
+thousand such reads a second stop the writers altogether.
+
+## Options
+
+- **A rule of its own**: a waiting read holds back writers whose current stamp is above that of everything it waits
+  for. It must be reconsidered whenever any stamp changes, and each simpler form of it deadlocks.
+- **Put every read in the log.** Simple, but a sync and an entry for each read, and the main job reads as often as it
+  writes.
+- **A place in the order, but not in the log** (chosen). The read takes the leader's next stamp and stands in the same
+  queues as a transaction. All votes cast so far are below that stamp, and later writers wait for it by the ordinary rule.
+  There is no new rule, so there is no new deadlock. A read that finds no voted writer, as nearly all do, skips even this.
+
+Each such place is a barrier: the writers behind it cannot vote until those before it are delivered, which takes at least
+a message delay. So reads of the same keys *share* a place. However many come, a key sees one barrier at a time.
+
+If the writer ahead is stuck on a dead shard, the reads must wait, but the writers behind them need not. The reads then
+give up their place and take a new one a little later (`convoys.md`).
+
+## Confirming
+
+After it is evaluated, a read waits for a majority to ack the leader's next round. That is the round that carries
+entries anyway, so under load a read costs no message between replicas. A lease would save the round trip, 2δ of the
+booking's 8 or 9, but would make fresh reads depend on clocks and on how long a process can be paused. We did not
+build one.
