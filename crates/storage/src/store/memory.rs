@@ -38,6 +38,9 @@ struct Layers {
     active: Rows,
     /// On their way to the disk, newest first.
     frozen: VecDeque<Arc<Rows>>,
+    /// The last rows to leave `frozen`, kept for their memory. Faulting in new pages for every stripe at once
+    /// would hold up the writer for tens of milliseconds.
+    retired: Option<Arc<Rows>>,
     /// The cache, absent keys included. When `young` is full it becomes `old`, and `old` is forgotten; a row
     /// that is found in `old` is copied to `young`. Neither holds a key that `active` or `frozen` holds.
     young: Rows,
@@ -113,7 +116,8 @@ impl Memory {
     pub fn freeze(&self) -> Frozen {
         let freeze = |stripe: &Stripe| {
             let layers = &mut *stripe.0.lock();
-            let next = Rows::sized_like(&layers.active);
+            let mut next = layers.retired.take().and_then(Arc::into_inner).unwrap_or_default();
+            next.clear();
             let rows = Arc::new(mem::replace(&mut layers.active, next));
             layers.frozen.push_front(rows.clone());
             rows
@@ -125,7 +129,7 @@ impl Memory {
     pub fn retire(&self) {
         for stripe in &self.stripes {
             let layers = &mut *stripe.0.lock();
-            layers.frozen.pop_back();
+            layers.retired = layers.frozen.pop_back().filter(|rows| !rows.is_oversized());
             layers.departures += 1;
         }
     }

@@ -37,12 +37,9 @@ pub(super) struct Rows {
 }
 
 impl Rows {
-    /// An empty map with room for as much as `other` holds.
-    pub fn sized_like(other: &Self) -> Self {
-        Self {
-            index: HashTable::with_capacity(other.index.len()),
-            buffer: Vec::with_capacity(other.buffer.len()),
-        }
+    /// Whether it has far more memory than its rows need.
+    pub fn is_oversized(&self) -> bool {
+        self.buffer.len() < self.buffer.capacity() / 8
     }
 
     pub fn bytes(&self) -> usize {
