@@ -2,7 +2,10 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Instant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -13,6 +16,8 @@ use crate::error::{At, Error};
 /// The most that background work writes before it waits for the disk. The log's next save may queue
 /// behind that much, and no more.
 pub(crate) const BURST_BYTES: usize = 1 << 20;
+/// Freeing this much takes the disk about as long as a burst.
+const SHRINK_STEP_BYTES: u64 = 4 << 20;
 
 /// Makes the creation, renaming and removal of the files in `folder` durable.
 pub(crate) fn sync_folder(folder: &Path) -> Result<(), Error> {
@@ -76,24 +81,35 @@ pub(crate) fn numbered(folder: &Path, number: u64, extension: &str) -> PathBuf {
     folder.join(format!("{number:08}.{extension}"))
 }
 
-/// Removes the numbered files that are not `wanted`: what a crash left half made or half removed.
-pub(crate) fn remove_strays(folder: &Path, wanted: impl Fn(u64) -> bool) -> Result<(), Error> {
-    for entry in fs::read_dir(folder).at(folder)? {
-        let path = entry.at(folder)?.path();
-        let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
-        if number.is_some_and(|number| !wanted(number)) {
-            remove(&path);
-        }
-    }
-    Ok(())
+/// The numbers of the numbered files in `folder`.
+pub(crate) fn numbers(folder: &Path) -> Result<Vec<u64>, Error> {
+    let number = |entry: fs::DirEntry| entry.path().file_stem()?.to_str()?.parse().ok();
+    let entries: Vec<_> = fs::read_dir(folder).and_then(Iterator::collect).at(folder)?;
+    Ok(entries.into_iter().filter_map(number).collect())
 }
 
 /// Removes a file that nothing refers to. A failure only wastes space until the next start.
 pub(crate) fn remove(path: &Path) {
-    match fs::remove_file(path) {
+    match shrink(path).and_then(|()| fs::remove_file(path)) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => {
             tracing::warn!(path = %path.display(), %error, "cannot remove a file that is no longer needed");
         }
         _ => {}
     }
+}
+
+/// Frees a file's blocks a few at a time. A file system that tells the disk of freed blocks holds up every
+/// other request meanwhile.
+fn shrink(path: &Path) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    let metadata = file.metadata()?;
+    // A second link is somebody's backup.
+    let mut bytes = if metadata.nlink() == 1 { metadata.len() } else { 0 };
+    while bytes > SHRINK_STEP_BYTES {
+        bytes -= SHRINK_STEP_BYTES;
+        let start = Instant::now();
+        file.set_len(bytes)?;
+        thread::sleep(start.elapsed());
+    }
+    Ok(())
 }

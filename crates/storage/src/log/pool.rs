@@ -61,7 +61,9 @@ impl Pool {
         let list: List = files::read_sealed(&folder.join(LIST))?;
         // The list that we read may be newer than the one that a power cut would leave.
         files::sync_folder(folder)?;
-        files::remove_strays(folder, |number| list.numbers.contains(&number))?;
+        for stray in files::numbers(folder)?.into_iter().filter(|number| !list.numbers.contains(number)) {
+            files::remove(&Segment::path(folder, stray));
+        }
         let segments: Vec<_> =
             list.numbers.iter().map(|&number| Segment::open(folder, number)).collect::<Result<_, _>>()?;
         let pool = Self {

@@ -50,7 +50,7 @@ impl Layout {
         Self { seed: RandomState::new().hash_one(()), ..Self::default() }
     }
 
-    /// Reads the saved layout, opens its tables, and removes all others.
+    /// Reads the saved layout, opens its tables, and has all others removed.
     pub fn load(shelf: &Arc<Shelf>) -> Result<Self, Error> {
         let listing: Listing = files::read_sealed(&shelf.folder().join(FILE))?;
         // The layout that we read may be newer than the one that a power cut would leave.
@@ -58,7 +58,9 @@ impl Layout {
         let layout =
             Self::from_listing(listing, |number, facts| Table::open(shelf.listed_file(number), facts))?;
         let listed: HashSet<_> = layout.tables().map(|table| table.file.number).collect();
-        files::remove_strays(shelf.folder(), |number| listed.contains(&number))?;
+        for stray in files::numbers(shelf.folder())?.into_iter().filter(|number| !listed.contains(number)) {
+            shelf.listed_file(stray).set_listed(false);
+        }
         Ok(layout)
     }
 

@@ -7,7 +7,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
-use std::thread;
+use std::thread::{self, JoinHandle};
 
 use crate::error::{At, Error};
 use crate::files;
@@ -30,20 +30,32 @@ pub(in crate::store) struct Shelf {
     memory_bytes: u64,
     /// Removing a file can take long, and the last handle may be the event loop's. The queue is bounded by
     /// the number of files.
-    reaper: mpsc::Sender<PathBuf>,
+    doomed: mpsc::Sender<PathBuf>,
+    /// Declared after `doomed`, whose closing ends the thread.
+    _reaper: Reaper,
+}
+
+/// Waits for the last removals when dropped: whoever opens the folder next must have it alone.
+struct Reaper(Option<JoinHandle<()>>);
+
+impl Drop for Reaper {
+    fn drop(&mut self) {
+        drop(self.0.take().map(JoinHandle::join));
+    }
 }
 
 impl Shelf {
     pub fn new(folder: &Path, memory_bytes: u64) -> Result<Arc<Self>, Error> {
-        let (reaper, doomed) = mpsc::channel::<PathBuf>();
-        let reap = move || doomed.iter().for_each(|path| files::remove(&path));
-        thread::Builder::new().name("store-reap".into()).spawn(reap).at(folder)?;
+        let (doomed, paths) = mpsc::channel::<PathBuf>();
+        let reap = move || paths.iter().for_each(|path| files::remove(&path));
+        let reaper = thread::Builder::new().name("store-reap".into()).spawn(reap).at(folder)?;
         Ok(Arc::new(Self {
             folder: folder.to_owned(),
             pace: Pace::new(),
             reserved_bytes: 0.into(),
             memory_bytes,
-            reaper,
+            doomed,
+            _reaper: Reaper(Some(reaper)),
         }))
     }
 
@@ -99,7 +111,7 @@ impl Drop for TableFile {
     fn drop(&mut self) {
         self.shelf.reserved_bytes.fetch_sub(self.reserved_bytes, Relaxed);
         if !self.listed.load(Relaxed) {
-            drop(self.shelf.reaper.send(std::mem::take(&mut self.path)));
+            drop(self.shelf.doomed.send(std::mem::take(&mut self.path)));
         }
     }
 }
