@@ -1,0 +1,111 @@
+//! Making a cluster's certificates and users.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use skein_data::Rights;
+
+use crate::credentials::CredentialsFile;
+use crate::users::Users;
+use crate::{Error, Seat, files};
+
+const KEY: &str = "authority.key";
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+/// A certificate that expires stops a whole cluster at once, so they are made to outlive its machines.
+const VALID_DAYS: u32 = 20 * 365;
+
+/// The folder in which a cluster's secrets are made.
+#[derive(Clone, Debug)]
+pub struct Authority {
+    dir: PathBuf,
+}
+
+impl Authority {
+    /// The authority that is in `dir`, or is to be created there.
+    pub fn at(dir: impl Into<PathBuf>) -> Self {
+        Self { dir: dir.into() }
+    }
+
+    /// Makes its key and certificate. It has no nodes or users yet.
+    pub fn create(&self) -> Result<(), Error> {
+        let key = KeyPair::generate()?;
+        files::write(&self.keys_dir().join(files::CA), &own_params(&key)?.self_signed(&key)?.pem())?;
+        Users::default().save(&self.users_path())?;
+        files::write(&self.dir.join(KEY), &key.serialize_pem())
+    }
+
+    /// The folder from which nodes get their [`Keys`](crate::Keys).
+    pub fn keys_dir(&self) -> PathBuf {
+        self.dir.join("keys")
+    }
+
+    /// The file that holds a user's [`Credentials`](crate::Credentials).
+    pub fn credentials_path(&self, user: &str) -> PathBuf {
+        self.dir.join("credentials").join(format!("{user}.toml"))
+    }
+
+    /// Gives node `id` a new key, good for `seat` among its peers and for `hosts` among clients. Returns its file.
+    pub fn certify(&self, id: &str, seat: Seat, hosts: &[&str]) -> Result<PathBuf, Error> {
+        let path = self.dir.join(KEY);
+        let own_key =
+            KeyPair::from_pem(&files::read_secret(&path)?).map_err(files::garbled(&path, "a key"))?;
+        let mut names: Vec<_> = hosts.iter().map(|&host| host.to_owned()).chain([seat.name()]).collect();
+        names.dedup();
+        let mut params = params(&format!("Skein node {id}"), names)?;
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ServerAuth, ClientAuth];
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &Issuer::new(own_params(&own_key)?, own_key))?;
+        let path = files::of_node(&self.keys_dir(), id);
+        files::write(&path, &(key.serialize_pem() + &certificate.pem()))?;
+        Ok(path)
+    }
+
+    /// Adds a user, or gives one a new role and password. Returns the file with their credentials.
+    pub fn enrol(&self, user: &str, role: Rights) -> Result<PathBuf, Error> {
+        let mut users = Users::load(&self.users_path())?;
+        let (password, ca) = (users.enrol(user, role)?, files::read(&self.keys_dir().join(files::CA))?);
+        let (file, path) =
+            (CredentialsFile { user: user.to_owned(), password, ca }, self.credentials_path(user));
+        files::write(&path, &toml::to_string(&file).expect("credentials can be written as TOML"))?;
+        users.save(&self.users_path())?;
+        Ok(path)
+    }
+
+    /// Removes a user.
+    pub fn dismiss(&self, user: &str) -> Result<(), Error> {
+        let mut users = Users::load(&self.users_path())?;
+        users.remove(user)?;
+        users.save(&self.users_path())?;
+        // The file is worthless now, and may well have been moved to its user's machine.
+        let _ = std::fs::remove_file(self.credentials_path(user));
+        Ok(())
+    }
+
+    /// The list of users that nodes need.
+    pub fn users_path(&self) -> PathBuf {
+        self.keys_dir().join(files::USERS)
+    }
+}
+
+/// The name comes from the key, so that two clusters' authorities differ and the key is all that has to be kept.
+fn own_params(key: &KeyPair) -> Result<CertificateParams, Error> {
+    let mut params =
+        params(&format!("Skein authority {}", hex::encode(&key.public_key_raw()[1..9])), vec![])?;
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    Ok(params)
+}
+
+fn params(subject: &str, names: Vec<String>) -> Result<CertificateParams, Error> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, subject);
+    // The start is left far in the past, so that a server whose clock is behind is not locked out.
+    params.not_after = (SystemTime::now() + VALID_DAYS * DAY).into();
+    Ok(params)
+}

@@ -1,0 +1,73 @@
+//! What a user needs to reach a locked cluster.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::{fmt, io, net};
+
+use rustls::{ClientConfig, ClientConnection};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::{Channel, Cipher, Error, Stream, files, tls};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct CredentialsFile {
+    pub user: String,
+    pub password: String,
+    /// The authority's certificate, as PEM.
+    pub ca: String,
+}
+
+/// A user's name and password, and the means to know the cluster's nodes from impostors. Clones are cheap.
+#[derive(Clone)]
+pub struct Credentials {
+    user: Arc<str>,
+    password: Arc<str>,
+    connector: TlsConnector,
+}
+
+impl Credentials {
+    /// Reads a file that `skein init` or `skein user` wrote.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let path = path.as_ref();
+        let CredentialsFile { user, password, ca } = toml::from_str(&files::read_secret(path)?)
+            .map_err(files::garbled(path, "a user's credentials"))?;
+        let config = tls::tls13(ClientConfig::builder_with_provider(tls::provider()))
+            .with_root_certificates(tls::roots(&ca, path)?)
+            .with_no_client_auth();
+        Ok(Self { user: user.into(), password: password.into(), connector: tls::connector(config) })
+    }
+
+    /// The user's name.
+    pub fn user(&self) -> &str {
+        &self.user
+    }
+
+    /// The password, which must go nowhere but into a stream that these credentials have secured.
+    pub fn password(&self) -> &str {
+        &self.password
+    }
+
+    /// Encrypts a new connection, if the other end proves to be a node of the cluster on `host`.
+    pub async fn secure(&self, host: &str, tcp: TcpStream) -> io::Result<Stream> {
+        tls::connect(&self.connector, host, tcp).await
+    }
+
+    /// As [`secure`](Self::secure), for a blocking socket.
+    pub fn secure_blocking(&self, host: &str, mut tcp: net::TcpStream) -> io::Result<Channel> {
+        let config = self.connector.config().clone();
+        let mut client = ClientConnection::new(config, tls::server_name(host)?).map_err(io::Error::other)?;
+        while client.is_handshaking() {
+            client.complete_io(&mut tcp)?;
+        }
+        Ok(Channel { tcp, cipher: Some(Cipher::new(client.into())) })
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Credentials").field("user", &self.user).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,24 @@
+//! What can be wrong with the files. No message quotes them, as they hold secrets.
+
+use std::io;
+use std::path::PathBuf;
+
+/// Why keys or credentials could not be made or used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum Error {
+    #[error("cannot {action} {}: {cause}", path.display())]
+    File { action: &'static str, path: PathBuf, cause: io::Error },
+    #[error("{} does not hold {expected}; copy it again from the folder that `skein init` wrote", path.display())]
+    Garbled { path: PathBuf, expected: &'static str },
+    #[error("{path} is secret, yet open to every user of this machine; run `chmod o= {path}`", path = .0.display())]
+    Exposed(PathBuf),
+    #[error("{} will not do for this node: {cause}; make another with `skein certify`", path.display())]
+    Unfit { path: PathBuf, cause: rustls::Error },
+    #[error("cannot make a certificate: {0}; check the hosts' names")]
+    Certificate(#[from] rcgen::Error),
+    #[error("`{0}` cannot be a user's name; use up to 64 letters, digits, `-` and `_`")]
+    BadName(String),
+    #[error("there is no user `{0}`; keys/users.toml lists them")]
+    NoSuchUser(String),
+}

@@ -1,0 +1,46 @@
+//! Reading and writing files that hold secrets.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use crate::Error;
+
+pub(crate) const CA: &str = "ca.pem";
+pub(crate) const USERS: &str = "users.toml";
+
+/// Where in a folder of keys those of node `id` are. The prefix keeps a node called `ca` from doing harm.
+pub(crate) fn of_node(keys: &Path, id: &str) -> PathBuf {
+    keys.join(format!("node-{id}.pem"))
+}
+
+pub(crate) fn read(path: &Path) -> Result<String, Error> {
+    fs::read_to_string(path).map_err(|cause| Error::File { action: "read", path: path.to_owned(), cause })
+}
+
+/// The file's group may read it, as that is how service managers hand secrets over.
+pub(crate) fn read_secret(path: &Path) -> Result<String, Error> {
+    match fs::metadata(path) {
+        Ok(file) if file.permissions().mode() & 0o006 != 0 => Err(Error::Exposed(path.to_owned())),
+        _ => read(path),
+    }
+}
+
+/// Replaces the file whole or not at all, and for its owner's eyes alone.
+pub(crate) fn write(path: &Path, text: &str) -> Result<(), Error> {
+    let draft = path.with_extension("draft");
+    let write = || {
+        path.parent().map_or(Ok(()), |dir| DirBuilder::new().recursive(true).mode(0o700).create(dir))?;
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    write().map_err(|cause| Error::File { action: "write", path: path.to_owned(), cause })
+}
+
+/// For `map_err`. The parser's own error is dropped, since it would quote the file.
+pub(crate) fn garbled<E>(path: &Path, expected: &'static str) -> impl FnOnce(E) -> Error {
+    move |_| Error::Garbled { path: path.to_owned(), expected }
+}

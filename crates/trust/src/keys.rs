@@ -1,0 +1,128 @@
+//! What a node needs to prove who it is, and to know who is calling.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::{fmt, io};
+
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoClientAuth, ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, ServerConfig};
+use skein_data::{Rights, ShardId};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::users::Users;
+use crate::{Error, Stream, files, tls};
+
+/// A node's place in its cluster, by which the protocol counts its votes. A certificate is good for one seat, so
+/// whoever takes over one server cannot pose as a majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seat {
+    /// Its shard.
+    pub shard: ShardId,
+    /// Its position among that shard's nodes.
+    pub replica: u8,
+}
+
+impl Seat {
+    /// As a certificate names it. No real host is under `.invalid`.
+    pub(crate) fn name(self) -> String {
+        format!("replica-{}.shard-{}.skein.invalid", self.replica, self.shard)
+    }
+
+    /// Whether the other end of `stream` has shown this seat's certificate.
+    pub fn is_held_by(self, stream: &Stream) -> bool {
+        let certificate = certificate(stream).and_then(|shown| ParsedCertificate::try_from(shown).ok());
+        let name = tls::server_name(&self.name()).expect("a seat's name is a valid one");
+        certificate.is_some_and(|certificate| verify_server_name(&certificate, &name).is_ok())
+    }
+}
+
+/// The certificate that the other end has shown, which the handshake has traced to the authority.
+fn certificate(stream: &Stream) -> Option<&CertificateDer<'static>> {
+    let Stream::Right(stream) = stream else { return None };
+    stream.get_ref().1.peer_certificates()?.first()
+}
+
+/// Who comes to a port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Port {
+    /// Those with a password, which they give later.
+    Users,
+    /// Nodes, which must show a certificate.
+    Peers,
+}
+
+/// One node's key and certificate, the authority's certificate, and the users.
+pub struct Keys {
+    users: Users,
+    for_users: TlsAcceptor,
+    for_peers: TlsAcceptor,
+    to_peers: TlsConnector,
+}
+
+impl Keys {
+    /// Reads the keys of node `id`, and checks now what its peers and clients would otherwise find out later: that
+    /// they are good for `seat` and for `hosts`.
+    pub fn load(dir: &Path, id: &str, seat: Seat, hosts: &[&str]) -> Result<Self, Error> {
+        let (path, ca_path) = (files::of_node(dir, id), dir.join(files::CA));
+        let (pem, roots) = (files::read_secret(&path)?, tls::roots(&files::read(&ca_path)?, &ca_path)?);
+        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(files::garbled(&path, "a key"))?;
+        let own =
+            CertificateDer::from_pem_slice(pem.as_bytes()).map_err(files::garbled(&path, "a certificate"))?;
+        let unfit = |cause| Error::Unfit { path: path.clone(), cause };
+
+        let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), tls::provider()).build();
+        let peers = WebPkiClientVerifier::builder_with_provider(roots, tls::provider()).build();
+        let (servers, peers) = servers.ok().zip(peers.ok()).expect("there is an authority to trust");
+        for name in hosts.iter().chain([&seat.name().as_str()]) {
+            let name = tls::server_name(name).map_err(|_| unfit(rustls::Error::UnsupportedNameType))?;
+            servers.verify_server_cert(&own, &[], &name, &[], UnixTime::now()).map_err(unfit)?;
+        }
+
+        let acceptor = |callers: Arc<dyn ClientCertVerifier>| {
+            let mut config = tls::tls13(ServerConfig::builder_with_provider(tls::provider()))
+                .with_client_cert_verifier(callers)
+                .with_single_cert(vec![own.clone()], key.clone_key())?;
+            // Connections live long, and resuming one would skip the checks of a certificate.
+            config.send_tls13_tickets = 0;
+            Ok(TlsAcceptor::from(Arc::new(config)))
+        };
+        let dialler = tls::tls13(ClientConfig::builder_with_provider(tls::provider()))
+            .with_webpki_verifier(servers)
+            .with_client_auth_cert(vec![own.clone()], key.clone_key());
+        Ok(Self {
+            users: Users::load(&dir.join(files::USERS))?,
+            for_users: acceptor(Arc::new(NoClientAuth)).map_err(unfit)?,
+            for_peers: acceptor(peers).map_err(unfit)?,
+            to_peers: tls::connector(dialler.map_err(unfit)?),
+        })
+    }
+
+    /// What the user with this password may do, if there is one.
+    pub fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
+        self.users.authenticate(user, password)
+    }
+
+    /// Encrypts a connection that has come in. Which peer it is from is for [`Seat::is_held_by`] to say.
+    pub async fn accept(&self, port: Port, tcp: TcpStream) -> io::Result<Stream> {
+        tcp.set_nodelay(true)?;
+        let acceptor = if port == Port::Peers { &self.for_peers } else { &self.for_users };
+        Ok(Stream::Right(Box::new(acceptor.accept(tcp).await?.into())))
+    }
+
+    /// Encrypts a connection to a peer, if that holds `seat`.
+    pub async fn dial(&self, seat: Seat, tcp: TcpStream) -> io::Result<Stream> {
+        tls::connect(&self.to_peers, &seat.name(), tcp).await
+    }
+}
+
+impl fmt::Debug for Keys {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Keys").finish_non_exhaustive()
+    }
+}

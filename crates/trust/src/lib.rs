@@ -1,0 +1,35 @@
+//! Who is who in a locked cluster.
+//!
+//! Each cluster has an [`Authority`] of its own, which is a folder on the operator's machine. It gives every node
+//! its [`Keys`], and every user their [`Credentials`]:
+//!
+//! ```text
+//! authority.key            signs nodes' certificates; stays with the operator
+//! keys/ca.pem              the authority's certificate, which is public          ┐
+//! keys/users.toml          each user's role, and the hash of their password      ├ a node's keys
+//! keys/node-ID.pem         one node's private key and certificate                ┘
+//! credentials/USER.toml    one user's name and password, and the authority's certificate
+//! ```
+//!
+//! Nodes prove who they are by certificate, to clients and to each other. Users prove it by password, inside TLS,
+//! because every Redis client can do that. None of this is in the cluster's config, which may be shown to anybody.
+//!
+//! Handshakes are asynchronous, and give a [`Stream`]. Threads without a runtime go on with it as a [`Channel`].
+
+mod authority;
+mod channel;
+mod credentials;
+mod error;
+mod files;
+mod keys;
+#[cfg(test)]
+mod tests;
+mod tls;
+mod users;
+
+pub use authority::Authority;
+pub use channel::{Channel, Cipher};
+pub use credentials::Credentials;
+pub use error::Error;
+pub use keys::{Keys, Port, Seat};
+pub use tls::Stream;
