@@ -20,6 +20,9 @@ pub struct Args {
     /// The folder for this node's data; made if need be
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// Lock the node with the keys in this folder, from `skein init`: ca.pem, users.toml and node-NODE.pem
+    #[arg(long, value_name = "DIR", conflicts_with = "insecure")]
+    keys: Option<PathBuf>,
     /// Listen beyond loopback without TLS or passwords. Whoever can reach the node can then do anything
     #[arg(long)]
     insecure: bool,
@@ -35,7 +38,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         report(panic);
         std::process::abort()
     }));
-    let security = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
+    let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
+    let security = args.keys.map_or(unlocked, Security::Locked);
     match skein_server::run(Config::load(&args.config)?, &args.id, &args.data, security) {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
         Err(error) if error.is_damage() => {

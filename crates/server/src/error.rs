@@ -25,10 +25,13 @@ pub enum Error {
     },
     /// It would be open to the network, and nobody has said that it may be.
     #[error(
-        "{0} can be reached from other machines, and nothing keeps strangers out; on a network that you trust \
-         wholly, add --insecure"
+        "{0} can be reached from other machines, and nothing keeps strangers out; give --keys with the folder \
+         that `skein init` wrote, or on a network that you trust wholly, --insecure"
     )]
     Unlocked(Address),
+    /// Its keys are unusable.
+    #[error(transparent)]
+    Keys(#[from] skein_trust::Error),
     /// Its disk failed it.
     #[error(transparent)]
     Storage(#[from] skein_storage::Error),

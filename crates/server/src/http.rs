@@ -1,5 +1,7 @@
 //! The port for operators and their tools.
 
+mod gate;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -29,10 +31,8 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
         .route("/metrics", get(metrics))
         .route("/vouch", post(vouch))
         .route("/fault/{fault}", post(fault))
-        .with_state(node);
-    if let Err(error) = axum::serve(listener, router).await {
-        tracing::error!("the HTTP port has stopped: {error}");
-    }
+        .with_state(node.clone());
+    gate::serve(node, listener, router).await;
 }
 
 fn status(node: &Node) -> NodeStatus {

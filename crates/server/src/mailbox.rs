@@ -1,10 +1,10 @@
 //! How other threads reach one that waits on a poller.
 
 use std::io;
-use std::net::TcpStream;
 use std::sync::mpsc;
 
 use skein_protocol::{Checkpoint, Index, Message, NodeId, Receipt};
+use skein_trust::Channel;
 use tokio::sync::oneshot;
 
 use crate::net::Token;
@@ -22,8 +22,8 @@ pub(crate) enum Mail {
     Warmed(NodeId, Message),
     /// A client wants to know who leads each shard.
     Survey,
-    PeerAccepted(NodeId, TcpStream),
-    PeerDialled(NodeId, Option<TcpStream>),
+    PeerAccepted(NodeId, Channel),
+    PeerDialled(NodeId, Option<Channel>),
     /// An operator vouches for the disk, and is told whether the replica was recovering.
     Vouch(oneshot::Sender<bool>),
     Stop,

@@ -90,6 +90,11 @@ impl Collector for Metrics {
         let counters = [
             ("skein_requests_answered", "Requests that got an answer.", clients.answered),
             ("skein_requests_refused", "Requests that got TRYAGAIN.", clients.refused),
+            (
+                "skein_clients_dropped",
+                "Clients that did not log in, stalled or held too much.",
+                clients.dropped,
+            ),
             ("skein_peer_frames_sent", "Batches of messages sent to other nodes.", peers.frames_sent),
             ("skein_peer_sent_bytes", "Bytes sent to other nodes.", peers.bytes_sent),
             ("skein_peer_messages_dropped", "Messages dropped because a peer was slow.", peers.dropped),

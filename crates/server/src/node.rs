@@ -4,8 +4,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use skein_commands::{Member, NodeInfo};
-use skein_data::{ShardId, SlotMap};
+use skein_data::{Rights, ShardId, SlotMap};
 use skein_protocol::{Limits, NodeId, Order, Settings};
+use skein_trust::Keys;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::clock::Clock;
@@ -19,6 +20,8 @@ const SLOW_US: u64 = 15_000;
 pub(crate) struct Node {
     pub config: Config,
     pub me: NodeId,
+    /// `None` if the node is not locked.
+    pub keys: Option<Keys>,
     pub clock: Clock,
     /// The event loop's.
     pub mailbox: Mailbox<Mail>,
@@ -110,6 +113,10 @@ impl NodeInfo for Node {
 
     fn http_address(&self) -> String {
         self.config_of(self.me).http.to_string()
+    }
+
+    fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
+        self.keys.as_ref()?.authenticate(user, password)
     }
 
     fn slot_map(&self) -> SlotMap {

@@ -36,7 +36,7 @@ pub fn run(config: Config, id: &str, data: &Path, security: Security) -> Result<
 
 async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Result<(), Error> {
     let (place, own) = config.find(id)?;
-    security.check(own)?;
+    let keys = security.keys(place, own)?;
     let dir = DataDir::open(data, &config.cluster.to_string(), id)?;
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
@@ -48,6 +48,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let node = Arc::new(Node {
         me: NodeId { shard: place.shard, replica: place.replica },
         config,
+        keys,
         clock: Clock::new(),
         mailbox,
         door,

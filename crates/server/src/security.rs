@@ -1,10 +1,16 @@
 //! Who may reach a node.
 
-use crate::{Error, NodeConfig};
+use std::path::PathBuf;
+
+use skein_trust::{Keys, Seat};
+
+use crate::{Error, NodeConfig, Place};
 
 /// What keeps strangers out of a node.
 #[derive(Clone, Debug)]
 pub enum Security {
+    /// TLS on all three ports, passwords for users and certificates for peers, by the keys in this folder.
+    Locked(PathBuf),
     /// Only that they are on other machines. The node refuses to listen beyond loopback.
     LoopbackOnly,
     /// Nothing, as the operator has said in so many words.
@@ -12,15 +18,30 @@ pub enum Security {
 }
 
 impl Security {
-    pub(crate) fn check(&self, own: &NodeConfig) -> Result<(), Error> {
+    /// The node's keys, or `None` if it may do without.
+    pub(crate) fn keys(&self, place: Place, own: &NodeConfig) -> Result<Option<Keys>, Error> {
         let addresses = [&own.client, &own.peer, &own.http];
         match (self, addresses.into_iter().find(|address| !address.listen_on().ip().is_loopback())) {
+            (Self::Locked(dir), _) => return Ok(Some(Keys::load(dir, &own.id, place.into(), &own.hosts())?)),
             (Self::LoopbackOnly, Some(address)) => return Err(Error::Unlocked(address.clone())),
             (Self::Insecure, Some(_)) => {
                 tracing::warn!("insecure: whoever can reach this node can do anything")
             }
             (_, None) => {}
         }
-        Ok(())
+        Ok(None)
+    }
+}
+
+impl NodeConfig {
+    /// The hosts by which users reach it, and which its certificate must therefore name.
+    pub fn hosts(&self) -> [&str; 2] {
+        [&self.client.host, &self.http.host]
+    }
+}
+
+impl From<Place> for Seat {
+    fn from(Place { shard, replica }: Place) -> Self {
+        Self { shard, replica }
     }
 }

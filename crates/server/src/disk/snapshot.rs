@@ -1,12 +1,12 @@
 //! Copying a peer's store, over a connection of its own so that the shard's messages do not queue behind it.
 
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use skein_protocol::{Index, NodeId};
 use skein_storage::{Error, Reader, Staged};
+use skein_trust::Channel;
 use tokio::task::spawn_blocking;
 
 use super::{Job, Store};
@@ -48,7 +48,7 @@ async fn stage(store: Store, from: NodeId) -> Result<Staged, Error> {
 }
 
 /// Sends this node's last checkpoint to a peer that asked for it.
-pub(crate) fn lend(node: Arc<Node>, reader: Reader, stream: TcpStream) {
+pub(crate) fn lend(node: Arc<Node>, reader: Reader, stream: Channel) {
     spawn_blocking(move || {
         let transfer = Transfer::new(node.clone(), stream).map_err(Error::Transfer);
         match transfer.and_then(|transfer| reader.export(transfer, BYTES_PER_S)) {
@@ -62,18 +62,18 @@ pub(crate) fn lend(node: Arc<Node>, reader: Reader, stream: TcpStream) {
 /// A blocking stream that fails when the peer falls silent or this node is cut off.
 struct Transfer {
     node: Arc<Node>,
-    stream: TcpStream,
+    stream: Channel,
 }
 
 impl Transfer {
-    fn new(node: Arc<Node>, stream: TcpStream) -> io::Result<Self> {
-        stream.set_nonblocking(false)?;
-        stream.set_read_timeout(Some(SILENCE))?;
-        stream.set_write_timeout(Some(SILENCE))?;
+    fn new(node: Arc<Node>, stream: Channel) -> io::Result<Self> {
+        stream.tcp.set_nonblocking(false)?;
+        stream.tcp.set_read_timeout(Some(SILENCE))?;
+        stream.tcp.set_write_timeout(Some(SILENCE))?;
         Ok(Self { node, stream })
     }
 
-    fn stream(&mut self) -> io::Result<&mut TcpStream> {
+    fn stream(&mut self) -> io::Result<&mut Channel> {
         if self.node.is_cut() { Err(io::ErrorKind::NetworkUnreachable.into()) } else { Ok(&mut self.stream) }
     }
 }

@@ -1,14 +1,15 @@
 //! Clients' connections: bytes to and from their [`Session`]s, and the requests and answers in them.
 
 use std::io;
-use std::net::TcpStream;
 use std::sync::Arc;
 
 use skein_commands::{Request, Session};
 use skein_data::{Answer, Transaction};
 use skein_protocol::{Refusal, Ticket};
+use skein_trust::Channel;
 use slab::Slab;
 
+use super::bouncer::{Bouncer, Conduct, Sighting};
 use crate::mailbox::Mail;
 use crate::net::Token;
 use crate::net::delay::DelayLine;
@@ -38,6 +39,7 @@ pub(super) struct Clients {
     delayed_output: DelayLine<(Address, Vec<u8>)>,
     /// Requests for the map. They share the survey that is under way.
     surveys: Vec<(Address, skein_commands::Ticket)>,
+    bouncer: Bouncer,
     buffer: Box<[u8]>,
     traffic: ClientTraffic,
 }
@@ -45,6 +47,7 @@ pub(super) struct Clients {
 struct Client {
     socket: Socket,
     session: Session,
+    conduct: Conduct,
     delayed_input_bytes: usize,
     input_ended: bool,
     /// Whether it stands in `to_poll`, and in `to_flush`.
@@ -59,6 +62,8 @@ pub(crate) struct ClientTraffic {
     pub connections: usize,
     pub answered: u64,
     pub refused: u64,
+    /// Connections that did not log in, stopped reading, or held too much.
+    pub dropped: u64,
 }
 
 impl Client {
@@ -79,6 +84,7 @@ impl Clients {
         Self {
             delayed_input: DelayLine::new(node.delay_us()),
             delayed_output: DelayLine::new(node.delay_us()),
+            bouncer: Bouncer::new(node.config.memory.as_u64()),
             node,
             registry,
             clients: Slab::new(),
@@ -95,7 +101,7 @@ impl Clients {
         ClientTraffic { connections: self.clients.len(), ..self.traffic }
     }
 
-    pub fn adopt(&mut self, stream: TcpStream) {
+    pub fn adopt(&mut self, stream: Channel) {
         let key = self.clients.vacant_key();
         self.traffic.connections_opened += 1;
         let serial = self.traffic.connections_opened;
@@ -103,11 +109,13 @@ impl Clients {
         if self.clients.len() >= MAX_CLIENTS {
             return drop(socket.write(b"-ERR max number of clients reached\r\n"));
         }
-        let session = Session::new(serial);
+        let session = if self.node.keys.is_some() { Session::locked(serial) } else { Session::new(serial) };
+        let conduct = self.bouncer.greet(session.awaits_login(), self.node.clock.monotonic_us());
         let (input_ended, polling, flushing) = (false, false, false);
         self.clients.insert(Client {
             socket,
             session,
+            conduct,
             delayed_input_bytes: 0,
             input_ended,
             polling,
@@ -169,6 +177,8 @@ impl Clients {
             }
             self.poll(key, &mut requests);
             self.flush_soon(key);
+            self.observe(key, now_us);
+            self.bounce(now_us);
         }
         requests
     }
@@ -234,6 +244,7 @@ impl Clients {
                 continue;
             }
             let written = self.write(key, now_us);
+            self.observe(key, now_us);
             let Client { socket, session, .. } = &self.clients[key];
             if written.is_err()
                 || (session.is_closing() && session.output().len() + socket.backlog_bytes() == 0)
@@ -243,8 +254,31 @@ impl Clients {
                 self.poll_soon(key);
             }
         }
-        let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us());
+        self.bounce(now_us);
+        let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us()).min(self.bouncer.due_us());
         if self.to_poll.is_empty() { due_us } else { now_us }
+    }
+
+    fn observe(&mut self, key: usize, now_us: u64) {
+        let Client { socket, session, conduct, .. } = &mut self.clients[key];
+        let sighting = Sighting {
+            held_bytes: session.buffered_bytes() + socket.backlog_bytes(),
+            sent_bytes: socket.sent_bytes,
+            has_backlog: socket.backlog_bytes() > 0,
+            awaits_login: session.awaits_login(),
+        };
+        self.bouncer.observe(conduct, &sighting, now_us);
+    }
+
+    fn bounce(&mut self, now_us: u64) {
+        if now_us >= self.bouncer.due_us() {
+            let all = self.clients.iter().map(|(key, client)| (key, client.conduct)).collect();
+            for (key, offence) in self.bouncer.round(all, now_us) {
+                offence.log();
+                self.clients.remove(key);
+                self.traffic.dropped += 1;
+            }
+        }
     }
 
     fn write(&mut self, key: usize, now_us: u64) -> io::Result<()> {

@@ -4,15 +4,16 @@
 //! done here: the system calls, the parsing, fetching its keys into memory, and refusing it if there is no room.
 
 mod admission;
+mod bouncer;
 mod clients;
 
 use std::io;
-use std::net::TcpStream;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use skein_data::Answer;
 use skein_protocol::{Refusal, Ticket};
+use skein_trust::Channel;
 
 pub(crate) use self::admission::Admission;
 pub(crate) use self::clients::ClientTraffic;
@@ -24,7 +25,7 @@ use crate::node::Node;
 
 /// News for the door.
 pub(crate) enum DoorMail {
-    Accepted(TcpStream),
+    Accepted(Channel),
     Replies(Vec<(Ticket, Result<Answer, Refusal>)>),
     /// The node's readings now show what the shards said about their leaders.
     Surveyed,

@@ -1,6 +1,7 @@
 //! Listening and dialling. The event loop gets only connections that are ready for use.
 //!
 //! The dialler says who it is, whom it wants and what for; the listener answers with an empty line, or with why not.
+//! In a locked cluster this happens inside TLS, and each must be who its certificate says.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -9,11 +10,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use skein_protocol::NodeId;
 use skein_storage::Reader;
+use skein_trust::{Channel, Port, Seat, Stream};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
+use super::lobby;
 use crate::ClusterId;
 use crate::disk::snapshot;
 use crate::door::DoorMail;
@@ -49,60 +52,65 @@ fn shape(node: &Node) -> (usize, usize) {
     (node.config.shards.len(), node.config.replicas())
 }
 
-/// Connects to a peer. [`ErrorKind::PermissionDenied`] means that it turned this node away.
-pub(crate) async fn dial(node: &Node, to: NodeId, purpose: Purpose) -> io::Result<std::net::TcpStream> {
+fn seat(node: NodeId) -> Seat {
+    Seat { shard: node.shard, replica: node.replica }
+}
+
+/// Connects to a peer. [`ErrorKind::PermissionDenied`] means that one of the two turned the other away.
+pub(crate) async fn dial(node: &Node, to: NodeId, purpose: Purpose) -> io::Result<Channel> {
     let hello = Hello { cluster: node.config.cluster, shape: shape(node), from: node.me, to, purpose };
     let hello = postcard::to_stdvec(&hello).expect("a hello can be encoded");
     let exchange = async {
-        let mut stream = TcpStream::connect(node.config_of(to).peer.to_connect()).await?;
-        stream.write_all(&[&MAGIC[..], &[hello.len() as u8], &hello].concat()).await?;
+        let tcp = TcpStream::connect(node.config_of(to).peer.to_connect()).await?;
+        let mut stream = match &node.keys {
+            Some(keys) => keys.dial(seat(to), tcp).await?,
+            None => Stream::Left(tcp),
+        };
+        send(&mut stream, &[&MAGIC[..], &line(&hello)].concat()).await?;
         match read_line(&mut stream).await?.as_slice() {
             [] => ready(stream),
             why => Err(io::Error::new(ErrorKind::PermissionDenied, String::from_utf8_lossy(why))),
         }
     };
-    timeout(PATIENCE, exchange).await?
+    timeout(PATIENCE, exchange).await?.map_err(|error| match error.kind() {
+        ErrorKind::InvalidData => io::Error::new(
+            ErrorKind::PermissionDenied,
+            format!("TLS failed: {error}; give both nodes --keys from the same `skein init`"),
+        ),
+        _ => error,
+    })
 }
 
 pub(crate) async fn accept_clients(node: Arc<Node>, listener: TcpListener) {
-    loop {
-        if let Ok(stream) = accept(&listener).await.into_std() {
-            let _ = SockRef::from(&stream)
-                .set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
-            node.door.post(DoorMail::Accepted(stream));
-        }
-    }
+    lobby::host(listener, |tcp| admit_client(node.clone(), tcp)).await;
+}
+
+async fn admit_client(node: Arc<Node>, tcp: TcpStream) -> io::Result<()> {
+    const NOT_TLS: &[u8] = b"-ERR this node is locked; connect with TLS and a user's credentials\r\n";
+    let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
+    let stream = lobby::secure(&node, Port::Users, tcp, NOT_TLS).await?;
+    node.door.post(DoorMail::Accepted(Channel::detach(stream)?));
+    Ok(())
 }
 
 pub(crate) async fn accept_peers(node: Arc<Node>, listener: TcpListener, reader: Reader) {
-    loop {
-        let (stream, node, reader) = (accept(&listener).await, node.clone(), reader.clone());
-        tokio::spawn(async move {
-            match timeout(PATIENCE, greet(&node, stream)).await {
-                Ok(Ok((hello, stream))) => match hello.purpose {
-                    Purpose::Messages => node.mailbox.post(Mail::PeerAccepted(hello.from, stream)),
-                    Purpose::Snapshot => snapshot::lend(node, reader, stream),
-                },
-                Ok(Err(error)) => tracing::debug!("a connection to the peer port came to nothing: {error}"),
-                Err(_) => {}
-            }
-        });
+    lobby::host(listener, |tcp| admit_peer(node.clone(), reader.clone(), tcp)).await;
+}
+
+async fn admit_peer(node: Arc<Node>, reader: Reader, tcp: TcpStream) {
+    match timeout(PATIENCE, greet(&node, tcp)).await {
+        Ok(Ok((hello, stream))) => match hello.purpose {
+            Purpose::Messages => node.mailbox.post(Mail::PeerAccepted(hello.from, stream)),
+            Purpose::Snapshot => snapshot::lend(node, reader, stream),
+        },
+        Ok(Err(error)) => tracing::debug!("a connection to the peer port came to nothing: {error}"),
+        Err(_) => {}
     }
 }
 
-async fn accept(listener: &TcpListener) -> TcpStream {
-    loop {
-        match listener.accept().await {
-            Ok((stream, _)) => return stream,
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}; raise the limit on open files");
-                sleep(Duration::from_millis(100)).await;
-            }
-        }
-    }
-}
-
-async fn greet(node: &Node, mut stream: TcpStream) -> io::Result<(Hello, std::net::TcpStream)> {
+async fn greet(node: &Node, tcp: TcpStream) -> io::Result<(Hello, Channel)> {
+    let not_tls = line(b"it is locked and this node is not; give every node --keys");
+    let mut stream = lobby::secure(node, Port::Peers, tcp, &not_tls).await?;
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
     let hello = postcard::from_bytes::<Hello>(&read_line(&mut stream).await?).ok().filter(|_| magic == MAGIC);
@@ -114,27 +122,40 @@ async fn greet(node: &Node, mut stream: TcpStream) -> io::Result<(Hello, std::ne
         Some(hello) if hello.shape != shape(node) || hello.to != node.me || !node.knows(hello.from) => {
             "its config lists other nodes; give every node the same cluster.toml"
         }
+        Some(hello) if node.keys.is_some() && !seat(hello.from).is_held_by(&stream) => {
+            "the certificate shown to it is another node's; make this node its own with `skein certify`"
+        }
         Some(hello) => {
-            stream.write_u8(0).await?;
+            send(&mut stream, &line(&[])).await?;
             return Ok((hello, ready(stream)?));
         }
     };
-    stream.write_all(&[&[why.len() as u8], why.as_bytes()].concat()).await?;
+    send(&mut stream, &line(why.as_bytes())).await?;
     Err(io::Error::new(ErrorKind::PermissionDenied, why))
 }
 
-/// Reads a length of one byte, and then that many bytes.
-async fn read_line(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
+async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+/// A length of one byte, and then that many bytes.
+fn line(bytes: &[u8]) -> Vec<u8> {
+    [&[bytes.len() as u8], bytes].concat()
+}
+
+async fn read_line(stream: &mut Stream) -> io::Result<Vec<u8>> {
     let mut line = vec![0; stream.read_u8().await?.into()];
     stream.read_exact(&mut line).await?;
     Ok(line)
 }
 
-fn ready(stream: TcpStream) -> io::Result<std::net::TcpStream> {
-    let socket = SockRef::from(&stream);
+fn ready(stream: Stream) -> io::Result<Channel> {
+    let channel = Channel::detach(stream)?;
+    let socket = SockRef::from(&channel.tcp);
     socket
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(SILENCE))?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(SILENCE))?;
-    stream.into_std()
+    Ok(channel)
 }

@@ -3,6 +3,7 @@
 pub(crate) mod delay;
 mod frame;
 pub(crate) mod handshake;
+pub(crate) mod lobby;
 mod peers;
 pub(crate) mod socket;
 

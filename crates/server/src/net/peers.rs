@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::TcpStream;
 use std::sync::Arc;
 
 use skein_data::Map;
 use skein_protocol::{Message, NodeId, Replica};
+use skein_trust::Channel;
 use slab::Slab;
 
 use super::Token;
@@ -104,11 +104,11 @@ impl Peers {
         }
     }
 
-    pub fn on_accepted(&mut self, peer: NodeId, stream: TcpStream) {
+    pub fn on_accepted(&mut self, peer: NodeId, stream: Channel) {
         self.adopt(peer, stream, false);
     }
 
-    pub fn on_dialled(&mut self, peer: NodeId, stream: Option<TcpStream>, now_us: u64) {
+    pub fn on_dialled(&mut self, peer: NodeId, stream: Option<Channel>, now_us: u64) {
         stream.into_iter().for_each(|stream| self.adopt(peer, stream, true));
         if let Some(Link::Dialling(waiting)) = self.links.get_mut(&peer) {
             self.unsent.extend(waiting.drain(..).map(|message| (peer, message)));
@@ -116,7 +116,7 @@ impl Peers {
         }
     }
 
-    fn adopt(&mut self, peer: NodeId, stream: TcpStream, dialled: bool) {
+    fn adopt(&mut self, peer: NodeId, stream: Channel, dialled: bool) {
         let key = self.connections.vacant_key();
         self.traffic.connections_opened += 1;
         let socket =

@@ -1,9 +1,10 @@
-//! A non-blocking TCP stream that knows what the poller has said of it.
+//! A non-blocking TCP stream, encrypted or not, that knows what the poller has said of it.
 
 use std::io::{self, ErrorKind, Read, Write};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use mio::Interest;
+use skein_trust::{Channel, Cipher};
 
 use super::Token;
 
@@ -12,6 +13,7 @@ pub(crate) const READ_BYTES: usize = 256 << 10;
 
 pub(crate) struct Socket {
     stream: mio::net::TcpStream,
+    cipher: Option<Cipher>,
     /// Tells this socket from a later one that has the same key.
     pub serial: u64,
     pub readable: bool,
@@ -19,21 +21,33 @@ pub(crate) struct Socket {
     hung_up: bool,
     /// What the kernel would not take yet.
     unsent: BytesMut,
+    /// What the kernel has taken so far.
+    pub sent_bytes: u64,
     /// Bytes for this socket that the injected delay still holds.
     pub delayed_bytes: usize,
 }
 
 impl Socket {
     pub fn new(
-        stream: std::net::TcpStream,
+        Channel { tcp, cipher }: Channel,
         registry: &mio::Registry,
         token: Token,
         serial: u64,
     ) -> io::Result<Self> {
-        let mut stream = mio::net::TcpStream::from_std(stream);
+        let mut stream = mio::net::TcpStream::from_std(tcp);
         stream.set_nodelay(true)?;
         registry.register(&mut stream, token.into(), Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Self { stream, serial, readable: true, hung_up: false, unsent: BytesMut::new(), delayed_bytes: 0 })
+        let unsent = BytesMut::new();
+        Ok(Self {
+            stream,
+            cipher,
+            serial,
+            readable: true,
+            hung_up: false,
+            unsent,
+            sent_bytes: 0,
+            delayed_bytes: 0,
+        })
     }
 
     pub fn on_ready(&mut self, event: &mio::event::Event) {
@@ -43,30 +57,43 @@ impl Socket {
 
     /// Reads once. `None` is the end of the stream.
     pub fn read<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
-        let count = match self.stream.read(buffer) {
-            Ok(0) => return Ok(None),
-            Ok(count) => count,
+        let start = if self.cipher.is_some() { Cipher::HEADROOM_BYTES } else { 0 };
+        let (end, mut ended) = match self.stream.read(&mut buffer[start..]) {
+            Ok(count) => (start + count, count == 0),
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(Some(&[])),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => (start, false),
             Err(error) => return Err(error),
         };
         // A short read has emptied the socket, which saves the call that would only say so.
-        self.readable = count == buffer.len() || (self.hung_up && count > 0);
-        Ok(Some(&buffer[..count]))
+        let more = end == buffer.len() || (self.hung_up && end > start);
+        let mut count = end;
+        if let Some(cipher) = &mut self.cipher {
+            let closed;
+            (count, closed) = cipher.open(&mut buffer[..end])?;
+            ended |= closed;
+        }
+        self.readable = more || ended;
+        Ok((count > 0 || !ended).then_some(&buffer[..count]))
     }
 
     /// Writes what is left from before and then `bytes`, and keeps whatever the kernel does not take.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if self.unsent.is_empty() {
-            let count = write_some(&mut self.stream, bytes)?;
-            self.unsent.extend_from_slice(&bytes[count..]);
-        } else {
-            self.unsent.extend_from_slice(bytes);
-            let count = write_some(&mut self.stream, &self.unsent)?;
-            self.unsent.advance(count);
-            if self.unsent.is_empty() {
-                self.unsent = BytesMut::new();
+        match &mut self.cipher {
+            None if self.unsent.is_empty() => {
+                let count = write_some(&mut self.stream, bytes)?;
+                self.sent_bytes += count as u64;
+                self.unsent.extend_from_slice(&bytes[count..]);
+                return Ok(());
             }
+            None => self.unsent.extend_from_slice(bytes),
+            Some(_) if bytes.is_empty() => {}
+            Some(cipher) => cipher.seal(bytes, &mut (&mut self.unsent).writer())?,
+        }
+        let count = write_some(&mut self.stream, &self.unsent)?;
+        self.sent_bytes += count as u64;
+        self.unsent.advance(count);
+        if self.unsent.is_empty() {
+            self.unsent = BytesMut::new();
         }
         Ok(())
     }
@@ -74,6 +101,15 @@ impl Socket {
     /// The bytes on their way out that the kernel does not have yet.
     pub fn backlog_bytes(&self) -> usize {
         self.unsent.len() + self.delayed_bytes
+    }
+}
+
+impl Drop for Socket {
+    /// Without this courtesy, TLS libraries take a close for an attack. It is no harm if it fails.
+    fn drop(&mut self) {
+        if let Some(cipher) = self.cipher.as_mut().filter(|_| self.unsent.is_empty()) {
+            let _ = cipher.close(&mut self.stream);
+        }
     }
 }
 

@@ -1,0 +1,185 @@
+//! Which clients to drop for the sake of the others.
+//!
+//! A session bounds what one connection holds. This bounds what they hold together, and for how long. Dropping a
+//! connection is always safe: to its client it is a network fault, which tokens are there to settle.
+
+use std::cmp::Reverse;
+
+use crate::net::lobby::{LOGIN_PATIENCE, MAX_STRANGERS};
+
+const LOGIN_US: u64 = LOGIN_PATIENCE.as_micros() as u64;
+
+/// How long a client may leave its replies untouched once the kernel's buffers are full.
+const STALL_US: u64 = 60_000_000;
+
+const ROUND_US: u64 = 1_000_000;
+
+/// More than one connection can hold, so that a client which is alone is bound only by its session's limits.
+const LEAST_BUDGET_BYTES: usize = 256 << 20;
+
+/// How one connection has behaved.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Conduct {
+    held_bytes: usize,
+    /// When it came, if it has never logged in.
+    stranger_since_us: Option<u64>,
+    /// When it last had no replies waiting or took some, and how many bytes it had taken by then.
+    moved_us: Option<u64>,
+    sent_bytes: u64,
+}
+
+/// How a connection is now.
+pub(super) struct Sighting {
+    pub held_bytes: usize,
+    pub sent_bytes: u64,
+    pub has_backlog: bool,
+    pub awaits_login: bool,
+}
+
+/// Why a connection is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Offence {
+    NoLogin,
+    Stalled,
+    Hoarding,
+}
+
+pub(super) struct Bouncer {
+    budget_bytes: usize,
+    /// These two may still count connections that have closed. Each round counts afresh.
+    held_bytes: usize,
+    strangers: usize,
+    round_us: u64,
+}
+
+impl Bouncer {
+    /// Clients may hold a quarter as much as the node's caches.
+    pub fn new(memory_bytes: u64) -> Self {
+        let budget_bytes = LEAST_BUDGET_BYTES.max(memory_bytes as usize / 4);
+        Self { budget_bytes, held_bytes: 0, strangers: 0, round_us: 0 }
+    }
+
+    pub fn greet(&mut self, awaits_login: bool, now_us: u64) -> Conduct {
+        self.strangers += usize::from(awaits_login);
+        Conduct {
+            held_bytes: 0,
+            stranger_since_us: awaits_login.then_some(now_us),
+            moved_us: None,
+            sent_bytes: 0,
+        }
+    }
+
+    /// Must follow whatever may have changed a connection.
+    pub fn observe(&mut self, conduct: &mut Conduct, now: &Sighting, now_us: u64) {
+        self.held_bytes = self.held_bytes + now.held_bytes - conduct.held_bytes;
+        if !now.awaits_login && conduct.stranger_since_us.take().is_some() {
+            self.strangers -= 1;
+        }
+        let stalled_us = conduct.moved_us.filter(|_| conduct.sent_bytes == now.sent_bytes);
+        conduct.moved_us = now.has_backlog.then(|| stalled_us.unwrap_or(now_us));
+        (conduct.held_bytes, conduct.sent_bytes) = (now.held_bytes, now.sent_bytes);
+    }
+
+    /// When to make the next round.
+    pub fn due_us(&self) -> u64 {
+        if self.held_bytes > self.budget_bytes || self.strangers > MAX_STRANGERS { 0 } else { self.round_us }
+    }
+
+    /// Looks at every connection, and returns those that must now be dropped.
+    pub fn round(&mut self, mut all: Vec<(usize, Conduct)>, now_us: u64) -> Vec<(usize, Offence)> {
+        self.round_us = now_us + ROUND_US;
+        let mut dropped = Vec::new();
+        let mut drop_if = |all: &mut Vec<(usize, Conduct)>,
+                           offence,
+                           guilty: &mut dyn FnMut(&Conduct) -> bool| {
+            dropped.extend(all.extract_if(.., |(_, conduct)| guilty(conduct)).map(|(key, _)| (key, offence)));
+        };
+        let is_past =
+            |since_us: Option<u64>, span_us| since_us.is_some_and(|since_us| now_us >= since_us + span_us);
+        drop_if(&mut all, Offence::Stalled, &mut |conduct| is_past(conduct.moved_us, STALL_US));
+
+        // A crowd is thinned by a quarter, so that not every newcomer brings on another round.
+        let room = if self.strangers > MAX_STRANGERS { MAX_STRANGERS * 3 / 4 } else { MAX_STRANGERS };
+        self.strangers = 0;
+        all.sort_unstable_by_key(|(_, conduct)| Reverse(conduct.stranger_since_us));
+        drop_if(&mut all, Offence::NoLogin, &mut |&Conduct { stranger_since_us: since_us, .. }| {
+            let goes = since_us.is_some() && (self.strangers == room || is_past(since_us, LOGIN_US));
+            self.strangers += usize::from(since_us.is_some() && !goes);
+            goes
+        });
+
+        self.held_bytes = 0;
+        all.sort_unstable_by_key(|(_, conduct)| conduct.held_bytes);
+        drop_if(&mut all, Offence::Hoarding, &mut |conduct| {
+            let fits = self.held_bytes + conduct.held_bytes <= self.budget_bytes;
+            self.held_bytes += if fits { conduct.held_bytes } else { 0 };
+            !fits
+        });
+        dropped
+    }
+}
+
+impl Offence {
+    pub fn log(self) {
+        match self {
+            // Any stranger could fill the log with these.
+            Self::NoLogin => tracing::debug!("dropped a connection that did not log in"),
+            Self::Stalled => tracing::warn!("dropped a client that has stopped reading its replies"),
+            Self::Hoarding => tracing::warn!(
+                "dropped the client that held the most, as all together hold too much; have clients send less at \
+                 once, or raise `memory`"
+            ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const IDLE: Sighting = Sighting { held_bytes: 0, sent_bytes: 0, has_backlog: false, awaits_login: false };
+
+    fn round(bouncer: &mut Bouncer, all: &[Conduct], now_us: u64) -> Vec<(usize, Offence)> {
+        bouncer.round(all.iter().copied().enumerate().collect(), now_us)
+    }
+
+    #[test]
+    fn a_client_may_be_idle_or_slow_but_not_stop_reading() {
+        let mut bouncer = Bouncer::new(0);
+        let mut all = [(); 3].map(|()| bouncer.greet(false, 0));
+        for now_us in [0, STALL_US - 1] {
+            let [idle, slow, stalled] = &mut all;
+            bouncer.observe(idle, &IDLE, now_us);
+            bouncer.observe(slow, &Sighting { has_backlog: true, sent_bytes: now_us, ..IDLE }, now_us);
+            bouncer.observe(stalled, &Sighting { has_backlog: true, ..IDLE }, now_us);
+            assert_eq!(round(&mut bouncer, &all, now_us), []);
+        }
+        assert_eq!(round(&mut bouncer, &all, STALL_US), [(2, Offence::Stalled)]);
+    }
+
+    #[test]
+    fn the_oldest_strangers_make_room_and_the_rest_go_in_time() {
+        let mut bouncer = Bouncer::new(0);
+        let mut all: Vec<_> =
+            (0..MAX_STRANGERS as u64 + 2).map(|now_us| bouncer.greet(true, now_us)).collect();
+        bouncer.observe(&mut all[0], &IDLE, 0);
+        let dropped = round(&mut bouncer, &all, 2000);
+        assert!(dropped.iter().map(|(key, _)| *key).rev().eq(1..MAX_STRANGERS / 4 + 2));
+        assert_eq!(bouncer.due_us(), 2000 + ROUND_US);
+        assert_eq!(round(&mut bouncer, &all, 2000 + LOGIN_US).len(), all.len() - 1);
+    }
+
+    #[test]
+    fn those_who_hold_the_most_go_until_the_rest_fit() {
+        let mut bouncer = Bouncer::new(0);
+        round(&mut bouncer, &[], 0);
+        let all = [100, 1, 120, 110].map(|mib| {
+            assert_eq!(bouncer.due_us(), ROUND_US);
+            let mut conduct = bouncer.greet(false, 0);
+            bouncer.observe(&mut conduct, &Sighting { held_bytes: mib << 20, ..IDLE }, 0);
+            conduct
+        });
+        assert_eq!(bouncer.due_us(), 0);
+        assert_eq!(round(&mut bouncer, &all, 1), [(2, Offence::Hoarding)]);
+    }
+}
