@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::budget::Budget;
 use crate::route::{Request, Route};
-use crate::{Command, Error, Map, Outcome, Reply, Token, Transaction};
+use crate::{Command, Credentials, Error, Map, Outcome, Reply, Token, Transaction};
 
 /// How long a client keeps trying a request that is being refused: several failovers' worth, yet short
 /// enough that work for a dead shard is turned away within a second.
@@ -50,6 +50,14 @@ impl Client {
     /// Learns the map from the first of `seeds` (client ports, as `host:port`) that answers.
     pub async fn connect(seeds: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
         Map::fetch(seeds).await.map(Self::new)
+    }
+
+    /// As [`connect`](Self::connect), to a locked cluster.
+    pub async fn connect_as(
+        seeds: impl IntoIterator<Item = impl AsRef<str>>,
+        credentials: &Credentials,
+    ) -> Result<Self, Error> {
+        Map::fetch_as(seeds, Some(credentials)).await.map(Self::new)
     }
 
     /// A client with connections of its own, opened on the runtime that first needs them.
@@ -165,7 +173,8 @@ impl Client {
     /// Sends a request by way of `shards[0]` until it is answered, or may truthfully be called refused.
     async fn request(&self, encoded: Vec<u8>, writes: bool, shards: SmallVec<[ShardId; 8]>) -> Reply {
         let encoded = Bytes::from(encoded);
-        let spawn = || Route::spawn(self.map().replicas(shards[0]).clone());
+        let spawn =
+            || Route::spawn(self.map().replicas(shards[0]).clone(), self.map().credentials().cloned());
         let route = self.shard(shards[0]).route.get_or_init(spawn);
         let budgets = || shards.iter().map(|&shard| &self.shard(shard).budget);
         let deadline = Instant::now() + self.patience;

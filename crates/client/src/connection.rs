@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::BytesMut;
+use skein_trust::{Credentials, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -18,17 +19,34 @@ const READ_BYTES: usize = 4 << 10;
 #[derive(Debug)]
 pub struct Connection {
     address: String,
-    stream: TcpStream,
+    stream: Stream,
     input: BytesMut,
 }
 
 impl Connection {
     /// Connects to the node whose client port is `address`.
     pub async fn open(address: &str) -> Result<Self, Error> {
-        let failed = |source| Error::Connection { address: address.to_owned(), source };
-        let stream = TcpStream::connect(address).await.map_err(failed)?;
-        stream.set_nodelay(true).map_err(failed)?;
-        Ok(Self { address: address.to_owned(), stream, input: BytesMut::new() })
+        Self::open_as(address, None).await
+    }
+
+    /// Connects, and with `credentials` does so over TLS and logs in.
+    pub async fn open_as(address: &str, credentials: Option<&Credentials>) -> Result<Self, Error> {
+        let connect = async {
+            let tcp = TcpStream::connect(address).await?;
+            tcp.set_nodelay(true)?;
+            let Some(credentials) = credentials else { return Ok(Stream::Left(tcp)) };
+            let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+            credentials.secure(host.trim_matches(['[', ']']), tcp).await
+        };
+        let stream =
+            connect.await.map_err(|source| Error::Connection { address: address.to_owned(), source })?;
+        let mut connection = Self { address: address.to_owned(), stream, input: BytesMut::new() };
+        if let Some(credentials) = credentials {
+            connection
+                .call(&[Command::new("AUTH").arg(credentials.user()).arg(credentials.password())])
+                .await?;
+        }
+        Ok(connection)
     }
 
     /// The node at the other end.
@@ -58,13 +76,14 @@ impl Connection {
         Outcome::of(replies.pop().expect("a block has at least three replies"))
     }
 
-    pub(crate) fn into_stream(self) -> TcpStream {
+    pub(crate) fn into_stream(self) -> Stream {
         self.stream
     }
 
     async fn exchange(&mut self, output: &[u8], count: usize) -> Result<Vec<Reply>, Error> {
         let exchange = async {
             self.stream.write_all(output).await?;
+            self.stream.flush().await?;
             let mut replies = Vec::with_capacity(count);
             while replies.len() < count {
                 if let Some(reply) = Reply::take(&mut self.input)? {

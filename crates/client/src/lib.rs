@@ -32,6 +32,8 @@
 //! # Ok(()) }
 //! ```
 //!
+//! For a locked cluster, use [`Client::connect_as`] with a user's [`Credentials`].
+//!
 //! # How a request travels
 //!
 //! [`Client`] encodes it, and hands it to the *route* of its first key's shard. A route is a task that owns
@@ -62,4 +64,5 @@ pub use connection::Connection;
 pub use error::Error;
 pub use map::Map;
 pub use reply::Reply;
+pub use skein_trust::Credentials;
 pub use transaction::{Outcome, Token, Transaction};

@@ -4,12 +4,16 @@
 //! ready. The only request without an id is an occasional `INFO`, which shows that the node is alive and
 //! whether it still leads: a deposed leader goes on serving, one hop slower, and would not be noticed.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use skein_trust::Stream;
+use tokio::io::AsyncWrite;
+use tokio_util::io::{poll_read_buf, poll_write_buf};
 
 use crate::Reply;
 use crate::command::put_command;
@@ -28,7 +32,7 @@ pub(crate) struct Link {
     pub replica: usize,
     /// What it last said of itself.
     pub standing: Standing,
-    stream: TcpStream,
+    stream: Stream,
     input: BytesMut,
     output: BytesMut,
     checked_at: Instant,
@@ -60,18 +64,29 @@ impl Link {
         self.output.extend_from_slice(request);
     }
 
-    /// Writes or reads something, whichever is possible first. Safe to cancel.
+    /// Writes and reads what is possible, and waits if nothing is. Safe to cancel.
     pub async fn transfer(&mut self) -> io::Result<()> {
         self.input.reserve(READ_BYTES);
-        let (mut reader, mut writer) = self.stream.split();
-        let bytes = tokio::select! {
-            written = writer.write_buf(&mut self.output), if !self.output.is_empty() => written?,
-            read = reader.read_buf(&mut self.input) => {
-                self.heard_at = Instant::now();
-                read?
-            }
-        };
-        if bytes == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+        poll_fn(|context| {
+            let (written, read) = (self.poll_write(context)?, self.poll_read(context)?);
+            if written.is_ready() || read.is_ready() { Poll::Ready(Ok(())) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        if self.output.is_empty() {
+            // TLS may still hold what the socket would not take before.
+            ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+            return Poll::Pending;
+        }
+        poll_write_buf(Pin::new(&mut self.stream), context, &mut self.output).map(moved)
+    }
+
+    fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let read = ready!(poll_read_buf(Pin::new(&mut self.stream), context, &mut self.input));
+        self.heard_at = Instant::now();
+        Poll::Ready(moved(read))
     }
 
     /// The next reply that has arrived, with its request's id.
@@ -105,4 +120,8 @@ impl Link {
         }
         true
     }
+}
+
+fn moved(bytes: io::Result<usize>) -> io::Result<()> {
+    if bytes? == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use skein_data::{SLOTS, ShardId, slot_of};
 
-use crate::{Command, Connection, Error, Reply};
+use crate::{Command, Connection, Credentials, Error, Reply};
 
 /// How long one seed gets to give the map before the next is tried.
 const SEED_TIMEOUT: Duration = Duration::from_secs(2);
@@ -16,18 +16,27 @@ const SEED_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Map {
     owners: Arc<[ShardId]>,
     shards: Arc<[Arc<[String]>]>,
+    credentials: Option<Credentials>,
 }
 
 impl Map {
     /// Asks each of `seeds` (client ports, as `host:port`) in turn until one gives the map.
     pub async fn fetch(seeds: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
+        Self::fetch_as(seeds, None).await
+    }
+
+    /// As [`fetch`](Self::fetch). Clients that are made from this map log in with the same `credentials`.
+    pub async fn fetch_as(
+        seeds: impl IntoIterator<Item = impl AsRef<str>>,
+        credentials: Option<&Credentials>,
+    ) -> Result<Self, Error> {
         let unreached = |address: &str, kind: io::ErrorKind| Error::Connection {
             address: address.to_owned(),
             source: kind.into(),
         };
         let mut failure = unreached("an empty list of nodes", io::ErrorKind::InvalidInput);
         for seed in seeds {
-            match tokio::time::timeout(SEED_TIMEOUT, Self::ask(seed.as_ref())).await {
+            match tokio::time::timeout(SEED_TIMEOUT, Self::ask(seed.as_ref(), credentials)).await {
                 Ok(Ok(map)) => return Ok(map),
                 Ok(Err(error)) => failure = error,
                 Err(_) => failure = unreached(seed.as_ref(), io::ErrorKind::TimedOut),
@@ -46,6 +55,11 @@ impl Map {
         self.owner(slot_of(key))
     }
 
+    /// What it takes to log in to the nodes, if they are locked.
+    pub fn credentials(&self) -> Option<&Credentials> {
+        self.credentials.as_ref()
+    }
+
     pub(crate) fn owner(&self, slot: u16) -> ShardId {
         self.owners[usize::from(slot)]
     }
@@ -55,13 +69,14 @@ impl Map {
         &self.shards[usize::from(shard)]
     }
 
-    async fn ask(seed: &str) -> Result<Self, Error> {
-        let reply = Connection::open(seed).await?.call(&[Command::new("CLUSTER").arg("SLOTS")]).await?;
-        Self::parse(&reply).ok_or(Error::Unexpected(reply))
+    async fn ask(seed: &str, credentials: Option<&Credentials>) -> Result<Self, Error> {
+        let mut connection = Connection::open_as(seed, credentials).await?;
+        let reply = connection.call(&[Command::new("CLUSTER").arg("SLOTS")]).await?;
+        Self::parse(&reply, credentials.cloned()).ok_or(Error::Unexpected(reply))
     }
 
     /// Reads `CLUSTER SLOTS`, which must have one range for each shard and leave no slot out.
-    fn parse(reply: &Reply) -> Option<Self> {
+    fn parse(reply: &Reply, credentials: Option<Credentials>) -> Option<Self> {
         let Reply::Array(ranges) = reply else { return None };
         let mut ranges = ranges.iter().map(parse_range).collect::<Option<Vec<_>>>()?;
         ranges.sort();
@@ -73,7 +88,7 @@ impl Map {
             owners.resize(usize::from(*last) + 1, shard as ShardId);
         }
         let shards = ranges.into_iter().map(|(_, _, replicas)| replicas).collect();
-        (owners.len() == usize::from(SLOTS)).then(|| Self { owners: owners.into(), shards })
+        (owners.len() == usize::from(SLOTS)).then(|| Self { owners: owners.into(), shards, credentials })
     }
 }
 

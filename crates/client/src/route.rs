@@ -18,9 +18,9 @@ use foldhash::HashMap;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::MissedTickBehavior;
 
-use crate::Reply;
 use crate::link::Link;
 use crate::search::{Found, Goal, search};
+use crate::{Credentials, Reply};
 
 /// The most requests that a route holds. Beyond it they are refused.
 const MOST_REQUESTS: usize = 1 << 15;
@@ -73,11 +73,12 @@ pub(crate) struct Route {
 }
 
 impl Route {
-    pub fn spawn(replicas: Arc<[String]>) -> Self {
+    pub fn spawn(replicas: Arc<[String]>, credentials: Option<Credentials>) -> Self {
         let (inbox, arrivals) = mpsc::channel(MOST_REQUESTS);
         let linked = Arc::new(AtomicUsize::new(0));
         let carrier = Carrier {
             replicas,
+            credentials,
             linked: linked.clone(),
             link: None,
             ballot: None,
@@ -114,6 +115,7 @@ type Search = Pin<Box<dyn Future<Output = Found> + Send>>;
 
 struct Carrier {
     replicas: Arc<[String]>,
+    credentials: Option<Credentials>,
     linked: Arc<AtomicUsize>,
     link: Option<Link>,
     /// The ballot of the last leader that was linked; `None` before the first link.
@@ -246,7 +248,8 @@ impl Carrier {
             (None, Some(ballot)) => Goal::Replacement { ballot },
             (None, None) => Goal::First,
         };
-        self.search.get_or_insert_with(|| Box::pin(search(self.replicas.clone(), goal)));
+        self.search
+            .get_or_insert_with(|| Box::pin(search(self.replicas.clone(), self.credentials.clone(), goal)));
     }
 
     fn unlink(&mut self) {

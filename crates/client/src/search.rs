@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::{Command, Connection, Reply};
+use crate::{Command, Connection, Credentials, Reply};
 
 /// How long the leader that the map named is asked alone, to spare the followers a connection.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -75,9 +75,10 @@ pub(crate) struct Found {
 }
 
 /// Asks until `goal` is met. Dropping the future ends the search and closes its connections.
-pub(crate) async fn search(replicas: Arc<[String]>, goal: Goal) -> Found {
+pub(crate) async fn search(replicas: Arc<[String]>, credentials: Option<Credentials>, goal: Goal) -> Found {
     if matches!(goal, Goal::First)
-        && let Ok(Some((connection, standing))) = timeout(HEAD_START, ask(&replicas[0], None)).await
+        && let Ok(Some((connection, standing))) =
+            timeout(HEAD_START, ask(&replicas[0], credentials.as_ref(), None)).await
         && standing.leads
     {
         return Found { replica: 0, standing, connection };
@@ -85,7 +86,7 @@ pub(crate) async fn search(replicas: Arc<[String]>, goal: Goal) -> Found {
     let mut probes = JoinSet::new();
     for (replica, address) in replicas.iter().enumerate() {
         if !matches!(goal, Goal::Successor { replica: linked, .. } if linked == replica) {
-            probes.spawn(probe(replica, address.clone(), goal));
+            probes.spawn(probe(replica, address.clone(), credentials.clone(), goal));
         }
     }
     match probes.join_next().await {
@@ -95,11 +96,13 @@ pub(crate) async fn search(replicas: Arc<[String]>, goal: Goal) -> Found {
     }
 }
 
-async fn probe(replica: usize, address: String, goal: Goal) -> Found {
+async fn probe(replica: usize, address: String, credentials: Option<Credentials>, goal: Goal) -> Found {
     let began = Instant::now();
     let mut kept = None;
     loop {
-        if let Ok(Some((connection, standing))) = timeout(ASK_TIMEOUT, ask(&address, kept.take())).await {
+        if let Ok(Some((connection, standing))) =
+            timeout(ASK_TIMEOUT, ask(&address, credentials.as_ref(), kept.take())).await
+        {
             if goal.is_met_by(standing, began.elapsed()) {
                 return Found { replica, standing, connection };
             }
@@ -110,10 +113,14 @@ async fn probe(replica: usize, address: String, goal: Goal) -> Found {
     }
 }
 
-async fn ask(address: &str, kept: Option<Connection>) -> Option<(Connection, Standing)> {
+async fn ask(
+    address: &str,
+    credentials: Option<&Credentials>,
+    kept: Option<Connection>,
+) -> Option<(Connection, Standing)> {
     let mut connection = match kept {
         Some(connection) => connection,
-        None => Connection::open(address).await.ok()?,
+        None => Connection::open_as(address, credentials).await.ok()?,
     };
     let standing = Standing::of(&connection.call(&[Command::new("INFO")]).await.ok()?)?;
     Some((connection, standing))
