@@ -65,7 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.target.find(Duration::from_secs(10))?;
     let target = match &cluster {
         Cluster::Local(cluster) => skein_kestrel::Target::Local(cluster),
-        Cluster::Remote(config) => skein_kestrel::Target::Remote(config),
+        Cluster::Remote(config, credentials) => skein_kestrel::Target::Remote(config, credentials.as_ref()),
     };
     match skein_kestrel::bench(target, &plan, team.as_ref(), &show)? {
         Some(report) => publish(&report, args.json.as_deref(), args.report.as_deref()),

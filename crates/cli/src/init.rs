@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     delay: Option<Duration>,
     /// Make no certificates or users. Whoever can reach a node can then do anything
-    #[arg(long, required = true)]
+    #[arg(long)]
     insecure: bool,
 }
 
@@ -49,12 +49,25 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     config.memory = args.memory.unwrap_or(config.memory);
     config.keep_tokens = args.keep_tokens.unwrap_or(config.keep_tokens);
     config.delay = args.delay.unwrap_or(config.delay);
-    deployment.write(&args.out)?;
+    deployment.write(&args.out, !args.insecure)?;
 
     let (out, first) = (args.out.display(), &deployment.config.shards[0].nodes[0].client);
     println!("Wrote {out}: {shards} × {replicas} (shards × replicas) on {machines} hosts.");
-    println!("Copy {out}/cluster.toml to every host. For each `HOST NODE` in {out}/nodes.txt, run on HOST:");
-    println!("  skein node --config cluster.toml --id NODE --data DIR --insecure");
-    println!("Then look:\n  skein status --connect {first}");
+    println!("For each line `HOST NODE` in {out}/nodes.txt, put on HOST:");
+    println!("  in /usr/local/bin       skein");
+    println!("  in /etc/systemd/system  {out}/skein@.service");
+    println!("  in /etc/skein           {out}/cluster.toml");
+    let (lock, login) = if args.insecure {
+        ("--insecure", String::new())
+    } else {
+        println!("  in /etc/skein/keys      {out}/keys/{{ca.pem,users.toml,node-NODE.pem}}");
+        ("--keys /etc/skein/keys", format!(" --credentials {out}/credentials/admin.toml"))
+    };
+    println!("and there run `systemctl enable --now skein@NODE`, or without systemd:");
+    println!("  skein node --config /etc/skein/cluster.toml --id NODE --data DIR {lock}");
+    println!("Then look:\n  skein status --connect {first}{login}");
+    if !args.insecure {
+        println!("Keep {out} safe, and off the servers: whoever has it can do anything to the cluster.");
+    }
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod bench;
+mod certify;
 mod check;
 mod demo;
 mod down;
@@ -13,6 +14,7 @@ mod sim;
 mod status;
 mod target;
 mod up;
+mod user;
 mod vouch;
 
 use std::process::ExitCode;
@@ -36,6 +38,10 @@ enum Command {
     Fault(fault::Args),
     /// Write the files for a real deployment, from a list of hosts
     Init(init::Args),
+    /// Add a user to a deployment, give one a new password, or remove one
+    User(user::Args),
+    /// Make a new key and certificate for one node of a deployment
+    Certify(certify::Args),
     /// Run one server of a real deployment
     Node(node::Args),
     /// Let a recovering replica go on without peers that are gone for good (can lose data)
@@ -60,6 +66,8 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Fault(args) => fault::run(args),
         Command::Init(args) => init::run(args),
+        Command::User(args) => user::run(args),
+        Command::Certify(args) => certify::run(args),
         Command::Node(args) => node::run(args),
         Command::Vouch(args) => vouch::run(args),
         Command::Check(args) => check::run(args),

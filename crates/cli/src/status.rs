@@ -27,9 +27,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let started = Instant::now();
     let status = match args.target.find(ClusterStatus::PATIENCE)? {
         Cluster::Local(cluster) => cluster.status()?,
-        Cluster::Remote(config) => {
-            ClusterStatus::fetch(&config, REMOTE_PATIENCE.saturating_sub(started.elapsed()))?
-        }
+        Cluster::Remote(config, credentials) => ClusterStatus::fetch_as(
+            &config,
+            credentials.as_ref(),
+            REMOTE_PATIENCE.saturating_sub(started.elapsed()),
+        )?,
     };
     let text = match args.json {
         true => serde_json::to_string_pretty(&status)?,

@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use skein_cluster::{Address, Config, LocalCluster, discover};
+use skein_cluster::{Address, Config, Credentials, LocalCluster, discover};
 
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[command(group(clap::ArgGroup::new("cluster").required(true).args(["dir", "connect"])))]
 pub struct Target {
     /// The folder of a cluster on this machine
     #[arg(long)]
@@ -14,12 +14,15 @@ pub struct Target {
     /// The client address of any node
     #[arg(long, value_name = "HOST:PORT")]
     connect: Option<Address>,
+    /// With --connect to a locked cluster: a user's file from `skein init`, such as credentials/admin.toml
+    #[arg(long, value_name = "FILE", env = "SKEIN_CREDENTIALS")]
+    credentials: Option<PathBuf>,
 }
 
 /// A cluster that has been found.
 pub enum Cluster {
     Local(LocalCluster),
-    Remote(Config),
+    Remote(Config, Option<Credentials>),
 }
 
 impl Target {
@@ -27,7 +30,10 @@ impl Target {
     pub fn find(&self, patience: Duration) -> anyhow::Result<Cluster> {
         Ok(match (&self.dir, &self.connect) {
             (Some(dir), _) => Cluster::Local(LocalCluster::open(dir)?),
-            (None, Some(address)) => Cluster::Remote(discover(address, patience)?),
+            (None, Some(address)) => {
+                let credentials = self.credentials.as_ref().map(Credentials::load).transpose()?;
+                Cluster::Remote(discover(address, credentials.as_ref(), patience)?, credentials)
+            }
             (None, None) => anyhow::bail!("give --dir or --connect"),
         })
     }
@@ -37,7 +43,14 @@ impl Cluster {
     pub fn config(&self) -> &Config {
         match self {
             Self::Local(cluster) => cluster.config(),
-            Self::Remote(config) => config,
+            Self::Remote(config, _) => config,
+        }
+    }
+
+    pub fn credentials(&self) -> Option<&Credentials> {
+        match self {
+            Self::Local(cluster) => cluster.credentials(),
+            Self::Remote(_, credentials) => credentials.as_ref(),
         }
     }
 }

@@ -36,6 +36,9 @@ pub struct Args {
     /// Each node's budget for caches [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
+    /// Require TLS and passwords, as a real deployment does. The keys and credentials are put in the folder
+    #[arg(long)]
+    locked: bool,
     /// Return once every shard serves, and leave the cluster running
     #[arg(long)]
     detach: bool,
@@ -47,10 +50,10 @@ pub fn delivery_parser() -> impl TypedValueParser<Value = Delivery> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { dir, shards, replicas, port, delay, keep_tokens, delivery, memory, detach } = args;
+    let Args { dir, shards, replicas, port, delay, keep_tokens, delivery, memory, locked, detach } = args;
     let interrupt = Interrupt::catch()?;
     let started = Instant::now();
-    let spec = Spec { shards, replicas, port, delay, keep_tokens, delivery, memory };
+    let spec = Spec { shards, replicas, port, delay, keep_tokens, delivery, memory, locked };
     let cluster = LocalCluster::create(&dir, &spec)?;
     // Nodes that were running before this command are not its to take down if it fails.
     let mut guard = if cluster.is_running() { None } else { Some(cluster.guard()?) };
@@ -60,7 +63,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (shards, replicas, took_s) =
         (config.shards.len(), config.replicas(), started.elapsed().as_secs_f64());
     println!("Serving after {took_s:.1} s: {shards} × {replicas} (shards × replicas).");
-    println!("  connect:  redis-cli -p {}", config.shards[0].nodes[0].client.port);
+    let port = config.shards[0].nodes[0].client.port;
+    if cluster.credentials().is_some() {
+        println!("  connect:  redis-cli -p {port} --tls --cacert {dir}/keys/ca.pem --user app --askpass");
+        println!("  password: in {dir}/credentials/app.toml");
+    } else {
+        println!("  connect:  redis-cli -p {port}");
+    }
     println!("  look:     skein status --dir {dir}");
     if detach {
         println!("  stop:     skein down --dir {dir}");

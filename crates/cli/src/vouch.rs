@@ -24,7 +24,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.target.find(PATIENCE)?;
     let (place, node) = cluster.config().find(&args.node)?;
     let (id, shard) = (&node.id, place.shard);
-    let status = ClusterStatus::fetch(cluster.config(), PATIENCE)?;
+    let status = ClusterStatus::fetch_as(cluster.config(), cluster.credentials(), PATIENCE)?;
     match status.node(place).role {
         Some(Role::Recovering) => {}
         Some(role) => bail!("{id} is a {role} already, so there is nothing to vouch for"),
@@ -44,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          If you can bring back {silent}, even for a minute, do that instead.\n"
     );
     ensure!(args.accept_data_loss, "nothing was done; add --accept-data-loss to go ahead");
-    skein_cluster::vouch(node)?;
+    skein_cluster::vouch(node, cluster.credentials())?;
     println!("Vouched for {id}. `skein status` shows when it has recovered.");
     Ok(())
 }

@@ -5,14 +5,27 @@ mod placement;
 
 use std::fmt::Write;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use skein_data::Rights;
 use skein_server::{Address, ClusterId, Config, ConfigError, NodeConfig, ShardConfig};
 
 pub use self::hosts::Host;
-use crate::Error;
 use crate::error::Context;
 use crate::local::PORTS_PER_NODE;
+use crate::{Authority, Error};
+
+pub(crate) const ADMIN: &str = "admin";
+
+/// One for each role, so that nobody needs to start out with more rights than they use.
+const FIRST_USERS: [(&str, Rights); 4] = [
+    (ADMIN, Rights::Admin),
+    ("app", Rights::ReadWrite),
+    ("reader", Rights::ReadOnly),
+    ("monitor", Rights::Monitor),
+];
+
+const UNIT: &str = include_str!("deploy/skein@.service");
 
 /// A cluster laid out over machines.
 #[derive(Clone, Debug)]
@@ -49,8 +62,9 @@ impl Deployment {
         Ok(Self { config, hosts })
     }
 
-    /// Writes `cluster.toml`, and `nodes.txt` with a line `HOST NODE` for each node, into a new or empty folder.
-    pub fn write(&self, dir: &Path) -> Result<(), Error> {
+    /// Fills a new or empty folder: `cluster.toml`, `nodes.txt` with a line `HOST NODE` for each node, a systemd
+    /// unit, and if the cluster is to be `locked`, all that an [`Authority`] keeps.
+    pub fn write(&self, dir: &Path, locked: bool) -> Result<(), Error> {
         self.config.validate()?;
         fs::create_dir_all(dir).while_trying_to("create", dir)?;
         if fs::read_dir(dir).while_trying_to("read", dir)?.next().is_some() {
@@ -63,10 +77,30 @@ impl Deployment {
                 writeln!(nodes, "{} {}", host.name, node.id).expect("writing to a string cannot fail");
             }
         }
-        for (name, text) in [("cluster.toml", config), ("nodes.txt", nodes)] {
+        let unit = if locked { UNIT.to_owned() } else { unlocked(UNIT) };
+        for (name, text) in [("cluster.toml", config), ("nodes.txt", nodes), ("skein@.service", unit)] {
             let path = dir.join(name);
             fs::write(&path, text).while_trying_to("write", &path)?;
         }
-        Ok(())
+        if locked { lock(dir, &self.config) } else { Ok(()) }
     }
+}
+
+fn unlocked(unit: &str) -> String {
+    let lines = unit.lines().filter(|line| !line.starts_with("LoadCredential="));
+    lines.map(|line| line.replace("--keys ${CREDENTIALS_DIRECTORY}", "--insecure") + "\n").collect()
+}
+
+/// Makes an authority in `dir`, keys for every node, and the first users.
+pub(crate) fn lock(dir: &Path, config: &Config) -> Result<(), Error> {
+    let authority = Authority::at(dir);
+    authority.create()?;
+    config.nodes().try_for_each(|(_, node)| certify(&authority, config, &node.id).map(drop))?;
+    Ok(FIRST_USERS.into_iter().try_for_each(|(user, role)| authority.enrol(user, role).map(drop))?)
+}
+
+/// Gives node `id` a new key, good for the place and the addresses that it has in `config`. Returns its file.
+pub fn certify(authority: &Authority, config: &Config, id: &str) -> Result<PathBuf, Error> {
+    let (place, node) = config.find(id)?;
+    Ok(authority.certify(id, place.into(), &node.hosts())?)
 }

@@ -11,6 +11,8 @@ use skein_server::{Address, ConfigError};
 pub enum Error {
     #[error(transparent)]
     Config(#[from] ConfigError),
+    #[error(transparent)]
+    Trust(#[from] skein_trust::Error),
     #[error("cannot {action} {}: {cause}", path.display())]
     File { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("there is no cluster in {dir}; make one with `skein up --dir {dir}`", dir = .0.display())]

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use skein_server::Address;
+use skein_trust::{Credentials, Stream};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
@@ -18,13 +20,20 @@ const MAX_BODY_BYTES: usize = 32 << 20;
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Sends one request, and returns the body of its successful response.
-pub(crate) fn call(address: &Address, method: Method, path: &str, wait: Duration) -> Result<Bytes, Error> {
-    call_all([address.clone()], method, path, wait)?.swap_remove(0)
+pub(crate) fn call(
+    address: &Address,
+    credentials: Option<&Credentials>,
+    method: Method,
+    path: &str,
+    wait: Duration,
+) -> Result<Bytes, Error> {
+    call_all([address.clone()], credentials, method, path, wait)?.swap_remove(0)
 }
 
 /// Sends the same request to every address, and returns their responses in order, within `wait`.
 pub(crate) fn call_all(
     addresses: impl IntoIterator<Item = Address, IntoIter: Send>,
+    credentials: Option<&Credentials>,
     method: Method,
     path: &str,
     wait: Duration,
@@ -34,7 +43,15 @@ pub(crate) fn call_all(
     let run = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let calls: Vec<_> = addresses
-            .map(|address| runtime.spawn(call_until(deadline, address, method.clone(), path.to_owned())))
+            .map(|address| {
+                runtime.spawn(call_until(
+                    deadline,
+                    address,
+                    credentials.cloned(),
+                    method.clone(),
+                    path.to_owned(),
+                ))
+            })
             .collect();
         let responses: std::io::Result<Vec<_>> =
             calls.into_iter().map(|call| runtime.block_on(call).map_err(Into::into)).collect();
@@ -51,10 +68,11 @@ pub(crate) fn call_all(
 async fn call_until(
     deadline: Instant,
     address: Address,
+    credentials: Option<Credentials>,
     method: Method,
     path: String,
 ) -> Result<Bytes, Error> {
-    match timeout_at(deadline, exchange(&address, method, &path)).await {
+    match timeout_at(deadline, exchange(&address, credentials, method, &path)).await {
         Ok(Ok((status, body))) if status.is_success() => Ok(body),
         Ok(Ok((status, body))) => {
             let reason = format!("{} ({status})", String::from_utf8_lossy(&body).trim());
@@ -65,16 +83,29 @@ async fn call_until(
     }
 }
 
-async fn exchange(address: &Address, method: Method, path: &str) -> Result<(StatusCode, Bytes), AnyError> {
-    let stream = TcpStream::connect(address.to_connect()).await?;
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-    tokio::spawn(connection);
-    let request = Request::builder()
+async fn exchange(
+    address: &Address,
+    credentials: Option<Credentials>,
+    method: Method,
+    path: &str,
+) -> Result<(StatusCode, Bytes), AnyError> {
+    let tcp = TcpStream::connect(address.to_connect()).await?;
+    let mut request = Request::builder()
         .method(method)
         .uri(path)
         .header(header::HOST, address.to_string())
-        .header(header::CONNECTION, "close")
-        .body(Empty::<Bytes>::new())?;
+        .header(header::CONNECTION, "close");
+    let stream = match credentials {
+        None => Stream::Left(tcp),
+        Some(credentials) => {
+            let pair = BASE64_STANDARD.encode(format!("{}:{}", credentials.user(), credentials.password()));
+            request = request.header(header::AUTHORIZATION, format!("Basic {pair}"));
+            credentials.secure(&address.host, tcp).await?
+        }
+    };
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(connection);
+    let request = request.body(Empty::<Bytes>::new())?;
     let (head, body) = sender.send_request(request).await?.into_parts();
     Ok((head.status, Limited::new(body, MAX_BODY_BYTES).collect().await?.to_bytes()))
 }

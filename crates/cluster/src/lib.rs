@@ -14,9 +14,10 @@ mod remote;
 pub mod resp;
 mod status;
 
-pub use deploy::{Deployment, Host};
+pub use deploy::{Deployment, Host, certify};
 pub use error::Error;
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{discover, metrics, vouch};
 pub use skein_server::{Address, Config, Delivery, NodeConfig, NodeStatus, Place, Role};
+pub use skein_trust::{Authority, Credentials};
 pub use status::{ClusterStatus, NodeReport, ShardStatus};

@@ -9,6 +9,7 @@
 //! logs/s0a.log
 //! run/s0a.pid     locked for exactly as long as that process lives
 //! run/s0a.lock    held by whoever is starting, stopping or breaking the node
+//! keys/ …         if it is locked, what `skein init` would have written
 //! ```
 
 mod fault;
@@ -25,7 +26,7 @@ use skein_server::Config;
 
 use crate::error::Context;
 use crate::status::NO_ANSWER;
-use crate::{ClusterStatus, Error};
+use crate::{Authority, ClusterStatus, Credentials, Error, deploy};
 pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
 pub(crate) use ports::PORTS_PER_NODE;
@@ -42,6 +43,7 @@ const RUN: &str = "run";
 pub struct LocalCluster {
     dir: PathBuf,
     config: Config,
+    credentials: Option<Credentials>,
     program: PathBuf,
 }
 
@@ -57,9 +59,17 @@ impl LocalCluster {
         }
         let _lock = Lock::take(&dir.join(RUN).join("cluster.toml.lock"))?;
         let config = match fresh {
-            Some(config) if !path.exists() => config,
+            Some(config) if !path.exists() => {
+                if spec.locked {
+                    deploy::lock(dir, &config)?;
+                }
+                config
+            }
             _ => {
                 let existing = Self::open(dir)?;
+                if spec.locked && existing.credentials.is_none() {
+                    return Err(Error::Fixed { option: "--locked", value: "off".to_owned() });
+                }
                 let config = spec.applied_to(existing.config.clone())?;
                 if config == existing.config {
                     return Ok(existing);
@@ -84,7 +94,10 @@ impl LocalCluster {
         if !dir.join(CONFIG_FILE).exists() {
             return Err(Error::NoCluster(dir.to_owned()));
         }
+        let authority = Authority::at(dir);
+        let admin = authority.keys_dir().exists().then(|| authority.credentials_path(deploy::ADMIN));
         Ok(Self {
+            credentials: admin.map(Credentials::load).transpose()?,
             config: Config::load(dir.join(CONFIG_FILE))?,
             dir: std::path::absolute(dir).while_trying_to("find", dir)?,
             program: std::env::current_exe().while_trying_to("find", Path::new("the skein program"))?,
@@ -104,6 +117,11 @@ impl LocalCluster {
     /// The cluster's config.
     pub fn config(&self) -> &Config {
         &self.config
+    }
+
+    /// The admin's credentials, if the cluster is locked.
+    pub fn credentials(&self) -> Option<&Credentials> {
+        self.credentials.as_ref()
     }
 
     /// The file that holds the config.
@@ -133,7 +151,7 @@ impl LocalCluster {
 
     /// Asks every node how it is. Returns within a second, whatever is down or paused.
     pub fn status(&self) -> Result<ClusterStatus, Error> {
-        let mut status = ClusterStatus::fetch(&self.config, ClusterStatus::PATIENCE)?;
+        let mut status = ClusterStatus::fetch_as(&self.config, self.credentials(), ClusterStatus::PATIENCE)?;
         for node in status.shards.iter_mut().flat_map(|shard| &mut shard.nodes) {
             node.pid = self.pid(&node.id);
             node.data = Some(self.data_dir(&node.id));

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skein_server::Address;
+use skein_trust::{Channel, Credentials};
 
 /// One reply.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,12 +65,44 @@ impl Reply {
 
 /// A connection. After any error, a timeout included, it is out of step and must be dropped.
 pub struct Connection {
-    stream: BufReader<TcpStream>,
+    stream: BufReader<Channel>,
 }
 
 impl Connection {
     /// Connects. `patience` bounds this and each later wait for the node.
     pub fn open(address: &Address, patience: Duration) -> io::Result<Self> {
+        Self::open_as(address, None, patience)
+    }
+
+    /// Connects, and with `credentials` does so over TLS and logs in. [`io::ErrorKind::PermissionDenied`] means
+    /// that they are not good for this node.
+    pub fn open_as(
+        address: &Address,
+        credentials: Option<&Credentials>,
+        patience: Duration,
+    ) -> io::Result<Self> {
+        let tcp = Self::dial(address, patience)?;
+        let Some(credentials) = credentials else { return Ok(Self::over(Channel { tcp, cipher: None })) };
+        let denied = |why| io::Error::new(io::ErrorKind::PermissionDenied, why);
+        let channel = credentials.secure_blocking(&address.host, tcp).map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidData => denied(format!(
+                "TLS failed: {error}; use this cluster's credentials, and the address that its config gives"
+            )),
+            _ => error,
+        });
+        let mut connection = Self::over(channel?);
+        match connection.call(&format!("AUTH {} {}", credentials.user(), credentials.password()))? {
+            Reply::Error(why) => Err(denied(why)),
+            _ => Ok(connection),
+        }
+    }
+
+    /// Speaks RESP on a channel with a blocking socket.
+    pub fn over(channel: Channel) -> Self {
+        Self { stream: BufReader::new(channel) }
+    }
+
+    fn dial(address: &Address, patience: Duration) -> io::Result<TcpStream> {
         let mut stream = Err(io::ErrorKind::AddrNotAvailable.into());
         for socket in address.to_connect().to_socket_addrs()? {
             stream = stream.or_else(|_: io::Error| TcpStream::connect_timeout(&socket, patience));
@@ -78,12 +111,12 @@ impl Connection {
         stream.set_nodelay(true)?;
         stream.set_write_timeout(Some(patience))?;
         stream.set_read_timeout(Some(patience))?;
-        Ok(Self { stream: BufReader::new(stream) })
+        Ok(stream)
     }
 
     /// Changes how long [`receive`](Self::receive) waits.
     pub fn set_patience(&mut self, patience: Duration) -> io::Result<()> {
-        self.stream.get_ref().set_read_timeout(Some(patience))
+        self.stream.get_ref().tcp.set_read_timeout(Some(patience))
     }
 
     /// Sends commands in one write. Each is a line of words with single spaces between them.

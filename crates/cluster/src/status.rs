@@ -8,7 +8,7 @@ use serde::{Serialize, Serializer};
 use skein_data::ShardId;
 use skein_server::{Address, ClusterId, Config, NodeConfig, NodeStatus, Place, Role};
 
-use crate::{Error, http};
+use crate::{Credentials, Error, http};
 
 /// How the problem of a node begins when nothing at all answers at its address.
 pub(crate) const NO_ANSWER: &str = "no answer";
@@ -68,14 +68,26 @@ impl ClusterStatus {
 
     /// Asks all nodes at once. Those that have not answered within `patience` count as down.
     pub fn fetch(config: &Config, patience: Duration) -> Result<Self, Error> {
+        Self::fetch_as(config, None, patience)
+    }
+
+    /// As [`fetch`](Self::fetch), for a cluster that may be locked.
+    pub fn fetch_as(
+        config: &Config,
+        credentials: Option<&Credentials>,
+        patience: Duration,
+    ) -> Result<Self, Error> {
         let addresses: Vec<_> = config.nodes().map(|(_, node)| node.http.clone()).collect();
-        let answers = http::call_all(addresses, Method::GET, "/status", patience)?.into_iter().map(|body| {
-            let body = body.map_err(|error| match error {
-                Error::Unreachable { cause, .. } => format!("{NO_ANSWER}: {cause}"),
-                other => other.to_string(),
-            })?;
-            serde_json::from_slice(&body).map_err(|_| "something else answers on its HTTP port".to_owned())
-        });
+        let answers = http::call_all(addresses, credentials, Method::GET, "/status", patience)?
+            .into_iter()
+            .map(|body| {
+                let body = body.map_err(|error| match error {
+                    Error::Unreachable { cause, .. } => format!("{NO_ANSWER}: {cause}"),
+                    other => other.to_string(),
+                })?;
+                serde_json::from_slice(&body)
+                    .map_err(|_| "something else answers on its HTTP port".to_owned())
+            });
         Ok(Self::from_answers(config, answers))
     }
 

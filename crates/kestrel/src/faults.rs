@@ -102,7 +102,8 @@ impl Scene<'_> {
         let (role, demand) =
             if at_leader { (Role::Leader, Demand::Failover) } else { (Role::Follower, Demand::Unnoticed) };
         for _ in 0..50 {
-            let status = ClusterStatus::fetch(&config, ClusterStatus::PATIENCE)?;
+            let status =
+                ClusterStatus::fetch_as(&config, self.cluster.credentials(), ClusterStatus::PATIENCE)?;
             if let Some(node) = status.nodes().find(|node| node.role == Some(role)) {
                 let (name, nodes) = (format!("{role} {}", node.id), vec![node.id.clone()]);
                 return Ok(Victim { name, nodes, shard: Some(self.shard), demand });

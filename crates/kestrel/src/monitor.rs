@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use serde::Serialize;
-use skein_cluster::{ClusterStatus, Config, Delivery, NodeStatus, Role, ShardStatus};
+use skein_cluster::{ClusterStatus, Config, Credentials, Delivery, NodeStatus, Role, ShardStatus};
 
 use crate::drive::Clock;
 use crate::numbers::{Demand, Event};
@@ -50,7 +50,12 @@ pub(crate) struct Observed {
 
 /// Watches from the run's start to its end. A node that is killed takes with it the processor time that it
 /// used since it was last asked.
-pub(crate) fn watch(config: &Config, plan: &Plan, clock: Clock) -> Result<Observed, Error> {
+pub(crate) fn watch(
+    config: &Config,
+    credentials: Option<&Credentials>,
+    plan: &Plan,
+    clock: Clock,
+) -> Result<Observed, Error> {
     let period = SECOND as usize * config.nodes().count().div_ceil(QUESTIONS_PER_S);
     let mut observed = Observed::default();
     let mut latest = HashMap::<String, NodeStatus>::new();
@@ -59,7 +64,7 @@ pub(crate) fn watch(config: &Config, plan: &Plan, clock: Clock) -> Result<Observ
     for due_us in (0..plan.duration_us()).step_by(period).chain([plan.duration_us()]) {
         clock.block_until(due_us);
         let asked_us = clock.now();
-        let status = ClusterStatus::fetch(config, ClusterStatus::PATIENCE)?;
+        let status = ClusterStatus::fetch_as(config, credentials, ClusterStatus::PATIENCE)?;
         let answers = || status.nodes().filter_map(|node| node.status.as_ref());
         for now in answers() {
             if let Some(before) = latest.insert(now.id.clone(), now.clone()) {

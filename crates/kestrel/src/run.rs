@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use skein_client::Map;
-use skein_cluster::{Config, LocalCluster};
+use skein_cluster::{Config, Credentials, LocalCluster};
 
 use crate::audit::audit;
 use crate::drive::{Clock, drive};
@@ -25,15 +25,22 @@ const RUN_UP: Duration = Duration::from_secs(1);
 pub enum Target<'a> {
     /// One on this machine, into which faults can be injected.
     Local(&'a LocalCluster),
-    /// Any other.
-    Remote(&'a Config),
+    /// Any other, with a writer's credentials if it is locked.
+    Remote(&'a Config, Option<&'a Credentials>),
 }
 
 impl<'a> Target<'a> {
     fn config(self) -> &'a Config {
         match self {
             Self::Local(cluster) => cluster.config(),
-            Self::Remote(config) => config,
+            Self::Remote(config, _) => config,
+        }
+    }
+
+    fn credentials(self) -> Option<&'a Credentials> {
+        match self {
+            Self::Local(cluster) => cluster.credentials(),
+            Self::Remote(_, credentials) => credentials,
         }
     }
 
@@ -41,7 +48,7 @@ impl<'a> Target<'a> {
         match (fault, self) {
             (None | Some(Fault::Outside), _) => Ok(None),
             (Some(fault), Self::Local(cluster)) => Saboteur::new(cluster, fault).map(Some),
-            (Some(_), Self::Remote(_)) => Err(Error::Plan(
+            (Some(_), Self::Remote(..)) => Err(Error::Plan(
                 "faults can be injected only with --dir; inject them yourself and give --fault outside"
                     .into(),
             )),
@@ -53,8 +60,9 @@ impl<'a> Target<'a> {
 pub fn bench(target: Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> Result<Option<Report>, Error> {
     plan.validate()?;
     let (config, saboteur) = (target.config(), target.saboteur(plan.fault)?);
-    let map =
-        block_on(async { Ok(Map::fetch(config.nodes().map(|(_, node)| node.client.to_string())).await?) })?;
+    let (seeds, credentials) =
+        (config.nodes().map(|(_, node)| node.client.to_string()), target.credentials());
+    let map = block_on(async { Ok(Map::fetch_as(seeds, credentials).await?) })?;
     let crew = Crew::meet(team, plan)?;
     let (worker, leads) = (crew.worker, crew.leads());
     let railway = Arc::new(Railway::new(plan.clone(), map.shards(), crew.run)?);
@@ -70,7 +78,7 @@ pub fn bench(target: Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> Re
 
     let clock = Clock { start: Instant::now() + RUN_UP };
     let (record, observed, events) = thread::scope(|scope| {
-        let observed = leads.then(|| scope.spawn(|| monitor::watch(config, plan, clock)));
+        let observed = leads.then(|| scope.spawn(|| monitor::watch(config, credentials, plan, clock)));
         let saboteur = saboteur.filter(|_| leads);
         let events = saboteur.map(|saboteur| scope.spawn(|| saboteur.strike(&railway, clock, tell)));
         (drive(&railway, &map, worker, clock, tell), observed.map(join), events.map(join))

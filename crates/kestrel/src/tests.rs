@@ -33,7 +33,7 @@ fn run(
     mut hook: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static,
 ) -> Report {
     let cluster = StandIn::start(shards, move |_, store, transaction| hook(store, transaction)).unwrap();
-    bench(Target::Remote(&config(&cluster, shards)), &plan, None, &|_| ()).unwrap().unwrap()
+    bench(Target::Remote(&config(&cluster, shards), None), &plan, None, &|_| ()).unwrap().unwrap()
 }
 
 fn correct(store: &mut Store, transaction: Transaction) -> Response {
@@ -132,11 +132,11 @@ fn refused_bookings_count_against_the_bound() {
 fn workers_share_the_traffic_of_one_run_and_one_audits_it_all() {
     let cluster = StandIn::start(4, |_, store, transaction| correct(store, transaction)).unwrap();
     let config = config(&cluster, 4);
-    let alone = bench(Target::Remote(&config), &plan(), None, &|_| ()).unwrap().unwrap();
+    let alone = bench(Target::Remote(&config, None), &plan(), None, &|_| ()).unwrap().unwrap();
     let gather = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
     each(0..3, |index| {
         let team = Team { worker: format!("{index}/3").parse().unwrap(), gather: gather.clone() };
-        let report = bench(Target::Remote(&config), &plan(), Some(&team), &|_| ()).unwrap();
+        let report = bench(Target::Remote(&config, None), &plan(), Some(&team), &|_| ()).unwrap();
         let expected = (index == 0).then(|| ("clean".to_owned(), alone.offered));
         assert_eq!(report.map(|report| (report.audit, report.offered)), expected);
     });

@@ -25,9 +25,13 @@ pub struct Cluster {
 impl Cluster {
     /// Three replicas for each shard, with so little memory that data soon goes to tables.
     pub fn start(shards: u16) -> Self {
+        Self::start_like(Spec::default(), shards)
+    }
+
+    pub fn start_like(spec: Spec, shards: u16) -> Self {
         let (scratch, ports) = (TempDir::new().unwrap(), Ports::reserve(3 * usize::from(shards)).unwrap());
         let (shards, port, memory) = (Some(shards), Some(ports.first()), Some(bytesize::ByteSize::mib(8)));
-        let spec = Spec { shards, port, memory, ..Spec::default() };
+        let spec = Spec { shards, port, memory, ..spec };
         let local = LocalCluster::create(scratch.path().join("cluster"), &spec).unwrap().with_program(SKEIN);
         let cluster = Self { _guard: local.guard().unwrap(), local, _ports: ports, scratch };
         cluster.local.start().unwrap();
@@ -100,7 +104,7 @@ impl Cluster {
     }
 
     pub fn connect(&self, id: &str) -> Connection {
-        Connection::open(&self.node(id).client, PATIENCE).unwrap()
+        Connection::open_as(&self.node(id).client, self.local.credentials(), PATIENCE).unwrap()
     }
 
     /// Sends commands to node `id` until the last is not refused, and returns its reply.
@@ -132,7 +136,7 @@ impl Cluster {
 
     /// The sum of node `id`'s samples of metric `name` whose labels pass `filter`.
     pub fn metric(&self, id: &str, name: &str, filter: impl Fn(&str) -> bool) -> u64 {
-        let text = skein_cluster::metrics(self.node(id)).unwrap();
+        let text = skein_cluster::metrics(self.node(id), self.local.credentials()).unwrap();
         let samples = text.lines().filter_map(|line| line.strip_prefix(name)?.rsplit_once(' '));
         samples.filter(|(labels, _)| filter(labels)).map(|(_, value)| value.parse::<u64>().unwrap()).sum()
     }

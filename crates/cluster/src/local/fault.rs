@@ -106,7 +106,7 @@ impl LocalCluster {
         let deadline = Instant::now() + patience;
         loop {
             let left = deadline.saturating_duration_since(Instant::now());
-            match http::call(&node.http, method.clone(), path, left) {
+            match http::call(&node.http, self.credentials(), method.clone(), path, left) {
                 Err(Error::Unreachable { .. })
                     if Instant::now() < deadline && self.pid(&node.id).is_some() =>
                 {

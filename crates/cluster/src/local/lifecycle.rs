@@ -12,7 +12,7 @@ use skein_server::NodeConfig;
 use super::process::create_with_folder;
 use super::{LOGS, LocalCluster, ports};
 use crate::error::Context;
-use crate::{ClusterStatus, Error};
+use crate::{Authority, ClusterStatus, Error};
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
@@ -120,6 +120,9 @@ impl LocalCluster {
         self.take_pause_note(id);
         let mut command = Command::new(&self.program);
         command.arg("node").arg("--config").arg(self.config_path()).args(["--id", id, "--data"]).arg(data);
+        if self.credentials.is_some() {
+            command.arg("--keys").arg(Authority::at(&self.dir).keys_dir());
+        }
         command.stdout(Stdio::null()).stderr(create_with_folder(&self.log_path(id))?);
         self.process(id).spawn(command)
     }

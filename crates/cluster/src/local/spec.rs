@@ -28,6 +28,8 @@ pub struct Spec {
     pub delivery: Option<Delivery>,
     /// See [`Config::memory`].
     pub memory: Option<ByteSize>,
+    /// Whether to give it certificates and users, as a real deployment has. It keeps them for good.
+    pub locked: bool,
 }
 
 impl Spec {

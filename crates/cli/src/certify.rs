@@ -1,0 +1,21 @@
+//! `skein certify`
+
+use std::path::PathBuf;
+
+use skein_cluster::{Authority, Config, certify};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that `skein init` wrote. The node's addresses are taken from the cluster.toml there
+    #[arg(long)]
+    dir: PathBuf,
+    /// The node's id
+    node: String,
+}
+
+pub fn run(Args { dir, node }: Args) -> anyhow::Result<()> {
+    let config = Config::load(dir.join("cluster.toml"))?;
+    let path = certify(&Authority::at(dir), &config, &node)?;
+    println!("Wrote {}. Copy it to {node}'s folder of keys, and restart {node}.", path.display());
+    Ok(())
+}
