@@ -10,5 +10,6 @@ mod disks;
 mod failover;
 mod genuine;
 mod harness;
+mod locked;
 mod strangers;
 mod transactions;

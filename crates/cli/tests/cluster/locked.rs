@@ -1,0 +1,289 @@
+//! A locked cluster's three doors, each tried without credentials, with the wrong role, and as another cluster.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::{fs, iter};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use skein_cluster::resp::{Connection, Reply};
+use skein_cluster::{Address, Authority, ClusterStatus, Credentials, Fault, Spec};
+use skein_trust::{Channel, Keys, Seat};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::harness::{Cluster, PATIENCE, SKEIN, eventually, fails_saying, ok, skein, succeeds, text};
+
+fn locked(shards: u16) -> Cluster {
+    Cluster::start_like(Spec { locked: true, ..Spec::default() }, shards)
+}
+
+fn path_of(dir: &Path, user: &str) -> PathBuf {
+    Authority::at(dir).credentials_path(user)
+}
+
+fn user(cluster: &Cluster, name: &str) -> Credentials {
+    Credentials::load(path_of(cluster.local.dir(), name)).unwrap()
+}
+
+/// The folder of another authority, with the same nodes and users.
+fn rival(cluster: &Cluster) -> PathBuf {
+    let dir = cluster.scratch.path().join("rival");
+    skein_cluster::LocalCluster::create(&dir, &Spec { locked: true, ..Spec::default() }).unwrap();
+    dir
+}
+
+/// TLS, but no password yet.
+fn encrypted(cluster: &Cluster, address: &Address) -> Channel {
+    let tcp = TcpStream::connect(address.to_connect()).unwrap();
+    tcp.set_read_timeout(Some(PATIENCE)).unwrap();
+    user(cluster, "monitor").secure_blocking(&address.host, tcp).unwrap()
+}
+
+fn is_hung_up_on(connection: &mut Connection) -> bool {
+    connection.receive().is_err_and(|error| error.kind() != ErrorKind::TimedOut)
+}
+
+fn remote(words: &str, address: &Address, credentials: &Path) -> Command {
+    let mut command = Command::new(SKEIN);
+    command
+        .args(words.split(' '))
+        .args(["--connect", &address.to_string()])
+        .env("SKEIN_CREDENTIALS", credentials);
+    command
+}
+
+#[test]
+fn the_client_port_takes_tls_a_password_and_the_right_role() {
+    let cluster = locked(1);
+    let address = &cluster.node("s0b").client;
+    assert_eq!(cluster.ask("s0b", &["SET seat ann"]), ok());
+
+    let mut plain = Connection::open(address, PATIENCE).unwrap();
+    assert!(matches!(plain.call("GET seat").unwrap(), Reply::Error(why) if why.contains("connect with TLS")));
+    assert!(is_hung_up_on(&mut plain));
+
+    let theirs = Credentials::load(path_of(&rival(&cluster), "admin")).unwrap();
+    let refusal = Connection::open_as(address, Some(&theirs), PATIENCE).err().unwrap();
+    assert!(refusal.to_string().contains("UnknownIssuer"), "{refusal}");
+    let mut stranger = Connection::over(encrypted(&cluster, address));
+    assert!(stranger.call(&format!("AUTH admin {}", theirs.password())).unwrap().is_error("WRONGPASS"));
+    for command in ["GET seat", "SET seat bob", "CLUSTER SLOTS"] {
+        assert!(stranger.call(command).unwrap().is_error("NOAUTH"));
+    }
+
+    for (name, command) in [("monitor", "GET seat"), ("reader", "SET seat bob"), ("app", "FLUSHALL")] {
+        let mut connection = Connection::open_as(address, Some(&user(&cluster, name)), PATIENCE).unwrap();
+        assert!(connection.call(command).unwrap().is_error("NOPERM"), "{name} may {command}");
+    }
+    let hello = format!("HELLO 2 AUTH reader {}", user(&cluster, "reader").password());
+    assert!(matches!(stranger.call(&hello).unwrap(), Reply::Array(_)));
+    eventually("the reader to read", || stranger.call("GET seat").unwrap() == text("ann"));
+}
+
+fn request(mut stream: impl Read + Write, line: &str, user: Option<&Credentials>, more: &str) -> String {
+    let pair = user.map(|user| BASE64_STANDARD.encode(format!("{}:{}", user.user(), user.password())));
+    let login = pair.map_or_else(String::new, |pair| format!("Authorization: Basic {pair}\r\n"));
+    let head = format!("{line} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n{login}{more}\r\n");
+    stream.write_all(head.as_bytes()).unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+#[test]
+fn the_http_port_takes_tls_a_password_and_the_right_role() {
+    let cluster = locked(1);
+    let address = &cluster.node("s0a").http;
+    let code = |line, user, more| request(encrypted(&cluster, address), line, user, more)[9..12].to_owned();
+    let [admin, app, monitor] = ["admin", "app", "monitor"].map(|name| user(&cluster, name));
+    let theirs = Credentials::load(path_of(&rival(&cluster), "admin")).unwrap();
+
+    let plain = request(TcpStream::connect(address.to_connect()).unwrap(), "GET /status", Some(&admin), "");
+    assert!(plain.starts_with("HTTP/1.0 400") && plain.contains("use https"), "{plain}");
+    for line in ["GET /", "GET /status", "GET /config", "GET /health", "GET /metrics", "POST /vouch"] {
+        assert_eq!([code(line, None, ""), code(line, Some(&theirs), "")], ["401"; 2], "{line}");
+    }
+    assert_eq!(code("GET /metrics", Some(&monitor), ""), "200");
+    for line in ["POST /vouch", "POST /fault/cut"] {
+        assert_eq!(code(line, Some(&app), ""), "403");
+        assert_eq!(code(line, Some(&admin), "Origin: https://elsewhere\r\n"), "403");
+    }
+    assert_eq!(code("POST /fault/heal", Some(&admin), "Origin: https://node\r\n"), "200");
+    assert!(skein_cluster::metrics(cluster.node("s0a"), Some(&theirs)).is_err());
+}
+
+/// Claims to be replica `from` of shard 0, asks `s0a` for a snapshot, and returns the start of what comes back.
+fn ask_for_snapshot(cluster: &Cluster, keys: Option<&Keys>, from: u8) -> std::io::Result<Vec<u8>> {
+    let config = cluster.local.config();
+    let hello =
+        postcard::to_stdvec(&(config.cluster, (1_usize, 3_usize), (0_u16, from), (0_u16, 0_u8), 1_u8));
+    let hello = hello.unwrap();
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let tcp = tokio::net::TcpStream::connect(cluster.node("s0a").peer.to_connect()).await?;
+        let mut stream = match keys {
+            Some(keys) => keys.dial(Seat { shard: 0, replica: 0 }, tcp).await?,
+            None => skein_trust::Stream::Left(tcp),
+        };
+        stream.write_all(&[b"skein\x01", &[hello.len() as u8][..], &hello].concat()).await?;
+        let mut answer = vec![0; stream.read_u8().await?.into()];
+        stream.read_exact(&mut answer).await?;
+        Ok(answer)
+    })
+}
+
+#[test]
+fn the_peer_port_takes_the_certificate_of_the_node_that_is_calling() {
+    let cluster = locked(1);
+    let keys = |dir: &Path| Keys::load(&dir.join("keys"), "s0c", Seat { shard: 0, replica: 2 }, &[]).unwrap();
+    let is_told = |keys, from, what: &str| {
+        // On a busy machine the node may lose patience before it has heard the request.
+        let mut answers = iter::repeat_with(|| ask_for_snapshot(&cluster, keys, from)).take(20).flatten();
+        let answer = String::from_utf8(answers.next().unwrap()).unwrap();
+        assert!(answer.contains(what) && answer.is_empty() == what.is_empty(), "{answer}");
+    };
+    let ours = keys(cluster.local.dir());
+    is_told(Some(&ours), 2, "");
+    is_told(Some(&ours), 1, "another node's");
+    is_told(None, 2, "it is locked");
+
+    // The stranger trusts this cluster too, so that only this cluster's check can stop it.
+    let (ca, rival) = (|dir: &Path| dir.join("keys/ca.pem"), rival(&cluster));
+    fs::write(ca(&rival), [ca(&rival), ca(cluster.local.dir())].map(|ca| fs::read(ca).unwrap()).concat())
+        .unwrap();
+    assert!(ask_for_snapshot(&cluster, Some(&keys(&rival)), 2).is_err());
+
+    let mut user = encrypted(&cluster, &cluster.node("s0a").peer);
+    assert!(user.read(&mut [0]).is_err());
+}
+
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+#[test]
+fn a_node_with_another_clusters_keys_does_not_join_and_one_with_its_own_rebuilds() {
+    let cluster = locked(1);
+    cluster.fault(Fault::Kill, "s0c");
+    cluster.fault(Fault::Wipe, "s0c");
+    // More than the others keep of their logs.
+    let value = "v".repeat(500_000);
+    (0..40).for_each(|at| assert_eq!(cluster.ask("s0a", &[format!("SET big{at} {value}")]), ok()));
+
+    let (rival, log) = (rival(&cluster), cluster.scratch.path().join("rival.log"));
+    let mut command = Command::new(SKEIN);
+    command.args(["node", "--id", "s0c", "--config"]).arg(cluster.local.config_path());
+    command.arg("--data").arg(rival.join("data")).arg("--keys").arg(rival.join("keys"));
+    let impostor = Process(command.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
+    eventually("each side to turn the other away", || {
+        let logs = [fs::read_to_string(&log).unwrap(), cluster.log("s0a") + &cluster.log("s0b")];
+        logs.iter().all(|log| log.contains("TLS failed"))
+    });
+    let theirs = Credentials::load(path_of(&rival, "admin")).unwrap();
+    let seen = ClusterStatus::fetch_as(cluster.local.config(), Some(&theirs), PATIENCE).unwrap();
+    assert_eq!(seen.shards[0].nodes[2].status.as_ref().unwrap().log_index, 0);
+
+    drop(impostor);
+    cluster.fault(Fault::Restart, "s0c");
+    cluster.make_leader("s0c");
+    assert!(cluster.log("s0c").contains("copied a snapshot"));
+    assert_eq!(cluster.ask("s0c", &["GET big0"]), text(value));
+}
+
+#[test]
+fn the_tools_work_with_credentials_and_no_secret_shows() {
+    let cluster = locked(2);
+    let (dir, node) = (cluster.local.dir(), cluster.node("s0a"));
+    let mut shown = succeeds(&mut remote("status --json", &node.client, &path_of(dir, "monitor")));
+    let bench = "bench --rate 200 --duration 2s";
+    shown += &succeeds(&mut remote(bench, &node.client, &path_of(dir, "app")));
+    fails_saying(&mut remote(bench, &node.client, &path_of(dir, "reader")), "NOPERM");
+    fails_saying(&mut remote("vouch s0b", &node.client, &path_of(dir, "admin")), "nothing to vouch for");
+    fails_saying(remote("status", &node.client, dir).env_remove("SKEIN_CREDENTIALS"), "is locked");
+
+    let admin = user(&cluster, "admin");
+    for line in ["GET /config", "GET /status", "GET /metrics"] {
+        shown += &request(encrypted(&cluster, &node.http), line, Some(&admin), "");
+    }
+    shown += &succeeds(Command::new("ps").args([
+        "-ww",
+        "-o",
+        "args",
+        "-p",
+        &cluster.local.pid("s0a").unwrap().to_string(),
+    ]));
+    shown.extend(cluster.ids().iter().map(|id| cluster.log(id)));
+    let files = ["keys/users.toml", "keys/node-s0a.pem", "credentials/admin.toml", "credentials/app.toml"];
+    for file in files.map(|file| fs::read_to_string(dir.join(file)).unwrap()) {
+        // Every password and hash, and every full line of a key, has 64 characters.
+        let secrets: Vec<_> = file.split(['"', '\n']).filter(|word| word.len() == 64).collect();
+        assert!(!secrets.is_empty() && !secrets.iter().any(|secret| shown.contains(secret)));
+    }
+
+    let (old, new) = (user(&cluster, "app"), succeeds(&mut skein(dir, "user ann --role read-only")));
+    assert!(!new.contains(user(&cluster, "ann").password()));
+    succeeds(&mut skein(dir, "user app --remove"));
+    succeeds(&mut skein(dir, "certify s0a"));
+    cluster.fault(Fault::Kill, "s0a");
+    cluster.fault(Fault::Restart, "s0a");
+    cluster.wait_until(ClusterStatus::is_whole);
+    let logs_in = |user| Connection::open_as(&node.client, Some(&user), PATIENCE).is_ok();
+    assert!(logs_in(user(&cluster, "ann")) && !logs_in(old));
+}
+
+#[test]
+fn idle_strangers_are_dropped_and_keep_nobody_out() {
+    let cluster = locked(1);
+    let node = cluster.node("s0a");
+    let mut known = cluster.connect("s0a");
+    let silent = [&node.client, &node.peer, &node.http].map(|port| Connection::open(port, PATIENCE).unwrap());
+    let nameless = [&node.client, &node.http].map(|port| Connection::over(encrypted(&cluster, port)));
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    assert!(silent.into_iter().chain(nameless).all(|mut stranger| is_hung_up_on(&mut stranger)));
+    assert_eq!(known.call("ECHO here").unwrap(), text("here"));
+}
+
+#[test]
+fn clients_that_together_hold_too_much_are_dropped() {
+    let cluster = Cluster::start(1);
+    let mut modest = cluster.connect("s0a");
+    modest.pipeline(&["MULTI", "ECHO unharmed"]).unwrap();
+    // Each is within its own limits, but 45 times 7 MB is more than the node's budget.
+    let set = format!("SET k {}", "v".repeat(1_000_000));
+    let block: Vec<_> = iter::once("MULTI").chain(iter::repeat_n(&*set, 7)).collect();
+    let mut hoarders: Vec<_> = (0..45).map(|_| cluster.connect("s0a")).collect();
+    hoarders.iter_mut().for_each(|hoarder| drop(hoarder.pipeline(&block)));
+    let left = hoarders.iter_mut().filter_map(|hoarder| hoarder.call("DISCARD").ok()).count();
+    assert!((30..=38).contains(&left), "{left} are left");
+    assert_eq!(modest.call("EXEC").unwrap(), Reply::Array(vec![text("unharmed")]));
+}
+
+#[test]
+fn a_deployment_listens_beyond_loopback_only_if_it_is_locked_or_told_to() {
+    let scratch = tempfile::TempDir::new().unwrap();
+    let skein = |words: &str| {
+        let mut command = Command::new(SKEIN);
+        command.args(words.split(' ')).current_dir(scratch.path());
+        command
+    };
+    fs::write(scratch.path().join("hosts"), "db1 east\ndb2 west\ndb3 north\n").unwrap();
+    succeeds(&mut skein("init --hosts hosts --out locked --shards 2"));
+    succeeds(&mut skein("init --hosts hosts --out open --insecure"));
+    fails_saying(&mut skein("init --hosts hosts --out locked"), "holds files already");
+    let node = "node --config locked/cluster.toml --id s1a --data data";
+    fails_saying(&mut skein(node), "give --keys");
+    fails_saying(&mut skein(&format!("{node} --keys open/keys")), "cannot read");
+
+    let unit = |dir: &str| fs::read_to_string(scratch.path().join(dir).join("skein@.service")).unwrap();
+    assert!(unit("locked").contains(" --keys ") && !unit("locked").contains("--insecure"));
+    assert!(unit("open").contains(" --insecure\n") && !unit("open").contains("keys"));
+    let config = skein_cluster::Config::load(scratch.path().join("locked/cluster.toml")).unwrap();
+    assert!(!config.fault_injection);
+    for (place, node) in config.nodes() {
+        Keys::load(&scratch.path().join("locked/keys"), &node.id, place.into(), &node.hosts()).unwrap();
+    }
+}
