@@ -52,6 +52,8 @@ listed! {
         /// The store saves nothing for a long time.
         HangStore,
         SlowSnapshot,
+        /// While the node waits for a snapshot and hears nothing, its leader is deposed and comes back.
+        Maroon,
         EarlyCheckpoint,
         ClockJump,
         /// Other links become the slow ones.
@@ -87,15 +89,8 @@ impl Storm {
                 world.pause(leader, for_us);
                 self.alarm_followers(leader, 70, world);
             }
-            Fault::Exile => {
-                for other in world.nodes() {
-                    let cut_us = if other.shard == leader.shard { 3 * for_us } else { for_us };
-                    world.cut(leader, other, cut_us);
-                    world.cut(other, leader, cut_us);
-                }
-                self.over_us = self.over_us.max(world.now_us() + 3 * for_us);
-                self.alarm_everybody(leader, world);
-            }
+            Fault::Exile => self.exile(leader, for_us, world),
+            Fault::Maroon => self.maroon(node, leader, for_us, world),
             Fault::FalseAlarm => self.alarm_everybody(leader, world),
             Fault::HandOver => world.hand_over(leader),
             Fault::HangLog => world.stall(node, Device::Log, for_us),
@@ -139,6 +134,30 @@ impl Storm {
             Fault::Flap if self.dice.percent(70) => self.plan(world, 2 * spell_us, Deed::Strike(fault, node)),
             _ => {}
         }
+    }
+
+    fn maroon(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
+        let away_us = 2 * for_us + 2 * world.settings.timing.heartbeat_us;
+        world.stall(node, Device::SnapshotCopier, away_us);
+        for peer in world.replicas_of(node.shard) {
+            world.hold(peer, node, away_us + 4 * self.tick_us);
+            if peer != node {
+                world.cut(leader, peer, for_us);
+                world.cut(peer, leader, for_us);
+            }
+        }
+        self.over_us = self.over_us.max(world.now_us() + away_us + 4 * self.tick_us);
+        self.alarm_followers(leader, 100, world);
+    }
+
+    fn exile(&mut self, leader: NodeId, for_us: u64, world: &mut World) {
+        for other in world.nodes() {
+            let cut_us = if other.shard == leader.shard { 3 * for_us } else { for_us };
+            world.cut(leader, other, cut_us);
+            world.cut(other, leader, cut_us);
+        }
+        self.over_us = self.over_us.max(world.now_us() + 3 * for_us);
+        self.alarm_everybody(leader, world);
     }
 
     fn peer(&mut self, node: NodeId, world: &World) -> NodeId {

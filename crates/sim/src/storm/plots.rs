@@ -120,6 +120,13 @@ const CLASSICS: &[fn() -> Plot] = &[
         let plot = Plot::new(&[Write]).clocks(Clocks::Behind).strike(Step::Proposed, CutFollower);
         plot.strike(Step::Final, Depose).ask(Mark::Elected, Write)
     },
+    || {
+        let plot = Plot::new(&[Write]).clocks(Clocks::Behind).staged(|settings, weather, tick_us| {
+            roomy(settings, weather, tick_us);
+            (settings.reservation_us, weather.starved) = (0, vec![("proposal", 50)]);
+        });
+        plot.strike(Step::SavedClock, Wipe).strike(Step::Recovered, FalseAlarm).ask(Mark::Elected, Write)
+    },
     // Leaders follow each other, each leaving blocks that no majority holds, and catch up a block at a time.
     || {
         let plot = Plot::new(&[]).staged(|settings, weather, tick_us| {
@@ -168,11 +175,12 @@ const CLASSICS: &[fn() -> Plot] = &[
         let plot = Plot::new(&[]).staged(|settings, weather, tick_us| {
             roomy(settings, weather, tick_us);
             (settings.limits.checkpoint_bytes, settings.limits.retained_bytes) = (1, 0);
-            weather.repeat_percent = 15;
+            (settings.replicas, settings.limits.block_bytes, weather.repeat_percent) = (5, 1, 15);
         });
         plot.strike(Step::Proposed, CutFollower)
-            .strike(Step::AskedForSnapshot, SlowSnapshot)
-            .strike(Step::Proposed, Depose)
+            .strike(Step::AskedForSnapshot, Maroon)
+            .then(Mark::Elected, Move::AskVictim(Write))
+            .then(Step::Multicast, Move::AskVictim(Write))
     },
     // A store stops saving, and clients keep trying.
     || {

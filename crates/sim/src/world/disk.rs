@@ -56,6 +56,8 @@ impl Disk {
         let log = &mut self.log;
         log.blocks.truncate((save.after.index - log.base.index) as usize);
         log.blocks.extend(save.blocks.iter().cloned());
+        let ballots = std::iter::once(log.base.ballot).chain(log.blocks.iter().map(|block| block.ballot));
+        assert!(ballots.is_sorted(), "a save lays a block after one of a later ballot");
         log.blocks.drain(..(save.base.index - log.base.index) as usize);
         (log.base, log.hard) = (save.base, save.hard);
     }
