@@ -64,6 +64,8 @@ impl Group {
     pub fn on_snapshot(&mut self, installed: Option<Position>, cx: &mut Context) {
         assert!(std::mem::take(&mut self.awaiting_snapshot), "a snapshot came unasked");
         if let Some(position) = installed {
+            // The shard may have moved on meanwhile. An older leader's log need not fit this one any more.
+            self.observe(position.ballot, cx);
             self.adopt_checkpoint(position);
             cx.mark(Mark::SnapshotInstalled);
         }
