@@ -179,7 +179,7 @@ impl Group {
     /// Whether it is further behind still, so that not even a refusal may be logged.
     pub fn is_swamped(&self, cx: &Context) -> bool {
         let backlog_bytes = cx.settings.limits.backlog_bytes;
-        self.log.bytes_after(self.commit) > 2 * backlog_bytes
+        self.log.bytes_after(self.commit.min(self.saving.handed())) > 2 * backlog_bytes
             || self.log.bytes_between(self.checkpointed, self.commit)
                 > self.unflushed_limit_bytes(cx) + backlog_bytes
     }
