@@ -10,13 +10,12 @@ use std::time::Duration;
 use fastrand::Rng;
 use serde::Serialize;
 use skein_cluster::{ClusterStatus, Fault, LocalCluster, Place};
-use skein_data::ShardId;
 
 use crate::record::Clock;
 use crate::{Error, Violation, disk};
 
-/// The mean time between two unprovoked blows to one shard.
-const MEAN_GAP_US: u64 = 2_500_000;
+/// The mean time between two blows to one shard.
+const MEAN_GAP_US: u64 = 2_000_000;
 const INJURY_US: std::ops::Range<u64> = 50_000..2_000_000;
 const STATUS_PATIENCE: Duration = Duration::from_millis(100);
 
@@ -116,17 +115,9 @@ impl<'a> Nemesis<'a> {
 
     /// Does whatever is due.
     pub fn storm(&mut self) -> Result<(), Error> {
-        for place in self.mend_until(self.clock.now_us())? {
-            // A shard is at its weakest just as a replica returns, behind the others and in need of them.
-            if self.rng.u8(..4) == 0 {
-                self.strike(place.shard)?;
-            }
-        }
+        self.mend_until(self.clock.now_us())?;
         if self.clock.now_us() >= self.next_blow_us {
-            match (self.rng.u8(..40), self.rng.u16(..self.bad_disks.len() as u16)) {
-                (0, _) => self.blackout()?,
-                (_, shard) => self.strike(shard)?,
-            }
+            self.strike()?;
             self.next_blow_us =
                 self.clock.now_us() + self.rng.u64(..2 * MEAN_GAP_US) / self.bad_disks.len() as u64;
         }
@@ -135,7 +126,7 @@ impl<'a> Nemesis<'a> {
 
     /// Mends everything, as an operator would.
     pub fn calm(&mut self) -> Result<(), Error> {
-        self.mend_until(u64::MAX).map(drop)
+        self.mend_until(u64::MAX)
     }
 
     /// Kills every leader, to stay down until the next [`calm`](Self::calm).
@@ -148,8 +139,12 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    fn strike(&mut self, shard: ShardId) -> Result<(), Error> {
+    fn strike(&mut self) -> Result<(), Error> {
+        if self.rng.u8(..40) == 0 {
+            return self.blackout();
+        }
         let status = ClusterStatus::fetch(self.cluster.config(), STATUS_PATIENCE)?;
+        let shard = self.rng.u16(..status.shards.len() as u16);
         let leads = |id: &str| status.leader(shard).is_some_and(|leader| leader.id == id);
         let well = self.cluster.config().nodes().filter(|(at, _)| at.shard == shard && !self.is_hurt(*at));
         let mut well: Vec<_> = well.collect();
@@ -249,9 +244,7 @@ impl<'a> Nemesis<'a> {
         self.injuries.push(Injury { until_us: injury.from_us + self.rng.u64(INJURY_US), ..injury });
     }
 
-    /// Returns the nodes that it mended.
-    fn mend_until(&mut self, due_us: u64) -> Result<Vec<Place>, Error> {
-        let mut mended = Vec::new();
+    fn mend_until(&mut self, due_us: u64) -> Result<(), Error> {
         while let Some(at) =
             self.hurt.iter().position(|(_, injury)| self.injuries[*injury].until_us <= due_us)
         {
@@ -263,10 +256,8 @@ impl<'a> Nemesis<'a> {
                 _ => Fault::Restart,
             };
             self.apply(remedy, place)?;
-            mended.push(place);
         }
-        self.revive()?;
-        Ok(mended)
+        self.revive()
     }
 
     /// Restarts nodes that have stopped by themselves. The one good reason is damage to the file that says
