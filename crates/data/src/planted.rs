@@ -73,6 +73,8 @@ bugs! {
     RestartTrustsEmptyDisks,
     /// A restarted replica keeps its own clock, whatever its peers' are.
     RestartIgnoresClocks,
+    /// A server that has been replaced heeds messages that are meant for its successor.
+    PredecessorListens,
     /// A follower that misses its leader campaigns without asking whether the others do.
     CampaignWithoutCanvass,
     /// A vote counts whatever ballot it was cast under.

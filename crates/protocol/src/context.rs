@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use skein_data::ShardId;
 
 use crate::time::Vigour;
-use crate::{Effect, Event, Mark, Message, NodeId, Settings};
+use crate::{Effect, Event, Generations, Mark, Message, NodeId, Settings};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Context {
@@ -15,6 +15,10 @@ pub(crate) struct Context {
     pub now_us: u64,
     pub wall_us: u64,
     pub vigour: Vigour,
+    /// A copy of those in the hard state, for the messages that go out.
+    pub generations: Generations,
+    /// The node is about to stop, and should not lead.
+    pub leaving: bool,
     pub effects: VecDeque<Effect>,
     /// Messages to itself. A delegate that happens to lead a destination takes no short cut but this.
     pub loopback: VecDeque<Message>,
@@ -23,15 +27,30 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(me: NodeId, settings: Settings, wall_us: u64) -> Self {
-        let (effects, loopback) = Default::default();
-        Self { me, settings, now_us: 0, wall_us, vigour: Vigour::Brisk, effects, loopback, marks: [0; _] }
+        let (generations, leaving, effects, loopback) = Default::default();
+        Self {
+            me,
+            settings,
+            now_us: 0,
+            wall_us,
+            vigour: Vigour::Brisk,
+            generations,
+            leaving,
+            effects,
+            loopback,
+            marks: [0; _],
+        }
     }
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        let mut message = message.into();
+        if let Message::Group(generations, _) = &mut message {
+            *generations = self.generations;
+        }
         if to == self.me {
-            self.loopback.push_back(message.into());
+            self.loopback.push_back(message);
         } else {
-            self.effects.push_back(Effect::Send(to, message.into()));
+            self.effects.push_back(Effect::Send(to, message));
         }
     }
 

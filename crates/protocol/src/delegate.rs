@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use crate::context::Context;
 use crate::multicast::Directory;
 use crate::time::Backoff;
-use crate::{Effect, Event, Horizon, Mark, Outcome, Refusal, Request, Ticket, TxnId};
+use crate::{Effect, Event, Hindrance, Horizon, Mark, Outcome, Pending, Refusal, Request, Ticket, TxnId};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Delegate {
@@ -98,6 +98,18 @@ impl Attempt {
 impl Delegate {
     pub fn requests(&self) -> usize {
         self.sent.len() + self.held.len()
+    }
+
+    /// The attempts under way for requests that came before `before_us`.
+    pub fn pending(&self, before_us: u64, cx: &Context) -> impl Iterator<Item = Pending> {
+        let old = self.sent.iter().filter(move |(_, attempt)| attempt.job.came_us < before_us);
+        old.map(|(&sequence, Attempt { job, .. })| Pending {
+            id: self.id(sequence, cx),
+            since_us: job.came_us,
+            shards: job.shards().collect(),
+            part: job.parts[0].1.clone(),
+            hindrance: Hindrance::Outcome,
+        })
     }
 
     pub fn set_incarnation(&mut self, incarnation: Option<u32>) {

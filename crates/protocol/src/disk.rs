@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Message, NodeId, Position};
+use crate::{Ballot, Generations, Message, NodeId, Position};
 
 /// The few numbers that a replica must not forget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,6 +14,8 @@ pub struct HardState {
     pub clock: u64,
     /// False from the moment the disk is found empty until the replica has caught up with its peers.
     pub whole: bool,
+    /// It will heed no earlier server of any replica.
+    pub generations: Generations,
 }
 
 /// The unit of replication: the entries that a leader appended between two messages to its followers.

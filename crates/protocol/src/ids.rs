@@ -24,6 +24,28 @@ fn letter(replica: u8) -> char {
     char::from(b'a'.saturating_add(replica))
 }
 
+/// Tells apart the servers that have held one replica's place. The first has 0, and each successor a higher one.
+pub type Generation = u32;
+
+/// The latest known generation of each replica of a shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Generations([Generation; crate::MAX_REPLICAS]);
+
+impl Generations {
+    pub(crate) fn of(self, node: NodeId) -> Generation {
+        self.0[usize::from(node.replica)]
+    }
+
+    pub(crate) fn with(mut self, node: NodeId, generation: Generation) -> Self {
+        self.0[usize::from(node.replica)] = generation;
+        self
+    }
+
+    pub(crate) fn merged(self, other: Self) -> Self {
+        Self(std::array::from_fn(|replica| self.0[replica].max(other.0[replica])))
+    }
+}
+
 /// A right to lead a shard. Higher ballots supersede lower ones, and no two replicas share one.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {

@@ -22,6 +22,12 @@ marks! {
     QuorumLost,
     /// A leader asked a follower to succeed it.
     HandedOver,
+    /// A leader gave the lead back to its shard's first replica.
+    ReturnedLead,
+    /// A replica learned that a peer's server has been replaced.
+    SuccessorMet,
+    /// A replica ignored a message that was from, or for, another generation.
+    WrongGeneration,
     /// A replica dropped blocks that a deposed leader had sent.
     LogTruncated,
     /// A follower found a gap in its log.

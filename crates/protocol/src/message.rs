@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use skein_data::{Part, ShardId, Stamp, Verdict};
 use smallvec::SmallVec;
 
-use crate::{Ballot, Block, HardState, Index, NodeId, Position, TxnId};
+use crate::{Ballot, Block, Generations, HardState, Index, NodeId, Position, TxnId};
 
 /// The shards that a transaction touches, in ascending order.
 pub type Destinations = SmallVec<[ShardId; 4]>;
@@ -14,8 +14,8 @@ pub type Destinations = SmallVec<[ShardId; 4]>;
 /// A message, sorted by who acts on it. Any message may be lost, delayed, reordered or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
-    /// Between the replicas of one shard.
-    Group(GroupMessage),
+    /// Between the replicas of one shard, with the generations of them all as the sender knows them.
+    Group(Generations, GroupMessage),
     /// A replica has saved its leader's log and clock this far. For its leader, and for whoever else waits.
     Ack(Ack),
     /// For the leaders of a transaction's destinations and for its delegate.
@@ -288,8 +288,8 @@ impl Message {
     /// A short name for the kind of message, for metrics.
     pub fn kind(&self) -> &'static str {
         match self {
-            Self::Group(GroupMessage::Append(_)) => "append",
-            Self::Group(_) => "group",
+            Self::Group(_, GroupMessage::Append(_)) => "append",
+            Self::Group(..) => "group",
             Self::Ack(_) => "ack",
             Self::Evidence(Evidence::Proposal(_)) | Self::Raise { .. } => "proposal",
             Self::Evidence(Evidence::Vote(_)) => "vote",
@@ -307,7 +307,7 @@ impl Message {
 
 impl From<GroupMessage> for Message {
     fn from(message: GroupMessage) -> Self {
-        Self::Group(message)
+        Self::Group(Generations::default(), message)
     }
 }
 

@@ -1,6 +1,6 @@
 //! One node's whole protocol state, and the interface through which its host drives it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use skein_data::{ShardId, Transaction, View};
 
@@ -11,7 +11,7 @@ use crate::group::Group;
 use crate::multicast::{Directory, Learned, Learner};
 use crate::time::Stopwatch;
 use crate::{Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Receipt, Request, Role, Settings};
-use crate::{Status, Stored, Ticket};
+use crate::{Inspection, Pending, Status, Stored, Stuck, Ticket};
 
 /// One replica of one shard, which is also the delegate of its own clients.
 ///
@@ -56,11 +56,12 @@ impl Replica {
     ) -> Self {
         let shards = settings.slots.shards();
         let applying = Applying::new(checkpoint);
+        let mut cx = Context::new(me, settings, now.wall_us);
         Self {
-            cx: Context::new(me, settings, now.wall_us),
+            group: Group::new(stored, applying.ledger().position, nonce, &mut cx),
+            cx,
             stopwatch: Stopwatch::new(now),
             inbox: VecDeque::new(),
-            group: Group::new(stored, applying.ledger().position, nonce),
             applying,
             learner: Learner::new(shards),
             directory: Directory::new(shards),
@@ -123,6 +124,12 @@ impl Replica {
     /// Passes the lead to a follower. False if it does not lead, or no follower can take over.
     pub fn hand_over(&mut self) -> bool {
         self.group.hand_over(&mut self.cx)
+    }
+
+    /// The node is about to stop. It passes on the lead as soon as it can and never takes it again, but otherwise
+    /// serves as before.
+    pub fn leave(&mut self) {
+        self.cx.leaving = true;
     }
 
     /// Has a recovering replica go on without the peers that do not answer, which may lose commits. False if it
@@ -213,6 +220,34 @@ impl Replica {
         }
     }
 
+    /// How the followers keep up, and up to `most` of the transactions that have waited for over `patience_us`.
+    pub fn inspect(&self, patience_us: u64, most: usize) -> Inspection {
+        let Self { cx, group, directory, .. } = self;
+        let before_us = cx.now_us.saturating_sub(patience_us);
+        let mut pending: Vec<_> = self.leader.iter().flat_map(|leader| leader.pending(before_us)).collect();
+        let led: BTreeSet<_> = pending.iter().map(|pending| pending.id).collect();
+        pending.extend(self.delegate.pending(before_us, cx).filter(|pending| !led.contains(&pending.id)));
+        pending.sort_unstable_by_key(|pending| pending.since_us);
+        let stuck = |Pending { id, since_us, shards, part, hindrance }| Stuck {
+            id,
+            age_us: cx.now_us - since_us,
+            silent: shards
+                .iter()
+                .copied()
+                .filter(|&shard| directory.doubted_us(shard, cx).is_some())
+                .collect(),
+            key: part.steps.first().map(|step| step.key.clone()),
+            shards,
+            hindrance,
+        };
+        Inspection {
+            has_leader: group.known_leader().is_some(),
+            followers: group.lags(cx),
+            stuck_count: pending.len(),
+            stuck: pending.into_iter().take(most).map(stuck).collect(),
+        }
+    }
+
     fn take_in(&mut self, input: Input) {
         let cx = &mut self.cx;
         match input {
@@ -240,8 +275,11 @@ impl Replica {
         let cx = &mut self.cx;
         let is_peer = from.shard == cx.me.shard;
         match message {
-            Message::Group(message) if is_peer => self.group.receive(from, message, cx),
-            Message::Group(_) => {}
+            Message::Group(generations, message) => {
+                if is_peer && self.group.meet(from, generations, cx) {
+                    self.group.receive(from, message, cx);
+                }
+            }
             Message::Ack(ack) => {
                 if is_peer {
                     self.group.observe(ack.ballot, cx);

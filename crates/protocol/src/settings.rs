@@ -2,6 +2,8 @@
 
 use skein_data::SlotMap;
 
+use crate::Generation;
+
 /// The most replicas that a shard can have.
 pub const MAX_REPLICAS: usize = 5;
 
@@ -23,6 +25,8 @@ pub struct Settings {
     pub slots: SlotMap,
     /// The number of replicas in each shard.
     pub replicas: u8,
+    /// This server's own generation. No two servers of one replica may ever have the same.
+    pub generation: Generation,
     /// Which transactions wait for one another.
     pub order: Order,
     /// How long tokens are kept.
@@ -45,6 +49,7 @@ impl Settings {
         Self {
             slots,
             replicas,
+            generation: 0,
             order: Order::ConflictAware,
             keep_tokens_ms: 3_600_000,
             reservation_us: 100 * MS + 4 * delay_us,
@@ -82,6 +87,8 @@ pub struct Timing {
     pub sweep_us: u64,
     /// How often ended transactions are forgotten, if they do not gather sooner.
     pub forget_us: u64,
+    /// How long a shard's first replica must have kept up before it is given back the lead.
+    pub homing_us: u64,
 }
 
 impl Timing {
@@ -97,6 +104,7 @@ impl Timing {
             refuse_us: 700 * MS + 24 * delay_us,
             sweep_us: 3 * MS,
             forget_us: 1_000 * MS,
+            homing_us: 30_000 * MS,
         }
     }
 }

@@ -24,6 +24,7 @@ mod applying;
 mod conflicts;
 mod counters;
 mod forgetting;
+mod inspecting;
 mod ledger;
 mod overlay;
 mod proposing;

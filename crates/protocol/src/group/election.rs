@@ -38,7 +38,7 @@ impl Group {
     }
 
     fn is_fit_to_lead(&self, cx: &Context) -> bool {
-        !self.awaiting_snapshot && !self.saving.hangs(cx)
+        !self.awaiting_snapshot && !self.saving.hangs(cx) && !cx.leaving
     }
 
     pub(super) fn tick_follower(&mut self, cx: &mut Context) {

@@ -73,7 +73,7 @@ impl Follower {
             index: self.matched,
             clock: hard.clock,
             round: self.round,
-            brisk: cx.vigour == Vigour::Brisk,
+            brisk: cx.vigour == Vigour::Brisk && !cx.leaving,
         };
         out.extend(
             [NodeId { replica, ..cx.me }].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))),

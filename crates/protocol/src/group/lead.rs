@@ -5,11 +5,12 @@
 
 use serde::Serialize;
 
+use super::homing::Probation;
 use super::{Group, Role};
 use crate::context::Context;
 use crate::time::Vigour;
 use crate::{Ack, Append, Block, Event, GroupMessage, HardState, Index, MAX_REPLICAS, Mark, Message};
-use crate::{NodeId, Position};
+use crate::{Lag, NodeId, Position};
 
 /// A round costs about as much as a few transactions do, so with this many it is cheap enough to send at once.
 const FULL_ROUND: u32 = 48;
@@ -37,6 +38,7 @@ pub(super) struct Leader {
     replicas: [Progress; MAX_REPLICAS],
     /// Since when its own disk or store has kept it from taking work, and the end of the log at the time.
     congested_since: Option<(u64, Index)>,
+    probation: Probation,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,13 +68,14 @@ impl Leader {
         self.replicas[usize::from(node.replica)]
     }
 
+    fn is_alive(&self, peer: NodeId, cx: &Context) -> bool {
+        let Progress { matched, heard_us, .. } = self.progress(peer);
+        matched > 0 && cx.now_us - heard_us < cx.settings.timing.election_us
+    }
+
     /// The follower that would best take over: one that is alive and well, and furthest along.
     fn heir(&self, commit: Index, cx: &Context) -> Option<NodeId> {
-        let alive = |peer: &NodeId| {
-            let Progress { matched, heard_us, .. } = self.progress(*peer);
-            matched > 0 && cx.now_us - heard_us < cx.settings.timing.election_us
-        };
-        cx.peers().filter(alive).max_by_key(|&peer| {
+        cx.peers().filter(|&peer| self.is_alive(peer, cx)).max_by_key(|&peer| {
             let Progress { matched, brisk, .. } = self.progress(peer);
             (brisk && matched >= commit, matched)
         })
@@ -114,6 +117,7 @@ impl Group {
             ack_due: None,
             replicas: [Progress { heard_us: cx.now_us, ..Progress::default() }; MAX_REPLICAS],
             congested_since: None,
+            probation: Probation::new(self.commit, cx),
         });
         cx.mark(Mark::Elected);
         cx.report(Event::Elected(self.hard.promised));
@@ -255,11 +259,38 @@ impl Group {
         if cx.now_us - heard_us > cx.settings.timing.quorum_us {
             cx.mark(Mark::QuorumLost);
             self.step_down(cx);
-        } else if self.saving.hangs(cx) && !self.hand_over(cx) {
-            self.step_down(cx);
-        } else if self.is_the_bottleneck(cx) || self.is_outpaced(cx) {
+        } else if self.saving.hangs(cx) {
+            if !self.hand_over(cx) {
+                self.step_down(cx);
+            }
+        } else if cx.leaving || self.is_the_bottleneck(cx) || self.is_outpaced(cx) {
             self.hand_over(cx);
+        } else if cx.me.replica != 0 {
+            self.consider_homing(cx);
         }
+    }
+
+    fn consider_homing(&mut self, cx: &mut Context) {
+        let (first, commit) = (NodeId { replica: 0, ..cx.me }, self.commit);
+        let leader = self.leader();
+        let Progress { matched, brisk, .. } = leader.progress(first);
+        let is_well = brisk && leader.is_alive(first, cx);
+        let served_us = leader.probation.served_us(is_well, matched, commit, cx);
+        if self.homing.fire(served_us, cx) {
+            cx.mark(Mark::ReturnedLead);
+            self.hand_over_to(first, cx);
+        }
+    }
+
+    /// How the followers keep up, if it leads.
+    pub fn lags(&self, cx: &Context) -> Vec<Lag> {
+        let Role::Leader(leader) = &self.role else { return Vec::new() };
+        let lag = |node| {
+            let Progress { matched, heard_us, .. } = leader.progress(node);
+            let blocks = (matched > 0).then(|| self.commit.saturating_sub(matched));
+            Lag { node, blocks, silent_us: cx.now_us - heard_us }
+        };
+        cx.peers().map(lag).collect()
     }
 
     /// Whether it leads, and has long been too congested to take work although its followers still take blocks.
@@ -283,15 +314,17 @@ impl Group {
 
     /// Stops leading in favour of the follower that is furthest along. False if there is none to be had.
     pub fn hand_over(&mut self, cx: &mut Context) -> bool {
-        let Role::Leader(leader) = &mut self.role else { return false };
-        let Some(heir) = leader.heir(self.commit, cx) else { return false };
+        let Role::Leader(leader) = &self.role else { return false };
+        leader.heir(self.commit, cx).inspect(|&heir| self.hand_over_to(heir, cx)).is_some()
+    }
+
+    fn hand_over_to(&mut self, heir: NodeId, cx: &mut Context) {
         // The heir needs the whole log to be elected, so send the rest of it now.
-        leader.waiting += FULL_ROUND;
+        self.leader().waiting += FULL_ROUND;
         self.replicate(cx);
         cx.send(heir, GroupMessage::TakeOver(self.hard.promised));
         cx.mark(Mark::HandedOver);
         self.step_down(cx);
-        true
     }
 }
 

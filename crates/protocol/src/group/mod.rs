@@ -11,17 +11,21 @@
 //! - A replica does not trust its disk after a start. It **recovers** from its peers first.
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
+//! [`succession`] replaces a server, and [`homing`] keeps leaders where the config wants them.
 
 mod catch_up;
 mod election;
 mod follow;
+mod homing;
 mod lead;
 mod log;
 mod recovery;
 mod saving;
+mod succession;
 
 use self::election::Candidate;
 use self::follow::Follower;
+use self::homing::Homing;
 use self::lead::Leader;
 pub(crate) use self::log::Log;
 use self::recovery::Recovery;
@@ -49,6 +53,7 @@ pub(crate) struct Group {
     lending_until_us: u64,
     /// The round of the fence with which this replica recovered.
     incarnation: Option<u32>,
+    homing: Homing,
 }
 
 #[derive(Clone, Debug)]
@@ -61,21 +66,23 @@ enum Role {
 
 impl Group {
     /// Starts recovering from what the log and the store's last checkpoint hold.
-    pub fn new(stored: Stored, checkpoint: Position, nonce: u64) -> Self {
+    pub fn new(stored: Stored, checkpoint: Position, nonce: u64, cx: &mut Context) -> Self {
+        cx.generations = stored.hard.generations.with(cx.me, cx.settings.generation);
         let mut log = Log::starting_at(stored.base);
         stored.blocks.into_iter().for_each(|block| log.push(block));
         assert!(log.base().index <= checkpoint.index, "the log was trimmed past the store's checkpoint");
         let mut group = Self {
-            hard: stored.hard,
+            hard: HardState { generations: cx.generations, ..stored.hard },
             saving: Saving::new(&log, stored.hard),
             log,
-            role: Role::Recovering(Recovery::new(nonce)),
+            role: Role::Recovering(Recovery::new(nonce, cx)),
             commit: 0,
             everyone_holds: 0,
             checkpointed: 0,
             awaiting_snapshot: false,
             lending_until_us: 0,
             incarnation: None,
+            homing: Homing::default(),
         };
         group.adopt_checkpoint(checkpoint);
         group

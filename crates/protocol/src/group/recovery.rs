@@ -34,17 +34,34 @@ pub(super) struct Recovery {
     matched: Index,
     /// An operator has said to go on without the peers that do not answer.
     vouched: bool,
+    /// Every peer has been told of this server's generation, or needs no telling.
+    introduced: bool,
 }
 
 impl Recovery {
-    pub fn new(nonce: u64) -> Self {
-        let answers = [None; MAX_REPLICAS];
-        Self { nonce, fence: None, answers, ask_us: 0, progress_us: 0, matched: 0, vouched: false }
+    pub fn new(nonce: u64, cx: &Context) -> Self {
+        let (answers, introduced) = ([None; MAX_REPLICAS], cx.settings.generation == 0);
+        Self {
+            nonce,
+            fence: None,
+            answers,
+            ask_us: 0,
+            progress_us: 0,
+            matched: 0,
+            vouched: false,
+            introduced,
+        }
     }
 
-    fn next_round(&mut self, fence: Option<Ballot>, cx: &Context) {
-        let fresh = Self::new(self.nonce.wrapping_add(1));
-        *self = Self { fence, progress_us: cx.now_us, vouched: self.vouched, ..fresh };
+    pub fn next_round(&mut self, fence: Option<Ballot>, cx: &Context) {
+        let fresh = Self::new(self.nonce.wrapping_add(1), cx);
+        *self = Self {
+            fence,
+            progress_us: cx.now_us,
+            vouched: self.vouched,
+            introduced: self.introduced,
+            ..fresh
+        };
     }
 
     fn silent_peers(&self, cx: &Context) -> Vec<NodeId> {
@@ -147,6 +164,11 @@ impl Group {
                 }
                 _ => {}
             }
+        } else if !recovery.introduced {
+            // Of five replicas, one may have answered, lost its disk, and recovered from peers that had not heard of
+            // this server yet. From now on that cannot happen, so only the next round's ballots settle the fence.
+            recovery.introduced = true;
+            recovery.next_round(None, cx);
         } else {
             let highest =
                 recovery.states().map(|(hard, _)| hard.promised).fold(self.hard.promised, Ballot::max);

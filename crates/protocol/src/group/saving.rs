@@ -52,7 +52,7 @@ impl Saving {
         let kind = std::mem::discriminant(&message);
         self.deferred.retain(|(waiting_for, waiting)| {
             *waiting_for != to
-                || !matches!(waiting, Message::Group(old) if std::mem::discriminant(old) == kind)
+                || !matches!(waiting, Message::Group(_, old) if std::mem::discriminant(old) == kind)
         });
         self.deferred.push((to, message.into()));
     }

@@ -19,6 +19,10 @@ listed! {
         Wipe,
         /// The node crashes, and comes back with an earlier copy of its disk.
         OldDisk,
+        /// The node is replaced by a server with an empty disk, but runs on, and many go on talking to it.
+        Replace,
+        /// The node is asked to stop, and does a little later.
+        Stop,
         /// The leader crashes, just as a follower loses its disk.
         CrashLeaderAndWipe,
         /// Most of a shard's disks are emptied. The shard must wait until an operator brings one back.
@@ -76,6 +80,11 @@ impl Storm {
             Fault::Wipe => self.swap_disk(node, Disk::default(), world),
             Fault::OldDisk => {
                 self.swap_disk(node, self.backups.get(&node).cloned().unwrap_or_default(), world)
+            }
+            Fault::Replace => self.replace(node, leader, for_us, world),
+            Fault::Stop => {
+                world.leave(node);
+                self.plan(world, for_us, Deed::Strike(Fault::Crash, node));
             }
             Fault::CrashLeaderAndWipe => {
                 let follower = if node == leader { self.peer(leader, world) } else { node };
@@ -194,12 +203,26 @@ impl Storm {
     /// Crashes the node, and gives it another disk if the shard can bear that: a majority's must stay sound.
     fn swap_disk(&mut self, node: NodeId, disk: Disk, world: &mut World) {
         self.crash(node, world);
-        let others =
-            world.replicas_of(node.shard).filter(|&peer| peer != node && world.machine(peer).suspect);
-        if others.count() < usize::from(world.settings.replicas / 2) && !self.in_operators_hands(node.shard) {
+        if self.can_spare_disk(node, world) {
             world.narrate(node, Topic::Fault, || format!("gets a disk that ends at {:?}", disk.tail()));
             let machine = world.machine_mut(node);
             (machine.disk, machine.suspect) = (disk, true);
+        }
+    }
+
+    fn can_spare_disk(&self, node: NodeId, world: &World) -> bool {
+        let others =
+            world.replicas_of(node.shard).filter(|&peer| peer != node && world.machine(peer).suspect);
+        others.count() < usize::from(world.settings.replicas / 2) && !self.in_operators_hands(node.shard)
+    }
+
+    fn replace(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
+        let node = self.dice.pick(&[node, leader]);
+        if self.can_spare_disk(node, world) {
+            world.replace(node, [self.dice.pick(&[0, 20, 50]), self.dice.pick(&[0, 50, 100])]);
+            self.plan(world, 3 * for_us, Deed::Bury(node.shard));
+            let starts_us = self.ticks(&[0, 0, 3]);
+            self.plan(world, starts_us, Deed::Start(node));
         }
     }
 

@@ -66,6 +66,8 @@ enum Deed {
     Open,
     Strike(Fault, NodeId),
     Start(NodeId),
+    /// Ends the server that was last replaced in a shard.
+    Bury(ShardId),
     BackUp,
     RestoreDisk(NodeId, Box<Disk>),
 }
@@ -186,7 +188,8 @@ impl Storm {
         if world.now_us() < self.begins_us {
             return;
         }
-        for &(node, moment) in &world.moments {
+        for &(machine, moment) in &world.moments {
+            let node = world.replica_on(machine);
             let is_cue = |&mut (cue, _): &mut (Moment, Move)| cue == moment && node.shard == self.plot_shard;
             if let Some((_, next)) = self.moves.pop_if(|next| is_cue(next) && self.dice.percent(70)) {
                 self.victim.get_or_insert(node);
@@ -238,6 +241,7 @@ impl Storm {
             }
             Deed::Strike(fault, node) => self.strike(fault, node, world),
             Deed::Start(node) => world.start(node),
+            Deed::Bury(shard) => world.bury(shard),
             Deed::BackUp => {
                 self.backups = world.nodes().map(|node| (node, world.machine(node).disk.clone())).collect()
             }

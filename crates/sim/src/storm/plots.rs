@@ -111,7 +111,18 @@ const CLASSICS: &[fn() -> Plot] = &[
     },
     || Plot::new(&[]).strike(Step::Proposed, CutFollower).strike(Step::Final, CrashLeaderAndWipe),
     || Plot::new(&[]).strike(Step::Proposed, CutFollower).strike(Step::Final, WipeMajority),
-    // The same with a clock.
+    // A server is replaced and lives on. Then a peer forgets that, or the successor is the only other witness.
+    || {
+        Plot::new(&[])
+            .strike(Step::Proposed, Replace)
+            .strike(Step::Recovered, Wipe)
+            .ask(Step::Recovered, Write)
+    },
+    || {
+        let plot = Plot::new(&[]).strike(Step::Proposed, Replace).ask(Step::Recovered, Write);
+        plot.strike(Step::Multicast, CutFollower).strike(Step::Final, Depose)
+    },
+    // An ack is forgotten with a clock.
     || {
         let plot = Plot::new(&[Write]).clocks(Clocks::Behind).strike(Step::Multicast, CutFollower);
         plot.strike(Step::Final, CrashLeaderAndWipe).ask(Mark::Elected, Write)

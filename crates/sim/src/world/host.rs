@@ -43,6 +43,7 @@ impl World {
             Input::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
             Input::RequestCheckpoint => replica.request_checkpoint(),
             Input::HandOver => _ = replica.hand_over(),
+            Input::Leave => replica.leave(),
             Input::Vouch => _ = replica.vouch(),
         }
         if self.dice.percent(self.weather.batch_percent) {
@@ -113,11 +114,11 @@ impl World {
     fn carry_out(&mut self, node: NodeId, effect: Effect) -> Verdict {
         match effect {
             Effect::Send(to, message) => {
-                self.checkers.genuineness.on_send(node, to, &message)?;
+                self.checkers.genuineness.on_send(self.replica_on(node), to, &message)?;
                 self.send(node, to, message);
             }
             Effect::Save(save) => {
-                self.checkers.finality.on_blocks(node, &save.blocks)?;
+                self.checkers.finality.on_blocks(self.replica_on(node), &save.blocks)?;
                 let process = self.process(node);
                 let status = process.replica.status();
                 assert!(!std::mem::replace(&mut process.awaits_receipt, true), "two saves are under way");
@@ -140,7 +141,7 @@ impl World {
             Effect::Report(event) => {
                 self.narrate(node, Topic::of_event(&event), || narration::event(&event));
                 self.process(node).recovered |= event == Event::Recovered;
-                self.checkers.on_event(node, &event)?;
+                self.checkers.on_event(self.replica_on(node), &event)?;
             }
         }
         Ok(())

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
-use skein_protocol::{Checkpoint, Delivery, Index, Mark, NodeId, Now, Replica, Save};
+use skein_protocol::{Checkpoint, Delivery, Generation, Index, Mark, NodeId, Now, Replica, Save, Settings};
 
+use super::predecessor::Predecessor;
 use super::{Disk, Image, Input, Topic, World};
 use crate::coverage::Sight;
 
@@ -15,6 +16,9 @@ pub(crate) struct Machine {
     /// has recovered.
     pub suspect: bool,
     pub wall_offset_us: i64,
+    pub(super) generation: Generation,
+    /// Set on a spare machine, while a server that has been replaced runs there.
+    pub(super) predecessor: Option<Predecessor>,
     /// Counts starts and crashes.
     pub(super) life: u32,
     /// The share of its last messages that the last crash took with it.
@@ -78,7 +82,8 @@ impl World {
             return;
         }
         self.narrate(node, Topic::Fault, || "starts".into());
-        let (settings, nonce, now) = (self.settings.clone(), self.dice.any(), self.clocks(node));
+        let settings = Settings { generation: self.machine(node).generation, ..self.settings.clone() };
+        let (nonce, now) = (self.dice.any(), self.clocks(node));
         let machine = self.machine_mut(node);
         let (checkpoint, store) = machine.disk.store.clone().unzip();
         machine.life += 1;
@@ -145,6 +150,10 @@ impl World {
     /// Asks the node to pass on the lead.
     pub fn hand_over(&mut self, node: NodeId) {
         self.input(0, node, Input::HandOver);
+    }
+
+    pub(crate) fn leave(&mut self, node: NodeId) {
+        self.input(0, node, Input::Leave);
     }
 
     pub(crate) fn vouch(&mut self, node: NodeId) {

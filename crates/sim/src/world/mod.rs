@@ -10,6 +10,7 @@ mod machine;
 mod moment;
 mod narration;
 mod network;
+mod predecessor;
 mod weather;
 
 use skein_data::{Answer, ShardId, Transaction};
@@ -72,6 +73,7 @@ enum Input {
     Checkpointed(Index),
     Snapshot(Option<skein_protocol::Checkpoint>),
     HandOver,
+    Leave,
     Vouch,
     RequestCheckpoint,
 }
@@ -79,14 +81,15 @@ enum Input {
 impl World {
     /// A cluster with empty disks, whose nodes all start now, at the Unix time `epoch_us`.
     pub fn new(settings: Settings, weather: Weather, epoch_us: u64, seed: u64) -> Self {
-        let count = usize::from(settings.slots.shards()) * usize::from(settings.replicas);
+        let shards = usize::from(settings.slots.shards());
+        let count = shards * usize::from(settings.replicas);
         let settings = Settings { trace: true, ..settings };
         let mut world = Self {
             checkers: Checkers::new(&settings),
             settings,
             weather,
             dice: Dice::new(seed),
-            machines: std::iter::repeat_with(Machine::new).take(count).collect(),
+            machines: std::iter::repeat_with(Machine::new).take(count + shards).collect(),
             coverage: Coverage::default(),
             moments: Vec::new(),
             events: 0,
@@ -122,7 +125,15 @@ impl World {
     }
 
     fn number(&self, node: NodeId) -> usize {
-        usize::from(node.shard) * usize::from(self.settings.replicas) + usize::from(node.replica)
+        let (shard, replicas) = (usize::from(node.shard), usize::from(self.settings.replicas));
+        match node == predecessor::spare(node.shard) {
+            true => self.node_count() + shard,
+            false => shard * replicas + usize::from(node.replica),
+        }
+    }
+
+    fn node_count(&self) -> usize {
+        usize::from(self.settings.slots.shards()) * usize::from(self.settings.replicas)
     }
 
     pub(crate) fn machine(&self, node: NodeId) -> &Machine {
@@ -147,8 +158,10 @@ impl World {
 
     /// A client sends a request to `node`. `None` if that is down.
     pub fn submit(&mut self, node: NodeId, transaction: Transaction) -> Option<Ticket> {
+        let (replica, node) = (node, self.answerer(node, true));
         self.machine(node).process.as_ref()?;
-        let ticket = self.checkers.on_request(node, &transaction);
+        let ticket = self.checkers.on_request(replica, &transaction);
+        self.checkers.history.calls[ticket as usize].node = node;
         self.narrate(node, Topic::Client, || narration::request(ticket, &transaction));
         self.input(0, node, Input::Request(ticket, transaction));
         Some(ticket)
@@ -170,9 +183,11 @@ impl World {
         ensure!(self.events < MOST_EVENTS, Invariant::Liveness, "the cluster is busy without end");
         match event {
             Event::Arrival { from, life, to, message } => self.arrive(from, life, to, message)?,
-            Event::Local { node, life, .. } if life != self.machine(node).life => {}
-            Event::Local { node, what: Local::Done(device), .. } => self.on_done(node, device)?,
-            Event::Local { node, what: Local::Input(input), .. } => self.hand_in(node, input)?,
+            Event::Local { node, life, what } => match (self.find_life(node, life), what) {
+                (None, _) => {}
+                (Some(node), Local::Done(device)) => self.on_done(node, device)?,
+                (Some(node), Local::Input(input)) => self.hand_in(node, input)?,
+            },
         }
         Ok(true)
     }

@@ -169,23 +169,24 @@ fn blocks(blocks: &[Block]) -> String {
 
 pub(super) fn message(message: &Message) -> String {
     match message {
-        Message::Group(GroupMessage::Append(Append {
-            ballot, after, blocks: sent, commit, clock, ..
-        })) => {
+        Message::Group(
+            _,
+            GroupMessage::Append(Append { ballot, after, blocks: sent, commit, clock, .. }),
+        ) => {
             format!("append {ballot:?} after {}{}, commit {commit}, clock {clock}", after.index, blocks(sent))
         }
-        Message::Group(GroupMessage::Blocks { after, blocks: sent, tail, .. }) => {
+        Message::Group(_, GroupMessage::Blocks { after, blocks: sent, tail, .. }) => {
             format!("blocks after {after:?}{}, of {tail:?}", blocks(sent))
         }
-        Message::Group(GroupMessage::Recover { fence: None, .. }) => "how do you stand?".into(),
-        Message::Group(GroupMessage::Recover { fence: Some(fence), .. }) => {
+        Message::Group(_, GroupMessage::Recover { fence: None, .. }) => "how do you stand?".into(),
+        Message::Group(_, GroupMessage::Recover { fence: Some(fence), .. }) => {
             format!("promise {fence:?}; how do you stand?")
         }
-        Message::Group(GroupMessage::Standing { hard, tail, .. }) => {
+        Message::Group(_, GroupMessage::Standing { hard, tail, .. }) => {
             let whole = if hard.whole { "" } else { ", not whole" };
             format!("promised {:?}, clock {}, log up to {tail:?}{whole}", hard.promised, hard.clock)
         }
-        Message::Group(other) => format!("{other:?}"),
+        Message::Group(_, other) => format!("{other:?}"),
         Message::Ack(ack) => format!("ack {:?} up to {}, clock {}", ack.ballot, ack.index, ack.clock),
         Message::Evidence(Evidence::Proposal(bid)) => {
             format!("proposal {:?} for {:?}, in {}@{:?}", bid.stamp, bid.id, bid.index, bid.ballot)

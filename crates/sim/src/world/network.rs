@@ -19,7 +19,7 @@ pub(super) struct Link {
 
 impl World {
     fn link_number(&self, from: NodeId, to: NodeId) -> usize {
-        self.number(from) * self.machines.len() + self.number(to)
+        self.number(self.replica_on(from)) * self.node_count() + self.number(self.replica_on(to))
     }
 
     /// Loses all that `from` sends to `to` for a while, and what is on its way.
@@ -72,7 +72,7 @@ impl World {
     }
 
     fn dispatch(&mut self, after_us: u64, from: NodeId, to: NodeId, message: Message) {
-        let life = self.machine(from).life;
+        let (life, from) = (self.machine(from).life, self.replica_on(from));
         self.agenda.add(self.now_us + after_us, Event::Arrival { from, life, to, message });
     }
 
@@ -82,8 +82,9 @@ impl World {
             self.agenda.add(held_until_us, Event::Arrival { from, life, to, message });
             return Ok(());
         }
-        let sender = self.machine(from);
-        let died_with_sender = sender.life != life && self.dice.percent(sender.unflushed_percent);
+        let unflushed_percent = self.machine(from).unflushed_percent;
+        let died_with_sender = self.find_life(from, life).is_none() && self.dice.percent(unflushed_percent);
+        let to = self.answerer(to, from.shard != to.shard);
         if died_with_sender || !self.can_reach(from, to) {
             self.lose(from, to, &message);
             return Ok(());

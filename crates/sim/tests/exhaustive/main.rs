@@ -88,6 +88,7 @@ fn id(number: usize) -> NodeId {
 fn settings(reservation_us: u64) -> Settings {
     let (usual, soon_us, never_us) = (Settings::new(SlotMap::even(2), 3, 0), TICK_US / 2, 1_000 * TICK_US);
     let timing = Timing {
+        homing_us: u64::MAX,
         pace_us: 0,
         heartbeat_us: never_us,
         election_us: never_us,

@@ -1,0 +1,28 @@
+//! Saying what a leader's transactions are waiting for. Nothing is kept for this: it is worked out when asked.
+
+use super::{Holder, Leader, Open};
+use crate::{Hindrance, Pending};
+
+impl Leader {
+    /// Its open transactions that were proposed, or inherited, before `before_us`.
+    pub fn pending(&self, before_us: u64) -> impl Iterator<Item = Pending> {
+        self.open.iter().filter(move |(_, open)| open.opened_us < before_us).map(|(&id, open)| Pending {
+            id,
+            since_us: open.opened_us,
+            shards: open.proposed.destinations.clone(),
+            part: open.part.clone(),
+            hindrance: self.hindrance(open),
+        })
+    }
+
+    fn hindrance(&self, open: &Open) -> Hindrance {
+        match self.conflicts.waits_for(open.place).map(|place| self.conflicts.holder(place)) {
+            _ if open.abandoned => Hindrance::Acks,
+            Some(Holder::Transaction(other)) => Hindrance::Conflict(other),
+            Some(Holder::Reads) => Hindrance::Reads,
+            None if open.stamp.is_none() => Hindrance::Proposals,
+            None if !open.is_final => Hindrance::Acks,
+            None => Hindrance::Votes,
+        }
+    }
+}

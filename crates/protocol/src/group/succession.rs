@@ -1,0 +1,43 @@
+//! Replacing a replica's server by another, which takes the same place under a higher **generation**.
+//!
+//! To its shard a successor is a replica that has lost its disk, and [`recovery`](super::recovery) makes that safe
+//! on one condition: the former process is dead. A predecessor may be alive, or come back. So it is made deaf:
+//!
+//! - Every message within the group carries the generations that its sender knows. It is heeded only if it comes
+//!   from the latest generation of its sender, and is meant for the receiver's own.
+//! - Generations are saved with the hard state, and so before any answer to a successor's questions.
+//! - A replica that learns of a successor while it recovers starts over, for an answer may be the predecessor's.
+//!
+//! Once all peers have answered, the predecessor can get neither a promise nor a block from any of them. It can
+//! then ack only under ballots that they had promised by that time, and the successor's fence lies above those. Its
+//! acks, like its ids as a delegate, are thus worth what a dead process's late messages are, so nobody outside the
+//! shard needs to know of generations.
+
+use skein_data::planted::{Bug, planted};
+
+use super::{Group, Role};
+use crate::context::Context;
+use crate::{Generations, Mark, NodeId};
+
+impl Group {
+    /// Takes in the generations that came with a message, and returns whether that is to be heeded.
+    pub fn meet(&mut self, from: NodeId, theirs: Generations, cx: &mut Context) -> bool {
+        if theirs.of(cx.me) != cx.settings.generation && !planted(Bug::PredecessorListens) {
+            cx.mark(Mark::WrongGeneration);
+            return false;
+        }
+        let known = self.hard.generations.merged(theirs);
+        if known != self.hard.generations {
+            (self.hard.generations, cx.generations) = (known, known);
+            cx.mark(Mark::SuccessorMet);
+            if let Role::Recovering(recovery) = &mut self.role {
+                recovery.next_round(None, cx);
+            }
+        }
+        let is_latest = theirs.of(from) == known.of(from);
+        if !is_latest {
+            cx.mark(Mark::WrongGeneration);
+        }
+        is_latest
+    }
+}

@@ -1,0 +1,66 @@
+//! A server that has been replaced, and does not know it.
+//!
+//! Its process and disk move to a spare machine, of which each shard has one, and go on as before under the same
+//! replica's name. Real nodes soon refuse to talk to it. Here nobody does: what is meant for the replica goes to the
+//! one server or the other at random, for as long as both live.
+
+use skein_data::ShardId;
+use skein_protocol::NodeId;
+
+use super::{Machine, Topic, World};
+
+/// Sets a successor's lives apart from all that its predecessor has had.
+const LIVES: u32 = 1 << 16;
+
+#[derive(Clone, Copy)]
+pub(super) struct Predecessor {
+    replica: NodeId,
+    /// How much of what is sent to the replica it gets: from its own shard, and from other shards and clients.
+    percents: [u64; 2],
+}
+
+/// The name of a shard's spare machine.
+pub(super) fn spare(shard: ShardId) -> NodeId {
+    NodeId { shard, replica: b'z' - b'a' }
+}
+
+impl World {
+    /// Gives `node` a new machine, which is yet to be started. The old one runs on if it ran.
+    pub(crate) fn replace(&mut self, node: NodeId, percents: [u64; 2]) {
+        self.bury(node.shard);
+        self.narrate(node, Topic::Fault, || format!("is replaced, and lives on as {:?}", spare(node.shard)));
+        let Machine { generation, life, wall_offset_us, .. } = *self.machine(node);
+        let life = life.max(self.machine(spare(node.shard)).life) + LIVES;
+        let successor = Machine { generation: generation + 1, life, wall_offset_us, ..Machine::new() };
+        let old = std::mem::replace(self.machine_mut(node), successor);
+        let predecessor = old.process.is_some().then_some(Predecessor { replica: node, percents });
+        *self.machine_mut(spare(node.shard)) = Machine { predecessor, ..old };
+        let calls = self.checkers.history.calls.iter_mut();
+        calls.filter(|call| call.node == node).for_each(|call| call.node = spare(node.shard));
+    }
+
+    pub(crate) fn bury(&mut self, shard: ShardId) {
+        self.crash(spare(shard), 0);
+        self.machine_mut(spare(shard)).predecessor = None;
+    }
+
+    /// The replica that a machine takes itself to be.
+    pub(crate) fn replica_on(&self, machine: NodeId) -> NodeId {
+        self.machine(machine).predecessor.map_or(machine, |predecessor| predecessor.replica)
+    }
+
+    /// The machine that gets something sent to `replica`.
+    pub(super) fn answerer(&mut self, replica: NodeId, from_outside: bool) -> NodeId {
+        let predecessor = self.machine(spare(replica.shard)).predecessor;
+        match predecessor.filter(|predecessor| predecessor.replica == replica) {
+            Some(old) if self.dice.percent(old.percents[usize::from(from_outside)]) => spare(replica.shard),
+            _ => replica,
+        }
+    }
+
+    /// The machine of the process that had this life on `node`, unless that has ended.
+    pub(super) fn find_life(&self, node: NodeId, life: u32) -> Option<NodeId> {
+        let moved = Some(spare(node.shard)).filter(|&spare| self.replica_on(spare) == node);
+        [node].into_iter().chain(moved).find(|&machine| self.machine(machine).life == life)
+    }
+}
