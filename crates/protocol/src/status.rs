@@ -1,7 +1,5 @@
 //! What a replica tells an operator about itself.
 
-use std::fmt;
-
 use crate::{Ballot, Index, NodeId};
 
 /// A replica's state in a few numbers.
@@ -51,17 +49,20 @@ pub enum Waiting {
     Operator,
 }
 
-impl fmt::Display for Waiting {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl Waiting {
+    /// This in words for an operator, who knows the nodes by `name`.
+    pub fn explain(&self, name: impl Fn(NodeId) -> String) -> String {
         match self {
-            Self::Peers(peers) => {
-                write!(f, "waiting for {peers:?} to answer; if a peer is gone for good, see `skein vouch`")
-            }
-            Self::Log(peer) => write!(f, "copying the log of {peer:?}"),
-            Self::Snapshot => f.write_str("copying a snapshot"),
-            Self::Operator => f.write_str(
-                "most of this shard's disks were lost, and commits may be with them; restore one, or see `skein vouch`",
+            Self::Peers(peers) if peers.is_empty() => "settling with its peers".into(),
+            Self::Peers(peers) => format!(
+                "waiting for {} to answer; if a peer is gone for good, see `skein replace` and `skein vouch`",
+                peers.iter().map(|&peer| name(peer)).collect::<Vec<_>>().join(" and ")
             ),
+            Self::Log(peer) => format!("copying the log of {}", name(*peer)),
+            Self::Snapshot => "copying a snapshot".into(),
+            Self::Operator => {
+                "most of this shard's disks were lost, and commits may be with them; restore one, or see `skein vouch`".into()
+            }
         }
     }
 }

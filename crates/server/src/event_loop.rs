@@ -28,6 +28,9 @@ const FAREWELL_US: u64 = 100_000;
 /// How long the shards are given to say who leads them, besides the network's delay.
 const SURVEY_US: u64 = 20_000;
 
+/// How many stuck transactions are described to an operator.
+const MOST_STUCK: usize = 20;
+
 pub(crate) struct EventLoop {
     node: Arc<Node>,
     replica: Replica,
@@ -133,6 +136,9 @@ impl EventLoop {
             Mail::PeerAccepted(peer, stream) => self.peers.on_accepted(peer, stream),
             Mail::PeerDialled(peer, stream) => self.peers.on_dialled(peer, stream, now_us),
             Mail::Vouch(reply) => drop(reply.send(self.replica.vouch())),
+            Mail::Inspect { patience_us, reply } => {
+                drop(reply.send(self.replica.inspect(patience_us, MOST_STUCK)))
+            }
             Mail::Stop => {
                 let farewell_us =
                     if self.replica.hand_over() { FAREWELL_US + 8 * self.node.delay_us() } else { 0 };

@@ -16,6 +16,7 @@ use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 
+use crate::insight::stuck;
 use crate::mailbox::Mail;
 use crate::metrics::Metrics;
 use crate::node::Node;
@@ -29,6 +30,8 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
         .route("/config", get(async |State(node): Shared| Json(node.config.clone())))
         .route("/health", get(health))
         .route("/metrics", get(metrics))
+        .route("/stuck", get(async |State(node): Shared| Json(stuck::list(&node).await)))
+        .route("/hot", get(hot_keys))
         .route("/vouch", post(vouch))
         .route("/fault/{fault}", post(fault))
         .with_state(node.clone());
@@ -36,7 +39,13 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
 }
 
 fn status(node: &Node) -> NodeStatus {
+    let findings = node.findings.lock().clone();
     let mut status = NodeStatus {
+        store_bytes: findings.store_bytes,
+        disk_free_bytes: findings.disk_free_bytes,
+        recent: findings.recent,
+        followers: findings.followers,
+        concerns: findings.concerns,
         cluster: node.config.cluster,
         id: node.config_of(node.me).id.clone(),
         shard: node.me.shard,
@@ -46,7 +55,7 @@ fn status(node: &Node) -> NodeStatus {
     let readings = node.readings.lock();
     let Some(replica) = &readings.status else { return status };
     if let skein_protocol::Role::Recovering(waiting) = &replica.role {
-        status.waiting = Some(waiting.to_string());
+        status.waiting = Some(node.explain(waiting));
     }
     NodeStatus {
         role: Role::from(&replica.role),
@@ -79,17 +88,23 @@ async fn health(State(node): Shared) -> impl IntoResponse {
     match node.readings.lock().status.as_ref().map(|status| &status.role) {
         None => (StatusCode::SERVICE_UNAVAILABLE, "starting\n".to_owned()),
         Some(skein_protocol::Role::Recovering(waiting)) => {
-            (StatusCode::SERVICE_UNAVAILABLE, format!("{waiting}\n"))
+            (StatusCode::SERVICE_UNAVAILABLE, node.explain(waiting) + "\n")
         }
         Some(_) => (StatusCode::OK, "ok\n".to_owned()),
     }
 }
 
 async fn metrics(State(node): Shared) -> impl IntoResponse {
-    let (mut registry, mut text) = (Registry::default(), String::new());
+    let labels = [("shard", node.me.shard.to_string()), ("node", node.config_of(node.me).id.clone())];
+    let labels = labels.into_iter().map(|(name, value)| (name.into(), value.into()));
+    let (mut registry, mut text) = (Registry::with_labels(labels), String::new());
     registry.register_collector(Box::new(Metrics(node)));
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+async fn hot_keys(State(node): Shared) -> impl IntoResponse {
+    Json(node.key_samples.hottest(node.clock.monotonic_us()))
 }
 
 async fn vouch(State(node): Shared) -> impl IntoResponse {

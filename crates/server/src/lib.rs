@@ -5,7 +5,7 @@
 //!                       ├──▶ event_loop ────────┤
 //!  peers ◀───▶ net ◀────┘    (owns the replica) └─▶ disk::applier  the store: deliveries and checkpoints
 //!
-//!  the calling thread: net::handshake (listening, dialling), http, signals
+//!  the calling thread: net::handshake (listening, dialling), http, insight, signals
 //! ```
 //!
 //! The event loop is the only thread that touches the replica. It takes all the input there is, lets the replica
@@ -20,6 +20,7 @@ mod door;
 mod error;
 mod event_loop;
 mod http;
+mod insight;
 mod mailbox;
 mod metrics;
 mod net;
@@ -30,6 +31,9 @@ mod status;
 
 pub use config::{Address, ClusterId, Config, ConfigError, Delivery, NodeConfig, Place, ShardConfig};
 pub use error::Error;
+pub use insight::hot_keys::HotKey;
+pub use insight::stuck::StuckTransaction;
+pub use insight::waits::Waits;
 pub use run::run;
 pub use security::Security;
-pub use status::{NodeStatus, Role};
+pub use status::{Follower, NodeStatus, Recent, Role};

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::mpsc;
 
-use skein_protocol::{Checkpoint, Index, Message, NodeId, Receipt};
+use skein_protocol::{Checkpoint, Index, Inspection, Message, NodeId, Receipt};
 use skein_trust::Channel;
 use tokio::sync::oneshot;
 
@@ -26,6 +26,11 @@ pub(crate) enum Mail {
     PeerDialled(NodeId, Option<Channel>),
     /// An operator vouches for the disk, and is told whether the replica was recovering.
     Vouch(oneshot::Sender<bool>),
+    /// Asks how the followers keep up, and which transactions have waited for longer than this.
+    Inspect {
+        patience_us: u64,
+        reply: oneshot::Sender<Inspection>,
+    },
     Stop,
 }
 

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use skein_protocol::{Mark, Replica, Status};
 
-use crate::Role;
+use crate::door::ClientTraffic;
+use crate::insight::watchman::Findings;
 use crate::net::PeerTraffic;
 use crate::node::Node;
+use crate::{Follower, Role};
 
 /// A copy of the event loop's numbers, so that reading them never waits for it.
 #[derive(Clone, Debug, Default)]
@@ -47,71 +49,98 @@ impl fmt::Debug for Metrics {
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let Readings { status, marks, peers, .. } = self.0.readings.lock().clone();
-        let clients = self.0.client_traffic.lock().clone();
+        let node = &self.0;
+        let Readings { status, marks, peers, .. } = node.readings.lock().clone();
+        let (clients, findings) = (node.client_traffic.lock().clone(), node.findings.lock().clone());
         let Some(status) = status else { return Ok(()) };
-        let role = Role::from(&status.role);
-        let gauges = [
-            ("skein_leader", "Whether this node leads its shard.", u64::from(role == Role::Leader)),
-            (
-                "skein_recovering",
-                "Whether this node is still catching up.",
-                u64::from(role == Role::Recovering),
-            ),
-            ("skein_log_index", "The last block of the log.", status.log_index),
-            ("skein_applied_index", "The last block applied to the store.", status.applied_index),
-            ("skein_log_bytes", "The size of the log that is kept.", status.log_bytes),
-            (
-                "skein_open_transactions",
-                "Transactions proposed and not ended.",
-                status.open_transactions as u64,
-            ),
-            (
-                "skein_remembered_transactions",
-                "Ended and not forgotten.",
-                status.remembered_transactions as u64,
-            ),
-            ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
-            ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
-            ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
-        ];
-        for (name, help, value) in gauges {
-            ConstGauge::new(value as i64).encode(encoder.encode_descriptor(
-                name,
-                help,
-                None,
-                MetricType::Gauge,
-            )?)?;
+        for (name, help, value) in gauges(node, &status, &findings, &clients, &peers) {
+            let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            ConstGauge::new(value as i64).encode(gauge)?;
         }
-        let save =
-            encoder.encode_descriptor("skein_save_seconds", "A recent log sync.", None, MetricType::Gauge)?;
-        ConstGauge::new(self.0.save_us.load(Relaxed) as f64 / 1e6).encode(save)?;
+        let times = [
+            ("skein_save_seconds", "A recent log sync.", node.save_us.load(Relaxed)),
+            (
+                "skein_oldest_stuck_seconds",
+                "The longest wait of a stuck transaction.",
+                findings.oldest_stuck_us,
+            ),
+        ];
+        for (name, help, time_us) in times {
+            let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            ConstGauge::new(time_us as f64 / 1e6).encode(gauge)?;
+        }
+        for (name, help, value) in counters(node, &clients, &peers) {
+            let counter = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            ConstCounter::new(value).encode(counter)?;
+        }
 
-        let counters = [
-            ("skein_requests_answered", "Requests that got an answer.", clients.answered),
-            ("skein_requests_refused", "Requests that got TRYAGAIN.", clients.refused),
-            (
-                "skein_clients_dropped",
-                "Clients that did not log in, stalled or held too much.",
-                clients.dropped,
-            ),
-            ("skein_peer_frames_sent", "Batches of messages sent to other nodes.", peers.frames_sent),
-            ("skein_peer_sent_bytes", "Bytes sent to other nodes.", peers.bytes_sent),
-            ("skein_peer_messages_dropped", "Messages dropped because a peer was slow.", peers.dropped),
-        ];
-        for (name, help, value) in counters {
-            ConstCounter::new(value).encode(encoder.encode_descriptor(
-                name,
-                help,
-                None,
-                MetricType::Counter,
-            )?)?;
+        let help = "From a request's arrival to its answer or refusal.";
+        encoder
+            .encode_descriptor("skein_request_wait_seconds", help, None, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(
+            clients.waits.sum_s(),
+            clients.waits.count(),
+            &clients.waits.buckets(),
+            None,
+        )?;
+        let help = "Committed blocks that a follower has not acked to this leader.";
+        let mut lags =
+            encoder.encode_descriptor("skein_follower_lag_blocks", help, None, MetricType::Gauge)?;
+        for Follower { id, lag_blocks, .. } in findings.followers {
+            let Some(blocks) = lag_blocks else { continue };
+            ConstGauge::new(blocks as i64).encode(lags.encode_family(&[("follower", id)])?)?;
         }
+
         let received = peers.received.into_iter().map(|(kind, count)| (kind.to_owned(), count));
         encode_kinds(&mut encoder, "skein_peer_messages_received", "Messages from other nodes.", received)?;
         let marks = marks.into_iter().map(|(mark, count)| (format!("{mark:?}"), count));
         encode_kinds(&mut encoder, "skein_protocol_events", "Uncommon steps of the protocol.", marks)
     }
+}
+
+/// A name, its meaning and its value.
+type Sample = (&'static str, &'static str, u64);
+
+fn gauges(
+    node: &Node,
+    status: &Status,
+    findings: &Findings,
+    clients: &ClientTraffic,
+    peers: &PeerTraffic,
+) -> Vec<Sample> {
+    let role = Role::from(&status.role);
+    let acking = findings.followers.iter().filter(|follower| follower.is_acking()).count() as u64;
+    vec![
+        ("skein_leader", "Whether this node leads its shard.", (role == Role::Leader).into()),
+        ("skein_recovering", "Whether this node is still catching up.", (role == Role::Recovering).into()),
+        ("skein_stalled", "Whether the event loop stands still.", findings.stalled.into()),
+        ("skein_replicas", "How many replicas each shard should have.", node.config.replicas() as u64),
+        ("skein_followers_acking", "The followers that ack to this leader.", acking),
+        ("skein_log_index", "The last block of the log.", status.log_index),
+        ("skein_applied_index", "The last block applied to the store.", status.applied_index),
+        ("skein_log_bytes", "The size of the log that is kept.", status.log_bytes),
+        ("skein_store_bytes", "The size of the store on disk.", findings.store_bytes),
+        ("skein_disk_free_bytes", "The room left on that disk.", findings.disk_free_bytes),
+        ("skein_open_transactions", "Proposed and not ended.", status.open_transactions as u64),
+        ("skein_stuck_transactions", "Under way for more than a second.", findings.stuck_count),
+        ("skein_remembered_transactions", "Ended and not forgotten.", status.remembered_transactions as u64),
+        ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
+        ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
+        ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
+    ]
+}
+
+fn counters(node: &Node, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sample> {
+    let applied = node.transactions_applied.load(Relaxed);
+    vec![
+        ("skein_requests_answered", "Requests that got an answer.", clients.answered),
+        ("skein_requests_refused", "Requests that got TRYAGAIN.", clients.refused),
+        ("skein_transactions_applied", "The shard's transactions, as this replica applies them.", applied),
+        ("skein_clients_dropped", "Clients that did not log in, stalled or held too much.", clients.dropped),
+        ("skein_peer_frames_sent", "Batches of messages sent to other nodes.", peers.frames_sent),
+        ("skein_peer_sent_bytes", "Bytes sent to other nodes.", peers.bytes_sent),
+        ("skein_peer_messages_dropped", "Messages dropped because a peer was slow.", peers.dropped),
+    ]
 }
 
 fn encode_kinds(

@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use skein_commands::{Member, NodeInfo};
 use skein_data::{Rights, ShardId, SlotMap};
-use skein_protocol::{Limits, NodeId, Order, Settings};
+use skein_protocol::{Limits, NodeId, Order, Settings, Waiting};
 use skein_trust::Keys;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::clock::Clock;
 use crate::door::{Admission, ClientTraffic, DoorMail};
+use crate::insight::hot_keys::Samples;
+use crate::insight::watchman::Findings;
 use crate::mailbox::{Mail, Mailbox};
 use crate::metrics::Readings;
 use crate::{Config, Delivery, Error, NodeConfig, Place};
@@ -36,6 +38,9 @@ pub(crate) struct Node {
     pub save_us: AtomicU64,
     pub readings: Mutex<Readings>,
     pub client_traffic: Mutex<ClientTraffic>,
+    pub transactions_applied: AtomicU64,
+    pub key_samples: Samples,
+    pub findings: Mutex<Findings>,
     /// Ends [`run`](crate::run).
     pub ending: UnboundedSender<Result<(), Error>>,
 }
@@ -44,6 +49,11 @@ impl Node {
     /// The config of any node, which must be one of this cluster's.
     pub fn config_of(&self, node: NodeId) -> &NodeConfig {
         self.config.node(Place { shard: node.shard, replica: node.replica })
+    }
+
+    /// Why it is recovering, with its peers under the names that operators know.
+    pub fn explain(&self, waiting: &Waiting) -> String {
+        waiting.explain(|peer| self.config_of(peer).id.clone())
     }
 
     pub fn knows(&self, node: NodeId) -> bool {

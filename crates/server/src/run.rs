@@ -14,6 +14,7 @@ use crate::clock::Clock;
 use crate::disk::Disk;
 use crate::door::Door;
 use crate::event_loop::EventLoop;
+use crate::insight::watchman;
 use crate::mailbox::{Mail, Mailbox};
 use crate::net::handshake;
 use crate::node::Node;
@@ -59,6 +60,9 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         cut: false.into(),
         save_us: 0.into(),
         readings: Default::default(),
+        transactions_applied: 0.into(),
+        key_samples: Default::default(),
+        findings: Default::default(),
         ending,
     });
 
@@ -74,6 +78,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     thread::Builder::new().name("event-loop".into()).spawn(move || event_loop.run())?;
 
     tokio::spawn(handshake::accept_clients(node.clone(), clients));
+    tokio::spawn(watchman::run(node.clone(), reader.clone(), data.to_owned()));
     tokio::spawn(handshake::accept_peers(node.clone(), peers, reader));
     tokio::spawn(http::serve(node.clone(), http));
     loop {

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
 
-use crate::ClusterId;
+use crate::{ClusterId, Waits};
 
 /// The part that a replica plays in its shard, as far as it knows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,4 +81,47 @@ pub struct NodeStatus {
     pub cores: u64,
     /// The memory of its machine.
     pub memory_bytes: u64,
+    /// The size of its store on disk.
+    pub store_bytes: u64,
+    /// The room left on that disk.
+    pub disk_free_bytes: u64,
+    /// Its work in the last half second.
+    pub recent: Recent,
+    /// If it leads, how the others keep up.
+    pub followers: Vec<Follower>,
+    /// What has been wrong for a second or more, and what to do about it.
+    pub concerns: Vec<String>,
+}
+
+/// A node's work over a short time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Recent {
+    /// Its own clients' requests that got an answer.
+    pub answered_per_s: u64,
+    /// Those that got `TRYAGAIN`.
+    pub refused_per_s: u64,
+    /// Its shard's transactions, whoever's clients sent them. Reads of one shard are not among them.
+    pub applied_per_s: u64,
+    /// How long its clients waited.
+    pub waits: Waits,
+}
+
+/// A follower as its leader sees it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Follower {
+    /// Its name.
+    pub id: String,
+    /// The committed blocks that it has not acked. `None` if it has acked nothing to this leader.
+    pub lag_blocks: Option<u64>,
+    /// For how long it has said nothing.
+    pub silent_us: u64,
+}
+
+impl Follower {
+    /// Whether it has been heard from lately.
+    pub fn is_acking(&self) -> bool {
+        self.silent_us < 500_000
+    }
 }

@@ -1,6 +1,7 @@
 //! The thread that changes the store. It alone does, in the order in which the replica asked.
 
-use std::sync::atomic::{AtomicU64, Ordering::Release};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>,
             match job {
                 Job::Apply(index, deliveries) => {
                     let was_dirty = writer.dirty_bytes() > DIRTY_BYTES;
+                    node.transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
                     deliveries.into_iter().for_each(|delivery| writer.write(delivery.apply(store)));
                     applied.store(index, Release);
                     if !was_dirty && writer.dirty_bytes() > DIRTY_BYTES {

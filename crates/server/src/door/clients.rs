@@ -10,6 +10,7 @@ use skein_trust::Channel;
 use slab::Slab;
 
 use super::bouncer::{Bouncer, Conduct, Sighting};
+use crate::Waits;
 use crate::mailbox::Mail;
 use crate::net::Token;
 use crate::net::delay::DelayLine;
@@ -29,8 +30,8 @@ pub(super) struct Clients {
     node: Arc<Node>,
     registry: mio::Registry,
     clients: Slab<Client>,
-    /// The requests that the replica has, by its ticket.
-    tickets: Slab<(Address, skein_commands::Ticket)>,
+    /// The requests that the replica has, by its ticket, and when each came.
+    tickets: Slab<(Address, skein_commands::Ticket, u64)>,
     /// Those that may have input to read or requests to make, and those that may have output.
     to_poll: Vec<usize>,
     to_flush: Vec<usize>,
@@ -64,6 +65,7 @@ pub(crate) struct ClientTraffic {
     pub refused: u64,
     /// Connections that did not log in, stopped reading, or held too much.
     pub dropped: u64,
+    pub waits: Waits,
 }
 
 impl Client {
@@ -175,7 +177,7 @@ impl Clients {
                 self.clients.remove(key);
                 continue;
             }
-            self.poll(key, &mut requests);
+            self.poll(key, now_us, &mut requests);
             self.flush_soon(key);
             self.observe(key, now_us);
             self.bounce(now_us);
@@ -201,13 +203,13 @@ impl Clients {
         Ok(())
     }
 
-    fn poll(&mut self, key: usize, requests: &mut Vec<(Ticket, Transaction)>) {
+    fn poll(&mut self, key: usize, now_us: u64, requests: &mut Vec<(Ticket, Transaction)>) {
         let Client { socket, session, .. } = &mut self.clients[key];
         let address = (key, socket.serial);
         while let Some((ticket, request)) = session.poll_request(&*self.node) {
             match request {
                 Request::Run(transaction) => {
-                    requests.push((self.tickets.insert((address, ticket)) as Ticket, transaction))
+                    requests.push((self.tickets.insert((address, ticket, now_us)) as Ticket, transaction))
                 }
                 Request::FindLeaders => {
                     if self.surveys.is_empty() {
@@ -219,9 +221,10 @@ impl Clients {
         }
     }
 
-    pub fn reply(&mut self, ticket: Ticket, answer: Result<Answer, Refusal>) {
+    pub fn reply(&mut self, ticket: Ticket, answer: Result<Answer, Refusal>, now_us: u64) {
         *if answer.is_ok() { &mut self.traffic.answered } else { &mut self.traffic.refused } += 1;
-        let (address, ticket) = self.tickets.remove(ticket as usize);
+        let (address, ticket, came_us) = self.tickets.remove(ticket as usize);
+        self.traffic.waits.record(now_us.saturating_sub(came_us));
         if let Some(client) = self.find(address) {
             client.session.complete(ticket, answer);
             self.poll_soon(address.0);

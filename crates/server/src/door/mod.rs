@@ -20,6 +20,7 @@ pub(crate) use self::clients::ClientTraffic;
 use self::clients::Clients;
 use crate::clock;
 use crate::disk::Warmer;
+use crate::insight::hot_keys::Sampler;
 use crate::net::Token;
 use crate::node::Node;
 
@@ -34,6 +35,7 @@ pub(crate) enum DoorMail {
 pub(crate) struct Door {
     node: Arc<Node>,
     clients: Clients,
+    sampler: Sampler,
     warmer: Warmer,
     poll: mio::Poll,
     mail: mpsc::Receiver<DoorMail>,
@@ -47,7 +49,7 @@ impl Door {
         mail: mpsc::Receiver<DoorMail>,
     ) -> io::Result<Self> {
         let clients = Clients::new(node.clone(), poll.registry().try_clone()?);
-        Ok(Self { node, clients, warmer, poll, mail })
+        Ok(Self { node, clients, sampler: Sampler::default(), warmer, poll, mail })
     }
 
     pub fn run(mut self) {
@@ -69,11 +71,14 @@ impl Door {
                 self.clients.on_ready(key, event);
             }
         }
+        let now_us = self.node.clock.monotonic_us();
         while let Ok(mail) = self.mail.try_recv() {
             match mail {
                 DoorMail::Accepted(stream) => self.clients.adopt(stream),
                 DoorMail::Replies(replies) => {
-                    replies.into_iter().for_each(|(ticket, answer)| self.clients.reply(ticket, answer));
+                    replies
+                        .into_iter()
+                        .for_each(|(ticket, answer)| self.clients.reply(ticket, answer, now_us));
                 }
                 DoorMail::Surveyed => self.clients.on_surveyed(),
             }
@@ -81,9 +86,12 @@ impl Door {
         let now_us = self.node.clock.monotonic_us();
         let mut requests = self.clients.receive(now_us);
         if !requests.is_empty() {
+            for (_, transaction) in requests.iter().filter(|_| self.sampler.picks()) {
+                self.node.key_samples.note(transaction, self.node.config.slot_map(), now_us);
+            }
             let room = self.node.admission.room(now_us);
             for (ticket, _) in requests.extract_if(.., |(_, transaction)| !room.admits(transaction)) {
-                self.clients.reply(ticket, Err(Refusal::Overloaded));
+                self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);
             }
             self.warmer.pass_requests(requests);
         }

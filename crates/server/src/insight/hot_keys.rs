@@ -1,0 +1,134 @@
+//! Which keys a node's clients ask for most.
+//!
+//! The door notes the keys of a few requests, picked at random, and nothing is counted until somebody asks.
+
+use std::collections::{HashMap, VecDeque};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use skein_data::{Key, ShardId, SlotMap, Transaction};
+
+/// One request in this many is sampled.
+const ONE_IN: u32 = 32;
+
+/// Samples are dropped when they are this old, or this many.
+const WINDOW_US: u64 = 10_000_000;
+const MOST_SAMPLES: usize = 8_192;
+
+/// Of a large transaction only so many steps are looked at.
+const MOST_STEPS: usize = 16;
+
+const MOST_NAME_BYTES: usize = 200;
+
+/// Every key that is ever used has some chance of a sample or two.
+const FEWEST_SIGHTINGS: u32 = 3;
+const MOST_SHOWN: usize = 100;
+
+/// A key that is asked for often, by estimate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HotKey {
+    /// Its name, escaped, and cut short if it is long.
+    pub key: String,
+    /// The shard that has it.
+    pub shard: ShardId,
+    /// Requests that only read it.
+    pub reads_per_s: f64,
+    /// Requests that may change it.
+    pub writes_per_s: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct Samples(Mutex<VecDeque<Sample>>);
+
+struct Sample {
+    at_us: u64,
+    name: Box<[u8]>,
+    shard: ShardId,
+    writes: bool,
+}
+
+/// Picks the requests. Even gaps would not do, for clients repeat themselves: every other request may be a read.
+#[derive(Default)]
+pub(crate) struct Sampler {
+    skips: u32,
+}
+
+impl Sampler {
+    pub fn picks(&mut self) -> bool {
+        let picks = self.skips == 0;
+        self.skips = if picks { fastrand::u32(..2 * ONE_IN - 1) } else { self.skips - 1 };
+        picks
+    }
+}
+
+fn shortened(key: &Key) -> &[u8] {
+    &key.name[..key.name.len().min(MOST_NAME_BYTES)]
+}
+
+/// A key's name as it is shown to an operator.
+pub(super) fn show(key: &Key) -> String {
+    shortened(key).escape_ascii().to_string()
+}
+
+impl Samples {
+    pub fn note(&self, transaction: &Transaction, slots: SlotMap, at_us: u64) {
+        let steps = &transaction.steps[..transaction.steps.len().min(MOST_STEPS)];
+        let mut samples = self.0.lock();
+        for (at, step) in steps.iter().enumerate() {
+            if steps[..at].iter().all(|earlier| earlier.key != step.key) {
+                let writes = steps[at..].iter().any(|later| later.key == step.key && later.op.writes());
+                let (name, shard) = (shortened(&step.key).into(), slots.shard_of(&step.key.name));
+                samples.push_back(Sample { at_us, name, shard, writes });
+            }
+        }
+        let excess = samples.len().saturating_sub(MOST_SAMPLES);
+        samples.drain(..excess);
+    }
+
+    /// The hottest first.
+    pub fn hottest(&self, now_us: u64) -> Vec<HotKey> {
+        let mut samples = self.0.lock();
+        while samples.pop_front_if(|sample| sample.at_us + WINDOW_US < now_us).is_some() {}
+        let span_us = samples.front().map_or(0, |first| now_us.saturating_sub(first.at_us));
+        let weight = f64::from(ONE_IN) * 1e6 / span_us.max(100_000) as f64;
+        let mut counts = HashMap::<_, [u32; 2]>::new();
+        for Sample { name, shard, writes, .. } in samples.iter() {
+            counts.entry((name, *shard)).or_default()[usize::from(*writes)] += 1;
+        }
+        let mut counts: Vec<_> =
+            counts.into_iter().filter(|(_, [reads, writes])| reads + writes >= FEWEST_SIGHTINGS).collect();
+        counts.sort_unstable_by_key(|(_, [reads, writes])| std::cmp::Reverse(reads + writes));
+        let hot = counts.into_iter().take(MOST_SHOWN).map(|((name, shard), [reads, writes])| HotKey {
+            key: name.escape_ascii().to_string(),
+            shard,
+            reads_per_s: f64::from(reads) * weight,
+            writes_per_s: f64::from(writes) * weight,
+        });
+        hot.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::{Op, Step};
+
+    use super::*;
+
+    #[test]
+    fn a_key_in_every_other_request_is_found_at_about_its_rate_and_then_forgotten() {
+        fastrand::seed(1);
+        let (samples, mut sampler) = (Samples::default(), Sampler::default());
+        for at_us in (0..1_000_000).step_by(10).filter(|_| sampler.picks()) {
+            let name = if at_us % 20 == 0 { "hot".to_owned() } else { format!("cold:{at_us}") };
+            let step = Step { position: 0, key: Key::data(name.as_bytes()), op: Op::Get };
+            samples.note(
+                &Transaction { steps: vec![step.clone(), step], token: None },
+                SlotMap::even(1),
+                at_us,
+            );
+        }
+        let [hot] = &samples.hottest(1_000_000)[..] else { panic!("only one key is hot") };
+        assert!(hot.key == "hot" && (45_000.0..55_000.0).contains(&hot.reads_per_s), "{hot:?}");
+        assert_eq!(samples.hottest(1_000_000 + WINDOW_US), []);
+    }
+}

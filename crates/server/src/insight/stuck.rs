@@ -1,0 +1,50 @@
+//! Which transactions have waited for long, and for what.
+
+use serde::{Deserialize, Serialize};
+use skein_data::ShardId;
+use skein_protocol::Inspection;
+use tokio::sync::oneshot;
+
+use crate::mailbox::Mail;
+use crate::node::Node;
+
+/// A transaction is listed once it has waited this long.
+const LISTED_US: u64 = 100_000;
+
+/// A transaction that has waited for long at one node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StuckTransaction {
+    /// The same on every node that has it.
+    pub id: String,
+    /// For how long this node has had it.
+    pub age_us: u64,
+    /// Its shards.
+    pub shards: Vec<ShardId>,
+    /// Those of them that do not answer this node.
+    pub silent: Vec<ShardId>,
+    /// One of its keys.
+    pub key: Option<String>,
+    /// What it waits for.
+    pub awaits: String,
+}
+
+/// Has the event loop look for transactions that have waited for over `patience_us`.
+pub(super) fn inspect(node: &Node, patience_us: u64) -> oneshot::Receiver<Inspection> {
+    let (reply, inspection) = oneshot::channel();
+    node.mailbox.post(Mail::Inspect { patience_us, reply });
+    inspection
+}
+
+/// The oldest, oldest first.
+pub(crate) async fn list(node: &Node) -> Vec<StuckTransaction> {
+    let inspection = inspect(node, LISTED_US + 10 * node.delay_us()).await.unwrap_or_default();
+    let listed = inspection.stuck.into_iter().map(|stuck| StuckTransaction {
+        id: format!("{:?}", stuck.id),
+        age_us: stuck.age_us,
+        shards: stuck.shards.to_vec(),
+        silent: stuck.silent,
+        key: stuck.key.as_ref().map(super::hot_keys::show),
+        awaits: stuck.hindrance.to_string(),
+    });
+    listed.collect()
+}

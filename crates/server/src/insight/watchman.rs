@@ -1,0 +1,182 @@
+//! The task that looks a node over twice a second.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use skein_protocol::{Inspection, Role};
+use skein_storage::Reader;
+use tokio::time::{sleep, timeout};
+
+use super::concerns::{Concern, Concerns, Remark};
+use super::stuck;
+use crate::door::ClientTraffic;
+use crate::node::Node;
+use crate::{Follower, Recent};
+
+const ROUND: Duration = Duration::from_millis(500);
+
+/// Far longer than a failover takes.
+const STUCK_US: u64 = 1_000_000;
+
+/// Several seconds of a busy shard's log.
+const LAGGING_BLOCKS: u64 = 5_000;
+
+/// Such syncs leave little of a wait of 50 ms.
+const SLOW_SAVE_US: u64 = 25_000;
+
+/// Merging tables needs room in proportion to the store.
+const LEAST_FREE_BYTES: u64 = 1 << 30;
+const LEAST_FREE_SHARE_OF_STORE: u64 = 4;
+
+/// What the last round found.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Findings {
+    pub recent: Recent,
+    pub followers: Vec<Follower>,
+    pub has_leader: bool,
+    /// The event loop has not answered for a whole round. What only it knows is then out of date.
+    pub stalled: bool,
+    pub stuck_count: u64,
+    pub oldest_stuck_us: u64,
+    pub store_bytes: u64,
+    pub disk_free_bytes: u64,
+    pub concerns: Vec<String>,
+}
+
+struct Watchman {
+    node: Arc<Node>,
+    reader: Reader,
+    data: PathBuf,
+    concerns: Concerns,
+    /// The counts at the last round, and its time.
+    last: (ClientTraffic, u64, u64),
+}
+
+pub(crate) async fn run(node: Arc<Node>, reader: Reader, data: PathBuf) {
+    let last = (ClientTraffic::default(), 0, node.clock.monotonic_us());
+    let mut watchman = Watchman { node: node.clone(), reader, data, concerns: Concerns::default(), last };
+    let mut inspection = Inspection::default();
+    loop {
+        let mut answer = stuck::inspect(&node, STUCK_US + 24 * node.delay_us());
+        inspection = loop {
+            match timeout(ROUND, &mut answer).await {
+                Ok(Ok(inspection)) => break inspection,
+                Ok(Err(_)) => return,
+                Err(_) => watchman.round(&inspection, true),
+            }
+        };
+        watchman.round(&inspection, false);
+        sleep(ROUND).await;
+    }
+}
+
+impl Watchman {
+    fn round(&mut self, inspection: &Inspection, stalled: bool) {
+        let follower = |lag: &skein_protocol::Lag| Follower {
+            id: self.node.config_of(lag.node).id.clone(),
+            lag_blocks: lag.blocks,
+            silent_us: lag.silent_us,
+        };
+        let mut findings = Findings {
+            followers: inspection.followers.iter().map(follower).collect(),
+            recent: self.recent(),
+            has_leader: inspection.has_leader,
+            stalled,
+            stuck_count: inspection.stuck_count as u64,
+            oldest_stuck_us: inspection.stuck.first().map_or(0, |oldest| oldest.age_us),
+            store_bytes: self.reader.disk_bytes(),
+            disk_free_bytes: free_bytes(&self.data),
+            concerns: Vec::new(),
+        };
+        let mut present = of_shard(&self.node, &findings);
+        present.extend(of_machine(&self.node, &findings));
+        let (lasting, remarks) = self.concerns.update(present, self.node.clock.monotonic_us());
+        for remark in remarks {
+            match remark {
+                Remark::Wrong(concern, text) => tracing::warn!(concern, "{text}"),
+                Remark::Over(concern) => tracing::info!(concern, "that is over"),
+            }
+        }
+        findings.concerns = lasting.into_iter().map(|concern| concern.text).collect();
+        *self.node.findings.lock() = findings;
+    }
+
+    fn recent(&mut self) -> Recent {
+        let (traffic, now_us) = (self.node.client_traffic.lock().clone(), self.node.clock.monotonic_us());
+        let applied = self.node.transactions_applied.load(Relaxed);
+        let (earlier, applied_earlier, then_us) =
+            std::mem::replace(&mut self.last, (traffic.clone(), applied, now_us));
+        let per_s = |count: u64| count * 1_000_000 / (now_us - then_us).max(1);
+        Recent {
+            answered_per_s: per_s(traffic.answered - earlier.answered),
+            refused_per_s: per_s(traffic.refused - earlier.refused),
+            applied_per_s: per_s(applied - applied_earlier),
+            waits: traffic.waits.since(&earlier.waits),
+        }
+    }
+}
+
+/// A disk that cannot even be asked has no room.
+fn free_bytes(folder: &Path) -> u64 {
+    rustix::fs::statvfs(folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+fn of_shard(node: &Node, findings: &Findings) -> Vec<Concern> {
+    let mut concerns = Vec::new();
+    let mut note = |kind, text| concerns.push(Concern { kind, text });
+    match node.readings.lock().status.as_ref().map(|status| &status.role) {
+        Some(Role::Recovering(waiting)) => note("recovering", node.explain(waiting)),
+        _ if findings.has_leader => {}
+        _ => note("no_leader", "hears no leader; check its network, and that most of its shard is up".into()),
+    }
+    let names = |is_bad: fn(&Follower) -> bool| {
+        let bad = findings.followers.iter().filter(|follower| is_bad(follower));
+        bad.map(|follower| follower.id.as_str()).reduce(|_, _| "several followers")
+    };
+    if let Some(who) = names(|follower| !follower.is_acking()) {
+        note(
+            "follower_silent",
+            format!("gets no acks from {who}; restart, reconnect or replace what is down"),
+        );
+    }
+    if let Some(who) = names(|it| it.is_acking() && it.lag_blocks > Some(LAGGING_BLOCKS)) {
+        note("follower_lags", format!("is far ahead of {who}; check the disk and the network there"));
+    }
+    if findings.stuck_count > 0 {
+        let (count, oldest_s) = (findings.stuck_count, findings.oldest_stuck_us / 1_000_000);
+        note(
+            "stuck",
+            format!("has transactions stuck, {count} for up to {oldest_s} s; `skein stuck` says on what"),
+        );
+    }
+    let Recent { answered_per_s, refused_per_s, .. } = findings.recent;
+    if refused_per_s > answered_per_s / 100 {
+        let advice = "if every shard serves it is overloaded, see `skein hot`";
+        note("refusing", format!("refuses {refused_per_s} requests a second; {advice}"));
+    }
+    concerns
+}
+
+fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
+    let mut concerns = Vec::new();
+    let mut note = |kind, text| concerns.push(Concern { kind, text });
+    if findings.stalled {
+        note("stalled", "its event loop stands still; check the machine's disk, memory and load".into());
+    }
+    // An idle node's last saves may be long past.
+    let save_us = node.save_us.load(Relaxed);
+    if save_us > SLOW_SAVE_US && findings.recent.applied_per_s > 0 {
+        note("slow_disk", format!("takes {} ms to sync its log; give it a disk of its own", save_us / 1_000));
+    }
+    if findings.disk_free_bytes < LEAST_FREE_BYTES.max(findings.store_bytes / LEAST_FREE_SHARE_OF_STORE) {
+        let free = ByteSize(findings.disk_free_bytes);
+        note(
+            "disk_filling",
+            format!("has only {free} of disk left; make room, or replace it with a larger server"),
+        );
+    }
+    concerns
+}
