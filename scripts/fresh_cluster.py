@@ -26,7 +26,8 @@ def fresh_cluster(args, log=None, **settings):
     # Being told to end must take the nodes down too.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     settings.update(port=args.port, delivery=args.delivery)
-    options = [f"--{name}={value}" for name, value in settings.items() if value is not None]
+    given = {name: value for name, value in settings.items() if value is not None}
+    options = [f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()]
     environment = {**os.environ, "SKEIN_LOG": log} if log else None
     with tempfile.TemporaryDirectory(prefix="skein-", dir=args.under) as scratch:
         folder = pathlib.Path(scratch) / "cluster"
