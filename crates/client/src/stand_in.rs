@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 
 use skein_commands::{Member, NodeInfo, Request, Session};
 use skein_data::{
-    Answer, Key, Part, Record, ShardId, SlotMap, Stamp, TokenWindow, Transaction, apply, certify,
+    Answer, Key, MapStore, Part, Record, ShardId, SlotMap, Stamp, TokenWindow, Transaction, apply, certify,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -30,16 +30,11 @@ pub struct Store {
 impl Store {
     /// Runs a transaction as a correct cluster would.
     pub fn run(&mut self, transaction: &Transaction) -> Answer {
-        let part = Part { steps: transaction.steps.clone(), token: transaction.token.clone() };
+        let part = Part::from(transaction.clone());
         let verdicts = [certify(&part, TokenWindow::default(), &self.records)];
         self.clock += 1;
         let stamp = Stamp { counter: self.clock, shard: 0 };
-        for (key, record) in apply(&part, TokenWindow::default(), stamp, &verdicts, &self.records).writes {
-            match record {
-                Some(record) => self.records.insert(key, record),
-                None => self.records.remove(&key),
-            };
-        }
+        self.records.write(apply(&part, TokenWindow::default(), stamp, &verdicts, &self.records).writes);
         Answer::of(&verdicts)
     }
 }

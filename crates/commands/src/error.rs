@@ -18,14 +18,16 @@ pub(crate) enum Error {
     UnknownSubcommand { parent: &'static str, name: String },
     #[error("ERR wrong number of arguments for '{0}' command")]
     Arity(&'static str),
-    #[error("ERR {0} is not supported yet")]
-    NotYet(String),
     #[error("ERR syntax error")]
     Syntax,
     #[error("ERR value is not an integer or out of range")]
     NotAnInteger,
     #[error("ERR increment or decrement would overflow")]
     Overflow,
+    #[error("ERR invalid expire time in '{0}' command")]
+    ExpireTime(&'static str),
+    #[error("ERR Unsupported option {0}")]
+    UnsupportedOption(String),
     #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
     WrongType,
     #[error("NOPROTO unsupported protocol version")]
@@ -59,7 +61,9 @@ pub(crate) enum Error {
          bytes, watched keys included; split it"
     )]
     TransactionTooLarge,
-    #[error("ERR reply is too large: the limit is {MAX_OUTPUT_BYTES} bytes; read fewer keys at once")]
+    #[error(
+        "ERR reply is too large: the limit is {MAX_OUTPUT_BYTES} bytes; read fewer keys at once, or use HSCAN"
+    )]
     OutputTooLarge,
 
     #[error("EXECABORT Transaction discarded because of previous errors.")]
@@ -125,6 +129,7 @@ impl From<Fault> for Error {
         match fault {
             Fault::WrongType => Self::WrongType,
             Fault::NotAnInteger => Self::NotAnInteger,
+            Fault::FieldNotAnInteger => Self::Invalid("hash value is not an integer"),
             Fault::Overflow => Self::Overflow,
             Fault::ValueTooLarge => Self::ValueTooLarge,
             Fault::OutputTooLarge => Self::OutputTooLarge,

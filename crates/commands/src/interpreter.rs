@@ -158,7 +158,6 @@ impl Interpreter {
                 None => Work::Say(answer(local, &mut self.client, args, node)?.into()),
             },
             (Action::Control(control), _) => return self.control(control, args),
-            (Action::NotYet, _) => return Err(Error::NotYet(command.name.to_ascii_uppercase())),
         }))
     }
 

@@ -27,6 +27,11 @@ impl Plan {
         self.steps().is_empty() && self.transaction.token.is_none()
     }
 
+    /// Whether it is a walk over all keys, which cannot be part of a transaction.
+    pub fn walks(&self) -> bool {
+        matches!(self.steps(), [Step { op: Op::Walk(_), .. }])
+    }
+
     /// Roughly the memory that the plan takes.
     pub fn size_bytes(&self) -> usize {
         let token_bytes = self.transaction.token.as_ref().map_or(0, |token| token.key.name.len());

@@ -4,9 +4,10 @@
 //! answer be told again by another node, in another version of the protocol: the resent commands supply the
 //! shapes once more.
 
-use skein_data::{Answer, Key, Output, Rejection};
+use skein_data::{Answer, Blob, Key, Kind, Output, Rejection, SLOTS, cursor_at};
 
 use crate::error::Error;
+use crate::family::walks::Filter;
 use crate::resp::Writer;
 
 /// The outputs of some steps, with their positions.
@@ -23,8 +24,14 @@ pub(crate) enum Shape {
     Each,
     /// The sum of all outputs.
     Sum,
-    /// A type's name, from whether the key exists.
+    /// A type's name.
     Type,
+    /// The first output, which is milliseconds unless it is negative, in seconds.
+    Seconds,
+    /// A whole hash.
+    Fields(Columns),
+    /// A cursor, and the keys or fields that pass.
+    Scan(Box<Filter>),
     /// 1 for a commit, and 0 for a conflict.
     AllOrNone,
     /// `OK`. The outputs are the versions of these keys, for the session to remember.
@@ -33,6 +40,14 @@ pub(crate) enum Shape {
     Outcome,
     /// A reply that needs no shard, and was written when its command was queued.
     Written(Box<[u8]>),
+}
+
+/// What to tell of each field.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Columns {
+    Names,
+    Values,
+    Both,
 }
 
 /// A command in a `MULTI` block.
@@ -55,6 +70,7 @@ impl Form {
             Ok(Answer::Rejected(rejection)) => self.write_rejection(*rejection, out),
             Ok(Answer::TokenMisused) => _ = out.error(&Error::TokenMisused),
             Ok(Answer::TokenExpired) => _ = out.error(&Error::TokenExpired),
+            Ok(Answer::Postponed(_)) => unreachable!("the delegate tries a postponed transaction again"),
             Err(refusal) => _ = out.error(refusal),
         }
     }
@@ -117,10 +133,49 @@ impl Shape {
                 outputs.iter().fold(out.array(outputs.len()), |out, (_, output)| out.output(output))
             }
             Self::Sum => out.integer(outputs.iter().filter(|(_, output)| yes(output)).count()),
-            Self::Type => out.status(if yes(first) { "string" } else { "none" }),
+            Self::Type => out.status(if let Output::Kind(kind) = first { kind_name(*kind) } else { "none" }),
+            Self::Seconds => match first {
+                Output::Integer(left_ms @ 0..) => out.integer(left_ms.saturating_add(500) / 1_000),
+                other => out.output(other),
+            },
+            Self::Fields(columns) => write_fields(*columns, first, out),
+            Self::Scan(filter) => write_scan(filter, first, out),
             Self::AllOrNone => out.integer(1),
             Self::Outcome => out.status("COMMITTED"),
             Self::Written(reply) => out.raw(reply),
         };
     }
+}
+
+pub(crate) fn kind_name(kind: Kind) -> &'static str {
+    match kind {
+        Kind::String => "string",
+        Kind::Hash => "hash",
+    }
+}
+
+fn write_fields<'a, 'w>(columns: Columns, output: &Output, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
+    let fields = if let Output::Fields { fields, .. } = output { &fields[..] } else { &[] };
+    let out = if columns == Columns::Both { out.map(fields.len()) } else { out.array(fields.len()) };
+    fields.iter().fold(out, |out, (name, value)| match columns {
+        Columns::Names => out.bulk(name),
+        Columns::Values => out.bulk(value),
+        Columns::Both => out.bulk(name).bulk(value),
+    })
+}
+
+fn write_scan<'a, 'w>(filter: &Filter, output: &Output, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
+    let (next, words): (u64, Vec<&Blob>) = match output {
+        Output::Fields { next, fields } => {
+            let passing = fields.iter().filter(|(name, _)| filter.passes(name, Kind::String));
+            ((*next).into(), passing.flat_map(|(name, value)| [name, value]).collect())
+        }
+        Output::Walked(walked) => {
+            let passing = walked.keys.iter().filter(|(name, kind)| filter.passes(name, *kind));
+            (walked.next % cursor_at(SLOTS), passing.map(|(name, _)| name).collect())
+        }
+        _ => Default::default(),
+    };
+    out.array(2).bulk(itoa::Buffer::new().format(next)).array(words.len());
+    words.into_iter().fold(out, |out, word| out.bulk(word))
 }

@@ -4,7 +4,9 @@ use std::sync::LazyLock;
 
 use crate::Args;
 use crate::error::Error;
-use crate::family::{Context, cluster, conditions, connection, describe, keys, server, strings};
+use crate::family::{
+    Context, cluster, conditions, connection, describe, hashes, keys, lifetimes, server, strings, walks,
+};
 use crate::plan::{Plan, is};
 use crate::reply::Shape;
 
@@ -18,8 +20,6 @@ pub(crate) enum Action {
     Data(Planner),
     Local(Local),
     Control(Control),
-    /// Known by name, so that the error can say more than "unknown command".
-    NotYet,
 }
 
 /// The commands that change how others are run.
@@ -120,6 +120,8 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("strlen", 2, strings::strlen, "Returns the length of a key's value.").reads(First),
             data("set", -3, strings::set, "Sets a key, if an optional condition holds.").writes(First),
             data("setnx", 3, strings::setnx, "Sets a key that does not exist.").writes(First),
+            data("setex", 4, lifetimes::setex, "Sets a key that ends after some seconds.").writes(First),
+            data("psetex", 4, lifetimes::psetex, "Sets a key that ends after some milliseconds.").writes(First),
             data("getset", 3, strings::getset, "Sets a key and returns its old value.").writes(First),
             data("getdel", 2, strings::getdel, "Deletes a key and returns its value.").writes(First),
             data("mset", -3, strings::mset, "Sets several keys at one instant.").writes(Pairs),
@@ -131,11 +133,34 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("decrby", 3, strings::decrby, "Subtracts a number and returns the rest.").writes(First),
             data("add", 3, strings::add, "Adds a number without waiting for other adds.").writes(First),
         ]),
+        ("hash", &[
+            data("hget", 3, hashes::hget, "Returns a field's value.").reads(First),
+            data("hmget", -3, hashes::hmget, "Returns several fields' values.").reads(First),
+            data("hexists", 3, hashes::hexists, "Tells whether a field exists.").reads(First),
+            data("hlen", 2, hashes::hlen, "Counts the fields.").reads(First),
+            data("hgetall", 2, hashes::hgetall, "Returns all fields and their values.").reads(First),
+            data("hkeys", 2, hashes::hkeys, "Returns all fields' names.").reads(First),
+            data("hvals", 2, hashes::hvals, "Returns all fields' values.").reads(First),
+            data("hscan", -3, hashes::hscan, "Returns some fields, and a cursor for more.").reads(First),
+            data("hset", -4, hashes::hset, "Sets fields, and counts the new ones.").writes(First),
+            data("hmset", -4, hashes::hmset, "Sets fields.").writes(First),
+            data("hsetnx", 4, hashes::hsetnx, "Sets a field that does not exist.").writes(First),
+            data("hdel", -3, hashes::hdel, "Deletes fields.").writes(First),
+            data("hincrby", 4, hashes::hincrby, "Adds a number to a field and returns the sum.").writes(First),
+        ]),
         ("generic", &[
             data("del", -2, keys::del, "Deletes keys.").writes(All),
             data("unlink", -2, keys::del, "Deletes keys.").writes(All),
             data("exists", -2, keys::exists, "Counts the keys that exist.").reads(All),
             data("type", 2, keys::type_of, "Names the type of a key's value.").reads(First),
+            data("expire", -3, lifetimes::expire, "Ends a key after some seconds.").writes(First),
+            data("pexpire", -3, lifetimes::pexpire, "Ends a key after some milliseconds.").writes(First),
+            data("expireat", -3, lifetimes::expireat, "Ends a key at a Unix time.").writes(First),
+            data("pexpireat", -3, lifetimes::pexpireat, "Ends a key at a Unix time in ms.").writes(First),
+            data("ttl", 2, lifetimes::ttl, "Returns the seconds that a key has left.").reads(First),
+            data("pttl", 2, lifetimes::pttl, "Returns the milliseconds that a key has left.").reads(First),
+            data("persist", 2, lifetimes::persist, "Takes a key's deadline away.").writes(First),
+            data("scan", -2, walks::scan, "Returns some keys, and a cursor for more.").only(OutsideBlock),
         ]),
         ("transactions", &[
             control("multi", 1, Multi, "Starts a transaction."),
@@ -159,6 +184,9 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             local("select", 2, connection::select, "Selects database 0, the only one."),
         ]),
         ("server", &[
+            data("dbsize", 1, walks::dbsize, "Counts all keys, one by one.").only(OutsideBlock),
+            data("flushall", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None),
+            data("flushdb", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None),
             local("info", -1, server::info, "Describes this node."),
             local("config", -2, server::config, "Returns the settings that Redis's tools ask for."),
             local("command", -1, describe::command, "Describes commands."),
@@ -171,10 +199,6 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
     ]
 };
 
-/// Commands that Skein is to have. `COMMAND` does not list them until it does.
-const PLANNED: &str = "setex psetex expire pexpire expireat pexpireat ttl pttl persist scan dbsize flushall \
-    flushdb hget hset hmset hsetnx hmget hdel hgetall hkeys hvals hlen hexists hincrby hscan";
-
 /// Every command that works, with its group.
 pub(crate) fn all() -> impl Iterator<Item = (&'static str, &'static Command)> {
     GROUPS.iter().flat_map(|(group, commands)| commands.iter().map(move |command| (*group, command)))
@@ -182,12 +206,10 @@ pub(crate) fn all() -> impl Iterator<Item = (&'static str, &'static Command)> {
 
 /// The command called `name`, in any case.
 pub(crate) fn find(name: &[u8]) -> Option<&'static Command> {
-    static NOT_YET: LazyLock<Vec<Command>> =
-        LazyLock::new(|| PLANNED.split(' ').map(|name| Command::new(name, -1, Action::NotYet, "")).collect());
     // A few comparisons of lengths and letters take less time than hashing the name.
     static BY_INITIAL: LazyLock<[Vec<&Command>; INITIALS]> = LazyLock::new(|| {
         let mut lists = [const { Vec::new() }; INITIALS];
-        for command in all().map(|(_, command)| command).chain(NOT_YET.iter()) {
+        for command in all().map(|(_, command)| command) {
             lists[initial(command.name.as_bytes())].push(command);
         }
         lists

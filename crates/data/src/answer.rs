@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::MAX_OUTPUT_BYTES;
-use crate::{Blob, Version};
+use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES};
+use crate::{Blob, Due, Kind, Page, Version, Walked};
 
 /// What a step found.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,11 +16,28 @@ pub enum Output {
     String(Blob),
     /// A key's version; `None` if it does not exist.
     Version(Option<Version>),
+    /// The type of a key's value.
+    Kind(Kind),
+    /// Some or all of a hash.
+    Fields {
+        /// The cursor from which to go on, or 0 at the end.
+        next: u32,
+        /// The fields.
+        fields: Page,
+    },
+    /// What a walk has found.
+    Walked(Box<Walked>),
 }
 
 impl Output {
     pub(crate) fn payload_bytes(&self) -> usize {
-        if let Self::String(value) = self { value.len() } else { 0 }
+        match self {
+            Self::String(value) => value.len(),
+            Self::Fields { fields, .. } => {
+                fields.iter().map(|(name, value)| name.len() + value.len() + FIELD_OVERHEAD_BYTES).sum()
+            }
+            _ => 0,
+        }
     }
 }
 
@@ -37,6 +54,8 @@ pub enum Fault {
     ValueTooLarge,
     /// The outputs would pass [`MAX_OUTPUT_BYTES`].
     OutputTooLarge,
+    /// The field does not spell a 64-bit integer.
+    FieldNotAnInteger,
 }
 
 /// Why a transaction changed nothing. Of several reasons the client is told the least, in this order.
@@ -69,6 +88,17 @@ pub enum Answer {
     TokenMisused,
     /// Its token is too old for the shard to know whether it was used.
     TokenExpired,
+    /// It changed nothing, not even its token. The delegate removes the hitch and tries again; no client sees this.
+    Postponed(Hitch),
+}
+
+/// Why an attempt could not be judged.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Hitch {
+    /// These keys must be expired first.
+    Due(Vec<Due>),
+    /// The outputs fit the limit, but not the parts' rations. These, one for each part, would do.
+    Rations(Vec<u32>),
 }
 
 /// One shard's judgement of its part.
@@ -80,12 +110,33 @@ pub enum Verdict {
     No(Rejection),
     /// The token settles the matter, whatever the other shards say: no step runs, and this is the answer.
     Overruled(Box<Answer>),
+    /// The part has met keys that are past their deadlines.
+    Due(Vec<Due>),
+    /// The part could commit, but its outputs pass its ration. These are their positions and sizes.
+    Bulky(Vec<(u32, u32)>),
+}
+
+impl Verdict {
+    /// The position and the size of each output, whether it is shown or not.
+    fn sizes(&self) -> impl Iterator<Item = (u32, usize)> {
+        let (shown, withheld) = match self {
+            Self::Yes(outputs) => (&outputs[..], &[][..]),
+            Self::Bulky(sizes) => (&[][..], &sizes[..]),
+            _ => Default::default(),
+        };
+        let shown = shown.iter().map(|(position, output)| (*position, output.payload_bytes()));
+        shown.chain(withheld.iter().map(|&(position, bytes)| (position, bytes as usize)))
+    }
+
+    fn output_bytes(&self) -> usize {
+        self.sizes().map(|(_, bytes)| bytes).sum()
+    }
 }
 
 impl Answer {
     /// Combines the verdicts of all of a transaction's shards.
     pub fn of(verdicts: &[Verdict]) -> Self {
-        let mut outputs = Vec::new();
+        let (mut outputs, mut due, mut is_bulky) = (Vec::new(), Vec::new(), false);
         let mut rejection = None;
         for verdict in verdicts {
             match verdict {
@@ -94,22 +145,39 @@ impl Answer {
                     rejection = Some(rejection.map_or(*reason, |least| (*reason).min(least)))
                 }
                 Verdict::Yes(found) => outputs.extend_from_slice(found),
+                Verdict::Due(keys) => due.extend_from_slice(keys),
+                Verdict::Bulky(_) => is_bulky = true,
             }
+        }
+        // A part without a verdict might have had a lesser rejection than the others have.
+        if !due.is_empty() {
+            return Self::Postponed(Hitch::Due(due));
         }
         if let Some(rejection) = rejection {
             return Self::Rejected(rejection);
         }
-        outputs.sort_by_key(|(position, _)| *position);
-        let mut bytes = 0;
-        for (position, output) in &outputs {
-            bytes += output.payload_bytes();
-            if bytes > MAX_OUTPUT_BYTES {
-                return Self::Rejected(Rejection::Failed {
-                    position: *position,
-                    fault: Fault::OutputTooLarge,
-                });
-            }
+        let Some(spare_bytes) =
+            MAX_OUTPUT_BYTES.checked_sub(verdicts.iter().map(Verdict::output_bytes).sum())
+        else {
+            return Self::Rejected(too_large(verdicts));
+        };
+        if is_bulky {
+            let ration = |verdict: &Verdict| (verdict.output_bytes() + spare_bytes / verdicts.len()) as u32;
+            return Self::Postponed(Hitch::Rations(verdicts.iter().map(ration).collect()));
         }
+        outputs.sort_by_key(|(position, _)| *position);
         Self::Committed(outputs)
     }
+}
+
+/// Blames the step with which the outputs pass the limit.
+fn too_large(verdicts: &[Verdict]) -> Rejection {
+    let mut sizes: Vec<_> = verdicts.iter().flat_map(Verdict::sizes).collect();
+    sizes.sort_unstable();
+    let mut total_bytes = 0;
+    let last = sizes.into_iter().find(|(_, bytes)| {
+        total_bytes += bytes;
+        total_bytes > MAX_OUTPUT_BYTES
+    });
+    Rejection::Failed { position: last.expect("the outputs pass the limit").0, fault: Fault::OutputTooLarge }
 }

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use crate::planted::{Bug, planted};
 use crate::{Condition, Key, Op, Part};
 
 /// What a part does to one key, as far as other transactions can tell.
@@ -35,6 +36,7 @@ impl Claim {
             }
             Op::Require(Condition::AtLeast(bound)) => threshold(i128::from(bound)),
             Op::Require(Condition::AtMost(bound)) => threshold(i128::from(bound) + 1),
+            Op::Hash(_) if planted(Bug::FieldWritesPassEachOther) => Self::Read,
             _ if op.writes() => Self::Write,
             _ => Self::Read,
         }

@@ -20,6 +20,19 @@ pub enum Space {
     Data,
     /// `ONCE` tokens.
     Token,
+    /// The pages of large hashes.
+    Page,
+    /// The timetable: an entry for each deadline that a key was given.
+    Deadline,
+    /// Has no records, and one key that stands for a whole shard.
+    All,
+}
+
+impl Space {
+    /// Whether a flush empties it. Tokens stay, so that a resend does not run again.
+    pub fn is_flushed(self) -> bool {
+        self != Self::Token
+    }
 }
 
 /// The address of one [`Record`](crate::Record).
@@ -41,11 +54,22 @@ impl Key {
     pub fn token(name: impl Into<Blob>) -> Self {
         Self { space: Space::Token, name: name.into() }
     }
+
+    /// The key of the steps that concern all keys.
+    pub fn all() -> Self {
+        Self { space: Space::All, name: Blob::default() }
+    }
 }
 
 impl fmt::Debug for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let prefix = if self.space == Space::Token { "token " } else { "" };
+        let prefix = match self.space {
+            Space::Data => "",
+            Space::Token => "token ",
+            Space::Page => "page ",
+            Space::Deadline => "deadline ",
+            Space::All => "all keys",
+        };
         write!(f, "{prefix}{}", self.name.escape_ascii())
     }
 }

@@ -11,26 +11,35 @@
 mod answer;
 mod blob;
 mod claim;
+mod draft;
 mod execute;
+mod hash;
 mod key;
+mod lifetime;
 pub mod limits;
+mod map;
 mod op;
 pub mod planted;
 mod record;
 mod rights;
 mod token;
 mod transaction;
+mod walk;
 
-pub use answer::{Answer, Fault, Output, Rejection, Verdict};
+pub use answer::{Answer, Fault, Hitch, Output, Rejection, Verdict};
 pub use blob::Blob;
 pub use claim::{Claim, Swing};
 pub use execute::{Applied, View, Write, apply, apply_alone, certify};
+pub use hash::{Hash, HashOp, Page};
 pub use key::{Key, SLOTS, ShardId, SlotMap, Space, slot_of};
+pub use lifetime::{Deadline, Due, LifetimeOp, Only};
+pub use map::{MapStore, Records};
 pub use op::{Condition, Op};
-pub use record::{Record, Stamp, Value, Version, parse_integer};
+pub use record::{Kind, Record, Stamp, Value, Version, parse_integer};
 pub use rights::Rights;
 pub use token::{Token, TokenRecord, TokenUse, TokenWindow};
 pub use transaction::{Part, Step, Transaction};
+pub use walk::{CURSOR_BITS_IN_SLOT, Walk, Walked, cursor_at};
 
 /// A hash map that iterates in the same order on every run, so that a simulation replays exactly.
 pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

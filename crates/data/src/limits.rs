@@ -10,3 +10,5 @@ pub const MAX_STEPS: usize = 10_000;
 pub const MAX_TRANSACTION_BYTES: usize = 8 << 20;
 /// The most bytes of values that a transaction may read.
 pub const MAX_OUTPUT_BYTES: usize = 8 << 20;
+/// What each field of a hash counts for besides its name and its value.
+pub const FIELD_OVERHEAD_BYTES: usize = 48;

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Fault, Record, Version};
+use crate::draft::string;
+use crate::{Blob, Fault, HashOp, LifetimeOp, Record, Version, Walk, parse_integer};
 
 /// A test of one key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,12 +26,11 @@ pub enum Condition {
 
 impl Condition {
     pub(crate) fn holds(&self, record: Option<&Record>) -> Result<bool, Fault> {
-        let string = || record.map(|record| record.string().ok_or(Fault::WrongType)).transpose();
         Ok(match self {
             Self::Exists => record.is_some(),
             Self::Absent => record.is_none(),
-            Self::Equals(value) => string()? == Some(value),
-            Self::Differs(value) => string()? != Some(value),
+            Self::Equals(value) => string(record)? == Some(value),
+            Self::Differs(value) => string(record)? != Some(value),
             Self::AtLeast(bound) => counter(record)? >= *bound,
             Self::AtMost(bound) => counter(record)? <= *bound,
             Self::Unchanged(version) => record.map(|record| record.version) == *version,
@@ -40,7 +40,7 @@ impl Condition {
 
 /// A key's value as a counter.
 pub(crate) fn counter(record: Option<&Record>) -> Result<i64, Fault> {
-    record.map_or(Ok(0), |record| record.integer().ok_or(Fault::NotAnInteger))
+    string(record)?.map_or(Ok(0), |text| parse_integer(text).ok_or(Fault::NotAnInteger))
 }
 
 /// One operation. This is a stored format: add variants only at the end.
@@ -73,17 +73,30 @@ pub enum Op {
     Increment(i64),
     /// An increment without output, which is what lets it commute with other adds.
     Add(i64),
+    /// Outputs the string, or `Nil` if the key holds anything else.
+    GetIfString,
+    /// Outputs the type of the key's value, or `Nil`.
+    Kind,
+    /// Reads or changes the key's deadline.
+    Lifetime(Box<LifetimeOp>),
+    /// Reads or changes a hash.
+    Hash(Box<HashOp>),
+    /// Removes all keys. Its own key is [`Key::all`](crate::Key::all), and it goes to every shard. No output.
+    Flush,
+    /// A leg of a walk, which stands alone; see [`Walk::request`].
+    Walk(Box<Walk>),
 }
 
 impl Op {
     /// Whether the operation can change its key.
     pub fn writes(&self) -> bool {
         match self {
-            Self::Guard(_) | Self::Require(_) | Self::Get | Self::Exists | Self::Length | Self::Version => {
-                false
-            }
+            Self::Guard(_) | Self::Require(_) | Self::Get | Self::GetIfString | Self::Exists => false,
+            Self::Kind | Self::Length | Self::Version | Self::Walk(_) => false,
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
-            Self::Increment(_) | Self::Add(_) => true,
+            Self::Increment(_) | Self::Add(_) | Self::Flush => true,
+            Self::Lifetime(op) => **op != LifetimeOp::Left,
+            Self::Hash(op) => op.writes(),
         }
     }
 
@@ -97,6 +110,13 @@ impl Op {
             Self::Guard(condition) | Self::Require(condition) => compared(condition),
             Self::SetIf(condition, value) => compared(condition) + value.len(),
             Self::Set(value) | Self::Append(value) => value.len(),
+            Self::Lifetime(op) => match &**op {
+                LifetimeOp::Set { value, condition, .. } => {
+                    value.len() + condition.as_ref().map_or(0, compared)
+                }
+                _ => 0,
+            },
+            Self::Hash(op) => op.payload_bytes(),
             _ => 0,
         }
     }

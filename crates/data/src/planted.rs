@@ -105,6 +105,28 @@ bugs! {
     NeverReleases,
     /// A leader logs refusals however long its log has grown.
     RefusalsOverfillLog,
+    /// A key past its deadline is taken to be absent, without being deleted.
+    DueKeyLooksAbsent,
+    /// A read of one shard does not look at deadlines.
+    ReadIgnoresDeadlines,
+    /// An expiry deletes a key that has been given a new deadline since.
+    ExpiryIgnoresRenewal,
+    /// A deadline is not entered in the timetable.
+    DeadlineNotInTimetable,
+    /// A postponed attempt is saved under its token.
+    PostponementSpendsToken,
+    /// A step that writes a hash's field claims the key only for reading.
+    FieldWritesPassEachOther,
+    /// A flush does not wait for the transactions before it.
+    FlushDoesNotWait,
+    /// Transactions do not wait for a flush before them.
+    FlushIsNotWaitedFor,
+    /// A read does not wait for a flush that was voted on.
+    ReadIgnoresFlush,
+    /// A leader sees its store through a flush that the store has yet to apply.
+    FlushedStoreShowsThrough,
+    /// A leg of a walk does not wait for what has committed to reach the store.
+    WalkOvertakesWrites,
     /// The first shard is told of every transaction.
     FirstShardHearsAll,
 }

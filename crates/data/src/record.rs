@@ -1,10 +1,11 @@
 //! What is stored under a key.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, ShardId, TokenRecord};
+use crate::{Blob, Hash, Page, ShardId, TokenRecord};
 
 /// A place in the one agreed order. The shard makes stamps from different shards distinct.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,6 +44,31 @@ pub enum Value {
     String(Blob),
     /// What a token stands for.
     Token(Box<TokenRecord>),
+    /// A Redis hash.
+    Hash(Arc<Hash>),
+    /// Some fields of a large hash.
+    Page(Arc<Page>),
+}
+
+/// The types of value that clients know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    /// A string.
+    String,
+    /// A hash.
+    Hash,
+}
+
+impl Value {
+    /// The type of an ordinary key's value.
+    pub fn kind(&self) -> Kind {
+        if matches!(self, Self::Hash(_)) { Kind::Hash } else { Kind::String }
+    }
+
+    /// A record that serves another, whose version and deadline count for both.
+    pub(crate) fn unversioned(self) -> Record {
+        Record { value: self, version: Version::default(), deadline_ms: None }
+    }
 }
 
 /// Everything stored under one key.
@@ -52,7 +78,7 @@ pub struct Record {
     pub value: Value,
     /// The version that `WATCH` sees.
     pub version: Version,
-    /// The Unix time from which the record's lifetime runs out. For a token, the time from which it is
+    /// The shard's time at which the key is due to be expired. For a token, the time from which it is
     /// kept: once a [`TokenWindow`](crate::TokenWindow) has left this behind, the store may drop it.
     pub deadline_ms: Option<u64>,
 }
@@ -62,7 +88,7 @@ impl Record {
     pub fn string(&self) -> Option<&Blob> {
         match &self.value {
             Value::String(bytes) => Some(bytes),
-            Value::Token(_) => None,
+            _ => None,
         }
     }
 

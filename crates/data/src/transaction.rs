@@ -1,9 +1,12 @@
 //! A whole transaction, and the part of it that one shard sees.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Key, Op, ShardId, SlotMap, Token};
+use crate::limits::MAX_OUTPUT_BYTES;
+use crate::{Key, Op, ShardId, SlotMap, Space, Token};
 
 /// One operation on one key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,6 +35,32 @@ pub struct Part {
     pub steps: Vec<Step>,
     /// The token, if it lives on this shard.
     pub token: Option<Token>,
+    /// Its share of [`MAX_OUTPUT_BYTES`], if there are other parts. Every destination logs the outputs of all.
+    pub ration_bytes: Option<u32>,
+}
+
+impl From<Transaction> for Part {
+    fn from(Transaction { steps, token }: Transaction) -> Self {
+        Self { steps, token, ration_bytes: None }
+    }
+}
+
+impl Part {
+    /// Whether it removes all of its shard's keys, and so conflicts with everything there.
+    pub fn flushes(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.op, Op::Flush))
+    }
+}
+
+impl Step {
+    fn shards(&self, slots: &SlotMap) -> RangeInclusive<ShardId> {
+        let only = |shard| shard..=shard;
+        match &self.op {
+            Op::Flush => 0..=slots.shards() - 1,
+            Op::Walk(walk) => only(slots.owner(walk.slot())),
+            _ => only(slots.shard_of(&self.key.name)),
+        }
+    }
 }
 
 impl Transaction {
@@ -50,8 +79,12 @@ impl Transaction {
     pub fn cut(self, slots: &SlotMap) -> SmallVec<[(ShardId, Part); 2]> {
         let mut parts = SmallVec::new();
         let mut steps = self.steps;
-        // Most steps, and often all, go where the first one does. Those stay where they are.
-        if let Some(first) = steps.first().map(|step| slots.shard_of(&step.key.name)) {
+        if steps.iter().any(|step| step.key.space == Space::All) {
+            for step in steps {
+                step.shards(slots).for_each(|shard| part_for(&mut parts, shard).steps.push(step.clone()));
+            }
+        } else if let Some(first) = steps.first().map(|step| slots.shard_of(&step.key.name)) {
+            // Most steps, and often all, go where the first one does. Those stay where they are.
             let mut shards = SmallVec::<[ShardId; 8]>::new();
             let elsewhere = |step: &mut Step| {
                 let shard = slots.shard_of(&step.key.name);
@@ -68,6 +101,10 @@ impl Transaction {
         if let Some(token) = self.token {
             let shard = slots.shard_of(&token.key.name);
             part_for(&mut parts, shard).token = Some(token);
+        }
+        if parts.len() > 1 {
+            let ration_bytes = Some((MAX_OUTPUT_BYTES / parts.len()) as u32);
+            parts.iter_mut().for_each(|(_, part)| part.ration_bytes = ration_bytes);
         }
         parts
     }

@@ -6,6 +6,8 @@
 //! What it can do for a client whose shard is down is not to send at all: it **holds** the request for as long
 //! as a failover takes, and then refuses it.
 
+mod sequels;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -13,10 +15,11 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Answer, Part, ShardId, Transaction, Verdict};
 use smallvec::SmallVec;
 
+use self::sequels::Asker;
 use crate::context::Context;
 use crate::multicast::Directory;
 use crate::time::Backoff;
-use crate::{Effect, Event, Hindrance, Horizon, Mark, Outcome, Pending, Refusal, Request, Ticket, TxnId};
+use crate::{Effect, Hindrance, Horizon, Mark, Outcome, Pending, Refusal, Request, Ticket, TxnId};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Delegate {
@@ -27,6 +30,9 @@ pub(crate) struct Delegate {
     sent: BTreeMap<u64, Attempt>,
     /// Requests that wait for a shard, or for their next attempt.
     held: Vec<Job>,
+    /// One of those can go at once.
+    resumed: bool,
+    reaping: bool,
     bytes: usize,
     /// The shards that remember transactions which this delegate is done with.
     to_release: BTreeSet<ShardId>,
@@ -34,10 +40,10 @@ pub(crate) struct Delegate {
     release_us: u64,
 }
 
-/// A client's request.
+/// A request.
 #[derive(Clone, Debug)]
 struct Job {
-    ticket: Ticket,
+    asker: Asker,
     parts: SmallVec<[(ShardId, Arc<Part>); 2]>,
     writes: bool,
     bytes: usize,
@@ -56,6 +62,13 @@ struct Attempt {
 }
 
 impl Job {
+    fn new(asker: Asker, transaction: Transaction, cx: &Context) -> Self {
+        let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
+        let parts = transaction.cut(&cx.settings.slots).into_iter();
+        let parts = parts.map(|(shard, part)| (shard, Arc::new(part))).collect();
+        Self { asker, parts, writes, bytes, came_us: cx.now_us, not_before_us: 0, refusals: 0 }
+    }
+
     /// A read of one shard needs no place in the log. A read of several is a transaction like any other.
     fn is_read(&self) -> bool {
         !self.writes && self.parts.len() == 1
@@ -112,6 +125,10 @@ impl Delegate {
         })
     }
 
+    pub fn has_room(&self, cx: &Context) -> bool {
+        self.requests() < cx.settings.limits.requests && self.bytes < cx.settings.limits.request_bytes
+    }
+
     pub fn set_incarnation(&mut self, incarnation: Option<u32>) {
         self.incarnation = incarnation;
     }
@@ -127,24 +144,15 @@ impl Delegate {
         directory: &mut Directory,
         cx: &mut Context,
     ) {
-        let limits = &cx.settings.limits;
-        if self.requests() >= limits.requests || self.bytes >= limits.request_bytes {
+        if !self.has_room(cx) {
             return cx.emit(Effect::Reply(ticket, Err(Refusal::Overloaded)));
         }
-        let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
-        let parts = transaction.cut(&cx.settings.slots);
-        if parts.is_empty() {
-            return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new()))));
+        let mut job = Job::new(Asker::Client(ticket), transaction, cx);
+        match job.parts.first() {
+            None => return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new())))),
+            Some((_, part)) if part.walk().is_some() => job.asker = Asker::Walker(ticket, Box::default()),
+            Some(_) => {}
         }
-        let job = Job {
-            ticket,
-            writes,
-            bytes,
-            parts: parts.into_iter().map(|(shard, part)| (shard, Arc::new(part))).collect(),
-            came_us: cx.now_us,
-            not_before_us: 0,
-            refusals: 0,
-        };
         self.bytes += job.bytes;
         self.dispatch(job, directory, cx);
     }
@@ -164,7 +172,7 @@ impl Delegate {
             None if self.incarnation.is_some() && cx.now_us >= job.not_before_us => {
                 let id = self.id(self.next_sequence, cx);
                 self.next_sequence += 1;
-                cx.trace(|| Event::Multicast(id, job.ticket));
+                cx.trace(|| job.sent_as(id));
                 let resend = Backoff::new(cx.now_us, 2 * cx.settings.timing.retry_us);
                 let mut attempt = Attempt { copies: job.parts.iter().map(|_| 0).collect(), job, resend };
                 attempt.send(id, |_| true, directory, cx);
@@ -172,11 +180,6 @@ impl Delegate {
             }
             _ => self.held.push(job),
         }
-    }
-
-    fn reply(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
-        self.bytes -= job.bytes;
-        cx.emit(Effect::Reply(job.ticket, result));
     }
 
     /// Ends the attempt `id`, if it is one of this delegate's and still under way.
@@ -194,14 +197,14 @@ impl Delegate {
 
     pub fn on_read_reply(&mut self, id: TxnId, verdict: Verdict, cx: &mut Context) {
         if let Some(job) = self.finish(id, cx) {
-            self.reply(job, Ok(Answer::of(&[verdict])), cx);
+            self.conclude(job, Answer::of(&[verdict]), cx);
         }
     }
 
     pub fn on_outcome(&mut self, id: TxnId, outcome: &Outcome, cx: &mut Context) {
         let Some(mut job) = self.finish(id, cx) else { return };
         match outcome {
-            Outcome::Decided(decision) => self.reply(job, Ok(Answer::of(&decision.verdicts)), cx),
+            Outcome::Decided(decision) => self.conclude(job, Answer::of(&decision.verdicts), cx),
             Outcome::Refused => {
                 // Whatever was in its way is likely still there, so each retry waits twice as long as the last.
                 let pause_us = cx.settings.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
@@ -230,7 +233,15 @@ impl Delegate {
         self.dispatch_held(directory, cx);
     }
 
+    /// Sends what has become ready since the last call.
+    pub fn advance(&mut self, directory: &mut Directory, cx: &mut Context) {
+        if self.resumed {
+            self.dispatch_held(directory, cx);
+        }
+    }
+
     fn dispatch_held(&mut self, directory: &mut Directory, cx: &mut Context) {
+        self.resumed = false;
         std::mem::take(&mut self.held).into_iter().for_each(|job| self.dispatch(job, directory, cx));
     }
 
@@ -244,8 +255,7 @@ impl Delegate {
         let mut given_up = Vec::new();
         for (&sequence, attempt) in &mut self.sent {
             let id = TxnId { sequence, ..first };
-            // It does not matter what becomes of an attempt that writes nothing.
-            let harmless = !attempt.job.writes || planted(Bug::DelegateGuessesRefusal);
+            let harmless = attempt.job.is_harmless() || planted(Bug::DelegateGuessesRefusal);
             if harmless && cx.now_us - attempt.job.came_us > cx.settings.timing.refuse_us {
                 given_up.push(id);
             } else if attempt.resend.fire(cx.now_us) {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use skein_data::{Answer, ShardId, Stamp};
+use skein_data::{Answer, ShardId, Stamp, Transaction, Walk};
 
 use crate::{Ballot, Checkpoint, Delivery, Index, Message, NodeId, Outcome, Save, TxnId};
 
@@ -35,10 +35,33 @@ pub enum Effect {
         /// How far this replica's own store reaches.
         beyond: Index,
     },
+    /// Read the store's timetable from its beginning, then call [`handle_due`](crate::Replica::handle_due).
+    FindDue {
+        /// The latest deadline of interest.
+        now_ms: u64,
+        /// The most entries to return.
+        most: usize,
+    },
+    /// Walk some way over the store's keys, then call [`handle_walked`](crate::Replica::handle_walked). A host
+    /// that has too many legs under way may drop it.
+    Walk(Leg),
     /// Answer a client.
     Reply(Ticket, Result<Answer, Refusal>),
     /// Something to log or to check.
     Report(Event),
+}
+
+/// A leg of a walk, on this replica's store.
+#[derive(Clone, Debug)]
+pub struct Leg {
+    /// Whom to answer.
+    pub id: TxnId,
+    /// Where to begin, and what to find.
+    pub walk: Walk,
+    /// The cursor at which this shard's keys end.
+    pub end: u64,
+    /// Keys whose deadlines are not after this are left out.
+    pub now_ms: u64,
 }
 
 /// Why a request was not, and never will be, carried out. The client may send it again.
@@ -76,6 +99,8 @@ pub enum Event {
     SteppedDown(Ballot),
     /// As delegate, it has sent out a request under this id.
     Multicast(TxnId, Ticket),
+    /// As delegate, it has sent out this expiry of keys, which no client has asked for.
+    Expiring(TxnId, Transaction),
     /// It has learned a final stamp.
     Final(TxnId, Stamp),
     /// It has learned an outcome.

@@ -20,7 +20,8 @@
 //! - `multicast` draws final stamps and outcomes from proposals, acks and votes, and finds leaders.
 //! - `delivery` is what a leader does with a part, and what every replica does with the log.
 //! - `delegate` cuts a client's transaction into parts, and waits for its outcome.
-//! - `replica` wires the four together.
+//! - `reaper` has the delegate expire keys that nobody touches.
+//! - `replica` wires them together.
 
 mod context;
 mod delegate;
@@ -33,6 +34,7 @@ mod inspection;
 mod mark;
 mod message;
 mod multicast;
+mod reaper;
 mod replica;
 mod settings;
 mod status;
@@ -40,7 +42,7 @@ mod time;
 
 pub use delivery::{Delivery, Entry, Packed, Proposed};
 pub use disk::{Block, Checkpoint, HardState, Receipt, Save, Stored};
-pub use effect::{Effect, Event, Refusal, Ticket};
+pub use effect::{Effect, Event, Leg, Refusal, Ticket};
 pub use ids::{Ballot, Generation, Generations, Index, NodeId, Position, TxnId};
 use inspection::Pending;
 pub use inspection::{Hindrance, Inspection, Lag, Stuck};

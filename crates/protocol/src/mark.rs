@@ -70,6 +70,10 @@ marks! {
     Resent,
     /// A delegate tried a refused transaction again.
     Retried,
+    /// A request met a key past its deadline, and waited for that to be expired.
+    PostponedForExpiry,
+    /// A leader expired keys that it found in its timetable.
+    Reaped,
     /// A replica began to doubt a shard's leader.
     Doubted,
 }

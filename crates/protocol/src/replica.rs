@@ -2,16 +2,17 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use skein_data::{ShardId, Transaction, View};
+use skein_data::{Due, Output, ShardId, Transaction, Verdict, View, Walked};
 
 use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::delivery::{Applying, Leader, Parts};
 use crate::group::Group;
 use crate::multicast::{Directory, Learned, Learner};
+use crate::reaper::Reaper;
 use crate::time::Stopwatch;
 use crate::{Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Receipt, Request, Role, Settings};
-use crate::{Inspection, Pending, Status, Stored, Stuck, Ticket};
+use crate::{Inspection, Pending, Status, Stored, Stuck, Ticket, TxnId};
 
 /// One replica of one shard, which is also the delegate of its own clients.
 ///
@@ -27,6 +28,7 @@ pub struct Replica {
     learner: Learner,
     directory: Directory,
     delegate: Delegate,
+    reaper: Reaper,
     leader: Option<Leader>,
     /// Requests for the leader that this replica is, or may be about to become.
     lobby: VecDeque<(NodeId, Request)>,
@@ -66,6 +68,7 @@ impl Replica {
             learner: Learner::new(shards),
             directory: Directory::new(shards),
             delegate: Delegate::default(),
+            reaper: Reaper::default(),
             leader: None,
             lobby: VecDeque::new(),
             sweep_us: 0,
@@ -114,6 +117,17 @@ impl Replica {
         if installed.is_some() {
             self.applying = Applying::new(installed);
         }
+    }
+
+    /// An [`Effect::FindDue`] has found these.
+    pub fn handle_due(&mut self, due: Vec<Due>) {
+        self.reaper.on_found(due);
+    }
+
+    /// An [`Effect::Walk`] has found this.
+    pub fn handle_walked(&mut self, id: TxnId, walked: Walked) {
+        let verdict = Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]);
+        self.cx.send(id.delegate, Message::ReadReply(id, verdict));
     }
 
     /// Asks for a checkpoint ahead of time, say because the store holds too much in memory.
@@ -354,6 +368,8 @@ impl Replica {
                     break;
                 }
             }
+            self.reaper.advance(leader.as_mut(), delegate, cx);
+            delegate.advance(directory, cx);
             if self.cx.loopback.is_empty() {
                 return;
             }
@@ -369,7 +385,7 @@ impl Replica {
         if let Some(start) = start.filter(|&start| self.leader.is_none() && applying.applied() >= start) {
             directory.confirm(cx.me.shard, group.promised());
             let mut parts = Parts { group, ledger: applying.ledger(), learner, directory, cx };
-            self.leader = Some(Leader::new(start, &mut parts));
+            self.leader = Some(Leader::new(start, applying.time_seen_us(), &mut parts));
         }
         if let Some(ballot) = group.known_leader() {
             directory.learn(cx.me.shard, ballot);

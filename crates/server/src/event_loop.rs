@@ -129,6 +129,8 @@ impl EventLoop {
             Mail::CheckpointWanted => self.replica.request_checkpoint(),
             Mail::Snapshot(installed) => self.replica.handle_snapshot(installed.as_ref()),
             Mail::Warmed(from, message) => self.replica.handle_message(from, message),
+            Mail::Due(due) => self.replica.handle_due(due),
+            Mail::Walked(id, walked) => self.replica.handle_walked(id, walked),
             Mail::Survey => {
                 self.replica.survey_leaders();
                 self.survey_us = now_us + SURVEY_US + 2 * self.node.delay_us();
@@ -158,6 +160,8 @@ impl EventLoop {
                 Effect::Apply { index, deliveries } => self.disk.apply(index, deliveries),
                 Effect::Checkpoint(checkpoint) => self.disk.checkpoint(checkpoint),
                 Effect::FetchSnapshot { from, beyond } => self.disk.fetch_snapshot(from, beyond),
+                Effect::FindDue { now_ms, most } => self.disk.find_due(now_ms, most),
+                Effect::Walk(leg) => self.disk.walk(leg),
                 Effect::Report(Event::Recovered) => tracing::info!("caught up with its peers"),
                 Effect::Report(Event::Elected(ballot)) => tracing::info!(ballot = ballot.number(), "elected"),
                 Effect::Report(Event::SteppedDown(ballot)) => {

@@ -3,7 +3,8 @@
 use std::io;
 use std::sync::mpsc;
 
-use skein_protocol::{Checkpoint, Index, Inspection, Message, NodeId, Receipt};
+use skein_data::{Due, Walked};
+use skein_protocol::{Checkpoint, Index, Inspection, Message, NodeId, Receipt, TxnId};
 use skein_trust::Channel;
 use tokio::sync::oneshot;
 
@@ -20,6 +21,8 @@ pub(crate) enum Mail {
     Snapshot(Option<Checkpoint>),
     /// A peer's message whose keys have been fetched from the disk.
     Warmed(NodeId, Message),
+    Due(Vec<Due>),
+    Walked(TxnId, Walked),
     /// A client wants to know who leads each shard.
     Survey,
     PeerAccepted(NodeId, Channel),

@@ -3,7 +3,7 @@
 use skein_data::{Answer, Transaction};
 use skein_protocol::NodeId;
 
-use crate::check::{Invariant, Verdict, ensure, liveness, memory};
+use crate::check::{Invariant, Verdict, ensure, lifetimes, liveness, memory};
 use crate::storm::Storm;
 use crate::world::{Topic, World};
 
@@ -25,7 +25,11 @@ pub(crate) fn settle(world: &mut World, storm: &Storm) -> Verdict {
     let mut calm = Calm { deadline_us: world.now_us() + PATIENCE_TICKS * storm.tick_us, world, storm };
 
     // No new request helps it along until it has finished the old ones.
-    calm.wait_for(|world| liveness::check_answered(world).and_then(|()| liveness::check_settled(world)))?;
+    calm.wait_for(|world| {
+        liveness::check_answered(world)?;
+        liveness::check_settled(world)?;
+        lifetimes::check_reaped(world)
+    })?;
     liveness::check_converged(calm.world)?;
     calm.commit(auditor, &storm.workload.audit())?;
     // Forgetting takes almost as long to watch as all the rest of a run.

@@ -44,6 +44,7 @@ listed! {
         SnapshotFailed,
         LogTrimmed,
         TokenDropped,
+        PageDropped,
     }
 }
 
@@ -56,6 +57,7 @@ impl Sight {
             Ok(Answer::Rejected(Rejection::Failed { .. })) => Self::Failed,
             Ok(Answer::TokenMisused) => Self::TokenMisused,
             Ok(Answer::TokenExpired) => Self::TokenExpired,
+            Ok(Answer::Postponed(hitch)) => panic!("a client is told of a hitch: {hitch:?}"),
             Err(Refusal::Recovering) => Self::RefusedRecovering,
             Err(Refusal::Overloaded) => Self::RefusedOverloaded,
             Err(Refusal::Unreachable(_)) => Self::RefusedUnreachable,

@@ -1,10 +1,10 @@
 //! Commands for keys of any type.
 
-use skein_data::Op;
+use skein_data::{Key, Op};
 
 use crate::Args;
 use crate::error::Error;
-use crate::plan::Plan;
+use crate::plan::{Plan, is};
 use crate::reply::Shape;
 
 /// Does `op` to every one of `keys`.
@@ -21,5 +21,13 @@ pub fn exists(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
 }
 
 pub fn type_of(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
-    plan.push(args[0], Op::Exists).map(|()| Shape::Type)
+    plan.push(args[0], Op::Kind).map(|()| Shape::Type)
+}
+
+/// `FLUSHALL [ASYNC | SYNC]`. Either way the keys are gone at once, and their space comes back soon after.
+pub fn flush(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
+    if args.len() > 1 || args.iter().any(|mode| !is(mode, "ASYNC") && !is(mode, "SYNC")) {
+        return Err(Error::Syntax);
+    }
+    plan.push_key(Key::all(), Op::Flush).map(|()| Shape::Ok)
 }

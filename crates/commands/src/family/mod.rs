@@ -4,9 +4,12 @@ pub(crate) mod cluster;
 pub(crate) mod conditions;
 pub(crate) mod connection;
 pub(crate) mod describe;
+pub(crate) mod hashes;
 pub(crate) mod keys;
+pub(crate) mod lifetimes;
 pub(crate) mod server;
 pub(crate) mod strings;
+pub(crate) mod walks;
 
 use crate::NodeInfo;
 use crate::error::{Error, quote};

@@ -2,12 +2,11 @@
 //! hear of a replica or a cluster would route around it.
 
 use skein_data::limits::MAX_VALUE_BYTES;
-use wildmatch::WildMatch;
 
 use super::{Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
 use crate::plan::is;
-use crate::{Args, NodeInfo};
+use crate::{Args, NodeInfo, glob};
 
 const CONFIG: Subcommands = Subcommands { parent: "CONFIG", usages: &[("config|get", "<pattern> ...")] };
 
@@ -57,10 +56,11 @@ pub fn config(context: &mut Context, args: Args) -> Result<(), Error> {
         ("save", ""),
         ("timeout", "0"),
     ];
-    let patterns: Vec<_> =
-        args[1..].iter().map(|arg| WildMatch::new(&quote(arg).to_ascii_lowercase())).collect();
-    let found: Vec<_> =
-        settings.iter().filter(|(name, _)| patterns.iter().any(|pattern| pattern.matches(name))).collect();
+    let patterns: Vec<_> = args[1..].iter().map(|arg| quote(arg).to_ascii_lowercase()).collect();
+    let found: Vec<_> = settings
+        .iter()
+        .filter(|(name, _)| patterns.iter().any(|pattern| glob::matches(pattern.as_bytes(), name.as_bytes())))
+        .collect();
     context.out.map(found.len());
     for (name, value) in found {
         context.out.bulk(name).bulk(value);

@@ -1,8 +1,9 @@
 //! Strings and counters.
 
-use skein_data::{Condition, Op};
+use skein_data::{Condition, LifetimeOp, Op};
 
 use super::keys::each;
+use super::lifetimes::Notation;
 use crate::Args;
 use crate::error::Error;
 use crate::plan::{Plan, integer, is, value};
@@ -19,48 +20,61 @@ pub fn get(plan: &mut Plan, args: Args) -> Planned {
 }
 
 pub fn mget(plan: &mut Plan, args: Args) -> Planned {
-    each(plan, args, Op::Get).map(|()| Shape::Each)
+    each(plan, args, Op::GetIfString).map(|()| Shape::Each)
 }
 
 pub fn strlen(plan: &mut Plan, args: Args) -> Planned {
     one(plan, args, Op::Length)
 }
 
-/// `SET key value [NX | XX | IFEQ old | IFNE old] [GET] [KEEPTTL]`
+/// `SET key value [NX | XX | IFEQ old | IFNE old] [GET] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL]`
 pub fn set(plan: &mut Plan, args: Args) -> Planned {
-    let (condition, get) = set_options(&args[2..])?;
+    let SetOptions { condition, get, expiry, keeps_deadline } = SetOptions::parse(&args[2..])?;
+    let deadline = expiry.map(|(notation, time)| notation.read_positive(time, "set")).transpose()?;
     if get {
         plan.push(args[0], Op::Get)?;
     }
-    let (op, shape) = match condition {
-        None => (Op::Set(value(args[1])), Shape::Ok),
-        Some(condition) => (Op::SetIf(condition, value(args[1])), Shape::OkIfSet),
+    let (value, shape) = (value(args[1]), if condition.is_some() { Shape::OkIfSet } else { Shape::Ok });
+    let op = match condition {
+        _ if keeps_deadline || deadline.is_some() => LifetimeOp::Set { value, condition, deadline }.into(),
+        Some(condition) => Op::SetIf(condition, value),
+        None => Op::Set(value),
     };
     plan.push(args[0], op)?;
     Ok(if get { Shape::First } else { shape })
 }
 
-fn set_options(options: Args) -> Result<(Option<Condition>, bool), Error> {
-    let (mut chosen, mut get) = (None, false);
-    let mut options = options;
-    while let [option, rest @ ..] = options {
-        if let Some((condition, rest)) = set_condition(option, rest) {
-            if *chosen.get_or_insert_with(|| condition.clone()) != condition {
+#[derive(Default)]
+struct SetOptions<'a> {
+    condition: Option<Condition>,
+    get: bool,
+    expiry: Option<(Notation, &'a [u8])>,
+    keeps_deadline: bool,
+}
+
+impl<'a> SetOptions<'a> {
+    /// An option may be repeated, but not contradicted.
+    fn parse(mut words: Args<'a>) -> Result<Self, Error> {
+        let mut options = Self::default();
+        while let [option, rest @ ..] = words {
+            words = rest;
+            let is_sound = if let Some((condition, rest)) = set_condition(option, rest) {
+                words = rest;
+                *options.condition.get_or_insert_with(|| condition.clone()) == condition
+            } else if let (Some(notation), [time, rest @ ..]) = (Notation::named(option), rest) {
+                words = rest;
+                options.expiry.replace((notation, time)).is_none_or(|(earlier, _)| earlier == notation)
+            } else {
+                options.get |= is(option, "GET");
+                options.keeps_deadline |= is(option, "KEEPTTL");
+                is(option, "GET") || is(option, "KEEPTTL")
+            };
+            if !is_sound || (options.keeps_deadline && options.expiry.is_some()) {
                 return Err(Error::Syntax);
             }
-            options = rest;
-            continue;
         }
-        match ["EX", "PX", "EXAT", "PXAT"].into_iter().find(|expiry| is(option, expiry)) {
-            Some(expiry) if !rest.is_empty() => return Err(Error::NotYet(format!("SET with {expiry}"))),
-            _ if is(option, "GET") => get = true,
-            // No key has a lifetime to keep or to lose.
-            _ if is(option, "KEEPTTL") => {}
-            _ => return Err(Error::Syntax),
-        }
-        options = rest;
+        Ok(options)
     }
-    Ok((chosen, get))
 }
 
 /// The condition that `option` names, and the words left after it. `EXEC` spells its conditions alike.
@@ -106,7 +120,7 @@ pub fn msetnx(plan: &mut Plan, args: Args) -> Planned {
     Ok(Shape::AllOrNone)
 }
 
-fn pairs<'a>(name: &'static str, args: Args<'a>) -> Result<&'a [[&'a [u8]; 2]], Error> {
+pub(super) fn pairs<'a>(name: &'static str, args: Args<'a>) -> Result<&'a [[&'a [u8]; 2]], Error> {
     if let (pairs, []) = args.as_chunks() { Ok(pairs) } else { Err(Error::Arity(name)) }
 }
 

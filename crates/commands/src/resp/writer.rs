@@ -50,7 +50,8 @@ impl Writer<'_> {
         match output {
             Output::Integer(n) => self.integer(*n),
             Output::String(value) => self.bulk(value),
-            Output::Nil | Output::Version(_) => self.null(),
+            Output::Walked(walked) => self.integer(walked.count),
+            Output::Nil | Output::Version(_) | Output::Kind(_) | Output::Fields { .. } => self.null(),
         }
     }
 

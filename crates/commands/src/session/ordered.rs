@@ -28,11 +28,11 @@ struct Entry {
 }
 
 impl Entry {
-    /// The plan, if this is a command whose only way to be rejected is to fail.
+    /// The plan, if this is a transaction whose only way to be rejected is to fail.
     fn mergeable(&self) -> Option<&Plan> {
         match &self.work {
             Work::Run(_, Form::Command(Shape::AllOrNone | Shape::Outcome)) => None,
-            Work::Run(plan, Form::Command(_)) => Some(plan),
+            Work::Run(plan, Form::Command(_)) => Some(plan).filter(|plan| !plan.walks()),
             _ => None,
         }
     }

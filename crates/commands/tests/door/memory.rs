@@ -2,17 +2,18 @@
 //!
 //! The fuzzer includes this file too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use skein_commands::{Member, NodeInfo, Request, Session, Ticket};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Answer, Key, Record, Rights, ShardId, SlotMap, Stamp, TokenWindow, Transaction, Value, apply, certify,
+    Answer, Due, Hitch, Key, MapStore, Output, Records, Rights, SLOTS, ShardId, SlotMap, Stamp, TokenWindow,
+    Transaction, Value, apply, certify, cursor_at,
 };
 
 #[derive(Default)]
 pub struct Memory {
-    pub records: BTreeMap<Key, Record>,
+    pub records: Records,
     pub window: TokenWindow,
     /// Transactions that touch these shards are refused.
     pub down: BTreeSet<ShardId>,
@@ -23,22 +24,29 @@ impl Memory {
     pub fn run(&mut self, transaction: Transaction) -> Result<Answer, &'static str> {
         assert_within_limits(&transaction);
         self.transactions += 1;
-        let parts = transaction.cut(&self.slot_map());
+        let mut parts = transaction.clone().cut(&self.slot_map());
         if parts.iter().any(|(shard, _)| self.down.contains(shard)) {
             return Err("a shard is unreachable");
         }
+        if let Some(walk) = parts[0].1.walk() {
+            let walked = self.records.walk(walk, cursor_at(SLOTS), self.window.now_ms);
+            return Ok(Answer::Committed(vec![(0, Output::Walked(Box::new(walked)))]));
+        }
+        parts.iter_mut().for_each(|(_, part)| part.ration_bytes = None);
         let stamp = Stamp { counter: self.transactions, shard: 0 };
         let verdicts: Vec<_> =
             parts.iter().map(|(_, part)| certify(part, self.window, &self.records)).collect();
-        for (_, part) in &parts {
-            for (key, record) in apply(part, self.window, stamp, &verdicts, &self.records).writes {
-                match record {
-                    Some(record) => self.records.insert(key, record),
-                    None => self.records.remove(&key),
-                };
+        let writes = parts
+            .iter()
+            .flat_map(|(_, part)| apply(part, self.window, stamp, &verdicts, &self.records).writes);
+        let (flushes, rest): (Vec<_>, _) = writes.partition(|(key, _)| *key == Key::all());
+        self.records.write([flushes, rest].concat());
+        match Answer::of(&verdicts) {
+            Answer::Postponed(Hitch::Due(due)) => {
+                self.run(Due::expire(due)).and_then(|_| self.run(transaction))
             }
+            answer => Ok(answer),
         }
-        Ok(Answer::of(&verdicts))
     }
 
     pub fn answer(&mut self, session: &mut Session, ticket: Ticket, request: Request) {

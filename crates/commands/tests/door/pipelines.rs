@@ -9,6 +9,7 @@ use crate::memory::assert_arrival_does_not_matter;
 const TEMPLATES: &str = "GET K, SET K V, SET K V NX GET, SET K V IFEQ V, DEL K K, INCR K, INCRBY K V, ADD K V, \
     APPEND K V, MGET K K, MSET K V K V, MSETNX K V K V, GETDEL K, EXISTS K K, WATCH K, WATCH K K, UNWATCH, \
     MULTI; EXEC, MULTI; INCR K; GET K; EXEC, MULTI; ONCE K; REQUIRE K GE V; ADD K V; EXEC XX K, MULTI, EXEC, \
+    HSET K V V, HGETALL K, SETEX K V V, PERSIST K, DBSIZE, FLUSHALL, \
     DISCARD, OUTCOME K, PING, NONSENSE, HELLO 3, RESET, CLUSTER SLOTS";
 
 fn command() -> impl Strategy<Value = Vec<u8>> {

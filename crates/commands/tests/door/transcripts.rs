@@ -6,7 +6,7 @@
 //! Lines without `>` steer the database:
 //!
 //! - `down SHARD`, `up SHARD`: refuse, or stop refusing, what touches a shard;
-//! - `clock NOW FLOOR`: set the window in which tokens are kept;
+//! - `clock NOW FLOOR`: set the shards' time, and the time from which tokens are kept;
 //! - `lock`: new connections must log in, as the name of a role and with the password `secret`;
 //! - `trace`: from now on, show each transaction that leaves the door;
 //! - `hold`: from now on, answer nothing until `name: release TICKET`.
@@ -102,6 +102,9 @@ macro_rules! transcripts {
 }
 
 transcripts!(
+    hashes,
+    lifetimes,
+    all_keys,
     strings,
     transactions,
     watch,

@@ -5,8 +5,8 @@ use skein_data::{Claim, Condition, Key, Op, Part, Swing, Token, TokenUse, Transa
 
 use crate::{Database, any_database, any_transaction, set, transaction};
 
-fn claims(Transaction { steps, token }: Transaction) -> Vec<(Key, Claim)> {
-    Part { steps, token }.claims()
+fn claims(transaction: Transaction) -> Vec<(Key, Claim)> {
+    Part::from(transaction).claims()
 }
 
 fn claim(ops: &[Op]) -> Claim {

@@ -1,6 +1,7 @@
 //! Certifying and applying parts, on a database that is one map.
 
 mod claims;
+mod hashes;
 mod steps;
 mod tokens;
 
@@ -9,7 +10,8 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use proptest::sample::select;
 use skein_data::{
-    Answer, Blob, Condition, Key, Op, Record, SlotMap, Stamp, Step, TokenWindow, Transaction, apply, certify,
+    Answer, Blob, Condition, Deadline, HashOp, Key, LifetimeOp, MapStore, Op, Record, SlotMap, Stamp, Step,
+    TokenWindow, Transaction, apply, certify,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -36,10 +38,7 @@ impl Database {
             assert_eq!(applied.verdict, *voted, "a replica would stop here");
             let whole = Transaction { steps: part.steps.clone(), token: part.token.clone() };
             assert!(whole.writes() || applied.writes.is_empty());
-            for (key, record) in applied.writes {
-                self.records.remove(&key);
-                self.records.extend(record.map(|record| (key, record)));
-            }
+            self.records.write(applied.writes);
         }
         Answer::of(&verdicts)
     }
@@ -80,6 +79,9 @@ fn any_op() -> impl Strategy<Value = Op> {
         3 => value().prop_map(Op::Set),
         1 => (condition(), value()).prop_map(|(condition, value)| Op::SetIf(condition, value)),
         1 => value().prop_map(Op::Append),
+        1 => (value(), value()).prop_map(|(name, value)| HashOp::Set(name, value).into()),
+        1 => select(vec![HashOp::All.into(), LifetimeOp::Left.into(), LifetimeOp::Persist.into()]),
+        1 => (0..2_u64).prop_map(|ms| LifetimeOp::Limit(Deadline::In(ms), Default::default()).into()),
         1 => (-2..3_i64).prop_map(Op::Increment),
         3 => (-2..3_i64).prop_map(Op::Add),
     ]

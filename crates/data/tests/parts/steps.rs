@@ -99,3 +99,9 @@ proptest! {
         }
     }
 }
+
+/// Every transaction's keys pass through these, on a thread that is bound by cache misses.
+#[test]
+fn what_a_leader_holds_for_each_key_stays_small() {
+    assert!(size_of::<Op>() <= 88 && size_of::<skein_data::Record>() <= 88 && size_of::<Output>() <= 48);
+}

@@ -15,13 +15,22 @@ pub(crate) struct Applying {
     /// Where the last checkpoint was asked for.
     checkpoint: Index,
     checkpoint_wanted: bool,
+    /// When the ledger's time last moved, if it has since the checkpoint.
+    time_seen_us: Option<u64>,
 }
 
 impl Applying {
     pub fn new(checkpoint: Option<&Checkpoint>) -> Self {
         let ledger = checkpoint.map(Ledger::from_checkpoint).unwrap_or_default();
         let index = ledger.position.index;
-        Self { ledger, applied: index, handed: index, checkpoint: index, checkpoint_wanted: false }
+        Self {
+            ledger,
+            applied: index,
+            handed: index,
+            checkpoint: index,
+            checkpoint_wanted: false,
+            time_seen_us: None,
+        }
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -31,6 +40,10 @@ impl Applying {
     /// How much of the log the store reflects. Blocks without deliveries count as soon as their turn comes.
     pub fn applied(&self) -> Index {
         if self.applied >= self.handed { self.ledger.position.index } else { self.applied }
+    }
+
+    pub fn time_seen_us(&self) -> Option<u64> {
+        self.time_seen_us
     }
 
     pub fn on_applied(&mut self, index: Index) {
@@ -43,7 +56,7 @@ impl Applying {
 
     pub fn advance(&mut self, group: &Group, cx: &mut Context) {
         let (log, limits) = (group.log(), &cx.settings.limits);
-        let applied = self.applied();
+        let (applied, window) = (self.applied(), self.ledger.window);
         let mut deliveries = Vec::new();
         while self.ledger.position.index < group.commit()
             && !group.awaits_snapshot()
@@ -51,6 +64,9 @@ impl Applying {
                 || log.bytes_between(applied, self.ledger.position.index) < 4 * limits.block_bytes)
         {
             self.ledger.absorb(log.block(self.ledger.position.index + 1), cx.me.shard, &mut deliveries);
+        }
+        if self.ledger.window != window {
+            self.time_seen_us = Some(cx.now_us);
         }
         let index = self.ledger.position.index;
         let due =

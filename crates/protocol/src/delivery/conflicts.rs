@@ -38,6 +38,7 @@ struct Place {
     floor: Stamp,
     /// It may have committed already, for all that this leader knows.
     exposed: bool,
+    flushes: bool,
     blocker: Option<PlaceId>,
     waiters: Vec<PlaceId>,
 }
@@ -92,6 +93,8 @@ pub(super) struct Conflicts {
     queues: Vec<Queue>,
     /// Under total order, the one line in which all transactions stand.
     everyone: Option<Line>,
+    /// Those that conflict with all others.
+    flushes: Line,
     /// Places to be looked at again.
     woken: VecDeque<PlaceId>,
 }
@@ -99,7 +102,13 @@ pub(super) struct Conflicts {
 impl Conflicts {
     pub fn new(order: Order) -> Self {
         let everyone = (order == Order::Total).then(Line::default);
-        Self { places: Slab::new(), queues: Vec::new(), everyone, woken: VecDeque::new() }
+        Self {
+            places: Slab::new(),
+            queues: Vec::new(),
+            everyone,
+            flushes: Line::default(),
+            woken: VecDeque::new(),
+        }
     }
 
     pub fn enter(
@@ -132,14 +141,24 @@ impl Conflicts {
             claims,
             floor,
             exposed: false,
+            flushes: false,
             blocker: None,
             waiters: Vec::new(),
         })
     }
 
+    /// Makes a place that has just been entered conflict with every other.
+    pub fn claim_everything(&mut self, id: PlaceId) {
+        self.places[id].flushes = true;
+        self.flushes.insert((self.places[id].floor, id));
+    }
+
     pub fn leave(&mut self, id: PlaceId, overlay: &mut Overlay) {
         self.release_waiters(id);
         let place = self.places.remove(id);
+        if place.flushes {
+            self.flushes.remove((place.floor, id));
+        }
         for (row, claim) in &place.claims {
             overlay.unpin(*row);
             let queue = &mut self.queues[*row];
@@ -170,7 +189,7 @@ impl Conflicts {
         for (row, claim) in &place.claims {
             reorder(self.queues[*row].line(claim));
         }
-        self.everyone.iter_mut().for_each(reorder);
+        self.everyone.iter_mut().chain(place.flushes.then_some(&mut self.flushes)).for_each(reorder);
         self.release_waiters(id);
     }
 
@@ -184,8 +203,14 @@ impl Conflicts {
         }
     }
 
+    pub fn is_exposed(&self, id: PlaceId) -> bool {
+        self.places[id].exposed
+    }
+
     pub fn has_exposed_writer(&self, key: &Key, overlay: &Overlay) -> bool {
         overlay.find(key).and_then(|row| self.queues.get(row)).is_some_and(|queue| queue.exposed_writers > 0)
+            || (self.flushes.0.iter().any(|&(_, flush)| self.is_exposed(flush))
+                && !planted(Bug::ReadIgnoresFlush))
     }
 
     /// Whether the place's holder may go ahead at `stamp`. If not, it is woken when that may have changed.
@@ -223,6 +248,13 @@ impl Conflicts {
             && let Some(blocker) = ahead(everyone)
         {
             return Some(blocker);
+        }
+        if place.flushes && !planted(Bug::FlushDoesNotWait) {
+            let earlier = self.places.iter().filter(|&(other, rival)| other != id && rival.floor <= stamp);
+            return earlier.max_by_key(|(_, rival)| rival.floor).map(|(other, _)| other);
+        }
+        if let Some(flush) = ahead(&self.flushes).filter(|_| !planted(Bug::FlushIsNotWaitedFor)) {
+            return Some(flush);
         }
         place.claims.iter().find_map(|&(row, ref claim)| {
             let queue = &self.queues[row];
@@ -280,7 +312,8 @@ impl Conflicts {
             (_, None) | (Claim::Read, Some(Claim::Read)) | (Claim::Count(_), Some(Claim::Count(_))) => false,
             (_, Some(_)) => true,
         };
-        self.everyone.is_some() || self.places[a].claims.iter().any(collides)
+        let either_flushes = self.places[a].flushes || self.places[b].flushes;
+        self.everyone.is_some() || either_flushes || self.places[a].claims.iter().any(collides)
     }
 }
 

@@ -9,8 +9,9 @@
 //!
 //! Both lists name only what is outstanding, so one shard that is down does not keep the rest from being forgotten.
 //!
-//! Tokens are kept by the **shard's time**, which is in the log. It follows the leader's wall clock, but never
-//! goes back and never runs much faster than real time. A clock that jumps ahead thus forgets nothing early.
+//! Tokens are kept, and keys expire, by the **shard's time**, which is in the log. It follows the leader's wall clock,
+//! but never runs much faster or slower than real time. A clock that jumps ahead thus ends nothing early, and one
+//! that jumps back keeps nothing alive.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +22,7 @@ use super::{Entry, Ledger, Parts};
 use crate::context::Context;
 use crate::{Destinations, Horizon, Message, NodeId, Request, TxnId};
 
-/// The shard's time may gain one part in this many on real time, to catch up with the wall clock. Tokens are kept
+/// The shard's time may gain or lose one part in this many on real time, to meet the wall clock. Tokens are kept
 /// longer by as much.
 const SLEW: u64 = 16;
 
@@ -46,7 +47,8 @@ pub(super) struct Forgetting {
 }
 
 impl Forgetting {
-    pub fn new(window: TokenWindow, cx: &Context) -> Self {
+    /// Takes up the time from the log's last `window`. It has moved on at least since this replica saw that.
+    pub fn new(window: TokenWindow, seen_us: Option<u64>, cx: &Context) -> Self {
         Self {
             horizons: BTreeMap::new(),
             unlogged: Vec::new(),
@@ -55,14 +57,15 @@ impl Forgetting {
             due_us: cx.now_us + cx.settings.timing.forget_us,
             time_us: if window.now_ms == 0 { cx.wall_us } else { window.now_ms * 1_000 },
             floor_ms: window.floor_ms,
-            read_us: cx.now_us,
+            read_us: seen_us.filter(|_| window.now_ms > 0).unwrap_or(cx.now_us),
         }
     }
 
     /// The shard's time, for the next entry.
     pub fn window(&mut self, cx: &Context) -> TokenWindow {
         let elapsed_us = cx.now_us - std::mem::replace(&mut self.read_us, cx.now_us);
-        self.time_us = cx.wall_us.clamp(self.time_us, self.time_us + elapsed_us + elapsed_us / SLEW);
+        let (steady_us, slew_us) = (self.time_us + elapsed_us, elapsed_us / SLEW);
+        self.time_us = cx.wall_us.clamp(steady_us - slew_us, steady_us + slew_us);
         if planted(Bug::TimeFollowsJumps) {
             self.time_us = self.time_us.max(cx.wall_us);
         }

@@ -12,7 +12,7 @@
 //!
 //! Every replica then applies the deliveries in the order of the log ([`ledger`], [`applying`]). A transaction
 //! that makes no progress is chased or abandoned ([`abandoning`]); one that has ended is in time forgotten
-//! ([`forgetting`]). Reads of one shard bypass the log ([`reads`]).
+//! ([`forgetting`]). Reads of one shard bypass the log ([`reads`]), and so do [`walks`].
 //!
 //! This is strictly serializable for the reason that two-phase locking is. A vote keeps conflicting
 //! transactions from voting until it is delivered, so at the moment of a transaction's last vote it holds all
@@ -30,6 +30,7 @@ mod overlay;
 mod proposing;
 mod reads;
 mod voting;
+mod walks;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -44,6 +45,7 @@ use self::conflicts::{Conflicts, Holder, PlaceId};
 use self::forgetting::Forgetting;
 use self::overlay::Overlay;
 use self::reads::Reads;
+use self::walks::WaitingLeg;
 use crate::context::Context;
 use crate::group::Group;
 use crate::multicast::{Directory, Learner};
@@ -76,6 +78,7 @@ pub(crate) struct Leader {
     /// writes that may yet come to nothing.
     ran_ahead: Index,
     reads: Reads,
+    legs: Vec<WaitingLeg>,
     forgetting: Forgetting,
     packing_buffer: Vec<u8>,
 }
@@ -115,7 +118,7 @@ struct Open {
 }
 
 impl Leader {
-    pub fn new(start: Index, parts: &mut Parts) -> Self {
+    pub fn new(start: Index, time_seen_us: Option<u64>, parts: &mut Parts) -> Self {
         let mut leader = Self {
             ballot: parts.group.promised(),
             clock: parts.group.clock().max(parts.ledger.highest),
@@ -126,7 +129,8 @@ impl Leader {
             ending_in_order: VecDeque::new(),
             ran_ahead: 0,
             reads: Reads::default(),
-            forgetting: Forgetting::new(parts.ledger.window, parts.cx),
+            legs: Vec::new(),
+            forgetting: Forgetting::new(parts.ledger.window, time_seen_us, parts.cx),
             packing_buffer: Vec::new(),
         };
         for (&id, proposed) in &parts.ledger.open {
@@ -139,15 +143,23 @@ impl Leader {
         self.ballot
     }
 
+    /// The shard's time.
+    pub fn time_ms(&mut self, cx: &Context) -> u64 {
+        self.forgetting.window(cx).now_ms
+    }
+
     /// Whether anything is waiting that [`Leader::sweep`] should look at.
     pub fn is_busy(&self) -> bool {
-        !self.open.is_empty() || !self.reads.is_empty()
+        !self.open.is_empty() || !self.reads.is_empty() || !self.legs.is_empty()
     }
 
     pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, parts: &mut Parts) {
         match request {
             Request::Part { id, destinations, part } => self.on_part(id, destinations, part, store, parts),
-            Request::Read(id, part) => self.on_read(id, part, store, parts),
+            Request::Read(id, part) => match part.walk() {
+                Some(walk) => self.on_walk(id, walk.clone(), parts),
+                None => self.on_read(id, part, store, parts),
+            },
             Request::Chase(id) => self.on_chase(from, id, parts),
             Request::TooOld(id) => self.on_too_old(id, parts),
             Request::Release(horizon) => self.forgetting.on_release(horizon),
@@ -179,6 +191,7 @@ impl Leader {
             }
         }
         self.answer_confirmed_reads(parts);
+        self.start_legs(applied, parts);
     }
 
     /// Acts on the timers.

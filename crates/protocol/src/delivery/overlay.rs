@@ -14,7 +14,8 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use skein_data::{Key, Record, View, Write};
+use skein_data::planted::{Bug, planted};
+use skein_data::{Key, Record, Space, View, Write};
 use slab::Slab;
 
 use crate::Index;
@@ -29,6 +30,8 @@ pub(super) struct Overlay {
     hasher: FixedState,
     /// The rows written by each block that the store has yet to apply.
     written: VecDeque<(Index, RowId)>,
+    /// The block of a flush that the store has yet to apply. Until it has, all that is left of the data is here.
+    flushed: Option<Index>,
 }
 
 #[derive(Clone, Debug)]
@@ -45,7 +48,7 @@ impl Overlay {
     /// Clients choose the keys, so they should not know the `seed`.
     pub fn new(seed: u64) -> Self {
         let hasher = FixedState::with_seed(seed);
-        Self { rows: Slab::new(), by_key: HashTable::new(), hasher, written: VecDeque::new() }
+        Self { rows: Slab::new(), by_key: HashTable::new(), hasher, written: VecDeque::new(), flushed: None }
     }
 
     pub fn find(&self, key: &Key) -> Option<RowId> {
@@ -82,12 +85,21 @@ impl Overlay {
 
     pub fn record(&self, row: RowId, store: &impl View) -> Option<&Record> {
         let Row { key, record, .. } = &self.rows[row];
-        record.get_or_init(|| store.get(key)).as_ref()
+        record.get_or_init(|| self.stored(key, store)).as_ref()
+    }
+
+    fn stored(&self, key: &Key, store: &impl View) -> Option<Record> {
+        let is_gone =
+            self.flushed.is_some() && key.space.is_flushed() && !planted(Bug::FlushedStoreShowsThrough);
+        if is_gone { None } else { store.get(key) }
     }
 
     /// Takes the writes of a delivery in the block `index`.
     pub fn write(&mut self, index: Index, writes: Vec<Write>) {
         for (key, record) in writes {
+            if key.space == Space::All {
+                self.flush(index);
+            }
             let row = self.row(&key);
             self.pin(row);
             self.rows[row].record = OnceCell::from(record);
@@ -95,8 +107,21 @@ impl Overlay {
         }
     }
 
+    fn flush(&mut self, index: Index) {
+        self.flushed = Some(index);
+        for (_, row) in self.rows.iter_mut().filter(|(_, row)| row.key.space.is_flushed()) {
+            row.record = OnceCell::from(None);
+        }
+    }
+
+    /// The store shows all that was delivered once it has applied this block.
+    pub fn last_written(&self) -> Index {
+        self.written.back().map_or(0, |(index, _)| *index)
+    }
+
     /// Lets go of the writes that the store has by now.
     pub fn prune(&mut self, applied: Index) {
+        self.flushed.take_if(|index| *index <= applied);
         while let Some((_, row)) = self.written.pop_front_if(|(index, _)| *index <= applied) {
             self.unpin(row);
         }
@@ -116,7 +141,7 @@ impl<V: View> View for Layered<'_, V> {
     fn get(&self, key: &Key) -> Option<Record> {
         match self.overlay.find(key) {
             Some(row) => self.overlay.record(row, self.store).cloned(),
-            None => self.store.get(key),
+            None => self.overlay.stored(key, self.store),
         }
     }
 }

@@ -90,9 +90,12 @@ impl Leader {
             return self.turn_away(id, id.delegate, Mark::AbandonedOverloaded, parts);
         }
         let stamp = self.next_stamp(parts);
+        let window = self.forgetting.window(parts.cx);
+        // A client's Unix time means what this leader's clock says it does, also while the shard's time is off.
+        let shift_ms = window.now_ms as i64 - (parts.cx.wall_us / 1_000) as i64;
+        let part = (shift_ms != 0).then(|| part.shifted(shift_ms)).flatten().map_or(part, Arc::new);
         let packed = Packed::new(&part, &mut self.packing_buffer);
-        let proposed =
-            Proposed { stamp, destinations, part: packed, window: self.forgetting.window(parts.cx) };
+        let proposed = Proposed { stamp, destinations, part: packed, window };
         let index = parts.group.append(&Entry::Propose(id, proposed.clone()), parts.cx);
         let place = self.take_place(id, &part, stamp);
         let is_solitary = proposed.destinations.len() == 1 && id.delegate == parts.cx.me;
@@ -125,7 +128,11 @@ impl Leader {
 
     fn take_place(&mut self, id: TxnId, part: &Part, stamp: Stamp) -> PlaceId {
         let claims = part.claims_by(|key| self.overlay.row(key));
-        self.conflicts.enter(Holder::Transaction(id), claims, stamp, &mut self.overlay)
+        let place = self.conflicts.enter(Holder::Transaction(id), claims, stamp, &mut self.overlay);
+        if part.flushes() {
+            self.conflicts.claim_everything(place);
+        }
+        place
     }
 
     fn propose(&mut self, id: TxnId, mut open: Open, parts: &mut Parts) {

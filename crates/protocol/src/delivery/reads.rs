@@ -114,7 +114,12 @@ impl Leader {
     }
 
     fn evaluate(&mut self, id: TxnId, part: &Part, store: &impl View, parts: &mut Parts) {
-        let verdict = skein_data::certify(part, TokenWindow::default(), &self.overlay.over(store));
+        let window = if planted(Bug::ReadIgnoresDeadlines) {
+            TokenWindow::default()
+        } else {
+            self.forgetting.window(parts.cx)
+        };
+        let verdict = skein_data::certify(part, window, &self.overlay.over(store));
         let round = if planted(Bug::ReadUnconfirmed) { 0 } else { parts.group.hurry() };
         let index = if planted(Bug::ReadSeesUnheldWrite) { 0 } else { self.ran_ahead };
         self.reads.evaluated.push_back((round, index, id, verdict));

@@ -6,6 +6,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
+use skein_data::Space;
 use skein_protocol::{Checkpoint, Delivery, Index};
 use skein_storage::{Error, Staged, Writer};
 
@@ -32,9 +33,14 @@ pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>,
                 Job::Apply(index, deliveries) => {
                     let was_dirty = writer.dirty_bytes() > DIRTY_BYTES;
                     node.transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
-                    deliveries.into_iter().for_each(|delivery| writer.write(delivery.apply(store)));
+                    // The disk gives up flushed keys at the next checkpoint.
+                    let mut flushed = false;
+                    for writes in deliveries.into_iter().map(|delivery| delivery.apply(store)) {
+                        flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
+                        writer.write(writes);
+                    }
                     applied.store(index, Release);
-                    if !was_dirty && writer.dirty_bytes() > DIRTY_BYTES {
+                    if flushed || (!was_dirty && writer.dirty_bytes() > DIRTY_BYTES) {
                         node.mailbox.post(Mail::CheckpointWanted);
                     }
                 }

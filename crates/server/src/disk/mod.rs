@@ -6,6 +6,7 @@
 mod applier;
 mod saver;
 pub(crate) mod snapshot;
+mod walker;
 mod warmer;
 
 use std::sync::atomic::{AtomicU64, Ordering::Acquire};
@@ -13,17 +14,20 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use skein_data::{Key, Record, View};
-use skein_protocol::{Checkpoint, Delivery, Index, NodeId, Save};
+use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Save};
 use skein_storage::{Log, Reader, Writer};
 
 use self::applier::Job;
+use self::walker::Errand;
 pub(crate) use self::warmer::Warmer;
+use crate::mailbox::Mail;
 use crate::node::Node;
 
 pub(crate) struct Disk {
     store: Store,
     saves: mpsc::Sender<Save>,
     jobs: mpsc::Sender<Job>,
+    errands: mpsc::SyncSender<Errand>,
     applied: Arc<AtomicU64>,
 }
 
@@ -57,7 +61,9 @@ impl Disk {
         thread::Builder::new()
             .name("applier".into())
             .spawn(move || applier::run(&view, writer, &job_queue, &progress))?;
-        Ok(Self { store, saves, jobs, applied })
+        let (view, (errands, errand_queue)) = (store.clone(), mpsc::sync_channel(walker::MOST_ERRANDS));
+        thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &errand_queue))?;
+        Ok(Self { store, saves, jobs, errands, applied })
     }
 
     pub fn warmer(&self) -> Warmer {
@@ -84,6 +90,16 @@ impl Disk {
     pub fn fetch_snapshot(&self, from: NodeId, beyond: Index) {
         let (store, jobs) = (self.store.clone(), self.jobs.clone());
         self.store.node.runtime.spawn(snapshot::fetch(store, from, beyond, jobs));
+    }
+
+    pub fn find_due(&self, now_ms: u64, most: usize) {
+        if self.errands.try_send(Errand::FindDue { now_ms, most }).is_err() {
+            self.store.node.mailbox.post(Mail::Due(Vec::new()));
+        }
+    }
+
+    pub fn walk(&self, leg: Leg) {
+        drop(self.errands.try_send(Errand::Walk(leg)));
     }
 
     fn give(&self, job: Job) {

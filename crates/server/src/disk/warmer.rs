@@ -96,7 +96,10 @@ impl Warmer {
     /// The keys of this shard that will be looked up. An overwrite does not look.
     fn keys<'a>(&self, steps: &'a [Step], token: &'a Option<Token>) -> impl Iterator<Item = &'a Key> {
         let (slots, shard) = (self.store.node.config.slot_map(), self.store.node.me.shard);
-        let keys = steps.iter().filter(|step| !matches!(step.op, Op::Set(_))).map(|step| &step.key);
+        let keys = steps
+            .iter()
+            .filter(|step| !matches!(step.op, Op::Set(_) | Op::Flush | Op::Walk(_)))
+            .map(|step| &step.key);
         keys.chain(token.iter().map(|token| &token.key)).filter(move |key| slots.shard_of(&key.name) == shard)
     }
 

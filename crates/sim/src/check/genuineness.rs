@@ -4,7 +4,7 @@
 //! between two shards only if some request has involved both its sender and its receiver. The search for a leader
 //! may also reach the peers of such a request's delegate.
 
-use skein_data::{Map, ShardId, SlotMap, Transaction};
+use skein_data::{Key, Map, ShardId, SlotMap, Space, Transaction};
 use skein_protocol::{Evidence, Message, NodeId, Request, Ticket, TxnId};
 
 use super::{Invariant, Verdict, ensure};
@@ -45,11 +45,23 @@ impl Genuineness {
         (0..self.slots.shards()).filter(move |shard| shards >> shard & 1 == 1)
     }
 
-    pub fn on_request(&mut self, delegate: NodeId, transaction: &Transaction) {
+    fn circle(&self, delegate: NodeId, transaction: &Transaction) -> Circle {
+        let bit = |shard: ShardId| 1 << shard;
+        let bits = |key: &Key| match key.space {
+            Space::All => bit(self.slots.shards()) - 1,
+            _ => bit(self.slots.shard_of(&key.name)),
+        };
         let keys =
             transaction.steps.iter().map(|step| &step.key).chain(transaction.token.iter().map(|t| &t.key));
-        let shards = keys.fold(0, |shards, key| shards | 1 << self.slots.shard_of(&key.name));
-        self.requests.push(Circle { delegate, shards });
+        Circle { delegate, shards: keys.fold(0, |shards, key| shards | bits(key)) }
+    }
+
+    pub fn on_request(&mut self, delegate: NodeId, transaction: &Transaction) {
+        self.requests.push(self.circle(delegate, transaction));
+    }
+
+    pub fn on_expiring(&mut self, id: TxnId, transaction: &Transaction) {
+        self.attempts.insert(id, self.circle(id.delegate, transaction));
     }
 
     pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) {

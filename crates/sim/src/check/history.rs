@@ -13,6 +13,9 @@ pub(crate) struct History {
     /// When each transaction that a leader ran at once was run.
     ran_ahead: Map<(TxnId, Stamp), u64>,
     attempts: Map<TxnId, Ticket>,
+    /// The expiries that were sent out, and what those that were decided did.
+    expiring: Map<TxnId, Call>,
+    pub expiries: Vec<Call>,
     /// Counts what is recorded. It orders things that the simulated clock cannot tell apart.
     instant: u64,
 }
@@ -62,18 +65,25 @@ impl History {
         self.instant
     }
 
-    pub fn on_request(&mut self, node: NodeId, transaction: Transaction) -> Ticket {
+    fn call(&mut self, node: NodeId, transaction: Transaction) -> Call {
         let (asked, answered) = (self.tick(), u64::MAX);
-        self.calls.push(Call {
-            node,
-            transaction,
-            asked,
-            answered,
-            reply: None,
-            hung_up: false,
-            decided: None,
-        });
+        Call { node, transaction, asked, answered, reply: None, hung_up: false, decided: None }
+    }
+
+    pub fn on_request(&mut self, node: NodeId, transaction: Transaction) -> Ticket {
+        let call = self.call(node, transaction);
+        self.calls.push(call);
         self.calls.len() as Ticket - 1
+    }
+
+    pub fn on_expiring(&mut self, id: TxnId, transaction: Transaction) {
+        let call = self.call(id.delegate, transaction);
+        self.expiring.insert(id, call);
+    }
+
+    /// The request that `id` is an attempt at, unless it is an expiry.
+    pub fn ticket(&self, id: TxnId) -> Option<Ticket> {
+        self.attempts.get(&id).copied()
     }
 
     pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) -> Verdict {
@@ -92,11 +102,18 @@ impl History {
     }
 
     pub fn on_decided(&mut self, id: TxnId, decision: &Decision) -> Verdict {
-        let (ticket, instant) = (self.attempts[&id], self.tick());
-        let instant = self.ran_ahead.get(&(id, decision.stamp)).copied().unwrap_or(instant);
+        let (now, answer) = (self.tick(), Answer::of(&decision.verdicts));
+        let instant = self.ran_ahead.get(&(id, decision.stamp)).copied().unwrap_or(now);
+        let decided = Decided { instant, stamp: decision.stamp, expired: answer == Answer::TokenExpired };
+        if let (Some(call), Answer::Committed(outputs)) = (self.expiring.remove(&id), &answer) {
+            self.expiries.push(Call { answered: now, decided: Some(decided), ..call }.as_deletion(outputs));
+            return Ok(());
+        }
+        if matches!(answer, Answer::Postponed(_)) {
+            return Ok(());
+        }
+        let ticket = self.attempts[&id];
         let call = &mut self.calls[ticket as usize];
-        let expired = Answer::of(&decision.verdicts) == Answer::TokenExpired;
-        let decided = Decided { instant, stamp: decision.stamp, expired };
         let again = call.decided.replace(decided).is_some() && call.writes();
         ensure!(!again, Invariant::DefiniteOutcomes, "#{ticket} is decided a second time, as {id:?}");
         call.check_refusal(ticket)

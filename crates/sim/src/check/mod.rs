@@ -3,7 +3,9 @@
 pub(crate) mod agreement;
 pub(crate) mod durability;
 pub(crate) mod genuineness;
+mod hidden;
 pub(crate) mod history;
+pub(crate) mod lifetimes;
 pub(crate) mod liveness;
 pub(crate) mod memory;
 pub(crate) mod order;
@@ -18,6 +20,7 @@ use self::agreement::Agreement;
 use self::durability::Finality;
 use self::genuineness::Genuineness;
 use self::history::History;
+use self::lifetimes::Lifetimes;
 use self::order::Order;
 use self::replication::Replication;
 use self::tokens::Tokens;
@@ -39,6 +42,8 @@ pub enum Invariant {
     StrictSerializability,
     /// A token runs at most once, always gets the same answer, and does not expire early.
     Tokens,
+    /// A key with a lifetime does not end early, is not seen late, and leaves nothing behind.
+    Lifetimes,
     /// Only a transaction's destinations and its delegate hear of it.
     Genuineness,
     /// Once the faults stop, everything finishes.
@@ -77,6 +82,7 @@ pub(crate) struct Checkers {
     pub finality: Finality,
     pub genuineness: Genuineness,
     pub history: History,
+    pub lifetimes: Lifetimes,
     pub order: Order,
     pub replication: Replication,
     pub tokens: Tokens,
@@ -89,25 +95,24 @@ impl Checkers {
             finality: Finality::default(),
             genuineness: Genuineness::new(settings.slots),
             history: History::default(),
+            lifetimes: Lifetimes::new(settings.slots),
             order: Order::new(settings),
             replication: Replication::new(settings.slots.shards()),
             tokens: Tokens::new(settings.keep_tokens_ms),
         }
     }
 
-    pub fn on_request(&mut self, node: NodeId, transaction: &Transaction) -> Ticket {
+    pub fn on_request(&mut self, node: NodeId, transaction: &Transaction, true_wall_us: u64) -> Ticket {
+        self.lifetimes.on_request(true_wall_us);
         self.genuineness.on_request(node, transaction);
         self.history.on_request(node, transaction.clone())
     }
 
     pub fn on_reply(&mut self, ticket: Ticket, reply: Result<Answer, Refusal>, true_wall_us: u64) -> Verdict {
         if let Ok(answer) = &reply {
-            self.tokens.on_answer(
-                ticket,
-                &self.history.calls[ticket as usize].transaction,
-                answer,
-                true_wall_us,
-            )?;
+            let asked = &self.history.calls[ticket as usize].transaction;
+            self.tokens.on_answer(ticket, asked, answer, true_wall_us)?;
+            self.lifetimes.on_answer(ticket, asked, answer)?;
         }
         self.history.on_reply(ticket, reply)
     }
@@ -121,6 +126,11 @@ impl Checkers {
             Event::Multicast(id, ticket) => {
                 self.genuineness.on_multicast(*id, *ticket);
                 self.history.on_multicast(*id, *ticket)
+            }
+            Event::Expiring(id, transaction) => {
+                self.genuineness.on_expiring(*id, transaction);
+                self.history.on_expiring(*id, transaction.clone());
+                Ok(())
             }
             Event::Final(id, stamp) | Event::Delivered(id, stamp) => {
                 self.genuineness.destinations(*id).for_each(|shard| self.finality.on_final(shard, *stamp));
@@ -145,10 +155,22 @@ impl Checkers {
     }
 
     /// `node` applies a delivery to a store that reflects `earlier` others.
-    pub fn on_applied(&mut self, node: NodeId, earlier: usize, delivery: &Delivery) -> Verdict {
+    pub fn on_applied(
+        &mut self,
+        node: NodeId,
+        earlier: usize,
+        delivery: &Delivery,
+        true_wall_us: u64,
+    ) -> Verdict {
         self.on_outcome(node, delivery.id, &Outcome::Decided(delivery.decision.clone()))?;
         if self.replication.on_applied(node, earlier, delivery.id)? {
             self.order.on_delivery(node.shard, delivery)?;
+            self.lifetimes.on_delivery(
+                node.shard,
+                delivery,
+                self.history.ticket(delivery.id),
+                true_wall_us,
+            )?;
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use super::{Invariant, Verdict, ensure};
 pub(crate) struct Order {
     /// Each shard's last stamp, under total order.
     last: Option<Vec<Stamp>>,
-    keys: Map<Key, Latest>,
+    keys: Map<(ShardId, Key), Latest>,
 }
 
 /// The largest stamp delivered with each kind of claim on one key.
@@ -36,8 +36,11 @@ impl Order {
                 "shard {shard} delivers {id:?} at {stamp:?}, after {last:?}"
             );
         }
-        for (key, claim) in delivery.proposed.part.unpack().claims() {
-            let Latest { read, count, write } = self.keys.entry(key.clone()).or_default();
+        let part = delivery.proposed.part.unpack();
+        // A flush writes what all others read.
+        let unflushed = (!part.flushes()).then(|| (Key::all(), Claim::Read));
+        for (key, claim) in part.claims().into_iter().chain(unflushed) {
+            let Latest { read, count, write } = self.keys.entry((shard, key.clone())).or_default();
             let (rival, own) = match claim {
                 Claim::Read => (*write.max(count), read),
                 Claim::Count(_) => (*write.max(read), count),

@@ -6,17 +6,17 @@
 //! only supplies the names of versions, and says which request to try next. For a sound protocol the first guess is
 //! always right, which keeps the search linear; a wrong guess can cost time, but never let an anomaly pass.
 
-use std::collections::BTreeMap;
+use skein_data::{Answer, MapStore, Part, Records, TokenWindow};
 
-use skein_data::{Answer, Key, Part, Record, TokenWindow};
-
-use super::history::Call;
+use super::hidden;
+use super::history::{Call, History};
 use super::{Invariant, Verdict, ensure};
 
 /// The search gives up after trying this many requests in vain.
 const MOST_WRONG_GUESSES: u32 = 20_000;
 
-type State = BTreeMap<Key, Record>;
+/// The one machine's time stands still, so that only an expiry ends a key there.
+type State = Records;
 
 struct Candidate<'a> {
     ticket: usize,
@@ -35,8 +35,11 @@ struct Search<'a> {
     best: (usize, usize),
 }
 
-pub(crate) fn check(calls: &[Call]) -> Verdict {
-    let mut candidates: Vec<_> = calls.iter().enumerate().filter_map(Candidate::of).collect();
+pub(crate) fn check(history: &History) -> Verdict {
+    // Numbers past the last ticket name what is hidden.
+    let walked = hidden::reads_in_walks(&history.calls);
+    let calls = history.calls.iter().chain(&history.expiries).chain(&walked);
+    let mut candidates: Vec<_> = calls.enumerate().filter_map(Candidate::of).collect();
     let ran_at = |call: &Call| call.decided.filter(|decided| !decided.expired).map(|decided| decided.instant);
     candidates.sort_by_key(|candidate| ran_at(candidate.call).unwrap_or(u64::MAX));
     let all = (0..candidates.len()).collect();
@@ -51,13 +54,14 @@ pub(crate) fn check(calls: &[Call]) -> Verdict {
 impl<'a> Candidate<'a> {
     fn of((ticket, call): (usize, &'a Call)) -> Option<Self> {
         let answer = match &call.reply {
+            _ if call.is_walk() => return None,
             // The one machine never forgets a token. That these expired in due time is another checker's matter.
             Some(Err(_) | Ok(Answer::TokenExpired)) => return None,
             Some(Ok(answer)) => Some(answer),
             None if call.writes() => None,
             None => return None,
         };
-        let whole = Part { steps: call.transaction.steps.clone(), token: call.transaction.token.clone() };
+        let whole = Part::from(call.transaction.clone());
         let rejected = matches!(answer, Some(Answer::Rejected(_)));
         let inert = !call.writes() || (rejected && whole.token.is_none());
         Some(Self { ticket, call, whole, answer, inert })
@@ -75,12 +79,7 @@ impl<'a> Candidate<'a> {
         let applied =
             skein_data::apply(&self.whole, TokenWindow::default(), stamp, &self.verdict(state)?, state);
         let mut state = state.clone();
-        for (key, record) in applied.writes {
-            match record {
-                Some(record) => state.insert(key, record),
-                None => state.remove(&key),
-            };
-        }
+        state.write(applied.writes);
         Some(state)
     }
 }

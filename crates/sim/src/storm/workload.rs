@@ -3,6 +3,7 @@
 use skein_data::{
     Answer, Blob, Condition, Key, Op, Output, ShardId, Step, Token, TokenUse, Transaction, Version,
 };
+use skein_data::{Deadline, HashOp, LifetimeOp, Only, Walk};
 use skein_protocol::{NodeId, Settings};
 
 use super::shape::KEEP_TOKENS_LONG_MS;
@@ -28,14 +29,29 @@ listed! {
         /// An earlier request with its token, to whichever node.
         Resend,
         Outcome,
+        /// Gives keys lifetimes, or takes them away.
+        Limit,
+        /// Works on a hash, or removes it.
+        Fields,
+        /// Reads one shard's whole hash.
+        ReadFields,
+        /// Removes all keys, now and then between other steps.
+        Flush,
+        Walk,
     }
 }
+
+/// Most seeds keep to this many kinds, which give the protocol itself the most trouble.
+const PLAIN_KINDS: usize = Kind::Limit as usize;
+/// With names this long, a hash of four fields needs pages.
+const FIELD_NAME_BYTES: usize = 210;
 
 /// One shard's keys.
 struct Keys {
     tag: String,
     strings: [Key; 2],
     counter: Key,
+    hash: Key,
 }
 
 pub(crate) struct Workload {
@@ -62,7 +78,7 @@ impl Workload {
         let shards: Vec<_> =
             (0..world.settings.slots.shards()).map(|s| Keys::of(s, &world.settings)).collect();
         let drawn = Self {
-            mix: dice.mix(Kind::ALL),
+            mix: draw_mix(dice),
             delegates: (0..dice.pick(&[1, 2, 4, 8])).map(|_| dice.pick(&nodes)).collect(),
             used_shards: shards.len() - usize::from(shards.len() > 2 && dice.percent(25)),
             shards,
@@ -102,7 +118,8 @@ impl Workload {
     pub fn audit(&self) -> Transaction {
         transaction(self.shards.iter().flat_map(|keys| {
             let reads = keys.strings.iter().chain([&keys.counter]).map(|key| (key.clone(), Op::Get));
-            reads.chain([(Key::data(format!("audit{}", keys.tag)), Op::Add(1))])
+            let count = (Key::data(format!("audit{}", keys.tag)), Op::Add(1));
+            reads.chain([(keys.hash.clone(), HashOp::Length.into()), count])
         }))
     }
 
@@ -115,15 +132,30 @@ impl Workload {
             return again(dice.pick(&with_tokens).clone(), kind, dice);
         }
         let home = usize::from(home) % self.used_shards;
+        if kind == Kind::Walk {
+            return Walk { cursor: 0, names_wanted: Some(u32::MAX) }.request();
+        } else if kind == Kind::ReadFields {
+            return transaction(
+                [HashOp::All.into(), Op::Version].map(|op| (self.shards[home].hash.clone(), op)),
+            );
+        }
         let mut steps = Vec::new();
         for (shard, keys) in self.shards[..self.used_shards].iter().enumerate() {
             if shard == home || (kind != Kind::Read && dice.percent(self.spread_percent)) {
                 for _ in 0..dice.pick(&[1, 1, 2]) {
                     let key = self.key(kind, keys, dice);
-                    let ops = self.ops(kind, key, key == &keys.counter, calls, dice);
+                    let ops = match kind {
+                        Kind::Limit => self.limit_ops(key == &keys.counter, world, dice),
+                        Kind::Fields => field_ops(calls.len(), dice),
+                        _ => self.ops(kind, key, key == &keys.counter, calls, dice),
+                    };
                     steps.extend(ops.into_iter().map(|op| (key.clone(), op)));
                 }
             }
+        }
+        if kind == Kind::Flush {
+            steps.truncate(dice.pick(&[0, 0, 2]));
+            steps.insert(dice.index(steps.len() + 1), (Key::all(), Op::Flush));
         }
         let mut request = transaction(steps);
         let reads = matches!(kind, Kind::Read | Kind::ReadSeveral);
@@ -141,8 +173,28 @@ impl Workload {
     }
 
     fn key<'a>(&self, kind: Kind, keys: &'a Keys, dice: &mut Dice) -> &'a Key {
+        if kind == Kind::Fields {
+            return &keys.hash;
+        }
         let counts = kind == Kind::Count || (kind != Kind::Append && dice.percent(self.counter_percent));
         if counts { &keys.counter } else { &keys.strings[dice.index(self.used_strings)] }
+    }
+
+    fn limit_ops(&self, counts: bool, world: &World, dice: &mut Dice) -> Vec<Op> {
+        let value = if counts {
+            self.counter_base.to_string()
+        } else {
+            format!("{};", world.checkers.history.calls.len())
+        };
+        let deadline = Deadline::In(lifetime_ms(world, dice));
+        let set = |condition| LifetimeOp::Set { value: value.into(), condition, deadline: Some(deadline) };
+        let op = match dice.up_to(7) {
+            0 => LifetimeOp::Persist,
+            1 | 2 => LifetimeOp::Limit(deadline, Only::default()),
+            3 | 4 => set(Some(Condition::Absent)),
+            _ => set(None),
+        };
+        vec![op.into()]
     }
 
     fn ops(&self, kind: Kind, key: &Key, counts: bool, calls: &[Call], dice: &mut Dice) -> Vec<Op> {
@@ -177,8 +229,39 @@ impl Keys {
         let tag = tags.find(|tag| settings.slots.shard_of(tag.as_bytes()) == shard);
         let tag = tag.expect("the letters cover a few shards");
         let key = |name| Key::data(format!("{name}{shard}{tag}"));
-        Self { strings: [key('x'), key('y')], counter: key('n'), tag }
+        Self { strings: [key('x'), key('y')], counter: key('n'), hash: key('h'), tag }
     }
+}
+
+fn draw_mix(dice: &mut Dice) -> Vec<Kind> {
+    use Kind::*;
+    let theme: &[Kind] = match dice.up_to(19) {
+        0 | 1 => &[Limit, Limit, Read],
+        2 => &[Fields, Fields, ReadFields],
+        3 => &[Flush, Write, Read],
+        4 => &[Walk, Write],
+        _ => return dice.mix(&Kind::ALL[..PLAIN_KINDS]),
+    };
+    let mut mix = dice.mix(Kind::ALL);
+    mix.extend(theme.repeat(dice.pick(&[2, 8])));
+    mix
+}
+
+/// From a few message delays to most of a run.
+fn lifetime_ms(world: &World, dice: &mut Dice) -> u64 {
+    (world.settings.timing.heartbeat_us * dice.pick(&[1, 2, 4, 12])).div_ceil(4_000)
+}
+
+fn field_ops(number: usize, dice: &mut Dice) -> Vec<Op> {
+    let field = Blob::from(vec![dice.pick(b"abcdefg"); FIELD_NAME_BYTES]);
+    vec![match dice.up_to(19) {
+        0 => Op::Delete,
+        1 => LifetimeOp::Limit(Deadline::In(20), Only::default()).into(),
+        2..=4 => HashOp::Delete(field).into(),
+        5..=6 => HashOp::Get(field).into(),
+        7..=12 => HashOp::Increment(field, 1).into(),
+        _ => HashOp::Set(field, number.to_string().into()).into(),
+    }]
 }
 
 fn transaction(steps: impl IntoIterator<Item = (Key, Op)>) -> Transaction {

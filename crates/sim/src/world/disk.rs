@@ -1,8 +1,6 @@
 //! What survives a crash.
 
-use std::collections::BTreeMap;
-
-use skein_data::{Key, Record, Space};
+use skein_data::{MapStore, Records, Space};
 use skein_protocol::{Checkpoint, Delivery, Position, Save, Stored};
 
 /// A machine's durable state.
@@ -15,7 +13,7 @@ pub(crate) struct Disk {
 /// A store's contents.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Image {
-    pub data: BTreeMap<Key, Record>,
+    pub data: Records,
     /// How many deliveries it reflects.
     pub deliveries: usize,
 }
@@ -65,12 +63,7 @@ impl Disk {
 
 impl Image {
     pub fn apply(&mut self, delivery: &Delivery) {
-        for (key, record) in delivery.apply(&self.data) {
-            match record {
-                Some(record) => self.data.insert(key, record),
-                None => self.data.remove(&key),
-            };
-        }
+        self.data.write(delivery.apply(&self.data));
         self.deliveries += 1;
     }
 

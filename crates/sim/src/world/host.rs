@@ -1,6 +1,7 @@
 //! What a real node does for its replica: hand it input, let it work, and carry out its effects.
 
-use skein_protocol::{Effect, Event, NodeId};
+use skein_data::MapStore;
+use skein_protocol::{Effect, Event, Leg, NodeId};
 
 use super::machine::{Process, StoreJob};
 use super::{Device, Input, Local, Moment, Step, Topic, World, narration};
@@ -42,6 +43,12 @@ impl World {
             Input::Checkpointed(index) => replica.handle_checkpointed(index),
             Input::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
             Input::RequestCheckpoint => replica.request_checkpoint(),
+            Input::FindDue { now_ms, most } => {
+                replica.handle_due(process.store.data.due(now_ms).into_iter().take(most).collect());
+            }
+            Input::Walk(Leg { id, walk, end, now_ms }) => {
+                replica.handle_walked(id, process.store.data.walk(&walk, end, now_ms));
+            }
             Input::HandOver => _ = replica.hand_over(),
             Input::Leave => replica.leave(),
             Input::Vouch => _ = replica.vouch(),
@@ -133,6 +140,10 @@ impl World {
                 self.process(node).snapshot_wanted = Some((from, beyond));
                 self.set_to_work(node, Device::SnapshotCopier);
             }
+            Effect::FindDue { now_ms, most } => {
+                self.input(self.weather.disk_us, node, Input::FindDue { now_ms, most })
+            }
+            Effect::Walk(leg) => self.input(self.weather.disk_us, node, Input::Walk(leg)),
             Effect::Reply(ticket, reply) => {
                 self.narrate(node, Topic::Client, || narration::reply(ticket, &reply));
                 self.coverage.see(Sight::of(&reply));
@@ -199,14 +210,15 @@ impl World {
     }
 
     fn finish_store_job(&mut self, node: NodeId) -> Verdict<Option<Input>> {
-        let number = self.number(node);
+        let (number, true_wall_us) = (self.number(node), self.true_wall_us());
         let machine = &mut self.machines[number];
         let Some(process) = &mut machine.process else { return Ok(None) };
         match process.store_jobs.pop_front() {
             Some(StoreJob::Apply(index, deliveries)) => {
                 for delivery in &deliveries {
-                    self.checkers.on_applied(node, process.store.deliveries, delivery)?;
+                    self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
                     process.store.apply(delivery);
+                    self.checkers.lifetimes.on_stored(&process.store.data);
                 }
                 self.narrate(node, Topic::Disk, || narration::applied(index, &deliveries));
                 // The store runs on a thread of its own, so the replica may see it further along than reported.
@@ -216,6 +228,9 @@ impl World {
             Some(StoreJob::Checkpoint(checkpoint)) => {
                 if process.store.drop_old_tokens(&checkpoint) {
                     self.coverage.see(Sight::TokenDropped);
+                }
+                if process.store.data.drop_orphans() {
+                    self.coverage.see(Sight::PageDropped);
                 }
                 process.unflushed.push_back((checkpoint, process.store.clone()));
                 self.set_to_work(node, Device::Checkpointer);

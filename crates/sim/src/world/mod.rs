@@ -14,7 +14,7 @@ mod predecessor;
 mod weather;
 
 use skein_data::{Answer, ShardId, Transaction};
-use skein_protocol::{Index, Message, NodeId, Receipt, Refusal, Role, Settings, Status, Ticket};
+use skein_protocol::{Index, Leg, Message, NodeId, Receipt, Refusal, Role, Settings, Status, Ticket};
 
 pub(crate) use self::disk::{Disk, Image};
 pub(crate) use self::machine::{Device, Machine};
@@ -76,6 +76,8 @@ enum Input {
     Leave,
     Vouch,
     RequestCheckpoint,
+    FindDue { now_ms: u64, most: usize },
+    Walk(Leg),
 }
 
 impl World {
@@ -160,7 +162,7 @@ impl World {
     pub fn submit(&mut self, node: NodeId, transaction: Transaction) -> Option<Ticket> {
         let (replica, node) = (node, self.answerer(node, true));
         self.machine(node).process.as_ref()?;
-        let ticket = self.checkers.on_request(replica, &transaction);
+        let ticket = self.checkers.on_request(replica, &transaction, self.true_wall_us());
         self.checkers.history.calls[ticket as usize].node = node;
         self.narrate(node, Topic::Client, || narration::request(ticket, &transaction));
         self.input(0, node, Input::Request(ticket, transaction));
@@ -200,7 +202,7 @@ impl World {
 
     /// Checks that what the clients have seen so far is strictly serializable.
     pub fn check_history(&self) -> Verdict {
-        serializability::check(&self.checkers.history.calls)
+        serializability::check(&self.checkers.history)
     }
 
     fn schedule(&mut self, after_us: u64, node: NodeId, what: Local) {

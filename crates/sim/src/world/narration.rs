@@ -112,6 +112,7 @@ fn outputs(outputs: &[(u32, Output)]) -> String {
         Output::Integer(n) => n.to_string(),
         Output::String(value) => format!("\"{}\"", value.escape_ascii()),
         Output::Version(Some(version)) => format!("version {:?}+{}", version.overwritten, version.adds),
+        other => format!("{other:?}"),
     });
     if outputs.is_empty() { told } else { format!(" [{told}]") }
 }
@@ -121,6 +122,7 @@ fn verdict(verdict: &Verdict) -> String {
         Verdict::Yes(found) => format!("yes{}", outputs(found)),
         Verdict::No(rejection) => format!("no ({rejection:?})"),
         Verdict::Overruled(_) => "overruled by the token".into(),
+        Verdict::Due(_) | Verdict::Bulky(_) => format!("{verdict:?}"),
     }
 }
 
@@ -139,6 +141,7 @@ pub(super) fn event(event: &Event) -> String {
         Event::Elected(ballot) => format!("is elected under {ballot:?}"),
         Event::SteppedDown(ballot) => format!("steps down from {ballot:?}"),
         Event::Multicast(id, ticket) => format!("multicasts #{ticket} as {id:?}"),
+        Event::Expiring(id, expiry) => format!("multicasts {id:?}: {}", list(&expiry.steps, step)),
         Event::Final(id, stamp) => format!("knows the final stamp of {id:?}: {stamp:?}"),
         Event::Learned(id, learned) => format!("knows the outcome of {id:?}: {}", outcome(learned)),
         Event::RanAhead(id, stamp) => format!("runs {id:?} at once, at {stamp:?}"),

@@ -150,7 +150,7 @@ impl Nodes {
         while std::mem::take(&mut has_news) {
             replica.advance(now, &store);
             while let Some(effect) = replica.poll_effect() {
-                has_news |= matches!(effect, Effect::Save(_) | Effect::Apply { .. });
+                has_news |= matches!(effect, Effect::Save(_) | Effect::Apply { .. } | Effect::FindDue { .. });
                 match effect {
                     Effect::Send(to, message) => {
                         sends.push((to, Kept::new(Input::Message(node.id, message))))
@@ -165,6 +165,7 @@ impl Nodes {
                         }
                         replica.handle_applied(index);
                     }
+                    Effect::FindDue { .. } => replica.handle_due(Vec::new()),
                     Effect::Reply(ticket, reply) => replies.push((ticket, reply)),
                     Effect::Report(event) => events.push(event),
                     other => panic!("the logs are too short for {other:?}"),

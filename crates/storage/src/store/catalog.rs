@@ -145,6 +145,12 @@ impl Catalog {
         }
         let mut layout = Layout::clone(&self.layout());
         layout.checkpoint = pending.checkpoint.clone();
+        if pending.rows.iter().any(|rows| rows.hides_older) {
+            SPACES
+                .into_iter()
+                .filter(|space| space.is_flushed())
+                .for_each(|space| layout.runs_mut(space).clear());
+        }
         for (space, run) in runs {
             layout.runs_mut(space).insert(0, run);
         }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Record, slot_of};
+use skein_data::{Due, Hash, Record, SLOTS, Space, slot_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Error;
@@ -21,13 +21,34 @@ const PLACE_HASH_BITS: u32 = if cfg!(test) { 1 } else { 32 };
 /// Places compare in one instruction, and are the same on every replica, so one can serve as the cursor of a
 /// scan.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Place(u64);
+pub(super) struct Place(pub u64);
 
 impl Place {
-    pub fn of(name: &[u8]) -> Self {
+    pub const BITS_IN_SLOT: u32 = 48;
+    /// After all others.
+    pub const END: Self = Self((SLOTS as u64) << Self::BITS_IN_SLOT);
+    /// What is left for a hash beside a time, which has room for the next five centuries.
+    const BITS_IN_TIME: u32 = 18;
+
+    /// A hash's pages lie close together, and the timetable is in the order of time.
+    pub fn of(space: Space, name: &[u8]) -> Self {
+        let spread = |Self(place), bits: u32| Self(place >> bits << bits | xxh3_64(name) >> (64 - bits));
+        match space {
+            Space::Page => spread(Self::of_key(Hash::in_page_name(name).0), 16),
+            Space::Deadline => spread(Self::at_time(Due::in_entry(name).0), Self::BITS_IN_TIME),
+            _ => Self::of_key(name),
+        }
+    }
+
+    /// The first place of this time in the timetable.
+    pub fn at_time(time_ms: u64) -> Self {
+        Self(time_ms.min((Self::END.0 >> Self::BITS_IN_TIME) - 1) << Self::BITS_IN_TIME)
+    }
+
+    fn of_key(name: &[u8]) -> Self {
         let family = name.split(|&byte| byte == b'{' || byte.is_ascii_digit()).next().unwrap_or(name);
         Self(
-            u64::from(slot_of(name)) << 48
+            u64::from(slot_of(name)) << Self::BITS_IN_SLOT
                 | xxh3_64(family) >> 48 << 32
                 | xxh3_64(name) >> (64 - PLACE_HASH_BITS),
         )

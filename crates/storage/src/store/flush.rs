@@ -89,7 +89,7 @@ impl Flusher<'_> {
     fn write_runs(&self, pending: &Pending) -> Result<Vec<(Space, Run)>, Error> {
         let mut sorted = SPACES.map(|_| Vec::new());
         for row in pending.rows.iter().flat_map(|rows| rows.iter()) {
-            sorted[row.space as usize].push((Place::of(row.name), row.name, row.value));
+            sorted[row.space as usize].push((Place::of(row.space, row.name), row.name, row.value));
         }
         let (seed, mut runs) = (self.store.catalog.layout().seed, Vec::new());
         for (space, mut rows) in SPACES.into_iter().zip(sorted).filter(|(_, rows)| !rows.is_empty()) {

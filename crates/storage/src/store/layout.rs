@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Key, Space};
+use skein_data::{Key, Record, Space};
 use skein_protocol::Checkpoint;
 use smallvec::SmallVec;
 
@@ -18,8 +18,8 @@ use crate::{Error, files};
 
 const FILE: &str = "layout";
 
-/// Each space has its own runs, because tokens die in the order of their birth and data does not.
-pub(super) const SPACES: [Space; 2] = [Space::Data, Space::Token];
+/// Each space has its own runs, because each has its own order, or its own way for records to die.
+pub(super) const SPACES: [Space; 4] = [Space::Data, Space::Token, Space::Page, Space::Deadline];
 
 /// The store as of one checkpoint.
 #[derive(Clone, Default)]
@@ -107,6 +107,13 @@ impl Layout {
         self.runs.iter().flatten().flat_map(|run| &run.tables)
     }
 
+    /// The record that was under `key` at the checkpoint.
+    pub fn record(&self, key: &Key, folder: &Path) -> Result<Option<Record>, Error> {
+        Unanswered::after_waiting(
+            self.get(key, Patience::Wait, |value| encoding::decode_record(value, folder)),
+        )?
+    }
+
     /// Shows `read` the newest thing that any run says about `key`.
     pub fn get<T>(
         &self,
@@ -114,7 +121,7 @@ impl Layout {
         patience: Patience,
         mut read: impl FnMut(&[u8]) -> T,
     ) -> Result<T, Unanswered> {
-        let (place, hash) = (Place::of(&key.name), encoding::locator_hash(&key.name, self.seed));
+        let (place, hash) = (Place::of(key.space, &key.name), encoding::locator_hash(&key.name, self.seed));
         let tables: SmallVec<[_; 32]> =
             self.runs(key.space).iter().filter_map(|run| run.table_for(place)).collect();
         // These loads do not depend on each other, so the processor waits for all their cache misses at once.

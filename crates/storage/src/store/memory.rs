@@ -8,10 +8,10 @@ use std::mem;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use skein_data::{Key, Record};
+use skein_data::{Key, Record, Space};
 
-use super::encoding;
-use super::rows::{Hashed, Rows};
+use super::encoding::{self, ABSENT};
+use super::rows::{Hashed, Row, Rows};
 
 const STRIPES: usize = 32;
 /// A larger cache of rows would no longer fit in the processor's, and slow every lookup that misses it.
@@ -54,6 +54,31 @@ pub(super) struct Miss<'a> {
     key: Hashed<'a>,
     stripe: &'a Stripe,
     departures: u64,
+}
+
+/// The written rows of one space, as each stripe had them at some moment.
+pub(super) struct Copy<'a> {
+    memory: &'a Memory,
+    space: Space,
+    buffer: Vec<u8>,
+    /// The stripes for whose keys the disk no longer counts.
+    hiding: Vec<&'a Stripe>,
+}
+
+impl Copy<'_> {
+    /// Of one key's rows, the newest comes last.
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        Row::all_in(&self.buffer).map(|(row, _)| row)
+    }
+
+    /// Whether what the disk has under this name has been flushed.
+    pub fn hides(&self, name: &[u8]) -> bool {
+        !self.hiding.is_empty() && {
+            let key = Key { space: self.space, name: name.into() };
+            let own = self.memory.locate(&key).1;
+            self.hiding.iter().any(|stripe| std::ptr::eq(*stripe, own))
+        }
+    }
 }
 
 impl Memory {
@@ -112,6 +137,33 @@ impl Memory {
         layers.active.bytes() - before
     }
 
+    /// Removes all keys but the tokens.
+    pub fn flush(&self) {
+        for stripe in &self.stripes {
+            let layers = &mut *stripe.0.lock();
+            layers.active.flush();
+            layers.young.clear();
+            layers.old.clear();
+        }
+    }
+
+    /// Copies the written rows of a space that a flush empties.
+    pub fn copy(&self, space: Space) -> Copy<'_> {
+        let mut copy = Copy { memory: self, space, buffer: Vec::new(), hiding: Vec::new() };
+        let mut active = Vec::new();
+        for stripe in &self.stripes {
+            let layers = stripe.0.lock();
+            let hiding = layers.newest_first().position(|rows| rows.hides_older);
+            let frozen: Vec<_> = layers.frozen.iter().take(hiding.unwrap_or(usize::MAX)).cloned().collect();
+            layers.active.copy(space, &mut active);
+            drop(layers);
+            frozen.iter().rev().for_each(|rows| rows.copy(space, &mut copy.buffer));
+            copy.buffer.append(&mut active);
+            copy.hiding.extend(hiding.map(|_| stripe));
+        }
+        copy
+    }
+
     /// Sets the active rows aside. They stay readable until they are [`retire`](Self::retire)d.
     pub fn freeze(&self) -> Frozen {
         let freeze = |stripe: &Stripe| {
@@ -150,6 +202,11 @@ impl Memory {
 
 impl Layers {
     fn written(&self, key: Hashed<'_>) -> Option<&[u8]> {
-        self.active.get(key).or_else(|| self.frozen.iter().find_map(|rows| rows.get(key)))
+        let is_hidden = |rows: &Rows| rows.hides_older && key.key.space.is_flushed();
+        self.newest_first().find_map(|rows| rows.get(key).or_else(|| is_hidden(rows).then_some(ABSENT)))
+    }
+
+    fn newest_first(&self) -> impl Iterator<Item = &Rows> {
+        std::iter::once(&self.active).chain(self.frozen.iter().map(|rows| &**rows))
     }
 }

@@ -5,14 +5,15 @@
 
 use std::ops::Range;
 
-use skein_data::Space;
+use skein_data::{Hash, Key, Record, Space};
 
 use super::Store;
 use super::catalog::Catalog;
+use super::cursors::Cursors;
 use super::encoding::{self, ABSENT, Place};
 use super::layout::Layout;
 use super::run::{Run, RunWriter};
-use super::table::{Cursor, fresh_number};
+use super::table::fresh_number;
 use crate::Error;
 
 /// How many records pass between two looks at whether the store has stopped.
@@ -29,8 +30,10 @@ pub(super) struct Merge {
     inputs: Vec<Run>,
     /// Whether no older run lies beneath the inputs, in which a dropped key could show through.
     reaches_bottom: bool,
-    /// Records with an earlier deadline are dead.
+    /// Tokens with an earlier deadline are dead.
     floor_ms: u64,
+    /// The key that the last page was written for, and what it holds.
+    owner: Option<(Key, Option<Record>)>,
 }
 
 impl Merge {
@@ -43,19 +46,20 @@ impl Merge {
             seed: layout.seed,
             reaches_bottom: chosen.end == runs.len(),
             inputs: runs[chosen].to_vec(),
-            floor_ms: if space == Space::Token { layout.checkpoint.token_floor_ms } else { 0 },
+            floor_ms: layout.checkpoint.token_floor_ms,
+            owner: None,
         }
     }
 
     /// Runs to the end, unless the store stops or is replaced first.
     pub fn run(mut self, store: &Store) -> Result<(), Error> {
         let Store { catalog, shelf, .. } = store;
-        let mut cursors = Cursors::new(std::mem::take(&mut self.inputs))?;
+        let mut cursors = Cursors::new(std::mem::take(&mut self.inputs), self.space, Place::default())?;
         let mut output = RunWriter::new(shelf, self.space, self.seed);
         for count in 0.. {
             let Some(at) = cursors.least() else { break };
             let row = &cursors.0[at];
-            let dead = self.floor_ms > 0 && encoding::deadline_ms(row.value()) < self.floor_ms;
+            let dead = self.is_dead(row.name(), row.value(), store)?;
             let value = if dead { ABSENT } else { row.value() };
             let needed = value != ABSENT || !self.reaches_bottom;
             let finished_table = needed && output.add(row.place, row.name(), value)?;
@@ -70,8 +74,24 @@ impl Merge {
         self.commit(catalog, &output.run, None).map(drop)
     }
 
+    /// A page is judged by a checkpoint that is no older than the inputs. If its hash has come to need a page of that
+    /// number since, it has written a new one, which lies above the inputs.
+    fn is_dead(&mut self, name: &[u8], value: &[u8], store: &Store) -> Result<bool, Error> {
+        let find = |key: &Key| {
+            if self.owner.as_ref().is_none_or(|(owner, _)| owner != key) {
+                self.owner = Some((key.clone(), store.catalog.layout().record(key, store.shelf.folder())?));
+            }
+            Ok::<_, Error>(self.owner.as_ref().and_then(|(_, record)| record.clone()))
+        };
+        Ok(match self.space {
+            Space::Token => encoding::deadline_ms(value) < self.floor_ms,
+            Space::Page => value != ABSENT && !Hash::needs_page(name, find)?,
+            _ => false,
+        })
+    }
+
     /// Puts the output in the place of the inputs, for the keys `before` a place or else for all. Returns
-    /// false if the inputs are gone, because a snapshot has been installed.
+    /// false if the inputs are gone, because a snapshot has been installed or all keys removed.
     fn commit(&self, catalog: &Catalog, output: &Run, before: Option<Place>) -> Result<bool, Error> {
         catalog.commit_edit(|layout| {
             let runs = layout.runs_mut(self.space);
@@ -86,42 +106,5 @@ impl Merge {
             runs.retain(|run| !run.tables.is_empty());
             true
         })
-    }
-}
-
-/// A cursor for each input that has rows left, from the newest to the oldest. They are too few for a heap.
-struct Cursors(Vec<Cursor>);
-
-impl Cursors {
-    fn new(runs: Vec<Run>) -> Result<Self, Error> {
-        let mut cursors = Vec::new();
-        for Run { tables, first, .. } in runs {
-            let mut cursor = Cursor::new(tables);
-            while cursor.advance()? {
-                if cursor.place >= first {
-                    cursors.push(cursor);
-                    break;
-                }
-            }
-        }
-        Ok(Self(cursors))
-    }
-
-    /// The newest of those that stand at the least key.
-    fn least(&self) -> Option<usize> {
-        let place = self.0.iter().map(|cursor| cursor.place).min()?;
-        (0..self.0.len()).filter(|&at| self.0[at].place == place).min_by_key(|&at| self.0[at].name())
-    }
-
-    /// Moves every cursor past the key at which the one that [`least`](Self::least) chose stands.
-    fn pass(&mut self, least: usize) -> Result<(), Error> {
-        for at in (least..self.0.len()).rev() {
-            let (cursor, chosen) = (&self.0[at], &self.0[least]);
-            let same_key = at == least || cursor.place == chosen.place && cursor.name() == chosen.name();
-            if same_key && !self.0[at].advance()? {
-                self.0.remove(at);
-            }
-        }
-        Ok(())
     }
 }

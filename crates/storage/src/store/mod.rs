@@ -11,6 +11,7 @@
 //! waits for any of them.
 
 mod catalog;
+mod cursors;
 mod encoding;
 mod flush;
 mod layout;
@@ -21,16 +22,18 @@ mod policy;
 mod rows;
 mod run;
 mod snapshot;
+mod stretch;
 mod table;
 #[cfg(test)]
 mod tests;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use skein_data::{Key, Record, Write};
+use skein_data::{Due, Key, Record, Space, Write};
 use skein_protocol::Checkpoint;
 
 use self::catalog::{Catalog, Listener};
@@ -49,6 +52,8 @@ struct Store {
     memory: Memory,
     catalog: Catalog,
     shelf: Arc<Shelf>,
+    /// No entry of the timetable is earlier.
+    earliest_ms: AtomicU64,
 }
 
 /// Makes an empty store in an empty folder.
@@ -67,7 +72,8 @@ pub(crate) fn open(
     let layout = Layout::load(&shelf)?;
     let checkpoint = layout.checkpoint.clone();
     let catalog = Catalog::new(folder, layout, listener);
-    let store = Arc::new(Store { memory: Memory::new(row_cache_bytes), catalog, shelf });
+    let store =
+        Arc::new(Store { memory: Memory::new(row_cache_bytes), catalog, shelf, earliest_ms: 0.into() });
     let flusher = thread::Builder::new().name("store-flush".into());
     let flusher = flusher.spawn({
         let store = store.clone();
@@ -93,13 +99,8 @@ impl Reader {
     ///
     /// A token from before a durable checkpoint's floor may or may not still be found.
     pub fn get(&self, key: &Key) -> Result<Option<Record>, Error> {
-        match self
-            .look(key, Patience::Wait, |value| encoding::decode_record(value, self.store.shelf.folder()))
-        {
-            Ok(found) => found,
-            Err(Unanswered::Failed(error)) => Err(error),
-            Err(Unanswered::WouldWait) => unreachable!("the lookup was told to wait"),
-        }
+        let decode = |value: &[u8]| encoding::decode_record(value, self.store.shelf.folder());
+        Unanswered::after_waiting(self.look(key, Patience::Wait, decode))?
     }
 
     /// Whether [`get`](Self::get) would answer without waiting for the disk.
@@ -142,7 +143,14 @@ impl Writer {
             self.dirty_since = Instant::now();
         }
         for (key, record) in &writes {
+            if key.space == Space::All {
+                self.store.memory.flush();
+                continue;
+            }
             self.dirty_bytes += self.store.memory.put(key, record.as_ref()) as u64;
+            if key.space == Space::Deadline && record.is_some() {
+                self.store.earliest_ms.fetch_min(Due::in_entry(&key.name).0, SeqCst);
+            }
         }
     }
 
@@ -155,7 +163,7 @@ impl Writer {
     ///
     /// Returns at once, unless two earlier checkpoints are still being saved.
     pub fn checkpoint(&mut self, checkpoint: Checkpoint) {
-        let Store { memory, catalog, shelf } = &*self.store;
+        let Store { memory, catalog, shelf, .. } = &*self.store;
         if catalog.is_behind() {
             shelf.pace.hurry();
         } else {
@@ -176,6 +184,7 @@ impl Writer {
     /// others. After [`Error::DiskFull`] nothing has changed.
     pub fn install(&mut self, staged: Staged) -> Result<(), Error> {
         self.store.catalog.install(staged.into_layout(&self.store.shelf), &self.store.memory)?;
+        self.store.earliest_ms.store(0, SeqCst);
         self.dirty_bytes = 0;
         Ok(())
     }

@@ -6,6 +6,8 @@
 use hashbrown::HashTable;
 use skein_data::{Key, Space};
 
+use super::layout::SPACES;
+
 /// A row begins with its space, its name's length and its value's length.
 const HEAD_BYTES: usize = 1 + 4 + 4;
 
@@ -34,6 +36,8 @@ pub(super) struct Rows {
     index: HashTable<Entry>,
     /// Rows are only appended. One that is replaced or removed stays, unindexed.
     buffer: Vec<u8>,
+    /// All keys were removed before these rows were written, so of anything older only the tokens count.
+    pub hides_older: bool,
 }
 
 impl Rows {
@@ -54,9 +58,9 @@ impl Rows {
 
     /// Sets `key` to whatever `encode` appends to the buffer that it is given.
     pub fn put(&mut self, key: Hashed<'_>, encode: impl FnOnce(&mut Vec<u8>)) {
-        let Self { index, buffer } = self;
+        let Self { index, buffer, .. } = self;
         let start = buffer.len();
-        buffer.push((key.key.space == Space::Token).into());
+        buffer.push(key.key.space as u8);
         buffer.extend_from_slice(&(key.key.name.len() as u32).to_le_bytes());
         buffer.extend_from_slice(&[0; 4]);
         buffer.extend_from_slice(&key.key.name);
@@ -81,6 +85,26 @@ impl Rows {
     pub fn clear(&mut self) {
         self.index.clear();
         self.buffer.clear();
+        self.hides_older = false;
+    }
+
+    /// Removes all rows but the tokens, and hides older ones.
+    pub fn flush(&mut self) {
+        let old = std::mem::replace(self, Self { hides_older: true, ..Self::default() });
+        for (entry, row) in old.index.iter().map(|entry| (entry, entry.row(&old.buffer))) {
+            if !row.space.is_flushed() {
+                let key = Key { space: row.space, name: row.name.into() };
+                self.put(Hashed { key: &key, hash: entry.hash }, |buffer| {
+                    buffer.extend_from_slice(row.value)
+                });
+            }
+        }
+    }
+
+    /// Appends all rows that were ever put in `space` to a buffer, the oldest first.
+    pub fn copy(&self, space: Space, buffer: &mut Vec<u8>) {
+        let rows = Row::all_in(&self.buffer).filter(|(row, _)| row.space == space);
+        rows.for_each(|(_, bytes)| buffer.extend_from_slice(bytes));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
@@ -88,13 +112,29 @@ impl Rows {
     }
 }
 
-impl Entry {
-    fn row(self, buffer: &[u8]) -> Row<'_> {
-        let (head, rest) = buffer[self.offset as usize..].split_at(HEAD_BYTES);
+impl<'a> Row<'a> {
+    /// The row with which `bytes` begin.
+    fn first_in(bytes: &'a [u8]) -> Self {
+        let (head, rest) = bytes.split_at(HEAD_BYTES);
         let length =
             |at: usize| u32::from_le_bytes([head[at], head[at + 1], head[at + 2], head[at + 3]]) as usize;
         let (name, rest) = rest.split_at(length(1));
-        Row { space: if head[0] == 0 { Space::Data } else { Space::Token }, name, value: &rest[..length(5)] }
+        Self { space: SPACES[usize::from(head[0])], name, value: &rest[..length(5)] }
+    }
+
+    /// The rows of a buffer, each with its bytes there.
+    pub fn all_in(mut buffer: &'a [u8]) -> impl Iterator<Item = (Self, &'a [u8])> {
+        std::iter::from_fn(move || {
+            let row = (!buffer.is_empty()).then(|| Self::first_in(buffer))?;
+            let bytes = buffer.split_off(..HEAD_BYTES + row.name.len() + row.value.len())?;
+            Some((row, bytes))
+        })
+    }
+}
+
+impl Entry {
+    fn row(self, buffer: &[u8]) -> Row<'_> {
+        Row::first_in(&buffer[self.offset as usize..])
     }
 
     fn is(self, key: Hashed<'_>, buffer: &[u8]) -> bool {

@@ -6,11 +6,13 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use proptest::prelude::*;
-use skein_data::{Space, Value, Version};
+use skein_data::{MapStore, Space, Value, Version};
 use skein_protocol::Position;
 use tempfile::TempDir;
 
 use super::*;
+
+mod in_order;
 
 const KEYS: u16 = 300;
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -74,11 +76,12 @@ impl Rig {
     }
 
     fn write(&mut self, key: Key, record: Option<Record>) {
-        self.writer.write(vec![(key.clone(), record.clone())]);
-        match record {
-            Some(record) => self.model.insert(key, record),
-            None => self.model.remove(&key),
-        };
+        self.write_all(vec![(key, record)]);
+    }
+
+    fn write_all(&mut self, writes: Vec<Write>) {
+        self.writer.write(writes.clone());
+        self.model.write(writes);
     }
 
     fn fill(&mut self, stamp: u64) {
@@ -163,7 +166,12 @@ fn eventually(what: &str, holds: impl Fn() -> bool) {
 #[derive(Clone, Debug)]
 enum Step {
     Write(Vec<(u16, Option<usize>)>),
-    Checkpoint { floor_rise_ms: u64 },
+    Checkpoint {
+        floor_rise_ms: u64,
+    },
+    /// Enters deadlines in the timetable, or strikes them.
+    Schedule(Vec<(u64, bool)>),
+    Flush,
     Settle,
     Reopen,
     InstallFromOther,
@@ -174,6 +182,8 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         12 => prop::collection::vec((0..KEYS, prop::option::of(0..400_usize)), 0..100).prop_map(Step::Write),
         12 => (0..3_u64).prop_map(|floor_rise_ms| Step::Checkpoint { floor_rise_ms }),
+        5 => prop::collection::vec((0..900_u64, any::<bool>()), 0..200).prop_map(Step::Schedule),
+        1 => Just(Step::Flush),
         4 => Just(Step::Settle),
         3 => Just(Step::Reopen),
         1 => Just(Step::InstallFromOther),
@@ -196,12 +206,17 @@ proptest! {
                     rig.write(key(number), size.map(|size| record(stamp, size)));
                 },
                 Step::Checkpoint { floor_rise_ms } => rig.checkpoint(rig.floor_ms() + floor_rise_ms),
+                Step::Schedule(entries) => for (deadline_ms, is_entered) in entries {
+                    rig.write(Due { deadline_ms, name: "k".into() }.entry(), is_entered.then(|| record(0, 0)));
+                },
+                Step::Flush => rig.write(Key::all(), None),
                 Step::Settle => rig.settle(),
                 Step::Reopen => rig = rig.reopen(|_| ()).unwrap(),
                 Step::InstallFromOther => rig.install_from(&other),
                 Step::SwapWithOther => std::mem::swap(&mut rig, &mut other),
             }
             rig.check();
+            rig.check_in_order(stamp);
         }
     }
 }

@@ -1,9 +1,11 @@
-//! Reads tables from end to end.
+//! Reads tables in order.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+
+use skein_data::Space;
 
 use super::Table;
 use crate::error::{At, Error};
@@ -14,6 +16,7 @@ const CHUNK_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
 /// Stands at one row of a sequence of tables, and lets go of each table once it is past it.
 pub(in crate::store) struct Cursor {
     tables: VecDeque<Arc<Table>>,
+    space: Space,
     /// The first table's next block.
     next_block: usize,
     /// Whole blocks, and where they lie in the file.
@@ -27,18 +30,27 @@ pub(in crate::store) struct Cursor {
 }
 
 impl Cursor {
-    /// A cursor before the first row.
-    pub fn new(tables: Vec<Arc<Table>>) -> Self {
-        Self {
+    /// A cursor at the first row that is not before `from`, if there is one.
+    pub fn at(mut tables: Vec<Arc<Table>>, space: Space, from: Place) -> Result<Option<Self>, Error> {
+        tables.retain(|table| table.facts.last >= from);
+        let Some(first) = tables.first() else { return Ok(None) };
+        let mut cursor = Self {
+            next_block: first.last_block_before(space, from)?,
             tables: tables.into(),
-            next_block: 0,
+            space,
             chunk: Vec::new(),
             chunk_span: 0..0,
             name: 0..0,
             value: 0..0,
             rest: 0..0,
             place: Place::default(),
+        };
+        while cursor.advance()? {
+            if cursor.place >= from {
+                return Ok(Some(cursor));
+            }
         }
+        Ok(None)
     }
 
     pub fn name(&self) -> &[u8] {
@@ -57,7 +69,7 @@ impl Cursor {
         let mut rest = &self.chunk[self.rest.clone()];
         let (name, value) = encoding::take_row(&mut rest)
             .ok_or_else(|| Error::corrupt(&self.tables[0].file.path, "a row makes no sense"))?;
-        self.place = Place::of(name);
+        self.place = Place::of(self.space, name);
         // A row ends with its name and then its value.
         self.rest.start = self.rest.end - rest.len();
         self.value = self.rest.start - value.len()..self.rest.start;
@@ -83,5 +95,26 @@ impl Cursor {
         self.rest = start..start + rows.len();
         self.next_block += 1;
         Ok(true)
+    }
+}
+
+impl Table {
+    /// The last block that begins before `place`, or else the first. Tables have no index by place, which only
+    /// this would use, so it bisects the blocks themselves.
+    fn last_block_before(&self, space: Space, place: Place) -> Result<usize, Error> {
+        let (mut low, mut high, mut bytes) = (0, self.ends.len(), Vec::new());
+        while high - low > 1 {
+            let middle = low.midpoint(high);
+            let span = self.span(middle);
+            bytes.resize(span.len(), 0);
+            self.handle.read_exact_at(&mut bytes, span.start as u64).at(&self.file.path)?;
+            let first = encoding::take_row(&mut self.checked_rows(middle, &bytes)?);
+            *if first.is_some_and(|(name, _)| Place::of(space, name) < place) {
+                &mut low
+            } else {
+                &mut high
+            } = middle;
+        }
+        Ok(low)
     }
 }

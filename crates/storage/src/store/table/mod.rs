@@ -61,6 +61,16 @@ pub(super) enum Unanswered {
     Failed(Error),
 }
 
+impl Unanswered {
+    /// What came of a lookup that was told to wait.
+    pub fn after_waiting<T>(lookup: Result<T, Self>) -> Result<T, Error> {
+        lookup.map_err(|unanswered| match unanswered {
+            Self::Failed(error) => error,
+            Self::WouldWait => unreachable!("the lookup was told to wait"),
+        })
+    }
+}
+
 impl From<Error> for Unanswered {
     fn from(error: Error) -> Self {
         Self::Failed(error)

@@ -1,0 +1,78 @@
+//! Hashes.
+
+use skein_data::HashOp;
+
+use super::strings::pairs;
+use super::walks::ScanOptions;
+use crate::Args;
+use crate::error::Error;
+use crate::plan::{Plan, integer, value};
+use crate::reply::{Columns, Shape};
+
+type Planned = Result<Shape, Error>;
+
+fn one(plan: &mut Plan, args: Args, op: HashOp, shape: Shape) -> Planned {
+    plan.push(args[0], op.into()).map(|()| shape)
+}
+
+pub fn hget(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, HashOp::Get(value(args[1])), Shape::First)
+}
+
+pub fn hmget(plan: &mut Plan, args: Args) -> Planned {
+    args[1..].iter().try_for_each(|field| plan.push(args[0], HashOp::Get(value(field)).into()))?;
+    Ok(Shape::Each)
+}
+
+pub fn hexists(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, HashOp::Exists(value(args[1])), Shape::First)
+}
+
+pub fn hlen(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, HashOp::Length, Shape::First)
+}
+
+pub fn hgetall(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, HashOp::All, Shape::Fields(Columns::Both))
+}
+
+pub fn hkeys(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, HashOp::All, Shape::Fields(Columns::Names))
+}
+
+pub fn hvals(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, HashOp::All, Shape::Fields(Columns::Values))
+}
+
+/// `HSCAN key cursor [MATCH pattern] [COUNT count]`
+pub fn hscan(plan: &mut Plan, args: Args) -> Planned {
+    let ScanOptions { cursor, count, filter } = ScanOptions::parse(&args[1..], false)?;
+    let cursor = cursor.try_into().unwrap_or(u32::MAX);
+    one(plan, args, HashOp::Scan { cursor, count }, Shape::Scan(Box::new(filter)))
+}
+
+fn set_all(name: &'static str, plan: &mut Plan, args: Args) -> Result<(), Error> {
+    let set = |[field, new]: &[&[u8]; 2]| plan.push(args[0], HashOp::Set(value(field), value(new)).into());
+    pairs(name, &args[1..])?.iter().try_for_each(set)
+}
+
+pub fn hset(plan: &mut Plan, args: Args) -> Planned {
+    set_all("hset", plan, args).map(|()| Shape::Sum)
+}
+
+pub fn hmset(plan: &mut Plan, args: Args) -> Planned {
+    set_all("hmset", plan, args).map(|()| Shape::Ok)
+}
+
+pub fn hsetnx(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, HashOp::SetIfAbsent(value(args[1]), value(args[2])), Shape::First)
+}
+
+pub fn hdel(plan: &mut Plan, args: Args) -> Planned {
+    args[1..].iter().try_for_each(|field| plan.push(args[0], HashOp::Delete(value(field)).into()))?;
+    Ok(Shape::Sum)
+}
+
+pub fn hincrby(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, HashOp::Increment(value(args[1]), integer(args[2])?), Shape::First)
+}

@@ -1,0 +1,202 @@
+//! Keys that end at a deadline.
+//!
+//! Each transaction has its own time, fixed when it was proposed, and transactions do not take effect in the order of
+//! those times. If one took a key past its deadline to be absent, the next might find it alive. So a key is absent
+//! only once it has been deleted. A part that meets a key which is [`Due`] has no verdict and no effect: its
+//! transaction is postponed until [`LifetimeOp::Expire`], an ordinary conditional delete, has run.
+//!
+//! For the keys that nobody touches, every deadline also has an entry in the shard's **timetable**, the records of
+//! [`Space::Deadline`]. An entry is only a reminder. A plain `SET` does not read the old record and so leaves its
+//! entry behind, which in its time expires nothing and is removed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::draft::Draft;
+use crate::planted::{Bug, planted};
+use crate::{Blob, Condition, Fault, Key, Op, Output, Part, Space, Step, Transaction, Value, View};
+
+/// When a key is to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Deadline {
+    /// This many milliseconds after the transaction's time.
+    In(u64),
+    /// At this Unix time, in milliseconds.
+    At(u64),
+}
+
+/// Which of a key's present deadlines may be replaced. Having none counts as having the latest of all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Only {
+    /// Only if it has one, or only if it has none.
+    pub having: Option<bool>,
+    /// Only if the new one is later, or only if it is earlier.
+    pub later: Option<bool>,
+}
+
+/// An operation that has to do with a key's deadline. This is a stored format: add variants only at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LifetimeOp {
+    /// Outputs the milliseconds that are left; -1 if there is no deadline, and -2 if there is no key.
+    Left,
+    /// Overwrites the key if the condition holds. Outputs 1 if it did, else 0.
+    Set {
+        /// The string.
+        value: Blob,
+        /// `None` always holds.
+        condition: Option<Condition>,
+        /// `None` keeps the one that the key has.
+        deadline: Option<Deadline>,
+    },
+    /// Gives the key a deadline, or deletes it if that has passed. Outputs 1 if it did, else 0.
+    Limit(Deadline, Only),
+    /// Takes the key's deadline away. Outputs 1 if it had one, else 0.
+    Persist,
+    /// Strikes this deadline, once it has passed, from the timetable, and deletes the key if it still has it.
+    /// Outputs 1 if it deleted the key, else 0.
+    Expire(u64),
+}
+
+impl From<LifetimeOp> for Op {
+    fn from(op: LifetimeOp) -> Self {
+        Self::Lifetime(Box::new(op))
+    }
+}
+
+/// A key, and a deadline that it was given.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Due {
+    /// In the shard's time.
+    pub deadline_ms: u64,
+    /// The key's name.
+    pub name: Blob,
+}
+
+impl Due {
+    /// Its entry in the timetable. The entries' names sort by deadline.
+    pub fn entry(&self) -> Key {
+        Key {
+            space: Space::Deadline,
+            name: [&self.deadline_ms.to_be_bytes()[..], &self.name].concat().into(),
+        }
+    }
+
+    /// The deadline and the key's name in the name of an entry.
+    pub fn in_entry(name: &[u8]) -> (u64, &[u8]) {
+        let (deadline_ms, name) = name.split_first_chunk().expect("an entry begins with its deadline");
+        (u64::from_be_bytes(*deadline_ms), name)
+    }
+
+    /// The transaction that expires these keys.
+    pub fn expire(all: impl IntoIterator<Item = Self>) -> Transaction {
+        let step = |(Self { deadline_ms, name }, position)| Step {
+            position,
+            key: Key::data(name),
+            op: LifetimeOp::Expire(deadline_ms).into(),
+        };
+        Transaction { steps: all.into_iter().zip(0..).map(step).collect(), token: None }
+    }
+}
+
+impl Part {
+    /// The part with its Unix times moved by `shift_ms`, if it has any.
+    pub fn shifted(&self, shift_ms: i64) -> Option<Self> {
+        self.steps.iter().find(|step| matches!(step.op, Op::Lifetime(_)))?;
+        let mut part = self.clone();
+        for step in &mut part.steps {
+            if let Op::Lifetime(op) = &mut step.op
+                && let LifetimeOp::Set { deadline: Some(Deadline::At(at_ms)), .. }
+                | LifetimeOp::Limit(Deadline::At(at_ms), _) = &mut **op
+            {
+                *at_ms = at_ms.saturating_add_signed(shift_ms);
+            }
+        }
+        Some(part)
+    }
+}
+
+impl Only {
+    fn allows(self, old_ms: Option<u64>, new_ms: u64) -> bool {
+        let old_or_never = old_ms.unwrap_or(u64::MAX);
+        self.having.is_none_or(|having| having == old_ms.is_some())
+            && self
+                .later
+                .is_none_or(|later| if later { new_ms > old_or_never } else { new_ms < old_or_never })
+    }
+}
+
+impl<V: View> Draft<'_, V> {
+    pub(crate) fn lifetime_step(&mut self, key: &Key, op: &LifetimeOp) -> Result<Output, Fault> {
+        let done = match *op {
+            LifetimeOp::Left => {
+                let left = |deadline_ms: u64| deadline_ms.saturating_sub(self.now_ms) as i64;
+                return Ok(Output::Integer(self.get(key).map_or(-2, |old| old.deadline_ms.map_or(-1, left))));
+            }
+            LifetimeOp::Set { ref value, ref condition, deadline } => {
+                // If nothing of the old record is to count, it does not matter whether it is due.
+                let is_blind = condition.is_none() && deadline.is_some();
+                let old = if is_blind { self.stored(key) } else { self.get(key) };
+                let holds = condition.as_ref().map_or(Ok(true), |condition| condition.holds(old.as_ref()))?;
+                if holds {
+                    let old_ms = old.and_then(|old| old.deadline_ms);
+                    let new_ms = deadline.map(|deadline| self.time_of(deadline)).or(old_ms);
+                    self.limit(key, Value::String(value.clone()), old_ms, new_ms);
+                }
+                holds
+            }
+            LifetimeOp::Limit(deadline, only) => {
+                let new_ms = self.time_of(deadline);
+                let old = self.get(key).filter(|old| only.allows(old.deadline_ms, new_ms));
+                old.map(|old| self.limit(key, old.value, old.deadline_ms, Some(new_ms))).is_some()
+            }
+            LifetimeOp::Persist => {
+                let old = self.get(key).filter(|old| old.deadline_ms.is_some());
+                old.map(|old| self.limit(key, old.value, old.deadline_ms, None)).is_some()
+            }
+            LifetimeOp::Expire(deadline_ms) => deadline_ms <= self.now_ms && self.expire(key, deadline_ms),
+        };
+        Ok(Output::Integer(done.into()))
+    }
+
+    fn time_of(&self, deadline: Deadline) -> u64 {
+        let time_ms = match deadline {
+            Deadline::In(lifetime_ms) => self.now_ms.saturating_add(lifetime_ms),
+            Deadline::At(time_ms) => time_ms,
+        };
+        time_ms.min(i64::MAX as u64)
+    }
+
+    /// Writes the key with a new deadline, or deletes it if that has passed.
+    fn limit(&mut self, key: &Key, value: Value, old_ms: Option<u64>, new_ms: Option<u64>) {
+        if new_ms.is_some_and(|new_ms| new_ms <= self.now_ms) {
+            self.written.insert(key, None);
+            self.reschedule(key, old_ms, None);
+        } else {
+            self.overwrite(key, value, new_ms);
+            self.reschedule(key, old_ms, new_ms);
+        }
+    }
+
+    fn expire(&mut self, key: &Key, deadline_ms: u64) -> bool {
+        self.reschedule(key, Some(deadline_ms), None);
+        let still_has_it = |kept_ms| kept_ms == deadline_ms || planted(Bug::ExpiryIgnoresRenewal);
+        let ends = self.stored(key).and_then(|record| record.deadline_ms).is_some_and(still_has_it);
+        if ends {
+            self.written.insert(key, None);
+        }
+        ends
+    }
+
+    /// Moves the key's entry in the timetable. The claim on the key covers its entries.
+    pub(crate) fn reschedule(&mut self, key: &Key, old_ms: Option<u64>, new_ms: Option<u64>) {
+        if old_ms == new_ms {
+            return;
+        }
+        let entry = |deadline_ms| Due { deadline_ms, name: key.name.clone() }.entry();
+        if let Some(old_ms) = old_ms {
+            self.written.insert(&entry(old_ms), None);
+        }
+        if let Some(new_ms) = new_ms.filter(|_| !planted(Bug::DeadlineNotInTimetable)) {
+            self.written.insert(&entry(new_ms), Some(Value::String(Blob::default()).unversioned()));
+        }
+    }
+}

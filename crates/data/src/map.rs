@@ -1,0 +1,65 @@
+//! A store that is one map: what the real store must agree with, and what simulations and tests run on.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use crate::{Due, Hash, Key, Record, Space, View, Walk, Walked, Write, cursor_at, slot_of};
+
+/// A shard's records, or a whole database's.
+pub type Records = BTreeMap<Key, Record>;
+
+impl View for Records {
+    fn get(&self, key: &Key) -> Option<Record> {
+        Self::get(self, key).cloned()
+    }
+}
+
+/// What a store does besides being a [`View`].
+pub trait MapStore {
+    /// Makes the changes, in order.
+    fn write(&mut self, writes: Vec<Write>);
+    /// Drops the pages that no hash needs, and returns whether there were any.
+    fn drop_orphans(&mut self) -> bool;
+    /// The timetable, up to a time.
+    fn due(&self, now_ms: u64) -> Vec<Due>;
+    /// A leg that goes as far as the cursor `end`.
+    fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Walked;
+}
+
+impl MapStore for Records {
+    fn write(&mut self, writes: Vec<Write>) {
+        for (key, record) in writes {
+            match record {
+                Some(record) => _ = self.insert(key, record),
+                None if key.space == Space::All => self.retain(|key, _| !key.space.is_flushed()),
+                None => _ = self.remove(&key),
+            }
+        }
+    }
+
+    fn drop_orphans(&mut self) -> bool {
+        let find = |key: &Key| Ok::<_, Infallible>(View::get(self, key));
+        let is_orphan =
+            |key: &&Key| key.space == Space::Page && Hash::needs_page(&key.name, find) == Ok(false);
+        let orphans: Vec<_> = self.keys().filter(is_orphan).cloned().collect();
+        orphans.iter().filter_map(|key| self.remove(key)).count() > 0
+    }
+
+    fn due(&self, now_ms: u64) -> Vec<Due> {
+        let entries =
+            self.keys().filter(|key| key.space == Space::Deadline).map(|key| Due::in_entry(&key.name));
+        let passed = entries.take_while(|(deadline_ms, _)| *deadline_ms <= now_ms);
+        passed.map(|(deadline_ms, name)| Due { deadline_ms, name: name.into() }).collect()
+    }
+
+    fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Walked {
+        let is_met = |(key, record): &(&Key, &Record)| {
+            key.space == Space::Data
+                && (walk.cursor..end).contains(&cursor_at(slot_of(&key.name)))
+                && record.deadline_ms.is_none_or(|deadline_ms| deadline_ms > now_ms)
+        };
+        let met = || self.iter().filter(is_met).map(|(key, record)| (key.name.clone(), record.value.kind()));
+        let keys = met().filter(|_| walk.names_wanted.is_some()).collect();
+        Walked { next: end, count: met().count() as u64, keys }
+    }
+}

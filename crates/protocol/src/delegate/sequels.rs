@@ -1,0 +1,113 @@
+//! Requests that take more than one transaction or read.
+//!
+//! An attempt that is postponed has changed nothing, and is made again once its hitch is removed. A walk goes on leg
+//! after leg. The client hears only of the end.
+
+use std::sync::Arc;
+
+use skein_data::{Answer, Due, Hitch, Output, Transaction, Walked};
+
+use super::{Delegate, Job};
+use crate::context::Context;
+use crate::{Effect, Event, Mark, Refusal, Ticket, TxnId};
+
+/// Who waits for a job.
+#[derive(Clone, Debug)]
+pub(super) enum Asker {
+    Client(Ticket),
+    /// A client, for whose walk the earlier legs have found this.
+    Walker(Ticket, Box<Walked>),
+    /// The job expires keys, so that this other one can run.
+    Postponed(Box<Job>),
+    /// The job expires keys that nobody has touched.
+    Reaper,
+}
+
+impl Job {
+    pub(super) fn sent_as(&self, id: TxnId) -> Event {
+        match self.asker {
+            Asker::Client(ticket) | Asker::Walker(ticket, _) => Event::Multicast(id, ticket),
+            Asker::Postponed(_) | Asker::Reaper => {
+                let steps = self.parts.iter().flat_map(|(_, part)| &part.steps);
+                Event::Expiring(id, Transaction { steps: steps.cloned().collect(), token: None })
+            }
+        }
+    }
+
+    /// Whether it does not matter what becomes of an attempt: nobody can tell when exactly a due key is deleted.
+    pub(super) fn is_harmless(&self) -> bool {
+        !self.writes || matches!(self.asker, Asker::Postponed(_) | Asker::Reaper)
+    }
+}
+
+impl Delegate {
+    /// Whether the last [`Delegate::reap`] is still under way.
+    pub fn is_reaping(&self) -> bool {
+        self.reaping
+    }
+
+    /// Expires keys on nobody's behalf.
+    pub fn reap(&mut self, due: impl IntoIterator<Item = Due>, cx: &Context) {
+        self.reaping = true;
+        self.expire(due, Asker::Reaper, cx);
+    }
+
+    fn expire(&mut self, due: impl IntoIterator<Item = Due>, asker: Asker, cx: &Context) {
+        let job = Job::new(asker, Due::expire(due), cx);
+        self.bytes += job.bytes;
+        self.resume(job);
+    }
+
+    fn resume(&mut self, job: Job) {
+        self.held.push(job);
+        self.resumed = true;
+    }
+
+    /// Acts on what an attempt has come to.
+    pub(super) fn conclude(&mut self, mut job: Job, answer: Answer, cx: &mut Context) {
+        match answer {
+            Answer::Postponed(Hitch::Due(due)) => {
+                cx.mark(Mark::PostponedForExpiry);
+                self.expire(due, Asker::Postponed(Box::new(job)), cx);
+            }
+            Answer::Postponed(Hitch::Rations(rations)) => {
+                for ((_, part), ration_bytes) in job.parts.iter_mut().zip(rations) {
+                    Arc::make_mut(part).ration_bytes = Some(ration_bytes);
+                }
+                self.resume(job);
+            }
+            Answer::Committed(outputs) if matches!(job.asker, Asker::Walker(..)) => {
+                self.walk_on(job, outputs, cx)
+            }
+            answer => self.reply(job, Ok(answer), cx),
+        }
+    }
+
+    fn walk_on(&mut self, job: Job, mut outputs: Vec<(u32, Output)>, cx: &mut Context) {
+        let (Asker::Walker(ticket, mut walked), Some((_, Output::Walked(leg)))) = (job.asker, outputs.pop())
+        else {
+            unreachable!("a leg is answered with what it found");
+        };
+        walked.extend(*leg);
+        match job.parts[0].1.walk().and_then(|walk| walk.after(&walked)) {
+            Some(rest) => {
+                let next = Job::new(Asker::Walker(ticket, walked), rest.request(), cx);
+                self.resume(Job { bytes: job.bytes, ..next });
+            }
+            None => {
+                self.bytes -= job.bytes;
+                cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(vec![(0, Output::Walked(walked))]))));
+            }
+        }
+    }
+
+    pub(super) fn reply(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
+        self.bytes -= job.bytes;
+        match job.asker {
+            Asker::Client(ticket) | Asker::Walker(ticket, _) => cx.emit(Effect::Reply(ticket, result)),
+            Asker::Postponed(job) if result.is_ok() => self.resume(*job),
+            Asker::Postponed(job) => self.reply(*job, result, cx),
+            Asker::Reaper => self.reaping = false,
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Legs of walks over all keys, which the host reads from the store on a thread of its own.
+//!
+//! A leg is no snapshot, but it is fresh: it shows every commit that was acknowledged before it came. Such a
+//! transaction has been delivered by this leader, or else voted on or inherited. So a leg waits until those are
+//! delivered, until the store has applied them, and until a majority has confirmed that no other leader knows more.
+//! It holds up nobody.
+
+use skein_data::planted::{Bug, planted};
+use skein_data::{Walk, cursor_at};
+
+use super::{Leader, Parts};
+use crate::{Effect, Index, Leg, TxnId};
+
+/// Beyond this many waiting legs, the delegate asks again or refuses.
+const MOST_LEGS: usize = 64;
+
+#[derive(Clone, Debug)]
+pub(super) struct WaitingLeg {
+    id: TxnId,
+    walk: Walk,
+    came_us: u64,
+    round: u64,
+    undelivered: Vec<TxnId>,
+    /// The block that the store must have applied, once that is known.
+    index: Option<Index>,
+}
+
+impl Leader {
+    pub(super) fn on_walk(&mut self, id: TxnId, walk: Walk, parts: &mut Parts) {
+        if self.legs.len() < MOST_LEGS && self.legs.iter().all(|leg| leg.id != id) {
+            let exposed = self.open.iter().filter(|(_, open)| self.conflicts.is_exposed(open.place));
+            let undelivered = exposed.map(|(id, _)| *id).collect();
+            let (came_us, round) = (parts.cx.now_us, parts.group.hurry());
+            self.legs.push(WaitingLeg { id, walk, came_us, round, undelivered, index: None });
+        }
+    }
+
+    pub(super) fn start_legs(&mut self, applied: Index, parts: &mut Parts) {
+        if self.legs.is_empty() {
+            return;
+        }
+        let (confirmed, cx) = (parts.group.confirmed_round(parts.cx), &mut *parts.cx);
+        let end = cursor_at(cx.settings.slots.slots(cx.me.shard).end() + 1);
+        self.legs.retain_mut(|leg| {
+            leg.undelivered.retain(|id| self.open.contains_key(id));
+            let is_applied = leg.undelivered.is_empty()
+                && *leg.index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
+            let is_ready = (is_applied || planted(Bug::WalkOvertakesWrites)) && leg.round <= confirmed;
+            if is_ready {
+                let now_ms = self.forgetting.window(cx).now_ms;
+                cx.emit(Effect::Walk(Leg { id: leg.id, walk: leg.walk.clone(), end, now_ms }));
+            }
+            !is_ready && cx.now_us - leg.came_us < cx.settings.timing.refuse_us
+        });
+    }
+}

@@ -1,0 +1,50 @@
+//! Expiring the keys that nobody touches, so that their space comes back.
+//!
+//! A leader now and then asks its store for the part of the timetable that has passed, and has its own delegate
+//! expire those keys, a few at a time. It is a client like any other. What it has read may be stale, and it may be
+//! deposed at any moment: an expiry that is not due, or has been done already, changes nothing.
+
+use std::collections::VecDeque;
+
+use skein_data::Due;
+
+use crate::context::Context;
+use crate::delegate::Delegate;
+use crate::delivery::Leader;
+use crate::{Effect, Mark};
+
+/// The keys in one transaction. It holds them all for a round, and takes its leader about a millisecond.
+const KEYS_AT_ONCE: usize = 256;
+/// The keys that one search of the timetable finds at most.
+const KEYS_PER_SEARCH: usize = 32 * KEYS_AT_ONCE;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Reaper {
+    found: VecDeque<Due>,
+    searching: bool,
+    search_us: u64,
+}
+
+impl Reaper {
+    pub fn on_found(&mut self, due: Vec<Due>) {
+        if due.len() >= KEYS_PER_SEARCH {
+            self.search_us = 0;
+        }
+        (self.found, self.searching) = (due.into(), false);
+    }
+
+    pub fn advance(&mut self, leader: Option<&mut Leader>, delegate: &mut Delegate, cx: &mut Context) {
+        let Some(leader) = leader else { return self.found.clear() };
+        if self.searching || delegate.is_reaping() || !delegate.has_room(cx) {
+            return;
+        }
+        if !self.found.is_empty() {
+            cx.mark(Mark::Reaped);
+            delegate.reap(self.found.drain(..KEYS_AT_ONCE.min(self.found.len())), cx);
+        } else if cx.now_us >= self.search_us {
+            (self.searching, self.search_us) = (true, cx.now_us + cx.settings.timing.forget_us);
+            let now_ms = leader.time_ms(cx);
+            cx.emit(Effect::FindDue { now_ms, most: KEYS_PER_SEARCH });
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! What takes part in the history without being a client's transaction, put as requests that the one machine of
+//! [`serializability`](super::serializability) understands.
+
+use std::collections::BTreeSet;
+
+use skein_data::{Answer, Key, LifetimeOp, Op, Output, Step, Transaction};
+
+use super::history::Call;
+
+impl Call {
+    /// A request within the same span of time, which committed with these integers as its outputs.
+    fn with_steps(&self, steps: impl IntoIterator<Item = (Key, Op, i64)>) -> Self {
+        let numbered =
+            |((key, op, output), position)| (Step { position, key, op }, (position, Output::Integer(output)));
+        let (steps, outputs) = steps.into_iter().zip(0..).map(numbered).unzip();
+        Self {
+            transaction: Transaction { steps, token: None },
+            reply: Some(Ok(Answer::Committed(outputs))),
+            ..*self
+        }
+    }
+
+    /// An expiry as a deletion of those keys that it ended, each of which must have had a deadline.
+    pub(super) fn as_deletion(&self, outputs: &[(u32, Output)]) -> Self {
+        let ended = self
+            .transaction
+            .steps
+            .iter()
+            .filter(|step| outputs.contains(&(step.position, Output::Integer(1))));
+        self.with_steps(
+            ended.flat_map(|step| {
+                [LifetimeOp::Persist.into(), Op::Delete].map(|op| (step.key.clone(), op, 1))
+            }),
+        )
+    }
+
+    pub(super) fn is_walk(&self) -> bool {
+        matches!(self.transaction.steps[..], [Step { op: Op::Walk(_), .. }])
+    }
+}
+
+/// A walk is no snapshot, but what it says of any one key must be as good as a read of that key. It may leave out
+/// a key that is due and not yet expired.
+pub(super) fn reads_in_walks(calls: &[Call]) -> Vec<Call> {
+    let steps =
+        || calls.iter().flat_map(|call| &call.transaction.steps).filter(|step| step.key != Key::all());
+    let mut reads = Vec::new();
+    for call in calls {
+        let Some(Ok(Answer::Committed(outputs))) = &call.reply else { continue };
+        let [(_, Output::Walked(walked))] = &outputs[..] else { continue };
+        for key in steps().map(|step| &step.key).collect::<BTreeSet<_>>() {
+            let times_met = walked.keys.iter().filter(|(name, _)| *name == key.name).count();
+            if times_met > 0 || !steps().any(|step| step.key == *key && matches!(step.op, Op::Lifetime(_))) {
+                reads.push(call.with_steps([(key.clone(), Op::Exists, times_met as i64)]));
+            }
+        }
+    }
+    reads
+}

@@ -1,0 +1,110 @@
+//! A key that was given a lifetime ends neither much before its time nor, for anybody who looks, after it; and in
+//! the end it is gone although nobody looks.
+//!
+//! That it ends once and for everybody follows from strict serializability, to whose one machine an expiry is a
+//! request that deletes a key with a deadline.
+
+use skein_data::{Answer, Deadline, Key, LifetimeOp, Map, Op, Output, Records, ShardId, SlotMap, Space};
+use skein_data::{Transaction, Version};
+use skein_protocol::{Delivery, Ticket};
+
+use super::{Invariant, Verdict, ensure};
+use crate::world::World;
+
+pub(crate) struct Lifetimes {
+    slots: SlotMap,
+    /// The latest time that each shard has delivered anything at.
+    logged_ms: Vec<u64>,
+    /// By ticket: the true time at which it was asked, and `logged_ms` as it was then.
+    asked: Vec<(u64, Vec<u64>)>,
+    /// The true time before which each key's latest lifetime cannot be over.
+    earliest_end_us: Map<Key, u64>,
+    deadlines_ms: Map<(Key, Version), u64>,
+}
+
+impl Lifetimes {
+    pub fn new(slots: SlotMap) -> Self {
+        let (asked, earliest_end_us, deadlines_ms) = Default::default();
+        Self { slots, logged_ms: vec![0; slots.shards().into()], asked, earliest_end_us, deadlines_ms }
+    }
+
+    pub fn on_request(&mut self, true_us: u64) {
+        self.asked.push((true_us, self.logged_ms.clone()));
+    }
+
+    /// Takes each delivery once, with the ticket of its request if a client made that.
+    pub fn on_delivery(
+        &mut self,
+        shard: ShardId,
+        delivery: &Delivery,
+        ticket: Option<Ticket>,
+        true_us: u64,
+    ) -> Verdict {
+        let logged_ms = &mut self.logged_ms[usize::from(shard)];
+        *logged_ms = delivery.proposed.window.now_ms.max(*logged_ms);
+        let verdicts = &delivery.decision.verdicts;
+        let ran = verdicts.iter().all(|verdict| matches!(verdict, skein_data::Verdict::Yes(_)));
+        let (true, Answer::Committed(outputs)) = (ran, Answer::of(verdicts)) else { return Ok(()) };
+        for step in delivery.proposed.part.unpack().steps {
+            let (Op::Lifetime(op), key) = (step.op, step.key) else { continue };
+            match (*op, ticket) {
+                _ if !outputs.contains(&(step.position, Output::Integer(1))) => {}
+                (
+                    LifetimeOp::Set { deadline: Some(Deadline::In(lifetime_ms)), .. }
+                    | LifetimeOp::Limit(Deadline::In(lifetime_ms), _),
+                    Some(ticket),
+                ) => {
+                    // A shard's time is in whole milliseconds, and may run fast by a sixteenth.
+                    let shortest_us = (lifetime_ms - 1) * 1_000 * 16 / 17;
+                    self.earliest_end_us.insert(key, self.asked[ticket as usize].0 + shortest_us);
+                }
+                (LifetimeOp::Expire(_), _) => {
+                    let early_us = self.earliest_end_us[&key].saturating_sub(true_us);
+                    ensure!(
+                        early_us == 0,
+                        Invariant::Lifetimes,
+                        "{key:?} is expired {early_us} us too early"
+                    );
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub fn on_stored(&mut self, store: &Records) {
+        for (key, record) in store.iter().take_while(|(key, _)| key.space == Space::Data) {
+            self.deadlines_ms.extend(record.deadline_ms.map(|at_ms| ((key.clone(), record.version), at_ms)));
+        }
+    }
+
+    /// A shard's time never goes back, so a read must not see what was due by the log before it was asked.
+    pub fn on_answer(&self, ticket: Ticket, asked: &Transaction, answer: &Answer) -> Verdict {
+        // A token may repeat an old answer.
+        let (Answer::Committed(outputs), None) = (answer, &asked.token) else { return Ok(()) };
+        for (position, output) in outputs {
+            let (Output::Version(Some(version)), key) = (output, &asked.steps[*position as usize].key) else {
+                continue;
+            };
+            let time_ms = self.asked[ticket as usize].1[usize::from(self.slots.shard_of(&key.name))];
+            let is_alive =
+                self.deadlines_ms.get(&(key.clone(), *version)).is_none_or(|&at_ms| at_ms > time_ms);
+            ensure!(is_alive, Invariant::Lifetimes, "#{ticket} sees {key:?} after its deadline");
+        }
+        Ok(())
+    }
+}
+
+/// Comes to hold in a calm, for the simulator's lifetimes are short.
+pub(crate) fn check_reaped(world: &World) -> Verdict {
+    for (node, process) in
+        world.nodes().filter_map(|node| Some((node, world.machine(node).process.as_ref()?)))
+    {
+        for (key, record) in &process.store.data {
+            let is_left =
+                key.space == Space::Deadline || (key.space == Space::Data && record.deadline_ms.is_some());
+            ensure!(!is_left, Invariant::Lifetimes, "{node:?} keeps {key:?} for good");
+        }
+    }
+    Ok(())
+}

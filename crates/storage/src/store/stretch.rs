@@ -1,0 +1,122 @@
+//! Reading the store in the order of its places, a bounded stretch at a time.
+//!
+//! The rows in memory are in no order, because every write would pay for one. So each stretch copies and sifts them
+//! all, which takes milliseconds: this is for a background thread, and for stretches of a thousand rows or more.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use skein_data::{CURSOR_BITS_IN_SLOT, Due, Space, Walk, Walked};
+
+use super::Reader;
+use super::cursors::Cursors;
+use super::encoding::{self, ABSENT, Place};
+use crate::Error;
+
+/// A stretch ends only where a place is a multiple of this, so that a cursor can leave out the bits below.
+const GRAIN: u64 = 1 << (Place::BITS_IN_SLOT - CURSOR_BITS_IN_SLOT);
+
+/// The rows in a stretch, whether they are records or hide one. Tests have few keys.
+const FEWEST_ROWS: usize = if cfg!(test) { 8 } else { 1 << 10 };
+const MOST_ROWS: usize = 64 * FEWEST_ROWS;
+/// What a stretch reads at most, and what it returns of names.
+const MOST_BYTES: usize = 16 << 20;
+const MOST_NAME_BYTES: usize = 1 << 20;
+
+impl Reader {
+    /// The next leg of a walk over the keys, which stops at the cursor `end` or before. It sees every
+    /// [`write`](super::Writer::write) that has returned, but no key whose deadline is not after `now_ms`.
+    pub fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Result<Walked, Error> {
+        let rows =
+            walk.names_wanted.map_or(MOST_ROWS, |wanted| (wanted as usize).clamp(FEWEST_ROWS, MOST_ROWS));
+        let (mut walked, mut name_bytes) = (Walked::default(), 0);
+        let span = [walk.cursor.min(end), end].map(|cursor| Place(cursor * GRAIN));
+        let next = self.stretch(Space::Data, span, rows, |name, value| {
+            if encoding::deadline_ms(value) <= now_ms {
+                return Ok(true);
+            }
+            walked.count += 1;
+            if walk.names_wanted.is_some() {
+                let record = encoding::decode_record(value, self.store.shelf.folder())?;
+                walked.keys.extend(record.map(|record| (name.into(), record.value.kind())));
+                name_bytes += name.len();
+            }
+            Ok(name_bytes < MOST_NAME_BYTES)
+        })?;
+        Ok(Walked { next: next.0 / GRAIN, ..walked })
+    }
+
+    /// The first `most` entries of the timetable, as far as their deadlines are not after `now_ms`. Only one thread
+    /// may ask at a time.
+    ///
+    /// The store remembers how early the first entry can be. So this costs nothing while none is due, and the
+    /// entries that were struck are passed only once.
+    pub fn due(&self, now_ms: u64, most: usize) -> Result<Vec<Due>, Error> {
+        let earliest_ms = &self.store.earliest_ms;
+        if earliest_ms.load(SeqCst) > now_ms {
+            return Ok(Vec::new());
+        }
+        // An entry that is written from here on lowers it again, whether this search sees it or not.
+        let mut from = Place::at_time(earliest_ms.swap(u64::MAX, SeqCst));
+        let (mut due, mut wants_more) = (Vec::new(), true);
+        while wants_more && from < Place::END {
+            from = self.stretch(Space::Deadline, [from, Place::END], MOST_ROWS, |entry, _| {
+                let (deadline_ms, name) = Due::in_entry(entry);
+                earliest_ms.fetch_min(deadline_ms, SeqCst);
+                wants_more &= deadline_ms <= now_ms && due.len() < most;
+                due.extend(wants_more.then(|| Due { deadline_ms, name: name.into() }));
+                Ok(wants_more)
+            })?;
+        }
+        Ok(due)
+    }
+
+    /// Shows `visit` the names and records from one place toward another, for about `rows` rows or until it says
+    /// that it has had enough. Returns the first place that was not reached.
+    fn stretch(
+        &self,
+        space: Space,
+        [from, mut end]: [Place; 2],
+        rows: usize,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
+    ) -> Result<Place, Error> {
+        // In this order: a flush shows its runs before it lets go of its rows.
+        let copy = self.store.memory.copy(space);
+        let mut disk = Cursors::new(self.store.catalog.layout().runs(space).to_vec(), space, from)?;
+
+        let placed = copy.rows().map(|row| (Place::of(space, row.name), row.name, row.value));
+        let mut memory: Vec<_> = placed.filter(|(place, ..)| (from..end).contains(place)).collect();
+        if memory.len() > rows {
+            let mut places: Vec<_> = memory.iter().map(|(place, ..)| *place).collect();
+            end = end.min(grain_after(*places.select_nth_unstable(rows).1));
+            memory.retain(|(place, ..)| *place < end);
+        }
+        // The newest of each key comes last, and is then the first to be taken off.
+        memory.sort_by(|a, b| (b.0, b.1).cmp(&(a.0, a.1)));
+
+        let (mut seen_rows, mut seen_bytes) = (0, 0);
+        loop {
+            let least = disk.least();
+            let on_disk = least.map(|at| &disk.0[at]).map(|row| (row.place, row.name(), row.value()));
+            let (in_memory, key_of) = (memory.last().copied(), |row: &(Place, _, _)| (row.0, row.1));
+            let first = in_memory.into_iter().chain(on_disk).min_by_key(key_of);
+            let Some(row @ (place, name, value)) = first.filter(|(place, ..)| *place < end) else {
+                return Ok(end);
+            };
+            let is_at = |other: Option<_>| other.is_some_and(|other| key_of(&other) == key_of(&row));
+            let is_record = value != ABSENT && (is_at(in_memory) || !copy.hides(name));
+            let wants_more = !is_record || visit(name, value)?;
+            (seen_rows, seen_bytes) = (seen_rows + 1, seen_bytes + name.len() + value.len());
+            if !wants_more || seen_rows >= rows || seen_bytes >= MOST_BYTES {
+                end = end.min(grain_after(place));
+            }
+            while memory.pop_if(|other| (other.0, other.1) == (place, name)).is_some() {}
+            if let Some(at) = least.filter(|_| is_at(on_disk)) {
+                disk.pass(at)?;
+            }
+        }
+    }
+}
+
+fn grain_after(place: Place) -> Place {
+    Place((place.0 / GRAIN + 1) * GRAIN)
+}

@@ -1,0 +1,60 @@
+//! What the store finds without being given its keys: walks, the timetable, and pages that nobody needs.
+
+use skein_data::{HashOp, Op, Part, SLOTS, Stamp, TokenWindow, Walk, Walked, apply_alone, cursor_at};
+
+use super::*;
+
+impl Rig {
+    pub(super) fn check_in_order(&self, stamp: u64) {
+        let (end, now_ms) = (cursor_at(SLOTS), stamp / 2);
+        let whole = Walk { cursor: 0, names_wanted: Some(1) };
+        let mut walked = Walked::default();
+        while walked.next < end {
+            walked.extend(self.reader.walk(&Walk { cursor: walked.next, ..whole }, end, now_ms).unwrap());
+        }
+        walked.keys.sort_by(|a, b| a.0.cmp(&b.0));
+        assert_eq!(walked, self.model.walk(&whole, end, now_ms));
+
+        let (now_ms, most) = (stamp * 37 % 1_000, stamp as usize % 9 * 100);
+        let due: Vec<_> = self.model.due(now_ms).into_iter().take(most).collect();
+        assert_eq!(self.reader.due(now_ms, most).unwrap(), due);
+    }
+
+    fn run(&mut self, name: &str, ops: impl Iterator<Item = Op>) {
+        let steps = ops.map(|op| skein_data::Step { position: 0, key: Key::data(name), op }).collect();
+        let part = Part { steps, ..Part::default() };
+        self.write_all(apply_alone(&part, TokenWindow::default(), Stamp::default(), &self.model).writes);
+    }
+
+    fn fill_hash(&mut self, name: &str, fields: usize) {
+        self.run(name, (0..fields).map(|n| HashOp::Set(n.to_string().into(), vec![7; 100].into()).into()));
+        self.checkpoint(0);
+    }
+}
+
+#[test]
+fn merges_drop_the_pages_of_overwritten_hashes_and_no_others() {
+    let mut rig = Rig::new(0);
+    rig.fill_hash("kept", 100);
+    rig.fill_hash("lost", 100);
+    let pages: Vec<_> = rig.model.keys().filter(|key| key.space == Space::Page).cloned().collect();
+    rig.run("lost", [Op::Set("x".into())].into_iter());
+    rig.model.drop_orphans();
+    (0..60).for_each(|n| rig.fill_hash(&format!("later{n}"), 100));
+    rig.settle();
+    eventually("the orphans' going", || {
+        pages.iter().all(|key| rig.reader.get(key).unwrap().as_ref() == rig.model.get(key))
+    });
+    assert!(pages.iter().any(|key| !rig.model.contains_key(key)));
+    assert!(rig.model.iter().all(|(key, record)| rig.reader.get(key).unwrap().as_ref() == Some(record)));
+}
+
+#[test]
+fn a_flush_gives_its_room_back_at_the_next_checkpoint() {
+    let mut rig = Rig::new(0);
+    rig.fill_hash("hash", 1_000);
+    rig.write(Key::all(), None);
+    rig.checkpoint(0);
+    rig.settle();
+    assert_eq!(rig.reader.disk_bytes(), 0);
+}
