@@ -2,8 +2,10 @@
 
 mod answers;
 mod bookings;
+mod holds;
 mod lists;
 mod logs;
+mod rolls;
 #[cfg(test)]
 mod tests;
 
@@ -35,5 +37,8 @@ impl fmt::Display for Violation {
 }
 
 pub fn judge(operations: &[Operation]) -> Vec<Violation> {
-    [answers::judge, lists::judge, bookings::judge].iter().flat_map(|judge| judge(operations)).collect()
+    [answers::judge, lists::judge, bookings::judge, holds::judge, rolls::judge]
+        .iter()
+        .flat_map(|judge| judge(operations))
+        .collect()
 }

@@ -100,6 +100,7 @@ impl Exchange {
             _ if last.is_error("TRYAGAIN") => Answer::Refused,
             ("GET", Reply::Text(_) | Reply::Null) => Answer::Values(std::slice::from_ref(last)),
             ("MGET", Reply::Array(values)) if values.len() == keys => Answer::Values(values),
+            ("HKEYS", Reply::Array(names)) => Answer::Values(names),
             ("EXEC", Reply::Array(replies)) if replies.len() + 1 == earlier.len() => {
                 Answer::Committed(Some(replies))
             }
@@ -135,7 +136,10 @@ impl Operation {
 
     /// The first exchange that said for good how it ended.
     fn decisive(&self) -> Option<&Exchange> {
-        let only_reads = matches!(self.intent, Intent::Read { .. } | Intent::Ledger { .. });
+        let only_reads = matches!(
+            self.intent,
+            Intent::Read { .. } | Intent::Ledger { .. } | Intent::Look { .. } | Intent::Call { .. }
+        );
         self.exchanges.iter().find(|exchange| match exchange.answer() {
             Answer::Values(_) => only_reads,
             answer => answer.is_verdict(),

@@ -7,7 +7,9 @@
 //! They use what lists cannot: conditions, and counters whose adds may pass one another. Each departure has
 //! few seats and wallets of its own, so that both run out, and one `MGET` can show its whole ledger.
 //!
-//! Both move on to fresh keys as they go, which keeps contention high and the record small.
+//! **Holds** take a seat for a moment, and are left to expire. **Rolls** are hashes that grow a field at a time.
+//!
+//! All move on to fresh keys as they go, which keeps contention high and the record small.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -24,6 +26,12 @@ pub const SEATS: usize = 16;
 pub const WALLETS: usize = 3;
 /// Wallets start at 0 and may be overdrawn this far, which saves filling them first.
 pub const CREDIT: i64 = 450;
+pub const HOLD_MS: u64 = 150;
+/// Holds, and looks at them, that go to one seat. Four seats are in use at once.
+const VISITS_PER_SEAT: u64 = 40;
+const SIGNATURES_PER_ROLL: u64 = 40;
+/// A roll needs pages from about its eighth signature on.
+const SIGNATURE_BYTES: usize = 80;
 
 /// The positions of a booking's two conditions among its queued commands.
 pub const SEAT_CONDITION: usize = 1;
@@ -59,6 +67,14 @@ pub enum Intent {
     Book(Booking),
     /// An `MGET` of a departure's seats, then its wallets, its points, and its count of seats sold.
     Ledger { departure: u64 },
+    /// Puts the operation's id on a seat that is free, with a lifetime.
+    Hold { seat: u64 },
+    /// A `GET` of a seat's hold.
+    Look { seat: u64 },
+    /// Adds the operation's id to a roll, and counts the fields.
+    Sign { roll: u64 },
+    /// An `HKEYS` of a roll.
+    Call { roll: u64 },
 }
 
 /// Hands out intents to all clients.
@@ -68,13 +84,16 @@ pub struct Workload {
     operations: AtomicU64,
     elements: AtomicU64,
     bookings: AtomicU64,
+    visits: AtomicU64,
+    signatures: AtomicU64,
 }
 
 impl Workload {
     pub fn new(map: SlotMap) -> Self {
         let tag = |shard| (0..).find(|tag: &u32| map.shard_of(tag.to_string().as_bytes()) == shard);
         let tags = (0..map.shards()).filter_map(tag).collect();
-        Self { tags, operations: 0.into(), elements: 0.into(), bookings: 0.into() }
+        let [operations, elements, bookings, visits, signatures] = Default::default();
+        Self { tags, operations, elements, bookings, visits, signatures }
     }
 
     pub fn next_id(&self) -> u64 {
@@ -85,7 +104,8 @@ impl Workload {
         let home = (rng.u8(..3) == 0).then(|| rng.u64(..self.shards()));
         let mut lists: Vec<_> = (0..rng.usize(1..=4)).map(|_| self.draw_list(rng, home)).collect();
         let element = || self.elements.fetch_add(1, Relaxed);
-        match rng.u8(..100) {
+        let seat = |rng: &mut Rng| self.visits.fetch_add(1, Relaxed) / VISITS_PER_SEAT + rng.u64(..4);
+        match rng.u8(..120) {
             0..40 => {
                 let step = |list| match rng.bool() {
                     true => Step::Read { list },
@@ -107,7 +127,11 @@ impl Workload {
             92..98 => Intent::Ledger { departure: self.departure() },
             // Old keys have left the caches, and come from whatever a disk or a snapshot made of them.
             98 => Intent::Ledger { departure: rng.u64(..=self.departure()) },
-            _ => Intent::Read { lists: vec![rng.u64(..self.lists())] },
+            99 => Intent::Read { lists: vec![rng.u64(..self.lists())] },
+            100..104 => Intent::Hold { seat: seat(rng) },
+            104..112 => Intent::Look { seat: seat(rng) },
+            112..117 => Intent::Sign { roll: self.signatures.fetch_add(1, Relaxed) / SIGNATURES_PER_ROLL },
+            _ => Intent::Call { roll: self.roll() },
         }
     }
 
@@ -122,7 +146,9 @@ impl Workload {
     pub fn read_everything(&self) -> Vec<Intent> {
         let lists: Vec<_> = (0..self.lists()).collect();
         let lists = lists.chunks(16).map(|lists| Intent::Read { lists: lists.to_vec() });
-        lists.chain((0..=self.departure()).map(|departure| Intent::Ledger { departure })).collect()
+        let ledgers = (0..=self.departure()).map(|departure| Intent::Ledger { departure });
+        let seats = (0..self.visits.load(Relaxed) / VISITS_PER_SEAT + 4).map(|seat| Intent::Look { seat });
+        lists.chain(ledgers).chain(seats).chain((0..=self.roll()).map(|roll| Intent::Call { roll })).collect()
     }
 
     /// List `n` lives on shard `n % shards`.
@@ -141,6 +167,10 @@ impl Workload {
 
     fn departure(&self) -> u64 {
         self.bookings.load(Relaxed) / BOOKINGS_PER_DEPARTURE
+    }
+
+    fn roll(&self) -> u64 {
+        self.signatures.load(Relaxed) / SIGNATURES_PER_ROLL
     }
 
     fn shards(&self) -> u64 {
@@ -168,7 +198,11 @@ impl Workload {
                 let wallets: String = (0..WALLETS).map(|at| format!(" wallet:{departure}:{at}")).collect();
                 vec![format!("MGET{seats}{wallets} points:{departure} sold:{{d{departure}}}")]
             }
-            Intent::Transact { .. } | Intent::Book(_) => Vec::new(),
+            Intent::Look { seat } => vec![format!("GET hold:{seat}")],
+            Intent::Call { roll } => vec![format!("HKEYS roll:{roll}")],
+            Intent::Transact { .. } | Intent::Book(_) | Intent::Hold { .. } | Intent::Sign { .. } => {
+                Vec::new()
+            }
         }
     }
 
@@ -179,7 +213,7 @@ impl Workload {
             Intent::Book(Booking { departure, .. }) => return format!("{{d{departure}}}:{id}"),
             Intent::Transact { steps } => steps.first().map(|step| step.list()),
             Intent::Rewrite { lists, .. } => lists.first().copied(),
-            Intent::Read { .. } | Intent::Ledger { .. } => None,
+            _ => None,
         };
         format!("{}:{id}", first.map_or("token".to_owned(), |list| self.key(list)))
     }
@@ -203,7 +237,15 @@ impl Workload {
                 format!("ADD wallet:{departure}:{wallet} -{fare}"),
                 format!("ADD points:{departure} {fare}"),
             ],
-            Intent::Read { .. } | Intent::Ledger { .. } => return None,
+            Intent::Hold { seat } => {
+                vec![format!("REQUIRE hold:{seat} ABSENT"), format!("SET hold:{seat} {id} PX {HOLD_MS}")]
+            }
+            Intent::Sign { roll } => {
+                vec![format!("HSET roll:{roll} {id} {id:0SIGNATURE_BYTES$}"), format!("HLEN roll:{roll}")]
+            }
+            Intent::Read { .. } | Intent::Ledger { .. } | Intent::Look { .. } | Intent::Call { .. } => {
+                return None;
+            }
         };
         let opening = vec!["MULTI".to_owned(), format!("ONCE {}", self.token(id, intent))];
         Some([opening, body, vec!["EXEC".to_owned()]].concat())

@@ -17,7 +17,7 @@ pub fn judge(operations: &[Operation]) -> Vec<Violation> {
 
 fn flaw(operation: &Operation, answers: &[Answer]) -> Option<&'static str> {
     let impossible = |answer: &Answer| match answer {
-        Answer::Declined(_) => !matches!(operation.intent, Intent::Book(_)),
+        Answer::Declined(_) => !matches!(operation.intent, Intent::Book(_) | Intent::Hold { .. }),
         answer => matches!(answer, Answer::Unexpected(_)),
     };
     let verdicts: Vec<_> = answers.iter().copied().filter(|answer| answer.is_verdict()).collect();

@@ -89,7 +89,7 @@ fn steps(operation: &Operation) -> Option<Vec<(Step, Option<&Reply>)>> {
             let append = Step::Append { list: lists[0], element: *element };
             ([reads(lists), vec![append]].concat(), operation.values())
         }
-        Intent::Book(_) | Intent::Ledger { .. } => return None,
+        _ => return None,
     };
     Some(
         steps.into_iter().enumerate().map(|(at, step)| (step, replies.and_then(|all| all.get(at)))).collect(),

@@ -241,3 +241,57 @@ fn a_node_that_panics_or_ruins_its_own_disk_is_caught() {
     assert_eq!(judge_log("s0a", &complaint.repeat(2), &flip)[0].kind, "damage from nowhere");
     assert_eq!(judge_log("s0b", "thread 'main' panicked at a.rs", &flip)[0].kind, "panic");
 }
+
+/// Operation 4 holds a seat, and operations 5 and 6 have signed a roll.
+fn with_hold_and_roll() -> Story {
+    let mut story = Story::honest();
+    story.begin(Intent::Hold { seat: 0 }).exec(committed(2));
+    story.sign(1).sign(2);
+    story
+}
+
+impl Story {
+    fn sign(&mut self, length: i64) -> &mut Self {
+        let replies = vec![status("OK"), Reply::Integer(1), Reply::Integer(length)];
+        self.begin(Intent::Sign { roll: 0 }).exec(Reply::Array(replies))
+    }
+
+    fn call(&mut self, names: &[&str]) -> &mut Self {
+        self.begin(Intent::Call { roll: 0 }).found(values(names))
+    }
+
+    fn look(&mut self, holder: Option<&str>) -> &mut Self {
+        self.begin(Intent::Look { seat: 0 }).found(holder.map_or(Reply::Null, |id| Reply::Text(id.into())))
+    }
+
+    fn much_later(&mut self) -> &mut Self {
+        self.now_us += 1_000_000;
+        self
+    }
+}
+
+#[test]
+fn a_hold_ends_once_and_not_early() {
+    let mut honest = with_hold_and_roll();
+    honest.look(Some("4")).begin(Intent::Hold { seat: 0 }).exec(error("DECLINED 1 held"));
+    honest.much_later().look(None).begin(Intent::Hold { seat: 0 }).exec(committed(2)).call(&["5", "6"]);
+    assert!(judge(&honest.operations).is_empty(), "{:#?}", judge(&honest.operations));
+
+    with_hold_and_roll().look(None).is_caught_as("hold ended early");
+    with_hold_and_roll().look(Some("9")).is_caught_as("hold from nowhere");
+    with_hold_and_roll().much_later().look(None).look(Some("4")).is_caught_as("hold came back");
+    with_hold_and_roll().begin(Intent::Hold { seat: 0 }).exec(committed(2)).is_caught_as("seat held twice");
+    Story::honest()
+        .begin(Intent::Hold { seat: 0 })
+        .exec(error("DECLINED 1 held"))
+        .is_caught_as("false decline");
+}
+
+#[test]
+fn a_roll_has_exactly_its_signatures() {
+    with_hold_and_roll().call(&["5"]).is_caught_as("lost field");
+    with_hold_and_roll().call(&["5", "6", "9"]).is_caught_as("field from nowhere");
+    with_hold_and_roll().sign(2).is_caught_as("fields miscounted");
+    let mut story = with_hold_and_roll();
+    story.call(&["6"]).began_long_ago().is_caught_as("fields out of order");
+}
