@@ -10,6 +10,8 @@ mod disks;
 mod failover;
 mod genuine;
 mod harness;
+mod like_redis;
 mod locked;
 mod strangers;
 mod transactions;
+mod types;
