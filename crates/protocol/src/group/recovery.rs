@@ -243,7 +243,7 @@ impl Group {
         let Some(matched) = self.splice(after, blocks, cx) else { return };
         self.commit = self.commit.max(commit.min(matched));
         if let Role::Recovering(recovery) = &mut self.role
-            && matched != recovery.matched
+            && matched > recovery.matched
         {
             (recovery.matched, recovery.progress_us, recovery.ask_us) = (matched, cx.now_us, 0);
             cx.mark(Mark::RecoveryCopied);
