@@ -241,6 +241,27 @@ fn a_merge_that_stops_midway_revives_no_deleted_key() {
 }
 
 #[test]
+fn keys_that_a_run_has_given_up_stay_out_of_later_merges() {
+    let mut rig = Rig::new(0);
+    rig.fill(1);
+    // This is what a merge leaves when it stops after dropping every key before `place`.
+    let place = encoding::Place::of(&key(7).name);
+    let cut = |layout: &mut Layout| {
+        layout.runs_mut(Space::Data)[0].cut(place);
+        true
+    };
+    rig.reader.store.catalog.commit_edit(cut).unwrap();
+    rig.model.retain(|key, _| key.space == Space::Token || encoding::Place::of(&key.name) >= place);
+    rig.check();
+
+    rig.write(Key::data("large"), Some(record(2, 500_000)));
+    rig.checkpoint(0);
+    rig.settle();
+    eventually("a merge", || rig.reader.store.catalog.layout().runs(Space::Data).len() == 1);
+    rig.check();
+}
+
+#[test]
 fn a_reader_never_sees_less_than_has_been_written() {
     let mut rig = Rig::new(1 << 20);
     rig.fill(0);
