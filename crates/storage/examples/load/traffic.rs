@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use skein_data::{Answer, Blob, Key, Record, Stamp, TokenRecord, Value, Version, Write};
-use skein_protocol::Checkpoint;
+use skein_protocol::{Checkpoint, Position};
 use skein_storage::{Reader, Writer};
 
 use crate::Outcome;
@@ -89,7 +89,9 @@ impl Shard {
     }
 
     pub fn checkpoint(&mut self) {
-        self.writer.checkpoint(Checkpoint::default());
+        // Here the log runs on its own, and must never be trimmed past the store.
+        let position = Position { index: u64::MAX, ..Position::default() };
+        self.writer.checkpoint(Checkpoint { position, ..Checkpoint::default() });
     }
 
     fn noise(&mut self, bytes: usize) -> Vec<u8> {
