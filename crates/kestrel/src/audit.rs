@@ -6,6 +6,7 @@
 
 mod books;
 mod history;
+mod source;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -13,13 +14,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use skein_client::Map;
+use skein_data::ShardId;
 
 use crate::Error;
 use crate::railway::Railway;
 use crate::record::Record;
 use crate::report::count;
-use crate::threads::{Tell, on_shards, ticking};
+use crate::threads::{Tell, block_on, on_shards, ticking};
 use books::{Accounts, Books};
+pub(crate) use source::Dump;
+use source::Source;
 
 const EXAMPLES_PER_VIOLATION: usize = 3;
 
@@ -131,20 +135,40 @@ pub(crate) fn audit(railway: &Railway, map: &Map, record: &Record, tell: Tell) -
     let by_shard = ticking(tell, line, || {
         let accounts = Accounts::of(railway, record);
         on_shards(map, &shards, async |client, shard| {
-            let books = Books::new(railway, client, &keys_read);
-            let mut findings = Findings::default();
-            let trains = &record.trains[railway.trains_of(shard)];
-            let by_seat: Vec<_> = trains.iter().map(history::by_seat).collect();
-            for (train, attempts) in trains.iter().zip(&by_seat) {
-                history::check(railway, train, attempts, &mut findings);
-            }
-            books.check_trains(shard, &by_seat).await?;
-            books.check_accounts(shard, &accounts).await?;
-            findings.absorb(books.into_findings());
-            Ok(findings)
+            check_shard(railway, record, &accounts, Books::new(railway, client, &keys_read), shard).await
         })
     })?;
     let mut findings = Findings { keys_checked: keys_read.into_inner(), ..record.findings.clone() };
     by_shard.into_iter().for_each(|found| findings.absorb(found));
+    Ok(findings)
+}
+
+/// The same audit, of a copy of all that a database holds.
+pub(crate) fn audit_copy(railway: &Railway, copy: &Dump, record: &Record) -> Result<Findings, Error> {
+    let (accounts, keys_read) = (Accounts::of(railway, record), AtomicU64::new(0));
+    let mut findings = record.findings.clone();
+    for shard in 0..railway.shards() {
+        let books = Books::new(railway, copy, &keys_read);
+        findings.absorb(block_on(check_shard(railway, record, &accounts, books, shard))?);
+    }
+    Ok(Findings { keys_checked: keys_read.into_inner(), ..findings })
+}
+
+async fn check_shard(
+    railway: &Railway,
+    record: &Record,
+    accounts: &Accounts,
+    books: Books<'_, impl Source>,
+    shard: ShardId,
+) -> Result<Findings, Error> {
+    let mut findings = Findings::default();
+    let trains = &record.trains[railway.trains_of(shard)];
+    let by_seat: Vec<_> = trains.iter().map(history::by_seat).collect();
+    for (train, attempts) in trains.iter().zip(&by_seat) {
+        history::check(railway, train, attempts, &mut findings);
+    }
+    books.check_trains(shard, &by_seat).await?;
+    books.check_accounts(shard, accounts).await?;
+    findings.absorb(books.into_findings());
     Ok(findings)
 }

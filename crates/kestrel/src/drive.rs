@@ -5,6 +5,7 @@
 //! that, because the wait runs from the intended start.
 
 mod booking;
+mod peer;
 mod pool;
 mod side;
 
@@ -17,18 +18,21 @@ use std::time::{Duration, Instant};
 
 use cpu_time::ThreadTime;
 use futures_util::future::join_all;
-use skein_client::{Client, Map};
+use skein_client::{Client, Error as ClientError, Map};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
 use crate::audit::Violation;
+use crate::keys::Name;
 use crate::plan::{Micros, SECOND};
 use crate::railway::{Railway, TRAINS_PER_SHARD};
-use crate::record::{FareChange, Record, TrainRecord};
+use crate::record::{End, FareChange, Record, TrainRecord};
 use crate::report::count;
 use crate::threads::{Tell, cores, on_threads, runtime, ticking};
 use crate::traffic::Arrivals;
 use crate::{Error, Style, Traffic, Worker};
+use booking::Rider;
+pub(crate) use peer::drive_peer;
 use pool::Pool;
 
 /// How long after the run a request may take to end before its outcome counts as unknown.
@@ -77,14 +81,24 @@ pub(crate) fn drive(
     tell: Tell,
 ) -> Result<Record, Error> {
     let mine = railway.part_of_all(worker.index, worker.count);
-    let lanes = lane_count(railway, worker);
+    let connect = async || Ok(Client::new(map.clone()));
+    drive_lanes(railway, mine, lane_count(railway, worker), connect, clock, tell)
+}
+
+fn drive_lanes<C: Database>(
+    railway: &Arc<Railway>,
+    mine: Range<usize>,
+    lanes: usize,
+    connect: impl AsyncFn() -> Result<C, Error> + Sync,
+    clock: Clock,
+    tell: Tell,
+) -> Result<Record, Error> {
     let tally = Arc::new(Tally::default());
     let run_lane = |lane: usize| {
         let trains = railway.part_of(mine.clone(), lane, lanes);
-        let client = Client::new(map.clone());
-        let lane = Lane::new(railway.clone(), client, clock, tally.clone(), trains);
         let began = ThreadTime::now();
         let runtime = runtime().build().map_err(Error::Runtime)?;
+        let lane = Lane::new(railway.clone(), runtime.block_on(connect())?, clock, tally.clone(), trains);
         let mut record = LocalSet::new().block_on(&runtime, Rc::new(lane).run());
         record.cpu_us = began.elapsed().as_micros() as u64;
         Ok(record)
@@ -114,9 +128,34 @@ fn lane_count(railway: &Railway, worker: Worker) -> usize {
     (plan.rate as usize * requests * weight).div_ceil(worker.count * LANE_REQUESTS_PER_S).min(cores())
 }
 
-struct Lane {
+/// What differs between Skein and the databases that it is compared with.
+trait Database: Sized + 'static {
+    /// Gets ready, and starts any reads that go on beside the bookings.
+    async fn open(_lane: &Rc<Lane<Self>>) {}
+
+    async fn attempt(rider: &mut Rider<'_, Self>) -> Result<End, ClientError>;
+
+    async fn set_fare(&self, railway: &Railway, train: usize, fare: u8) -> Result<(), ClientError>;
+}
+
+impl Database for Client {
+    async fn open(lane: &Rc<Lane>) {
+        lane.warm_up().await;
+        side::start_reads(lane);
+    }
+
+    async fn attempt(rider: &mut Rider<'_>) -> Result<End, ClientError> {
+        rider.try_to_book().await
+    }
+
+    async fn set_fare(&self, railway: &Railway, train: usize, fare: u8) -> Result<(), ClientError> {
+        self.set(railway.keys.fare(railway.trains[train].tag), Name::of(fare)).await
+    }
+}
+
+struct Lane<C = Client> {
     railway: Arc<Railway>,
-    client: Client,
+    client: C,
     pool: Pool,
     clock: Clock,
     tally: Arc<Tally>,
@@ -125,14 +164,8 @@ struct Lane {
     open_tasks: Cell<usize>,
 }
 
-impl Lane {
-    fn new(
-        railway: Arc<Railway>,
-        client: Client,
-        clock: Clock,
-        tally: Arc<Tally>,
-        trains: Range<usize>,
-    ) -> Self {
+impl<C: Database> Lane<C> {
+    fn new(railway: Arc<Railway>, client: C, clock: Clock, tally: Arc<Tally>, trains: Range<usize>) -> Self {
         let blank = |train: usize| {
             let loaded = FareChange { fare: railway.fare(train, 0), sent_us: 0, acknowledged_us: 0 };
             TrainRecord { train, attempts: Vec::new(), fares: vec![loaded] }
@@ -144,8 +177,9 @@ impl Lane {
 
     async fn run(self: Rc<Self>) -> Record {
         let arrivals = Arrivals::new(&self.railway, self.trains.clone());
-        self.warm_up().await;
-        side::start(&self);
+        C::open(&self).await;
+        self.clock.reach(0).await;
+        side::start_fares(&self);
         for (train, booking) in arrivals {
             self.pace(booking.due_us).await;
             let lane = self.clone();
@@ -156,16 +190,6 @@ impl Lane {
             sleep(Duration::from_millis(10)).await;
         }
         self.record.take()
-    }
-
-    /// Finds this lane's leaders before the start, so that the first bookings do not pay for that.
-    async fn warm_up(&self) {
-        let one_per_shard =
-            self.trains.clone().filter(|&t| t == self.trains.start || t % TRAINS_PER_SHARD == 0);
-        let fare = |train: usize| self.railway.keys.fare(self.railway.trains[train].tag);
-        let reads = join_all(one_per_shard.map(|train| self.client.get(fare(train))));
-        let _ = timeout_at(self.clock.start.into(), reads).await;
-        self.clock.reach(0).await;
     }
 
     /// Returns once `due_us` has come. The timer ticks in milliseconds, which batches the arrivals of each.
@@ -194,5 +218,16 @@ impl Lane {
 
     fn report(&self, violation: Violation, detail: impl FnOnce() -> String) {
         self.record.borrow_mut().findings.add(violation, detail);
+    }
+}
+
+impl Lane {
+    /// Finds this lane's leaders before the start, so that the first bookings do not pay for that.
+    async fn warm_up(&self) {
+        let one_per_shard =
+            self.trains.clone().filter(|&t| t == self.trains.start || t % TRAINS_PER_SHARD == 0);
+        let fare = |train: usize| self.railway.keys.fare(self.railway.trains[train].tag);
+        let reads = join_all(one_per_shard.map(|train| self.client.get(fare(train))));
+        let _ = timeout_at(self.clock.start.into(), reads).await;
     }
 }

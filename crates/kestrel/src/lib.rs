@@ -8,6 +8,8 @@
 //! 3. `audit` checks the record against itself and against the database.
 //! 4. `numbers` turns it into a [`Report`], which `report` writes as text or as a web page.
 //!
+//! [`bench_peer`] does the same to another database.
+//!
 //! `docs/benchmark.md` defines the workload and the number.
 
 mod audit;
@@ -17,6 +19,7 @@ mod keys;
 mod load;
 mod monitor;
 mod numbers;
+mod peer;
 mod plan;
 mod railway;
 mod record;
@@ -31,7 +34,9 @@ mod workers;
 pub use audit::{Cases, Findings, Violation};
 pub use monitor::Setup;
 pub use numbers::{Bucket, EventReport, Report, Waits};
+pub use peer::{Key, Order, Peer, PeerError, Sight, Table, Verdict, bench_peer};
 pub use plan::{Fault, Plan, Style, Traffic};
+pub use report::{count, wait};
 pub use run::{Target, bench};
 pub use threads::{Progress, Tell};
 pub use workers::{Team, Worker};
@@ -48,6 +53,9 @@ pub enum Error {
     /// The nodes could not be watched, or a fault could not be injected.
     #[error(transparent)]
     Cluster(#[from] skein_cluster::Error),
+    /// Another database failed while loading, connecting or auditing.
+    #[error("the database is not serving; see its log: {0}")]
+    Peer(#[from] PeerError),
     /// The workers lost each other.
     #[error("the workers are not in touch; start each with the same options and --gather address: {0}")]
     Workers(std::io::Error),

@@ -11,7 +11,7 @@ use skein_cluster::Delivery;
 use crate::{EventReport, Report, Waits};
 
 /// A whole number, with its thousands marked.
-pub(crate) fn count(number: u64) -> String {
+pub fn count(number: u64) -> String {
     match number {
         0..1_000 => number.to_string(),
         _ => format!("{},{:03}", count(number / 1_000), number % 1_000),
@@ -22,7 +22,8 @@ pub(crate) fn bytes(bytes: u64) -> String {
     bytesize::ByteSize(bytes).to_string()
 }
 
-pub(crate) fn wait(ms: f64) -> String {
+/// A wait, to the precision that matters.
+pub fn wait(ms: f64) -> String {
     match ms {
         Waits::NO_ANSWER_MS.. => "no answer".into(),
         1_000.0.. => format!("{:.2} s", ms / 1e3),

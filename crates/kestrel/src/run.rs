@@ -18,7 +18,7 @@ use crate::workers::Crew;
 use crate::{Error, Fault, Plan, Report, Team, monitor};
 
 /// From "all loaded" to the first booking: time for the lanes to start and find their leaders.
-const RUN_UP: Duration = Duration::from_secs(1);
+pub(crate) const RUN_UP: Duration = Duration::from_secs(1);
 
 /// The cluster to run against.
 #[derive(Clone, Copy, Debug)]

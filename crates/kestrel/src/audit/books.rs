@@ -5,11 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use skein_client::Client;
 use skein_data::ShardId;
 
 use super::history::seats;
-use super::{Findings, Violation};
+use super::{Findings, Source, Violation};
 use crate::Error;
 use crate::keys::{Name, SEATS_PER_DEPARTURE, parse};
 use crate::railway::{Railway, STOCK};
@@ -78,16 +77,16 @@ impl Counter {
     }
 }
 
-pub(super) struct Books<'a> {
+pub(super) struct Books<'a, S> {
     railway: &'a Railway,
-    client: &'a Client,
+    source: &'a S,
     keys_read: &'a AtomicU64,
     findings: RefCell<Findings>,
 }
 
-impl<'a> Books<'a> {
-    pub fn new(railway: &'a Railway, client: &'a Client, keys_read: &'a AtomicU64) -> Self {
-        Self { railway, client, keys_read, findings: RefCell::default() }
+impl<'a, S: Source> Books<'a, S> {
+    pub fn new(railway: &'a Railway, source: &'a S, keys_read: &'a AtomicU64) -> Self {
+        Self { railway, source, keys_read, findings: RefCell::default() }
     }
 
     pub fn into_findings(self) -> Findings {
@@ -222,7 +221,7 @@ impl<'a> Books<'a> {
 
     async fn read(&self, keys: impl Iterator<Item = impl AsRef<[u8]>>) -> Result<Vec<Option<Bytes>>, Error> {
         let mut asked = 0;
-        let values = self.client.mget(keys.inspect(|_| asked += 1)).await?;
+        let values = self.source.values(keys.inspect(|_| asked += 1)).await?;
         if values.len() != asked {
             self.report(Violation::WrongReply, || format!("an MGET of {asked} keys gave {}", values.len()));
         }

@@ -4,10 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use skein_client::{Command, Error, Outcome, Token, Transaction};
+use skein_client::{Client, Command, Error, Outcome, Token, Transaction};
 use tokio::time::timeout;
 
-use super::Lane;
+use super::{Database, Lane};
 use crate::audit::Violation;
 use crate::keys::{Name, SEATS_PER_DEPARTURE, parse};
 use crate::plan::BOUND;
@@ -20,21 +20,21 @@ const PLAIN_TIMEOUT: Duration = Duration::from_millis(500);
 const MOST_ROUNDS: u8 = 100;
 
 /// An attempt under way. It stands in the record from the start, as unknown, in case it never ends.
-struct Rider<'a> {
-    lane: &'a Lane,
-    train: usize,
-    tag: u32,
+pub(super) struct Rider<'a, C = Client> {
+    pub lane: &'a Lane<C>,
+    pub train: usize,
+    pub tag: u32,
     /// Where in the train's record it stands.
     place: usize,
-    attempt: Attempt,
+    pub attempt: Attempt,
 }
 
-impl Lane {
+impl<C: Database> Lane<C> {
     pub(super) async fn book(&self, train: usize, booking: Booking) {
         self.record.borrow_mut().lateness_us.push(self.clock.now().saturating_sub(booking.due_us));
         for round in 0.. {
             let mut rider = Rider::begin(self, train, booking, round);
-            let end = match rider.try_to_book().await {
+            let end = match C::attempt(&mut rider).await {
                 Ok(end) if end.starts_again() && round == MOST_ROUNDS => End::Refused,
                 Ok(end) => end,
                 Err(error) => self.refusal(error),
@@ -59,8 +59,8 @@ impl Lane {
     }
 }
 
-impl<'a> Rider<'a> {
-    fn begin(lane: &'a Lane, train: usize, booking: Booking, round: u8) -> Self {
+impl<'a, C: Database> Rider<'a, C> {
+    fn begin(lane: &'a Lane<C>, train: usize, booking: Booking, round: u8) -> Self {
         let began_us = lane.clock.now();
         let attempt =
             Attempt { booking, round, fare: 0, began_us, read_us: NEVER, ended_us: NEVER, end: End::Unknown };
@@ -75,8 +75,15 @@ impl<'a> Rider<'a> {
         self.lane.with_train(self.train, |record| record.attempts[self.place] = self.attempt);
     }
 
+    pub fn note_fare(&mut self, fare: u8) {
+        (self.attempt.fare, self.attempt.read_us) = (fare, self.lane.clock.now());
+        self.save();
+    }
+}
+
+impl Rider<'_> {
     /// The rarer branches are boxed, to keep small the task that every booking allocates.
-    async fn try_to_book(&mut self) -> Result<End, Error> {
+    pub async fn try_to_book(&mut self) -> Result<End, Error> {
         let plan = &self.lane.railway.plan;
         if plan.traffic == Traffic::ReadHeavy && self.attempt.round == 0 {
             Box::pin(self.lane.browse(self.train)).await?;
@@ -140,11 +147,10 @@ impl<'a> Rider<'a> {
 
     /// Notes what the read found, and declines if that already settles it.
     fn consider(&mut self, values: &[Option<Bytes>]) -> Result<Option<End>, Error> {
-        let nonsense = || Error::Rejected(format!("train {} has the fare and seat {values:?}", self.tag));
+        let tag = self.tag;
+        let nonsense = || Error::Rejected(format!("train {tag} has the fare and seat {values:?}"));
         let [fare, seat, wallet @ ..] = values else { return Err(nonsense()) };
-        self.attempt.fare = parse(fare.as_ref()).ok_or_else(nonsense)?;
-        self.attempt.read_us = self.lane.clock.now();
-        self.save();
+        self.note_fare(parse(fare.as_ref()).ok_or_else(nonsense)?);
         if seat.is_some() {
             return Ok(Some(End::SeatHeldBy(parse(seat.as_ref()).ok_or_else(nonsense)?)));
         }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::future::try_join_all;
 use skein_client::Error;
 
-use super::Lane;
+use super::{Database, Lane};
 use crate::audit::Violation;
 use crate::keys::{Keys, Name, parse};
 use crate::plan::{Micros, SECOND};
@@ -20,10 +20,13 @@ const COUNTER_READS_PER_S: f64 = 1_000.0;
 /// How far back in its train's record a browsing rider looks for seats that were just sold.
 const RECENT_ATTEMPTS: usize = 1_000;
 
-pub(super) fn start(lane: &Rc<Lane>) {
+pub(super) fn start_fares<C: Database>(lane: &Rc<Lane<C>>) {
     for train in lane.trains.clone().filter(|train| train % TRAINS_PER_SHARD == 0) {
         lane.spawn(lane.clone().change_fares(train));
     }
+}
+
+pub(super) fn start_reads(lane: &Rc<Lane>) {
     let railway = &lane.railway;
     let share = railway.share_of(lane.trains.clone());
     if let Some([total, stock]) = railway.hot_tags() {
@@ -48,11 +51,10 @@ struct HotCounter {
     seen: Cell<i64>,
 }
 
-impl Lane {
+impl<C: Database> Lane<C> {
     /// Once a second, each shard at its own moment. One change is over before the next is sent.
     async fn change_fares(self: Rc<Self>, train: usize) {
         let railway = &self.railway;
-        let key = railway.keys.fare(railway.trains[train].tag);
         let offset = SECOND / u32::from(railway.shards()) * u32::from(railway.trains[train].shard);
         for (changes, due_us) in (1..).zip((offset..railway.plan.duration_us()).step_by(SECOND as usize)) {
             if self.clock.now() > due_us + SECOND {
@@ -66,7 +68,7 @@ impl Lane {
             };
             self.with_train(train, |record| record.fares.push(change));
             let saved =
-                self.client.set(&key, Name::of(change.fare)).await.map_err(|error| self.refusal(error));
+                self.client.set_fare(railway, train, change.fare).await.map_err(|error| self.refusal(error));
             self.with_train(train, |record| {
                 record.fares.pop();
                 record
@@ -75,7 +77,9 @@ impl Lane {
             });
         }
     }
+}
 
+impl Lane {
     /// Starts `read(lane, due_us, a random number)` at the moments of a Poisson stream.
     async fn at_random<F: Future<Output = ()> + 'static>(
         self: Rc<Self>,
