@@ -31,7 +31,7 @@ impl Authority {
 
     /// Makes its key and certificate. It has no nodes or users yet.
     pub fn create(&self) -> Result<(), Error> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         files::write(&self.keys_dir().join(files::CA), &own_params(&key)?.self_signed(&key)?.pem())?;
         Users::default().save(&self.users_path())?;
         files::write(&self.dir.join(KEY), &key.serialize_pem())
@@ -59,7 +59,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ServerAuth, ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &Issuer::new(own_params(&own_key)?, own_key))?;
         let path = files::of_node(&self.keys_dir(), id);
         files::write(&path, &(key.serialize_pem() + &certificate.pem()))?;
@@ -91,6 +91,11 @@ impl Authority {
     pub fn users_path(&self) -> PathBuf {
         self.keys_dir().join(files::USERS)
     }
+}
+
+/// Not the library's default of P-384, with which a handshake takes many times as long.
+fn new_key() -> Result<KeyPair, Error> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 /// The name comes from the key, so that two clusters' authorities differ and the key is all that has to be kept.
