@@ -21,8 +21,9 @@ pub(crate) const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
 /// How many connections to one port may be at each of those steps.
 pub(crate) const MAX_STRANGERS: usize = 1024;
 
-/// Nobody is shown out sooner, so a rush of honest clients waits in the kernel's queue and harms no one.
-const GRACE: Duration = Duration::from_secs(1);
+/// Nobody is shown out sooner, so a rush of honest clients waits in the kernel's queue and harms no one. It is short,
+/// because behind idle strangers that queue moves only by one lobbyful in this time.
+const GRACE: Duration = Duration::from_millis(250);
 
 /// How the first record of TLS begins.
 const TLS_HANDSHAKE: u8 = 0x16;
