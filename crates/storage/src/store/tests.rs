@@ -245,13 +245,13 @@ fn keys_that_a_run_has_given_up_stay_out_of_later_merges() {
     let mut rig = Rig::new(0);
     rig.fill(1);
     // This is what a merge leaves when it stops after dropping every key before `place`.
-    let place = encoding::Place::of(&key(7).name);
+    let place = encoding::Place::of(Space::Data, &key(7).name);
     let cut = |layout: &mut Layout| {
         layout.runs_mut(Space::Data)[0].cut(place);
         true
     };
     rig.reader.store.catalog.commit_edit(cut).unwrap();
-    rig.model.retain(|key, _| key.space == Space::Token || encoding::Place::of(&key.name) >= place);
+    rig.model.retain(|key, _| key.space != Space::Data || encoding::Place::of(key.space, &key.name) >= place);
     rig.check();
 
     rig.write(Key::data("large"), Some(record(2, 500_000)));
