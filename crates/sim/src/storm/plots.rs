@@ -103,6 +103,12 @@ fn roomy(settings: &mut Settings, _: &mut Weather, tick_us: u64) {
     (timing.quorum_us, timing.refuse_us) = (timing.election_us + 150 * tick_us, 200 * tick_us);
 }
 
+fn slow_votes(settings: &mut Settings, weather: &mut Weather, tick_us: u64) {
+    roomy(settings, weather, tick_us);
+    weather.starved = vec![("vote", 50)];
+    settings.timing.patience_us = 100 * tick_us;
+}
+
 const CLASSICS: &[fn() -> Plot] = &[
     // An ack is forgotten, and then the only other witness is silenced.
     || {
@@ -174,12 +180,14 @@ const CLASSICS: &[fn() -> Plot] = &[
     },
     // Clients hear of commits long before the leaders do, and read at once.
     || {
-        let plot = Plot::new(&[Count, Read]).staged(|settings, weather, tick_us| {
-            roomy(settings, weather, tick_us);
-            weather.starved = vec![("vote", 50)];
-            settings.timing.patience_us = 100 * tick_us;
-        });
+        let plot = Plot::new(&[Count, Read]).staged(slow_votes);
         plot.ask(Step::Voted, Read).ask(Mark::ReadQueued, Count).ask(Step::Answered, Read)
+    },
+    || {
+        Plot::new(&[Flush, Write, Write, Read])
+            .staged(slow_votes)
+            .ask(Step::Voted, Read)
+            .ask(Step::Answered, Read)
     },
     // A snapshot is slow to come, and its shard moves on meanwhile.
     || {

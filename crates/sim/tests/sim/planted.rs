@@ -8,12 +8,13 @@ use crate::script::Script;
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
 /// lose it.
-const MOST_SEEDS: u64 = 40_000;
+const MOST_SEEDS: u64 = 50_000;
 
 /// The script for a bug that the seeds cannot be counted on to catch, mostly because it only costs time.
 fn script_for(bug: Bug) -> Option<&'static str> {
     match bug {
         Bug::CampaignWithoutCanvass => Some(include_str!("../transcripts/rejoin")),
+        Bug::ReadSeesUnheldWrite => Some(include_str!("../transcripts/run_at_once")),
         Bug::NeverLetsGo => Some(include_str!("../transcripts/letting_go")),
         Bug::WaitersStayInTheWay => Some(include_str!("../transcripts/convoy")),
         Bug::ReadsNeverYield | Bug::WritersPassWaitingReads => Some(include_str!("../transcripts/hot_reads")),

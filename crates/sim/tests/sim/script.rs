@@ -181,4 +181,4 @@ macro_rules! transcripts {
     )*};
 }
 
-transcripts!(commit, conflict, genuineness, leader_dies, convoy, letting_go, hot_reads, rejoin);
+transcripts!(commit, conflict, genuineness, leader_dies, convoy, letting_go, hot_reads, run_at_once, rejoin);
