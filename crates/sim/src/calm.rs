@@ -31,7 +31,10 @@ pub(crate) fn settle(world: &mut World, storm: &Storm) -> Verdict {
         lifetimes::check_reaped(world)
     })?;
     liveness::check_converged(calm.world)?;
-    calm.commit(auditor, &storm.workload.audit())?;
+    if let Some(request) = calm.left_in_doubt() {
+        calm.insist(auditor, &request, |_| true)?;
+    }
+    calm.insist(auditor, &storm.workload.audit(), |answer| matches!(answer, Answer::Committed(_)))?;
     // Forgetting takes almost as long to watch as all the rest of a run.
     if calm.world.dice.percent(25) {
         calm.wait_for(memory::check_forgotten)?;
@@ -50,13 +53,22 @@ impl Calm<'_> {
         }
     }
 
-    /// Sends a request to `node` until it commits.
-    fn commit(&mut self, node: NodeId, request: &Transaction) -> Verdict {
+    /// One of the requests with a token that got no answer. Sending it again must settle the matter.
+    fn left_in_doubt(&mut self) -> Option<Transaction> {
+        let unanswered =
+            self.world.checkers.history.calls.iter().filter(|call| !matches!(call.reply, Some(Ok(_))));
+        let requests: Vec<_> =
+            unanswered.map(|call| &call.transaction).filter(|asked| asked.token.is_some()).collect();
+        (!requests.is_empty()).then(|| self.world.dice.pick(&requests).clone())
+    }
+
+    /// Sends a request to `node` until it gets an answer that will do.
+    fn insist(&mut self, node: NodeId, request: &Transaction, will_do: fn(&Answer) -> bool) -> Verdict {
         loop {
             let ticket = self.world.submit(node, request.clone());
             self.wait_for(liveness::check_answered)?;
             match ticket.and_then(|ticket| self.world.reply(ticket)) {
-                Some(Ok(Answer::Committed(_))) => return Ok(()),
+                Some(Ok(answer)) if will_do(answer) => return Ok(()),
                 reply => {
                     let in_time = self.world.now_us() < self.deadline_us;
                     ensure!(in_time, Invariant::Liveness, "{node:?} goes on answering {reply:?}");
