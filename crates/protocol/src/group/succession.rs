@@ -22,7 +22,8 @@ use crate::{Generations, Mark, NodeId};
 impl Group {
     /// Takes in the generations that came with a message, and returns whether that is to be heeded.
     pub fn meet(&mut self, from: NodeId, theirs: Generations, cx: &mut Context) -> bool {
-        if theirs.of(cx.me) != cx.settings.generation && !planted(Bug::PredecessorListens) {
+        let (meant_for, own) = (theirs.of(cx.me), cx.settings.generation);
+        if meant_for > own && !planted(Bug::PredecessorListens) {
             cx.mark(Mark::WrongGeneration);
             return false;
         }
@@ -34,10 +35,13 @@ impl Group {
                 recovery.next_round(None, cx);
             }
         }
-        let is_latest = theirs.of(from) == known.of(from);
-        if !is_latest {
+        // A message for its predecessor is not heeded, but its generations count: two successors that have not heard
+        // of each other would otherwise never do so.
+        let is_heeded =
+            theirs.of(from) == known.of(from) && (meant_for == own || planted(Bug::PredecessorListens));
+        if !is_heeded {
             cx.mark(Mark::WrongGeneration);
         }
-        is_latest
+        is_heeded
     }
 }
