@@ -345,6 +345,7 @@ impl Replica {
             }
             self.applying.advance(&self.group, &mut self.cx);
             self.follow_group();
+            self.group.relay(self.learner.held(self.cx.me.shard), &mut self.cx);
 
             let Self { cx, group, applying, learner, directory, delegate, leader, lobby, .. } = self;
             let mut parts = Parts { group, ledger: applying.ledger(), learner, directory, cx };

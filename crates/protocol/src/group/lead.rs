@@ -3,17 +3,25 @@
 //! The leader pushes each block once, to every follower alike. A follower that missed something asks for it
 //! (see [`catch_up`](super::catch_up)), so a slow or dead one costs the leader nothing.
 
+use std::collections::VecDeque;
+
 use serde::Serialize;
 
 use super::homing::Probation;
 use super::{Group, Role};
 use crate::context::Context;
 use crate::time::Vigour;
-use crate::{Ack, Append, Block, Event, GroupMessage, HardState, Index, MAX_REPLICAS, Mark, Message};
+use crate::{
+    Ack, Append, Block, Event, Evidence, GroupMessage, HardState, Held, Index, MAX_REPLICAS, Mark, Message,
+};
 use crate::{Lag, NodeId, Position};
 
 /// A round costs about as much as a few transactions do, so with this many it is cheap enough to send at once.
 const FULL_ROUND: u32 = 48;
+
+/// When this many wait for a round, the shard is busy enough for packets to matter more than one message delay. Its
+/// listeners then get one summary from the leader, instead of an ack from every replica.
+const BUSY_ROUND: u32 = 4;
 
 #[derive(Clone, Debug)]
 pub(super) struct Leader {
@@ -25,6 +33,8 @@ pub(super) struct Leader {
     clock: u64,
     /// Who, outside the group, waits for the next round's acks.
     listeners: Vec<NodeId>,
+    /// The listeners of earlier rounds that are owed a summary, and what a majority must hold first.
+    owed: VecDeque<(Held, Vec<NodeId>)>,
     /// How many wait for the next round.
     waiting: u32,
     /// The last round sent, when it was sent, and the end of the log at the time.
@@ -109,6 +119,7 @@ impl Group {
             draft: Vec::new(),
             clock: self.hard.clock,
             listeners: Vec::new(),
+            owed: VecDeque::new(),
             waiting: 1,
             round: 0,
             sent_us: cx.now_us,
@@ -194,16 +205,21 @@ impl Group {
             return;
         }
         self.seal();
-        let tail = self.log.tail().index;
+        let (ballot, tail) = (self.hard.promised, self.log.tail().index);
         let leader = self.leader();
         leader.round += 1;
         leader.sent_us = cx.now_us;
-        if std::mem::take(&mut leader.waiting) > 0 {
+        let waiting = std::mem::take(&mut leader.waiting);
+        if waiting > 0 {
             leader.urgent_round = leader.round;
         }
         let own = &mut leader.replicas[usize::from(cx.me.replica)];
         (own.round, own.heard_us) = (leader.round, cx.now_us);
-        let listeners = std::mem::take(&mut leader.listeners);
+        let mut listeners = std::mem::take(&mut leader.listeners);
+        if waiting >= BUSY_ROUND && !listeners.is_empty() {
+            let needed = Held { ballot, index: tail, clock: leader.clock };
+            leader.owed.push_back((needed, std::mem::take(&mut listeners)));
+        }
         add_listeners(leader.ack_due.get_or_insert_default(), listeners.iter().copied());
         let (mut sent, clock) = (std::mem::replace(&mut leader.sent, tail), leader.clock);
         self.hard.clock = self.hard.clock.max(clock);
@@ -216,6 +232,16 @@ impl Group {
                 break;
             }
         }
+    }
+
+    /// Passes on what the majority holds to the listeners who wait for that.
+    pub fn relay(&mut self, held: Held, cx: &mut Context) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let mut listeners = Vec::new();
+        while let Some((_, owed)) = leader.owed.pop_front_if(|(needed, _)| held.covers(*needed)) {
+            add_listeners(&mut listeners, owed);
+        }
+        listeners.into_iter().for_each(|listener| cx.send(listener, Evidence::Held(held)));
     }
 
     /// A message with as many of the blocks after `after` as fit.

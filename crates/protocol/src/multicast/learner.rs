@@ -85,10 +85,13 @@ impl Case {
     }
 }
 
-fn covers(held: Held, needed: Held) -> bool {
-    held.ballot == needed.ballot
-        && held.index >= needed.index
-        && (held.clock >= needed.clock || planted(Bug::AckClockUnchecked))
+impl Held {
+    /// Whether a majority that holds this holds `needed` too.
+    pub(crate) fn covers(self, needed: Self) -> bool {
+        self.ballot == needed.ballot
+            && self.index >= needed.index
+            && (self.clock >= needed.clock || planted(Bug::AckClockUnchecked))
+    }
 }
 
 impl Learner {
@@ -161,7 +164,7 @@ impl Learner {
     fn wake(&mut self, shard: ShardId, cx: &mut Context) {
         let Shard { quorum, waiting } = &mut self.shards[usize::from(shard)];
         let held = quorum.held();
-        let over = |(_, needed): &mut (TxnId, Held)| covers(held, *needed) || needed.ballot < held.ballot;
+        let over = |(_, needed): &mut (TxnId, Held)| held.covers(*needed) || needed.ballot < held.ballot;
         for (id, _) in waiting.extract_if(.., over).collect::<Vec<_>>() {
             if let Some(case) = self.cases.get_mut(&id) {
                 case.is_waiting = false;
@@ -178,7 +181,7 @@ impl Learner {
                 let Some((_, needed)) = side.proposal else { return };
                 let needed = Held { clock: stamp.counter, ..needed };
                 let shard = &mut self.shards[usize::from(side.shard)];
-                if !covers(shard.quorum.held(), needed) {
+                if !shard.quorum.held().covers(needed) {
                     case.is_waiting = true;
                     return shard.waiting.push((id, needed));
                 }
