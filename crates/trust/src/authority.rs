@@ -93,7 +93,7 @@ impl Authority {
     }
 }
 
-/// Not the library's default of P-384, with which a handshake takes many times as long.
+/// Not the library's default of P-384, whose signatures are much slower.
 fn new_key() -> Result<KeyPair, Error> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }

@@ -90,6 +90,7 @@ impl Keys {
                 .with_single_cert(vec![own.clone()], key.clone_key())?;
             // Connections live long, and resuming one would skip the checks of a certificate.
             config.send_tls13_tickets = 0;
+            config.ignore_client_order = true;
             Ok(TlsAcceptor::from(Arc::new(config)))
         };
         let dialler = tls::tls13(ClientConfig::builder_with_provider(tls::provider()))

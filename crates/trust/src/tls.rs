@@ -26,7 +26,8 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
         reason = "ring has no post-quantum key exchange, but needs only a C compiler to build"
     )]
     let mut provider = ring::default_provider();
-    // As strong as the P-256 keys are, and the cheapest.
+    // As strong as the P-256 keys are, and the cheapest. The default, P-384, costs over a millisecond a handshake.
+    provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 }
