@@ -46,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let first = &cluster.config().shards[1].nodes[0];
     show(Progress::Note(format!(
         "Kestrel Rail will take {} bookings a second for {} s, and lose its busiest leader on the way.\n\
-         Meanwhile you can look at http://{}/ or try `redis-cli -p {}`.",
+         Watch it fail over on the dashboard at http://{}/, or try `redis-cli -p {}`.",
         plan.rate,
         SALE.as_secs(),
         first.http,

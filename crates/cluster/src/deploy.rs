@@ -53,7 +53,7 @@ impl Deployment {
                 }
                 let address = |at| Address { host: hosts[host].name.clone(), port: (first + at) as u16 };
                 let [client, peer, http] = [0, 1, 2].map(address);
-                nodes.push(NodeConfig { id: format!("s{shard}{letter}"), client, peer, http });
+                nodes.push(NodeConfig { id: format!("s{shard}{letter}"), client, peer, http, generation: 0 });
             }
             laid_out.push(ShardConfig { nodes });
         }

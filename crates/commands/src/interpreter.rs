@@ -74,6 +74,10 @@ impl Interpreter {
         Self { client: Client::new(client_id, login), block: None, tag: None, commands_before_login: 0 }
     }
 
+    pub fn is_between_units(&self) -> bool {
+        self.block.is_none() && self.tag.is_none()
+    }
+
     pub fn awaits_login(&self) -> bool {
         self.client.login == Login::Awaited
     }

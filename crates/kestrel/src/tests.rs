@@ -22,6 +22,7 @@ fn config(cluster: &StandIn, shards: usize) -> Config {
         client: cluster.address(node).parse().unwrap(),
         peer: Address::loopback(1),
         http: Address::loopback(1),
+        generation: 0,
     };
     let shard = |shard| ShardConfig { nodes: (0..REPLICAS).map(|at| node(shard * REPLICAS + at)).collect() };
     Config::new(ClusterId(0), (0..shards).map(shard).collect())

@@ -26,6 +26,7 @@ use std::{fs, io};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use skein_data::{SLOTS, ShardId, SlotMap};
+use skein_protocol::{Generation, NodeId};
 
 pub use address::Address;
 pub use cluster_id::ClusterId;
@@ -94,6 +95,13 @@ pub struct NodeConfig {
     pub peer: Address,
     /// Where it serves status, metrics and health.
     pub http: Address,
+    /// Set by `skein replace`, to tell this server from those that held its place before.
+    #[serde(default, skip_serializing_if = "is_first")]
+    pub generation: Generation,
+}
+
+fn is_first(generation: &Generation) -> bool {
+    *generation == 0
 }
 
 /// A node's position in the config.
@@ -103,6 +111,12 @@ pub struct Place {
     pub shard: ShardId,
     /// Its position among that shard's nodes, from 0.
     pub replica: u8,
+}
+
+impl From<Place> for NodeId {
+    fn from(Place { shard, replica }: Place) -> Self {
+        Self { shard, replica }
+    }
 }
 
 /// Why a config cannot be used.
@@ -202,7 +216,7 @@ impl Config {
     fn validate_names(&self) -> Result<(), ConfigError> {
         let mut ids = HashSet::new();
         let mut addresses = HashMap::new();
-        for (_, NodeConfig { id, client, peer, http }) in self.nodes() {
+        for (_, NodeConfig { id, client, peer, http, .. }) in self.nodes() {
             let plain = id.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
             if !plain || !(1..=64).contains(&id.len()) {
                 return Err(ConfigError::BadId(id.clone()));

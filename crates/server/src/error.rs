@@ -32,6 +32,16 @@ pub enum Error {
     /// Its keys are unusable.
     #[error(transparent)]
     Keys(#[from] skein_trust::Error),
+    /// Another server has taken its place.
+    #[error(
+        "this server has been replaced by {by} at {at}, for good; disable its service, and delete its data"
+    )]
+    Replaced {
+        /// The successor's id.
+        by: String,
+        /// Its address.
+        at: Address,
+    },
     /// Its disk failed it.
     #[error(transparent)]
     Storage(#[from] skein_storage::Error),

@@ -21,10 +21,6 @@ const PUBLISH_US: u64 = 5_000;
 /// How often the store's progress is looked at while the replica waits for it. Otherwise nobody is woken for it.
 const STORE_POLL_US: u64 = 500;
 
-/// How long a leader that was asked to stop stays on after handing over, to vote for its heir and to finish
-/// its clients' requests.
-const FAREWELL_US: u64 = 100_000;
-
 /// How long the shards are given to say who leads them, besides the network's delay.
 const SURVEY_US: u64 = 20_000;
 
@@ -42,7 +38,6 @@ pub(crate) struct EventLoop {
     /// When the shards will have said who leads them, if they have been asked.
     survey_us: u64,
     publish_us: u64,
-    stop_us: u64,
 }
 
 impl EventLoop {
@@ -54,31 +49,19 @@ impl EventLoop {
         mail: mpsc::Receiver<Mail>,
     ) -> io::Result<Self> {
         let (peers, warmer) = (Peers::new(node.clone(), poll.registry().try_clone()?), disk.warmer());
-        Ok(Self {
-            node,
-            replica,
-            disk,
-            warmer,
-            peers,
-            poll,
-            mail,
-            survey_us: u64::MAX,
-            publish_us: 0,
-            stop_us: u64::MAX,
-        })
+        Ok(Self { node, replica, disk, warmer, peers, poll, mail, survey_us: u64::MAX, publish_us: 0 })
     }
 
     pub fn run(mut self) {
         clock::sharpen_timers();
         let mut events = mio::Events::with_capacity(1024);
-        while self.node.clock.monotonic_us() < self.stop_us {
+        loop {
             let began_us = self.node.clock.monotonic_us();
-            let wake_us = self.turn(&events).min(self.stop_us);
+            let wake_us = self.turn(&events);
             self.node.note_if_slow("a turn of the event loop", began_us);
             let timeout = Duration::from_micros(wake_us.saturating_sub(self.node.clock.monotonic_us()));
             clock::wait(&mut self.poll, &mut events, timeout).unwrap_or_else(|error| self.node.halt(error));
         }
-        let _ = self.node.ending.send(Ok(()));
     }
 
     /// Takes all input, lets the replica work, and gives out all output. Returns when to do so again.
@@ -141,12 +124,8 @@ impl EventLoop {
             Mail::Inspect { patience_us, reply } => {
                 drop(reply.send(self.replica.inspect(patience_us, MOST_STUCK)))
             }
-            Mail::Stop => {
-                let farewell_us =
-                    if self.replica.hand_over() { FAREWELL_US + 8 * self.node.delay_us() } else { 0 };
-                self.stop_us = self.stop_us.min(now_us + farewell_us);
-                tracing::info!("stopping");
-            }
+            Mail::Replaced(peer) => self.peers.on_replaced(peer),
+            Mail::Leave => self.replica.leave(),
         }
     }
 

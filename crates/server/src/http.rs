@@ -1,15 +1,17 @@
 //! The port for operators and their tools.
 
+mod dashboard;
 mod gate;
+pub(crate) mod overview;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use axum::{Json, Router};
 use prometheus_client::registry::Registry;
 use skein_protocol::Mark;
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
@@ -25,9 +27,9 @@ use crate::{NodeStatus, Role};
 type Shared = State<Arc<Node>>;
 
 pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
-    let router = Router::new()
+    let router = dashboard::routes()
         .route("/status", get(async |State(node): Shared| Json(status(&node))))
-        .route("/config", get(async |State(node): Shared| Json(node.config.clone())))
+        .route("/config", get(async |State(node): Shared| Json(node.roster.config())))
         .route("/health", get(health))
         .route("/metrics", get(metrics))
         .route("/stuck", get(async |State(node): Shared| Json(stuck::list(&node).await)))
@@ -47,7 +49,7 @@ fn status(node: &Node) -> NodeStatus {
         followers: findings.followers,
         concerns: findings.concerns,
         cluster: node.config.cluster,
-        id: node.config_of(node.me).id.clone(),
+        id: node.own().id.clone(),
         shard: node.me.shard,
         save_us: node.save_us.load(Relaxed),
         ..machine()
@@ -86,6 +88,7 @@ fn machine() -> NodeStatus {
 
 async fn health(State(node): Shared) -> impl IntoResponse {
     match node.readings.lock().status.as_ref().map(|status| &status.role) {
+        _ if node.stopping.load(Relaxed) => (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".to_owned()),
         None => (StatusCode::SERVICE_UNAVAILABLE, "starting\n".to_owned()),
         Some(skein_protocol::Role::Recovering(waiting)) => {
             (StatusCode::SERVICE_UNAVAILABLE, node.explain(waiting) + "\n")
@@ -95,7 +98,7 @@ async fn health(State(node): Shared) -> impl IntoResponse {
 }
 
 async fn metrics(State(node): Shared) -> impl IntoResponse {
-    let labels = [("shard", node.me.shard.to_string()), ("node", node.config_of(node.me).id.clone())];
+    let labels = [("shard", node.me.shard.to_string()), ("node", node.own().id.clone())];
     let labels = labels.into_iter().map(|(name, value)| (name.into(), value.into()));
     let (mut registry, mut text) = (Registry::with_labels(labels), String::new());
     registry.register_collector(Box::new(Metrics(node)));

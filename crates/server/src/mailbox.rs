@@ -34,7 +34,10 @@ pub(crate) enum Mail {
         patience_us: u64,
         reply: oneshot::Sender<Inspection>,
     },
-    Stop,
+    /// Another server has taken this place, so connections with it are to the wrong one.
+    Replaced(NodeId),
+    /// The node is about to stop.
+    Leave,
 }
 
 pub(crate) struct Mailbox<M> {

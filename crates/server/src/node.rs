@@ -11,16 +11,20 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use crate::clock::Clock;
 use crate::door::{Admission, ClientTraffic, DoorMail};
+use crate::http::overview::Overview;
 use crate::insight::hot_keys::Samples;
 use crate::insight::watchman::Findings;
 use crate::mailbox::{Mail, Mailbox};
 use crate::metrics::Readings;
+use crate::roster::Roster;
 use crate::{Config, Delivery, Error, NodeConfig, Place};
 
 const SLOW_US: u64 = 15_000;
 
 pub(crate) struct Node {
+    /// As it was read at the start. The `roster` knows which servers have been replaced since.
     pub config: Config,
+    pub roster: Roster,
     pub me: NodeId,
     /// `None` if the node is not locked.
     pub keys: Option<Keys>,
@@ -38,6 +42,8 @@ pub(crate) struct Node {
     pub save_us: AtomicU64,
     pub readings: Mutex<Readings>,
     pub client_traffic: Mutex<ClientTraffic>,
+    pub stopping: AtomicBool,
+    pub overview: Overview,
     pub transactions_applied: AtomicU64,
     pub key_samples: Samples,
     pub findings: Mutex<Findings>,
@@ -46,14 +52,18 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    /// The config of any node, which must be one of this cluster's.
-    pub fn config_of(&self, node: NodeId) -> &NodeConfig {
-        self.config.node(Place { shard: node.shard, replica: node.replica })
+    pub fn own(&self) -> &NodeConfig {
+        self.config.node(Place { shard: self.me.shard, replica: self.me.replica })
+    }
+
+    /// The server that now holds any place, which must be one of this cluster's.
+    pub fn config_of(&self, node: NodeId) -> NodeConfig {
+        self.roster.config().node(Place { shard: node.shard, replica: node.replica }).clone()
     }
 
     /// Why it is recovering, with its peers under the names that operators know.
     pub fn explain(&self, waiting: &Waiting) -> String {
-        waiting.explain(|peer| self.config_of(peer).id.clone())
+        waiting.explain(|peer| self.config_of(peer).id)
     }
 
     pub fn knows(&self, node: NodeId) -> bool {
@@ -82,6 +92,7 @@ impl Node {
             ..usual
         };
         Settings {
+            generation: self.own().generation,
             order,
             limits,
             keep_tokens_ms: self.config.keep_tokens.as_millis() as u64,
@@ -110,7 +121,7 @@ impl Node {
 
 impl NodeInfo for Node {
     fn id(&self) -> &str {
-        &self.config_of(self.me).id
+        &self.own().id
     }
 
     fn role(&self) -> &str {
@@ -122,11 +133,18 @@ impl NodeInfo for Node {
     }
 
     fn http_address(&self) -> String {
-        self.config_of(self.me).http.to_string()
+        self.own().http.to_string()
     }
 
     fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
         self.keys.as_ref()?.authenticate(user, password)
+    }
+
+    /// A client that knew only servers since replaced would lose the shard.
+    fn extra_info(&self) -> Vec<(&'static str, String)> {
+        let config = self.roster.config();
+        let replicas = config.shards[usize::from(self.me.shard)].nodes.iter();
+        vec![("skein_replicas", replicas.map(|node| node.client.to_string()).collect::<Vec<_>>().join(","))]
     }
 
     fn slot_map(&self) -> SlotMap {
@@ -134,7 +152,8 @@ impl NodeInfo for Node {
     }
 
     fn members(&self, shard: ShardId) -> Vec<Member> {
-        let nodes = self.config.shards[usize::from(shard)].nodes.iter();
+        let config = self.roster.config();
+        let nodes = config.shards[usize::from(shard)].nodes.iter();
         let mut members: Vec<_> = nodes
             .map(|node| Member {
                 id: node.id.clone(),

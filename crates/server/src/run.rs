@@ -4,11 +4,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
-use skein_protocol::{NodeId, Replica};
+use skein_protocol::Replica;
 use skein_storage::{DataDir, Loaded};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc::unbounded_channel;
+use tokio::task::JoinHandle;
 
 use crate::clock::Clock;
 use crate::disk::Disk;
@@ -18,7 +19,8 @@ use crate::insight::watchman;
 use crate::mailbox::{Mail, Mailbox};
 use crate::net::handshake;
 use crate::node::Node;
-use crate::{Address, Config, Error, Security, http};
+use crate::roster::{self, Roster};
+use crate::{Address, Config, Error, Security, farewell, http};
 
 /// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
 const BLOCKING_THREADS: usize = 32;
@@ -41,13 +43,14 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let dir = DataDir::open(data, &config.cluster.to_string(), id)?;
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
     let (mailbox, poll, mail) = Mailbox::new()?;
     let (door, door_poll, door_mail) = Mailbox::new()?;
     let (ending, mut ended) = unbounded_channel();
     let node = Arc::new(Node {
-        me: NodeId { shard: place.shard, replica: place.replica },
+        me: place.into(),
+        roster: Roster::load(config.clone(), dir.clone()),
         config,
         keys,
         clock: Clock::new(),
@@ -60,11 +63,15 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         cut: false.into(),
         save_us: 0.into(),
         readings: Default::default(),
+        stopping: false.into(),
+        overview: Default::default(),
         transactions_applied: 0.into(),
         key_samples: Default::default(),
         findings: Default::default(),
         ending,
     });
+
+    roster::check_own_place(&node)?;
 
     let Loaded { log, stored, reader, writer, checkpoint } = load(&dir, &node)?;
     tracing::info!(id, checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), "started");
@@ -77,22 +84,33 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let event_loop = EventLoop::new(node.clone(), replica, disk, poll, mail)?;
     thread::Builder::new().name("event-loop".into()).spawn(move || event_loop.run())?;
 
-    tokio::spawn(handshake::accept_clients(node.clone(), clients));
+    let welcoming = tokio::spawn(handshake::accept_clients(node.clone(), clients));
     tokio::spawn(watchman::run(node.clone(), reader.clone(), data.to_owned()));
     tokio::spawn(handshake::accept_peers(node.clone(), peers, reader));
     tokio::spawn(http::serve(node.clone(), http));
-    loop {
-        tokio::select! {
-            _ = terminate.recv() => node.mailbox.post(Mail::Stop),
-            _ = interrupt.recv() => node.mailbox.post(Mail::Stop),
-            Some(result) = ended.recv() => {
-                if result.as_ref().is_err_and(Error::is_damage) {
-                    dir.mark_damaged()?;
-                }
-                return result;
-            }
-        }
+    if node.own().generation > 0 {
+        roster::announce(&node, |_| true);
     }
+    tokio::spawn(stop_on_signal(node, signals, welcoming));
+    let result = ended.recv().await.unwrap_or(Ok(()));
+    if result.as_ref().is_err_and(Error::is_damage) {
+        dir.mark_damaged()?;
+    }
+    result
+}
+
+async fn stop_on_signal(
+    node: Arc<Node>,
+    [mut terminate, mut interrupt]: [Signal; 2],
+    welcoming: JoinHandle<()>,
+) {
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    welcoming.abort();
+    farewell::say(&node).await;
+    let _ = node.ending.send(Ok(()));
 }
 
 fn listen(setting: &'static str, address: &Address) -> Result<TcpListener, Error> {

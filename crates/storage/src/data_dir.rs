@@ -3,6 +3,7 @@
 //! ```text
 //! identity    whose folder this is, and in which format; plain text, never changed
 //! discard     if present, the log and the store count as empty, whatever is left of them
+//! *.note      whatever else the node wants to remember, and can do without
 //! log/
 //! store/
 //! ```
@@ -110,6 +111,16 @@ impl DataDir {
     pub fn discard_damaged(&self) -> Result<(), Error> {
         self.mark_damaged()?;
         self.start_afresh()
+    }
+
+    /// Saves a text under `name`, durably. It outlasts the discarding of the log and the store.
+    pub fn keep_note(&self, name: &str, text: &str) -> Result<(), Error> {
+        files::replace(&self.path, &format!("{name}.note"), &files::seal(&text))
+    }
+
+    /// The text last kept under `name`, unless that is missing or damaged.
+    pub fn note(&self, name: &str) -> Option<String> {
+        files::read_sealed(&self.path.join(format!("{name}.note"))).ok()
     }
 
     fn claim(&self, cluster: &str, node: &str) -> Result<(), Error> {

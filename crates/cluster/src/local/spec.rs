@@ -89,7 +89,7 @@ fn lay_out(shards: usize, replicas: usize, first: u16) -> Result<Vec<ShardConfig
     let node = |shard, (replica, letter)| {
         let port = first + ((shard * replicas + replica) * PORTS_PER_NODE) as u16;
         let [client, peer, http] = [port, port + 1, port + 2].map(Address::loopback);
-        NodeConfig { id: format!("s{shard}{letter}"), client, peer, http }
+        NodeConfig { id: format!("s{shard}{letter}"), client, peer, http, generation: 0 }
     };
     let shard = |shard| ShardConfig { nodes: (0..replicas).zip('a'..).map(|at| node(shard, at)).collect() };
     Ok((0..shards).map(shard).collect())

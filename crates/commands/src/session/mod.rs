@@ -131,6 +131,12 @@ impl Session {
         exhausted && self.ordered.len() == 0 && self.flights.is_empty()
     }
 
+    /// Whether the client is between two pieces of work, so that it would lose nothing with its connection.
+    pub fn is_idle(&self) -> bool {
+        let is_waiting = self.ordered.len() > 0 || !self.flights.is_empty();
+        !is_waiting && self.buffered_bytes() == 0 && self.interpreter.is_between_units()
+    }
+
     /// The bytes to write to the client.
     pub fn output(&self) -> &[u8] {
         self.output.unread()

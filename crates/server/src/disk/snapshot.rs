@@ -24,7 +24,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
 pub(super) async fn fetch(store: Store, from: NodeId, beyond: Index, jobs: mpsc::Sender<Job>) {
     let node = store.node.clone();
-    let peer = &node.config_of(from).id;
+    let peer = node.config_of(from).id;
     tracing::info!(peer, "too far behind for the log; copying a snapshot");
     match stage(store, from).await {
         Ok(staged) if staged.checkpoint().position.index > beyond => {

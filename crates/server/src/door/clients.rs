@@ -9,6 +9,7 @@ use skein_protocol::{Refusal, Ticket};
 use skein_trust::Channel;
 use slab::Slab;
 
+use super::Closing;
 use super::bouncer::{Bouncer, Conduct, Sighting};
 use crate::Waits;
 use crate::mailbox::Mail;
@@ -41,6 +42,7 @@ pub(super) struct Clients {
     /// Requests for the map. They share the survey that is under way.
     surveys: Vec<(Address, skein_commands::Ticket)>,
     bouncer: Bouncer,
+    closing: Option<Closing>,
     buffer: Box<[u8]>,
     traffic: ClientTraffic,
 }
@@ -76,6 +78,12 @@ impl Client {
             && self.delayed_input_bytes < IN_TRANSIT_BYTES
     }
 
+    fn is_done(&self, node_is_stopping: bool) -> bool {
+        let is_idle = || self.session.is_idle() && self.delayed_input_bytes == 0 && !self.wants_to_read();
+        (self.session.is_closing() || (node_is_stopping && is_idle()))
+            && self.session.output().len() + self.socket.backlog_bytes() == 0
+    }
+
     fn take_input(&mut self, bytes: &[u8]) {
         if bytes.is_empty() { self.session.end_input() } else { self.session.receive(bytes) }
     }
@@ -94,6 +102,7 @@ impl Clients {
             to_poll: Vec::new(),
             to_flush: Vec::new(),
             surveys: Vec::new(),
+            closing: None,
             buffer: vec![0; READ_BYTES].into(),
             traffic: ClientTraffic::default(),
         }
@@ -124,6 +133,17 @@ impl Clients {
             flushing,
         });
         self.poll_soon(key);
+    }
+
+    pub fn close(&mut self, closing: Closing) {
+        self.closing = Some(closing);
+        for key in self.clients.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            if closing == Closing::WhenAnswered {
+                self.clients[key].input_ended = true;
+                self.clients[key].session.end_input();
+            }
+            self.poll_soon(key);
+        }
     }
 
     pub fn on_ready(&mut self, key: usize, event: &mio::event::Event) {
@@ -248,10 +268,7 @@ impl Clients {
             }
             let written = self.write(key, now_us);
             self.observe(key, now_us);
-            let Client { socket, session, .. } = &self.clients[key];
-            if written.is_err()
-                || (session.is_closing() && session.output().len() + socket.backlog_bytes() == 0)
-            {
+            if written.is_err() || self.clients[key].is_done(self.closing.is_some()) {
                 self.clients.remove(key);
             } else if self.clients[key].wants_to_read() {
                 self.poll_soon(key);

@@ -30,6 +30,17 @@ pub(crate) enum DoorMail {
     Replies(Vec<(Ticket, Result<Answer, Refusal>)>),
     /// The node's readings now show what the shards said about their leaders.
     Surveyed,
+    /// The node is stopping.
+    Close(Closing),
+}
+
+/// When a stopping node hangs up on a client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Closing {
+    /// Once it waits for no answer, and is in no `MULTI` or `WATCH`.
+    WhenIdle,
+    /// Once it has the answers to what it has sent so far. Nothing more is read.
+    WhenAnswered,
 }
 
 pub(crate) struct Door {
@@ -80,6 +91,7 @@ impl Door {
                         .into_iter()
                         .for_each(|(ticket, answer)| self.clients.reply(ticket, answer, now_us));
                 }
+                DoorMail::Close(closing) => self.clients.close(closing),
                 DoorMail::Surveyed => self.clients.on_surveyed(),
             }
         }
@@ -95,7 +107,8 @@ impl Door {
             }
             self.warmer.pass_requests(requests);
         }
+        let wake_us = self.clients.flush(self.node.clock.monotonic_us());
         *self.node.client_traffic.lock() = self.clients.traffic();
-        self.clients.flush(self.node.clock.monotonic_us())
+        wake_us
     }
 }

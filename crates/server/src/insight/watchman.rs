@@ -76,7 +76,7 @@ pub(crate) async fn run(node: Arc<Node>, reader: Reader, data: PathBuf) {
 impl Watchman {
     fn round(&mut self, inspection: &Inspection, stalled: bool) {
         let follower = |lag: &skein_protocol::Lag| Follower {
-            id: self.node.config_of(lag.node).id.clone(),
+            id: self.node.config_of(lag.node).id,
             lag_blocks: lag.blocks,
             silent_us: lag.silent_us,
         };

@@ -116,6 +116,13 @@ impl Peers {
         }
     }
 
+    pub fn on_replaced(&mut self, peer: NodeId) {
+        let stale = self.connections.iter().filter(|(_, connection)| connection.peer == peer);
+        for key in stale.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.close(key, &io::ErrorKind::ConnectionAborted.into());
+        }
+    }
+
     fn adopt(&mut self, peer: NodeId, stream: Channel, dialled: bool) {
         let key = self.connections.vacant_key();
         self.traffic.connections_opened += 1;

@@ -1,0 +1,46 @@
+//! Stopping a node so that its clients hardly notice.
+//!
+//! It first passes on the lead, and goes on serving as any follower would. Then it lets its clients go: each as soon
+//! as it is between two pieces of work, and those that never are once they have had time to move by themselves. Every
+//! request that was read gets its answer, unless that takes so long that a shard must be down.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::door::{Closing, DoorMail};
+use crate::mailbox::Mail;
+use crate::node::Node;
+
+/// How long a leader stays on after handing over, to vote for its heir, besides the network's delay.
+const HANDOVER: Duration = Duration::from_millis(100);
+
+/// Skein's own client notices within half of this that a node no longer leads.
+const GRACE: Duration = Duration::from_secs(1);
+const LAST_ANSWERS: Duration = Duration::from_secs(2);
+
+/// Returns when the process may end. No new clients must be let in meanwhile.
+pub(crate) async fn say(node: &Node) {
+    tracing::info!("stopping");
+    node.stopping.store(true, Relaxed);
+    let leads = node.leads.load(Relaxed);
+    node.mailbox.post(Mail::Leave);
+    if leads && node.config.replicas() > 1 {
+        sleep(HANDOVER + 8 * node.config.delay).await;
+    }
+    let connections = || node.client_traffic.lock().connections;
+    for (closing, patience) in [(Closing::WhenIdle, GRACE), (Closing::WhenAnswered, LAST_ANSWERS)] {
+        node.door.post(DoorMail::Close(closing));
+        let deadline = Instant::now() + patience;
+        while connections() > 0 && Instant::now() < deadline {
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+    if connections() > 0 {
+        tracing::warn!(
+            clients = connections(),
+            "stopped without answering; they must resend, with their tokens"
+        );
+    }
+}

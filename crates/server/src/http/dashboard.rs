@@ -1,0 +1,28 @@
+//! The page at `/`. It is built into the binary, and the browser is told to load nothing from anywhere else.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::routing::get;
+use axum::{Json, Router};
+
+use super::{Shared, overview};
+use crate::node::Node;
+
+const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+const FILES: [(&str, &str, &str); 3] = [
+    ("/", "text/html; charset=utf-8", include_str!("dashboard/page.html")),
+    ("/dashboard.css", "text/css; charset=utf-8", include_str!("dashboard/page.css")),
+    ("/dashboard.js", "text/javascript; charset=utf-8", include_str!("dashboard/page.js")),
+];
+
+pub(super) fn routes() -> Router<Arc<Node>> {
+    let data =
+        Router::new().route("/overview", get(async |State(node): Shared| Json(overview::look(&node).await)));
+    FILES.into_iter().fold(data, |router, (path, kind, text)| {
+        let headers = [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
+        router.route(path, get(async move || (headers, text)))
+    })
+}

@@ -1,0 +1,205 @@
+// Polls this node's overview and draws it. Whatever comes from the nodes is only ever set as text.
+"use strict";
+
+const POLL_MS = 500;
+const PATIENCE_MS = 3000;
+const HISTORY = 120;
+const MOST_EVENTS = 100;
+const MANY_SHARDS = 16;
+const SLOW_US = 50_000;
+
+const find = (selector, within = document) => within.querySelector(selector);
+const sum = (items, measure) => items.reduce((total, item) => total + measure(item), 0);
+const count = (number) => number.toLocaleString("en-US");
+const millis = (us) => (us == null ? "–" : `${(us / 1000).toFixed(us < 10_000 ? 1 : 0)} ms`);
+const bytes = (size) => (size < 2 ** 30 ? `${(size / 2 ** 20).toFixed(0)} MiB` : `${(size / 2 ** 30).toFixed(1)} GiB`);
+
+const histories = new WeakMap();
+let shards = [];
+/** The shard that the user has picked, if any. */
+let picked = null;
+
+function make(tag, className, ...children) {
+  const element = Object.assign(document.createElement(tag), { className });
+  element.append(...children);
+  return element;
+}
+
+/** Works out roles, as `skein status` does: only the highest ballot leads. */
+function interpret({ nodes, waits }, id) {
+  const highest = Math.max(...nodes.map(({ status }) => status?.ballot ?? 0));
+  for (const node of nodes) {
+    const deposed = node.status?.role === "leader" && node.status.ballot < highest;
+    node.role = deposed ? "follower" : (node.status?.role ?? "down");
+  }
+  const leader = nodes.find(({ role }) => role === "leader");
+  const followers = leader?.status.followers ?? [];
+  for (const node of nodes) node.lag = followers.find((follower) => follower.id === node.id)?.lag_blocks;
+  const able = nodes.filter(({ role }) => role === "leader" || role === "follower");
+  const serves = Boolean(leader) && able.length > nodes.length / 2;
+  const troubled = able.length < nodes.length || nodes.some(({ status }) => status.concerns.length > 0);
+  const lags = able.map(({ lag }) => lag).filter((lag) => lag != null);
+  const lag = lags.length > 0 ? Math.max(...lags) : null;
+  const rate = serves ? leader.status.recent.applied_per_s : 0;
+  return { id, nodes, waits, able, serves, rate, lag, mood: !serves ? "bad" : troubled ? "warn" : "" };
+}
+
+/** Adds a value to a chart's history, and redraws it. The chart's top is at least `floor`. */
+function plot(svg, value, floor) {
+  const history = [...(histories.get(svg) ?? []), value].slice(-HISTORY);
+  histories.set(svg, history);
+  const top = 1.1 * Math.max(floor, ...history);
+  // A short history is stretched, so that there is something to see from the start.
+  const width = Math.max(history.length - 1, 20);
+  const first = width - (history.length - 1);
+  const points = history.map((past, at) => `${first + at},${(98 - (96 * past) / top).toFixed(1)}`).join(" ");
+  svg.setAttribute("viewBox", `0 0 ${width} 100`);
+  svg.setAttribute("preserveAspectRatio", "none");
+  svg.innerHTML = `<polygon points="${first},100 ${points} ${width},100"/><polyline points="${points}"/>`;
+}
+
+function drawTile(id, headline, note, value, floor) {
+  find(`#${id} b`).textContent = headline;
+  find(`#${id} small`).textContent = note;
+  plot(find(`#${id} svg`), value, floor);
+}
+
+function drawTiles(waits) {
+  const nodes = shards.flatMap((shard) => shard.nodes);
+  const total = (field) => sum(nodes, ({ status }) => status?.recent[field] ?? 0);
+  const [answered, refused] = [total("answered_per_s"), total("refused_per_s")];
+  const able = sum(shards, (shard) => shard.able.length);
+  const stored = sum(nodes, ({ status }) => status?.store_bytes ?? 0);
+  drawTile("rate", count(answered), "reads and commits", answered, 10);
+  drawTile("waits", millis(waits.p99_us), `half within ${millis(waits.p50_us)}`, waits.p99_us ?? 0, SLOW_US);
+  drawTile("refused", count(refused), "told to try again", refused, 10);
+  drawTile("nodes", `${able} of ${nodes.length}`, `${bytes(stored)} stored`, able, nodes.length);
+}
+
+function addCard({ id, nodes }) {
+  const card = find("#card").content.firstElementChild.cloneNode(true);
+  find(".number", card).textContent = id;
+  find(".chips", card).append(...nodes.map((_, replica) => make("i", "chip", "abcde"[replica])));
+  card.onclick = () => {
+    picked = picked === id ? null : id;
+    drawDetail();
+  };
+  return find("#shards").appendChild(card);
+}
+
+function drawCard(shard, busiest) {
+  const card = find("#shards").children[shard.id] ?? addCard(shard);
+  card.className = `card ${shard.mood}`;
+  shard.nodes.forEach(({ id, client, role }, replica) => {
+    Object.assign(find(".chips", card).children[replica], { className: `chip ${role}`, title: `${id} at ${client}: ${role}` });
+  });
+  find(".rate", card).textContent = shard.serves ? `${count(shard.rate)}/s` : "not serving";
+  find(".wait", card).textContent = millis(shard.waits.p99_us);
+  find(".wait", card).classList.toggle("warn", shard.waits.p99_us > SLOW_US);
+  find(".lag", card).textContent = shard.lag == null ? "" : `lag ${count(shard.lag)}`;
+  // All shards share a scale, so that a busy one stands out.
+  plot(find("svg", card), shard.rate, Math.max(busiest, 10));
+}
+
+const DETAILS = {
+  "Requests/s": ({ status }) => count(status.recent.answered_per_s),
+  "Open": ({ status }) => count(status.open_transactions),
+  "Applied": ({ status }) => count(status.applied_index),
+  "Lag": ({ lag }) => (lag == null ? "" : count(lag)),
+  "Log sync": ({ status }) => millis(status.save_us),
+  "Memory": ({ status }) => bytes(status.rss_bytes),
+  "Store": ({ status }) => bytes(status.store_bytes),
+  "Disk free": ({ status }) => bytes(status.disk_free_bytes),
+};
+
+/** Shows the picked shard, or else the one that is worst off. */
+function drawDetail() {
+  const withMood = (mood) => shards.find((shard) => shard.mood === mood);
+  const { id, nodes } = shards[picked] ?? withMood("bad") ?? withMood("warn") ?? shards[0];
+  const row = (name, cell) => make("tr", "", make("th", "", name), ...nodes.map((node) => make("td", "", cell(node))));
+  const rows = Object.entries(DETAILS).map(([name, cell]) => row(name, (node) => (node.status ? cell(node) : "")));
+  find("#detail h2").textContent = `Shard ${id}`;
+  find("#detail table").replaceChildren(row("", (node) => node.id), row("Role", (node) => node.role), ...rows);
+  [...find("#shards").children].forEach((card, at) => card.setAttribute("aria-pressed", at === id));
+}
+
+function troubleOf({ id, client, status }) {
+  const texts = status?.concerns ?? [`does not answer. Start it on ${client.replace(/:\d+$/, "")}, or see \`skein replace\`.`];
+  return texts.map((text) => make("li", status ? "warn" : "bad", make("b", "", id), " ", text));
+}
+
+function drawVerdict() {
+  const stalled = shards.filter((shard) => !shard.serves).map((shard) => shard.id);
+  const absent = sum(shards, (shard) => shard.nodes.length - shard.able.length);
+  const trouble = shards.flatMap((shard) => shard.nodes).flatMap(troubleOf);
+  find("#trouble ul").replaceChildren(...trouble);
+  find("#trouble").hidden = trouble.length === 0;
+  if (stalled.length > 5) say("bad", `${stalled.length} of ${shards.length} shards are not serving`);
+  else if (stalled.length > 0) say("bad", `Not serving: shard ${stalled.join(", ")}`);
+  else if (absent > 0) say("warn", `Every shard serves, but ${absent} ${absent > 1 ? "nodes take" : "node takes"} no part`);
+  else if (trouble.length > 0) say("warn", "Every shard serves, but something needs attention");
+  else say("good", "Every shard serves, with all of its replicas");
+}
+
+function say(mood, verdict) {
+  find("#head").className = mood;
+  if (find("#verdict").textContent !== verdict) find("#verdict").textContent = verdict;
+}
+
+function changeOf(before, now, shard) {
+  if (before.id !== now.id) return ["", `has replaced ${before.id}`];
+  if (before.role === now.role) return null;
+  if (now.role === "down") return ["bad", before.role === "leader" ? `is down, and led shard ${shard}` : "is down"];
+  if (now.role === "leader") return ["good", `now leads shard ${shard}`];
+  if (now.role === "recovering") return ["warn", "is catching up"];
+  return before.role === "leader" ? null : ["good", "takes part again"];
+}
+
+function noteChanges(earlier) {
+  const list = find("#events ol");
+  const changes = earlier.flatMap(({ id, nodes }) =>
+    nodes.map((before, replica) => [shards[id].nodes[replica], changeOf(before, shards[id].nodes[replica], id)]),
+  );
+  // Within one poll, a leader's end came before its successor's start.
+  changes.sort(([one], [other]) => (one.role === "leader") - (other.role === "leader"));
+  for (const [node, [mood, text]] of changes.filter(([, change]) => change)) {
+    list.prepend(make("li", mood, make("time", "", new Date().toLocaleTimeString("en-GB")), make("b", "", node.id), " ", text));
+  }
+  [...list.children].slice(MOST_EVENTS).forEach((event) => event.remove());
+}
+
+function draw(overview) {
+  const earlier = shards;
+  shards = overview.shards.map(interpret);
+  find("#where").textContent = `cluster ${overview.cluster}, as seen from ${overview.viewer}`;
+  find("#shards").classList.toggle("many", shards.length > MANY_SHARDS);
+  const busiest = Math.max(...shards.map((shard) => shard.rate));
+  shards.forEach((shard) => drawCard(shard, busiest));
+  drawTiles(overview.waits);
+  drawVerdict();
+  drawDetail();
+  noteChanges(earlier);
+}
+
+async function fetchOverview() {
+  try {
+    // The page's own address may hold a password, which `fetch` would refuse.
+    const response = await fetch(location.origin + location.pathname + "overview", { signal: AbortSignal.timeout(PATIENCE_MS) });
+    return response.ok ? await response.json() : null;
+  } catch {
+    return null;
+  }
+}
+
+/** A tab that nobody sees asks nothing, and so the node stops asking too. */
+async function poll() {
+  if (!document.hidden) {
+    const overview = await fetchOverview();
+    document.body.classList.toggle("lost", !overview);
+    if (overview) draw(overview);
+    else say("bad", "This node does not answer. Any other node serves the same page.");
+  }
+  setTimeout(poll, POLL_MS);
+}
+
+poll();

@@ -1,0 +1,134 @@
+//! Every node's status in one answer, for the dashboard.
+//!
+//! A browser may be able to reach only this node, and has a password only for this one. So this node asks the others,
+//! on their peer ports. It does so only while somebody watches, and once however many do.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use skein_protocol::NodeId;
+use skein_trust::Stream;
+use tokio::io::AsyncReadExt;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::net::handshake::{self, Purpose};
+use crate::node::Node;
+use crate::{NodeStatus, Waits};
+
+const INTERVAL: Duration = Duration::from_millis(400);
+
+/// A node that takes longer to answer is shown as down.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// The asking ends this long after the last look.
+const LINGER: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Overview(Mutex<Watch>);
+
+#[derive(Default)]
+struct Watch {
+    looked: Option<Instant>,
+    /// One entry for each node that is being asked.
+    sightings: HashMap<NodeId, Sighting>,
+}
+
+enum Sighting {
+    Awaited,
+    Down,
+    Up(Box<NodeStatus>),
+}
+
+pub(super) async fn look(node: &Arc<Node>) -> Value {
+    let began = Instant::now();
+    keep_asking(node);
+    let is_awaited = |sighting: &Sighting| matches!(sighting, Sighting::Awaited);
+    while began.elapsed() < PATIENCE && node.overview.0.lock().sightings.values().any(is_awaited) {
+        sleep(Duration::from_millis(10)).await;
+    }
+    describe(node)
+}
+
+fn keep_asking(node: &Arc<Node>) {
+    let mut watch = node.overview.0.lock();
+    watch.looked = Some(Instant::now());
+    for other in node.config.nodes().map(|(place, _)| NodeId::from(place)) {
+        watch.sightings.entry(other).or_insert_with(|| {
+            tokio::spawn(follow(node.clone(), other));
+            Sighting::Awaited
+        });
+    }
+}
+
+async fn follow(node: Arc<Node>, other: NodeId) {
+    let mut connection = None;
+    loop {
+        let answer = timeout(PATIENCE, ask(&node, other, &mut connection)).await;
+        let sighting = answer.ok().and_then(Result::ok).map_or(Sighting::Down, |it| Sighting::Up(it.into()));
+        {
+            let mut watch = node.overview.0.lock();
+            if watch.looked.is_none_or(|looked| looked.elapsed() > LINGER) {
+                return drop(watch.sightings.remove(&other));
+            }
+            watch.sightings.insert(other, sighting);
+        }
+        sleep(INTERVAL).await;
+    }
+}
+
+/// The connection is kept only if the node that should be at its end has answered.
+async fn ask(node: &Arc<Node>, other: NodeId, kept: &mut Option<Stream>) -> io::Result<NodeStatus> {
+    if other == node.me {
+        return Ok(super::status(node));
+    }
+    let mut stream = match kept.take() {
+        Some(stream) => stream,
+        None => handshake::open(node, other, Purpose::Status).await?,
+    };
+    handshake::send(&mut stream, &[0]).await?;
+    let status: NodeStatus = serde_json::from_slice(&handshake::read_parcel(&mut stream).await?)?;
+    if status.id != node.config_of(other).id {
+        return Err(io::Error::other("it has been replaced"));
+    }
+    *kept = Some(stream);
+    Ok(status)
+}
+
+/// The other end: answers each byte with this node's status.
+pub(crate) async fn answer(node: Arc<Node>, mut stream: Stream) -> io::Result<()> {
+    loop {
+        timeout(2 * LINGER, stream.read_u8()).await??;
+        let parcel = handshake::parcel(&serde_json::to_vec(&super::status(&node))?);
+        timeout(2 * LINGER, handshake::send(&mut stream, &parcel)).await??;
+    }
+}
+
+fn describe(node: &Node) -> Value {
+    let (config, watch) = (node.roster.config(), node.overview.0.lock());
+    let status_of = |shard, replica| match watch.sightings.get(&NodeId { shard, replica }) {
+        Some(Sighting::Up(status)) => Some(status),
+        _ => None,
+    };
+    let waits_of = |shard| -> Waits {
+        let statuses = (0..config.replicas() as u8).filter_map(|replica| status_of(shard, replica));
+        statuses.map(|status| status.recent.waits).sum()
+    };
+    let quantiles =
+        |waits: Waits| json!({ "p50_us": waits.quantile_us(0.5), "p99_us": waits.quantile_us(0.99) });
+    let shards = (0..).zip(&config.shards).map(|(shard, members)| {
+        let nodes = (0..).zip(&members.nodes).map(|(replica, member)| {
+            json!({ "id": member.id, "client": member.client, "status": status_of(shard, replica) })
+        });
+        json!({ "nodes": nodes.collect::<Vec<_>>(), "waits": quantiles(waits_of(shard)) })
+    });
+    json!({
+        "cluster": config.cluster,
+        "viewer": node.own().id,
+        "waits": quantiles((0..config.shards.len() as u16).map(waits_of).sum()),
+        "shards": shards.collect::<Vec<_>>(),
+    })
+}
