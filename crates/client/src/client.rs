@@ -82,8 +82,8 @@ impl Client {
     }
 
     /// The node that `shard`'s requests go to now: the best place for a [`Connection`](crate::Connection).
-    pub fn leader(&self, shard: ShardId) -> &str {
-        &self.map().replicas(shard)[self.shard(shard).route.get().map_or(0, Route::linked)]
+    pub fn leader(&self, shard: ShardId) -> String {
+        self.shard(shard).route.get().map_or_else(|| self.map().replicas(shard)[0].clone(), Route::linked)
     }
 
     /// The value of `key`.

@@ -28,8 +28,8 @@ const DEAD_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Link {
-    /// Which of the shard's replicas is at the other end.
-    pub replica: usize,
+    /// The replica at the other end.
+    pub address: String,
     /// What it last said of itself.
     pub standing: Standing,
     stream: Stream,
@@ -43,7 +43,7 @@ pub(crate) struct Link {
 impl Link {
     pub fn new(found: Found, now: Instant) -> Self {
         Self {
-            replica: found.replica,
+            address: found.connection.address().to_owned(),
             standing: found.standing,
             stream: found.connection.into_stream(),
             input: BytesMut::new(),

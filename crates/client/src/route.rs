@@ -10,12 +10,11 @@ use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 use crate::link::Link;
@@ -69,17 +68,17 @@ struct Pending {
 #[derive(Debug)]
 pub(crate) struct Route {
     inbox: mpsc::Sender<Pending>,
-    linked: Arc<AtomicUsize>,
+    linked: watch::Receiver<String>,
 }
 
 impl Route {
     pub fn spawn(replicas: Arc<[String]>, credentials: Option<Credentials>) -> Self {
         let (inbox, arrivals) = mpsc::channel(MOST_REQUESTS);
-        let linked = Arc::new(AtomicUsize::new(0));
+        let (announce, linked) = watch::channel(replicas[0].clone());
         let carrier = Carrier {
             replicas,
             credentials,
-            linked: linked.clone(),
+            linked: announce,
             link: None,
             ballot: None,
             search: None,
@@ -96,8 +95,8 @@ impl Route {
     }
 
     /// The replica that requests went to last.
-    pub fn linked(&self) -> usize {
-        self.linked.load(Ordering::Relaxed)
+    pub fn linked(&self) -> String {
+        self.linked.borrow().clone()
     }
 
     pub async fn send(&self, request: Request) -> Response {
@@ -116,7 +115,7 @@ type Search = Pin<Box<dyn Future<Output = Found> + Send>>;
 struct Carrier {
     replicas: Arc<[String]>,
     credentials: Option<Credentials>,
-    linked: Arc<AtomicUsize>,
+    linked: watch::Sender<String>,
     link: Option<Link>,
     /// The ballot of the last leader that was linked; `None` before the first link.
     ballot: Option<u64>,
@@ -204,6 +203,9 @@ impl Carrier {
         if link.standing.leads {
             self.ballot = Some(link.standing.ballot);
         }
+        if let Some(replicas) = link.standing.replicas.take() {
+            self.replicas = replicas;
+        }
         Ok(())
     }
 
@@ -244,7 +246,9 @@ impl Carrier {
 
     fn start_search(&mut self) {
         let goal = match (&self.link, self.ballot) {
-            (Some(link), ballot) => Goal::Successor { replica: link.replica, ballot: ballot.unwrap_or(0) },
+            (Some(link), ballot) => {
+                Goal::Successor { linked: link.address.clone(), ballot: ballot.unwrap_or(0) }
+            }
             (None, Some(ballot)) => Goal::Replacement { ballot },
             (None, None) => Goal::First,
         };
@@ -261,7 +265,7 @@ impl Carrier {
 
     fn relink(&mut self, found: Found) {
         let now = Instant::now();
-        self.linked.store(found.replica, Ordering::Relaxed);
+        self.linked.send_replace(found.connection.address().to_owned());
         if found.standing.leads {
             self.ballot = Some(found.standing.ballot);
         }

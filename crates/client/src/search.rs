@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -21,11 +22,13 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 /// What a node says of itself.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Standing {
     pub leads: bool,
     recovering: bool,
     pub ballot: u64,
+    /// The servers of its shard, some of which may have replaced those that the map names.
+    pub replicas: Option<Arc<[String]>>,
 }
 
 impl Standing {
@@ -35,30 +38,31 @@ impl Standing {
         let field = |name| str::from_utf8(info).ok()?.lines().find_map(|line| line.strip_prefix(name));
         let role = field("skein_role:")?;
         let ballot = field("skein_ballot:")?.parse().ok()?;
-        Some(Self { leads: role == "leader", recovering: role == "recovering", ballot })
+        let replicas = field("skein_replicas:").map(|list| list.split(',').map(str::to_owned).collect());
+        Some(Self { leads: role == "leader", recovering: role == "recovering", ballot, replicas })
     }
 }
 
 /// What a search is for.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Goal {
     /// The route's first link.
     First,
     /// A link in place of one that was lost, to a leader of at least this ballot if there is one.
     Replacement { ballot: u64 },
     /// A leader of at least this ballot, other than the replica that the route is still linked to.
-    Successor { replica: usize, ballot: u64 },
+    Successor { linked: String, ballot: u64 },
 }
 
 impl Goal {
     /// A closed connection is near proof of an election, and a quick one. Silence is often nothing.
-    fn shortest_pause(self) -> Duration {
+    fn shortest_pause(&self) -> Duration {
         Duration::from_millis(if matches!(self, Self::Successor { .. }) { 10 } else { 3 })
     }
 
-    fn is_met_by(self, standing: Standing, searched_for: Duration) -> bool {
+    fn is_met_by(&self, standing: &Standing, searched_for: Duration) -> bool {
         let will_do = searched_for >= SETTLE_AFTER && !standing.recovering;
-        match self {
+        match *self {
             Self::First => standing.leads || will_do,
             Self::Replacement { ballot } => standing.leads && standing.ballot >= ballot || will_do,
             Self::Successor { ballot, .. } => standing.leads && standing.ballot >= ballot,
@@ -69,7 +73,6 @@ impl Goal {
 /// The replica to use from now on, with the connection on which it answered.
 #[derive(Debug)]
 pub(crate) struct Found {
-    pub replica: usize,
     pub standing: Standing,
     pub connection: Connection,
 }
@@ -81,31 +84,46 @@ pub(crate) async fn search(replicas: Arc<[String]>, credentials: Option<Credenti
             timeout(HEAD_START, ask(&replicas[0], credentials.as_ref(), None)).await
         && standing.leads
     {
-        return Found { replica: 0, standing, connection };
+        return Found { standing, connection };
     }
-    let mut probes = JoinSet::new();
-    for (replica, address) in replicas.iter().enumerate() {
-        if !matches!(goal, Goal::Successor { replica: linked, .. } if linked == replica) {
-            probes.spawn(probe(replica, address.clone(), credentials.clone(), goal));
+    let mut asked = match &goal {
+        Goal::Successor { linked, .. } => vec![linked.clone()],
+        _ => Vec::new(),
+    };
+    let (mut probes, mut listed, (tip, mut tips)) = (JoinSet::new(), replicas, mpsc::channel(1));
+    loop {
+        for address in listed.iter() {
+            if !asked.contains(address) {
+                asked.push(address.clone());
+                probes.spawn(probe(address.clone(), credentials.clone(), goal.clone(), tip.clone()));
+            }
         }
-    }
-    match probes.join_next().await {
-        Some(Ok(found)) => found,
-        // The shard has no other replica, or the runtime is shutting down.
-        _ => std::future::pending().await,
+        // Nothing may ever come: if the shard has no other replica, or the runtime is shutting down.
+        listed = tokio::select! {
+            Some(Ok(found)) = probes.join_next() => return found,
+            Some(listed) = tips.recv() => listed,
+        };
     }
 }
 
-async fn probe(replica: usize, address: String, credentials: Option<Credentials>, goal: Goal) -> Found {
+/// Passes on to `tip` which replicas the node knows of.
+async fn probe(
+    address: String,
+    credentials: Option<Credentials>,
+    goal: Goal,
+    tip: mpsc::Sender<Arc<[String]>>,
+) -> Found {
     let began = Instant::now();
     let mut kept = None;
     loop {
         if let Ok(Some((connection, standing))) =
             timeout(ASK_TIMEOUT, ask(&address, credentials.as_ref(), kept.take())).await
         {
-            if goal.is_met_by(standing, began.elapsed()) {
-                return Found { replica, standing, connection };
+            if goal.is_met_by(&standing, began.elapsed()) {
+                return Found { standing, connection };
             }
+            // One that finds no room is given again after the next answer.
+            standing.replicas.into_iter().for_each(|replicas| _ = tip.try_send(replicas));
             kept = Some(connection);
         }
         // Never adds more than a sixteenth to an outage, and dies down during a long one.

@@ -51,13 +51,13 @@ impl ShardPool {
         if let Some(connection) = idle {
             return Ok(connection);
         }
-        if let Ok(connection) = Connection::open_as(leader, client.map().credentials()).await {
+        if let Ok(connection) = Connection::open_as(&leader, client.map().credentials()).await {
             return Ok(connection);
         }
         // The leader is gone. Any read of the shard makes the client find the next.
         let keys = (0u32..).map(|number| number.to_string());
         client.mget(keys.filter(|key| client.map().shard_of(key.as_bytes()) == shard).take(1)).await?;
-        Connection::open_as(client.leader(shard), client.map().credentials()).await
+        Connection::open_as(&client.leader(shard), client.map().credentials()).await
     }
 }
 
