@@ -8,10 +8,12 @@ mod demo;
 mod down;
 mod fault;
 mod init;
+mod inquire;
 mod interrupt;
 mod node;
 mod sim;
 mod status;
+mod table;
 mod target;
 mod up;
 mod user;
@@ -34,6 +36,10 @@ enum Command {
     Down(down::Args),
     /// Show how every node is, and what is wrong
     Status(status::Args),
+    /// Show the transactions that have waited longest, where, and for what
+    Stuck(inquire::Args),
+    /// Show the keys that clients ask for most, estimated from a sample of the last seconds
+    Hot(inquire::Args),
     /// Break or mend one node of a cluster on this machine
     Fault(fault::Args),
     /// Write the files for a real deployment, from a list of hosts
@@ -64,6 +70,8 @@ fn main() -> ExitCode {
         Command::Up(args) => up::run(args),
         Command::Down(args) => down::run(args),
         Command::Status(args) => status::run(args),
+        Command::Stuck(args) => inquire::stuck(args),
+        Command::Hot(args) => inquire::hot(args),
         Command::Fault(args) => fault::run(args),
         Command::Init(args) => init::run(args),
         Command::User(args) => user::run(args),

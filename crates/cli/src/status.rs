@@ -1,18 +1,20 @@
 //! `skein status`
 
-use std::io::{ErrorKind, Write};
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use skein_cluster::{ClusterStatus, NodeReport, ShardStatus};
 
+use crate::table::{millis, print, table};
 use crate::target::{Cluster, Target};
 
 /// With `--connect`, finding the cluster and asking its nodes share one second.
 const REMOTE_PATIENCE: Duration = Duration::from_millis(750);
 
-const HEADINGS: [&str; 10] =
-    ["SHARD", "SLOTS", "NODE", "ROLE", "CLIENT", "APPLIED", "OPEN", "SYNC", "MEMORY", "NOTE"];
+const HEADINGS: [&str; 13] = [
+    "SHARD", "SLOTS", "NODE", "ROLE", "CLIENT", "REQ/S", "P99", "LAG", "OPEN", "SYNC", "MEMORY", "STORE",
+    "NOTE",
+];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,48 +35,64 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             REMOTE_PATIENCE.saturating_sub(started.elapsed()),
         )?,
     };
-    let text = match args.json {
-        true => serde_json::to_string_pretty(&status)?,
-        false => format!("{}\n{}", table(&status), summary(&status)),
-    };
-    match writeln!(std::io::stdout(), "{text}") {
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
+    if args.json {
+        return print(&serde_json::to_string_pretty(&status)?);
     }
+    let rows = status.shards.iter().flat_map(|shard| shard.nodes.iter().map(|node| row(shard, node)));
+    print(&format!("{}\n{}{}", table(HEADINGS, rows), concerns(&status), summary(&status)))
 }
 
-fn table(status: &ClusterStatus) -> String {
-    let mut rows = vec![HEADINGS.map(str::to_owned)];
-    for shard in &status.shards {
-        rows.extend(shard.nodes.iter().map(|node| row(shard, node)));
-    }
-    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
-    let widths: Vec<_> = (0..HEADINGS.len()).map(width).collect();
-    let line = |row: &[String; 10]| {
-        let cells: Vec<_> = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}")).collect();
-        format!("{}\n", cells.join("  ").trim_end())
-    };
-    rows.iter().map(line).collect()
-}
-
-fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 10] {
+fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
     let slots: Vec<_> = shard.slots.iter().map(|[first, last]| format!("{first}-{last}")).collect();
     let [id, slots] = if node.id == shard.nodes[0].id {
         [shard.id.to_string(), slots.join(",")]
     } else {
         Default::default()
     };
-    let [applied, open, sync, memory] = node.status.as_ref().map_or_else(Default::default, |status| {
-        [
-            status.applied_index.to_string(),
-            status.open_transactions.to_string(),
-            format!("{:.1} ms", status.save_us as f64 / 1e3),
-            ByteSize(status.rss_bytes).to_string(),
-        ]
-    });
+    let [rate, p99, open, sync, memory, store] =
+        node.status.as_ref().map_or_else(Default::default, |status| {
+            [
+                status.recent.answered_per_s.to_string(),
+                status.recent.waits.quantile_us(0.99).map(millis).unwrap_or_default(),
+                status.open_transactions.to_string(),
+                millis(status.save_us),
+                ByteSize(status.rss_bytes).to_string(),
+                ByteSize(status.store_bytes).to_string(),
+            ]
+        });
+    let followers = shard.leader().and_then(|leader| leader.status.as_ref()).map(|status| &status.followers);
+    let seen = followers.into_iter().flatten().find(|follower| follower.id == node.id);
+    let lag =
+        seen.and_then(|follower| follower.lag_blocks).map(|blocks| blocks.to_string()).unwrap_or_default();
     let role = node.role.map_or("down".to_owned(), |role| role.to_string());
     let note = node.problem.clone().unwrap_or_default();
-    [id, slots, node.id.clone(), role, node.client.to_string(), applied, open, sync, memory, note]
+    [
+        id,
+        slots,
+        node.id.clone(),
+        role,
+        node.client.to_string(),
+        rate,
+        p99,
+        lag,
+        open,
+        sync,
+        memory,
+        store,
+        note,
+    ]
+}
+
+/// What the nodes themselves complain of, but for what the table says already.
+fn concerns(status: &ClusterStatus) -> String {
+    let mut text = String::new();
+    for node in status.nodes() {
+        let concerns = node.status.iter().flat_map(|status| &status.concerns);
+        for concern in concerns.filter(|&concern| Some(concern) != node.problem.as_ref()) {
+            text += &format!("! {} {concern}\n", node.id);
+        }
+    }
+    text
 }
 
 fn summary(status: &ClusterStatus) -> String {
@@ -86,11 +104,17 @@ fn summary(status: &ClusterStatus) -> String {
     } else if !stalled.is_empty() {
         format!(
             "Not serving: shard {}. Work that needs it waits or is refused; other work goes on. Bring back its \
-             nodes, or see `skein vouch --help` if one is gone for good.",
+             nodes, or see `skein replace --help` if one is gone for good.",
             stalled.join(", ")
         )
     } else if absent > 0 {
-        format!("Every shard serves, but {absent} of {} nodes take no part.", status.nodes().count())
+        format!(
+            "Every shard serves, but {absent} of {} nodes take no part. Start any that is down; if its server is \
+             gone for good, see `skein replace --help`.",
+            status.nodes().count()
+        )
+    } else if !concerns(status).is_empty() {
+        "Every shard serves, but see above.".to_owned()
     } else {
         "Every shard serves, with all of its replicas.".to_owned()
     }

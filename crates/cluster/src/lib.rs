@@ -9,6 +9,7 @@
 mod deploy;
 mod error;
 mod http;
+mod inquiry;
 mod local;
 mod remote;
 pub mod resp;
@@ -16,6 +17,7 @@ mod status;
 
 pub use deploy::{Deployment, Host, certify};
 pub use error::Error;
+pub use inquiry::{Inquiry, Stuck, hot_keys, stuck};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{discover, metrics, vouch};
 pub use skein_server::{Address, Config, Delivery, NodeConfig, NodeStatus, Place, Role};
