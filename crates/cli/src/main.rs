@@ -11,6 +11,7 @@ mod init;
 mod inquire;
 mod interrupt;
 mod node;
+mod replace;
 mod sim;
 mod status;
 mod table;
@@ -50,6 +51,8 @@ enum Command {
     Certify(certify::Args),
     /// Run one server of a real deployment
     Node(node::Args),
+    /// Give a node's place to a new server, while the rest go on running
+    Replace(replace::Args),
     /// Let a recovering replica go on without peers that are gone for good (can lose data)
     Vouch(vouch::Args),
     /// Run the booking workload against a cluster, and audit it
@@ -77,6 +80,7 @@ fn main() -> ExitCode {
         Command::User(args) => user::run(args),
         Command::Certify(args) => certify::run(args),
         Command::Node(args) => node::run(args),
+        Command::Replace(args) => replace::run(args),
         Command::Vouch(args) => vouch::run(args),
         Command::Check(args) => check::run(args),
         Command::Sim(args) => sim::run(args),

@@ -46,6 +46,10 @@ pub enum Error {
     TooFewZones { replicas: usize },
     #[error("{} holds files already, perhaps another cluster's; give an empty or new folder", .0.display())]
     WouldOverwrite(PathBuf),
+    #[error(
+        "{0} is the only replica of its shard, so a successor could copy from nobody; move its data folder instead"
+    )]
+    NoPeers(String),
     #[error("interrupted")]
     Interrupted,
     #[error("{0} is running; `kill` it first")]

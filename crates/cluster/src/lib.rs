@@ -14,6 +14,7 @@ mod local;
 mod remote;
 pub mod resp;
 mod status;
+mod succession;
 
 pub use deploy::{Deployment, Host, certify};
 pub use error::Error;
@@ -23,3 +24,4 @@ pub use remote::{discover, metrics, vouch};
 pub use skein_server::{Address, Config, Delivery, NodeConfig, NodeStatus, Place, Role};
 pub use skein_trust::{Authority, Credentials};
 pub use status::{ClusterStatus, NodeReport, ShardStatus};
+pub use succession::appoint;

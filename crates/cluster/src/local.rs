@@ -10,6 +10,7 @@
 //! run/s0a.pid     locked for exactly as long as that process lives
 //! run/s0a.lock    held by whoever is starting, stopping or breaking the node
 //! keys/ …         if it is locked, what `skein init` would have written
+//! run/s0a.toml    the config as it was until the node was replaced
 //! ```
 
 mod fault;
@@ -26,6 +27,7 @@ use skein_server::Config;
 
 use crate::error::Context;
 use crate::status::NO_ANSWER;
+use crate::succession;
 use crate::{Authority, ClusterStatus, Credentials, Error, deploy};
 pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
@@ -34,7 +36,7 @@ pub use ports::Ports;
 use process::{Lock, Process};
 pub use spec::Spec;
 
-const CONFIG_FILE: &str = "cluster.toml";
+pub(crate) const CONFIG_FILE: &str = "cluster.toml";
 const LOGS: &str = "logs";
 const RUN: &str = "run";
 
@@ -79,12 +81,7 @@ impl LocalCluster {
                 config
             }
         };
-        let draft = dir.join(RUN).join(CONFIG_FILE);
-        let text = toml::to_string(&config).map_err(std::io::Error::other);
-        text.and_then(|text| fs::write(&draft, text))
-            .and_then(|()| fs::File::open(&draft)?.sync_all())
-            .and_then(|()| fs::rename(&draft, &path))
-            .while_trying_to("write", &path)?;
+        succession::save(&config, &path, &dir.join(RUN))?;
         Self::open(dir)
     }
 
@@ -102,6 +99,23 @@ impl LocalCluster {
             dir: std::path::absolute(dir).while_trying_to("find", dir)?,
             program: std::env::current_exe().while_trying_to("find", Path::new("the skein program"))?,
         })
+    }
+
+    /// Whether `dir` holds a cluster that runs on this machine, and not the files for one that runs elsewhere.
+    pub fn is_in(dir: &Path) -> bool {
+        dir.join(RUN).exists()
+    }
+
+    /// Starts a successor for node `id` on new ports, and returns a handle that knows it. This handle goes on knowing
+    /// the old node, which is left as it is.
+    pub fn replace(&self, id: &str, port: Option<u16>) -> Result<Self, Error> {
+        let _lock = Lock::take(&self.dir.join(RUN).join("cluster.toml.lock"))?;
+        let before = Config::load(self.config_path())?;
+        let successor = succession::appoint(&self.dir, id, &before.find(id)?.1.client.host, port)?;
+        succession::save(&before, &self.run_file(id, "toml"), &self.dir.join(RUN))?;
+        let cluster = Self { config: Config::load(self.config_path())?, ..self.clone() };
+        cluster.fault(Fault::Restart, &successor.id)?;
+        Ok(cluster)
     }
 
     /// Names the `skein` binary that runs the nodes, where that is not the running program.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use skein_server::NodeConfig;
 
 use super::LocalCluster;
+use super::lifecycle::STOP_PATIENCE;
 use crate::error::Context;
 use crate::{Error, http};
 
@@ -26,6 +27,8 @@ const REQUEST_PATIENCE: Duration = Duration::from_secs(10);
 pub enum Fault {
     /// SIGKILL; nothing restarts the node by itself. This also ends a pause or a cut.
     Kill,
+    /// SIGTERM, as for maintenance: the node hands over, lets its clients go, and ends.
+    Stop,
     /// Starts the node, after killing it if it runs.
     Restart,
     /// SIGSTOP.
@@ -49,6 +52,12 @@ impl LocalCluster {
         let running = process.pid().is_some();
         match fault {
             Fault::Kill => process.kill(),
+            Fault::Stop => {
+                process.signal(Signal::TERM)?;
+                process.signal(Signal::CONT)?;
+                process.outlives(Instant::now() + STOP_PATIENCE);
+                process.kill()
+            }
             Fault::Restart => {
                 process.kill()?;
                 self.spawn(id)?;

@@ -10,12 +10,12 @@ use rustix::process::Signal;
 use skein_server::NodeConfig;
 
 use super::process::create_with_folder;
-use super::{LOGS, LocalCluster, ports};
+use super::{LOGS, LocalCluster, RUN, ports};
 use crate::error::Context;
 use crate::{Authority, ClusterStatus, Error};
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
-const STOP_PATIENCE: Duration = Duration::from_secs(5);
+pub(super) const STOP_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How long a start waits for the last replicas once every shard serves. One that is being rebuilt may need
 /// much longer, and need not be waited for.
@@ -93,7 +93,10 @@ impl LocalCluster {
 
     /// Stops every node, paused ones too, and returns once all are gone. Their data stays.
     pub fn stop(&self) -> Result<(), Error> {
-        self.stop_nodes(&self.ids().collect::<Vec<_>>())?;
+        // The config that this handle has read need not name them all, if any has been replaced.
+        let files = fs::read_dir(self.dir.join(RUN)).into_iter().flatten().flatten();
+        let names: Vec<_> = files.filter_map(|file| file.file_name().into_string().ok()).collect();
+        self.stop_nodes(&names.iter().filter_map(|name| name.strip_suffix(".pid")).collect::<Vec<_>>())?;
         self.dismiss_guards();
         Ok(())
     }
@@ -118,8 +121,9 @@ impl LocalCluster {
         let data = self.data_dir(id);
         fs::create_dir_all(&data).while_trying_to("create", &data)?;
         self.take_pause_note(id);
+        let config = Some(self.run_file(id, "toml")).filter(|old| old.exists()).unwrap_or(self.config_path());
         let mut command = Command::new(&self.program);
-        command.arg("node").arg("--config").arg(self.config_path()).args(["--id", id, "--data"]).arg(data);
+        command.arg("node").arg("--config").arg(config).args(["--id", id, "--data"]).arg(data);
         if self.credentials.is_some() {
             command.arg("--keys").arg(Authority::at(&self.dir).keys_dir());
         }

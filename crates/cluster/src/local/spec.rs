@@ -56,7 +56,10 @@ impl Spec {
             return fixed("--keep-tokens", format!("{:?}", config.keep_tokens));
         }
         if let Some(port) = self.port {
-            config.shards = lay_out(shards, replicas, port)?;
+            let moved = lay_out(shards, replicas, port)?.into_iter().flat_map(|shard| shard.nodes);
+            // The nodes remember a successor's address themselves, so it cannot move.
+            let nodes = config.shards.iter_mut().flat_map(|shard| &mut shard.nodes).zip(moved);
+            nodes.filter(|(node, _)| node.generation == 0).for_each(|(node, moved)| *node = moved);
         }
         self.with_settings(config)
     }

@@ -1,0 +1,78 @@
+//! `skein replace`
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use skein_cluster::{ClusterStatus, Host, LocalCluster, NodeConfig, Place, appoint};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that `skein init` wrote, or that of a cluster on this machine
+    #[arg(long)]
+    dir: PathBuf,
+    /// The id of the node to be replaced. It may be dead or alive
+    node: String,
+    /// The new server's name or IP address. A cluster on this machine needs none
+    #[arg(long)]
+    host: Option<String>,
+    /// Its client port; it takes the next two as well [default: the next free on that host, or the old node's]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Go ahead although too few of the node's peers answer from here, or one of them is on that host
+    #[arg(long)]
+    force: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let cluster = LocalCluster::open(&args.dir)?;
+    let (place, _) = cluster.config().find(&args.node)?;
+    if !args.force && cluster.config().replicas() > 1 {
+        check_peers(&cluster, place)?;
+    }
+    if LocalCluster::is_in(&args.dir) {
+        ensure!(args.host.is_none(), "this cluster runs on this machine alone; leave out --host");
+        let cluster = cluster.replace(&args.node, args.port)?;
+        let NodeConfig { id, client, .. } = cluster.config().node(place);
+        println!(
+            "{id} has started at {client}, in {}'s place. `skein status` shows when it has caught up.",
+            args.node
+        );
+        return Ok(());
+    }
+    let hosts =
+        Host::parse_list(args.host.as_deref().unwrap_or_default()).ok().filter(|hosts| hosts.len() == 1);
+    let host = &hosts.context("give the new server's name or IP address as --host, without a port")?[0].name;
+    let mut peers = cluster.config().nodes().filter(|(at, _)| at.shard == place.shard && *at != place);
+    if let Some((_, peer)) = peers.find(|(_, peer)| peer.client.host == *host && !args.force) {
+        bail!("{host} has {} of the same shard, and one failure would take both; choose another", peer.id);
+    }
+    let NodeConfig { id, .. } = appoint(&args.dir, &args.node, host, args.port)?;
+    let dir = args.dir.display();
+    println!("{dir}/cluster.toml now has {id} on {host}, in {}'s place.", args.node);
+    println!("Install {id} on {host} as any other node, from this folder, and start it with no data:");
+    println!("  systemctl enable --now skein@{id}");
+    println!(
+        "It then tells the other nodes, which need no restart, and {} is turned away for good.",
+        args.node
+    );
+    Ok(())
+}
+
+/// The successor starts empty, so the other disks must have everything.
+fn check_peers(cluster: &LocalCluster, place: Place) -> anyhow::Result<()> {
+    let status = ClusterStatus::fetch_as(cluster.config(), cluster.credentials(), PATIENCE)?;
+    let (old, replicas) = (status.node(place), &status.shards[usize::from(place.shard)].nodes);
+    let silent = replicas.iter().filter(|peer| peer.id != old.id && peer.role.is_none());
+    let silent: Vec<_> = silent.map(|peer| peer.id.as_str()).collect();
+    ensure!(
+        silent.len() < replicas.len() / 2,
+        "no answer from {}, and without {}'s disk too the shard may lack commits; bring back what you can first. \
+         If they are only out of reach from here, or all are gone for good, add --force",
+        silent.join(" or "),
+        old.id,
+    );
+    Ok(())
+}
