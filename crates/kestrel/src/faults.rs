@@ -1,9 +1,9 @@
 //! Breaking a local cluster at the planned moment, and mending it afterwards.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use skein_cluster::Fault::{Cut, Heal, Kill, Pause, Restart, Resume, Wipe};
+use skein_cluster::Fault::{Cut, Heal, Kill, Pause, Restart, Resume, Stop, Wipe};
 use skein_cluster::{ClusterStatus, Config, LocalCluster, Role};
 use skein_data::ShardId;
 
@@ -17,6 +17,10 @@ use crate::{Error, Fault};
 const STUTTER: Micros = 200_000;
 /// How long before a blow its victim is looked up, so that the looking does not delay it.
 const AIMING: Micros = 300_000;
+
+/// A rolling restart takes one node of several shards at a time if there are more shards than this.
+const MOST_BATCHES: usize = 8;
+const RETURN_PATIENCE: Duration = Duration::from_secs(60);
 
 type Action = skein_cluster::Fault;
 
@@ -74,6 +78,7 @@ impl<'a> Saboteur<'a> {
                 let crash = scene.blow(from_us, &victim, &[Kill, Restart], "killed and restarted")?;
                 Ok(vec![Event { until_us: to_us + AFTERMATH, ..crash }])
             }
+            Fault::RollingRestart => scene.roll(end_us).map(|event| vec![event]),
             Fault::Outside => Ok(Vec::new()),
         }
     }
@@ -139,6 +144,49 @@ impl Scene<'_> {
             [node] => Ok(self.cluster.fault(action, node)?),
             _ => on_threads(nodes.len(), |node| Ok(self.cluster.fault(action, &nodes[node])?)).map(drop),
         })
+    }
+
+    /// Restarts every node, each once the last is back. It begins at once, for it takes as long as it takes.
+    fn roll(&self, end_us: Micros) -> Result<Event, Error> {
+        self.clock.block_until(SECOND);
+        let config = self.cluster.config();
+        for replica in 0..config.replicas() {
+            for shards in config.shards.chunks(config.shards.len().div_ceil(MOST_BATCHES)) {
+                let nodes: Vec<_> = shards.iter().map(|shard| shard.nodes[replica].id.clone()).collect();
+                self.apply(&nodes, &[Stop, Restart])?;
+                self.wait_until_whole(&Config { shards: shards.to_vec(), ..config.clone() })?;
+            }
+        }
+        let until_us = self.clock.now();
+        if until_us > end_us {
+            let took_s = until_us.div_ceil(SECOND);
+            return Err(Error::Plan(format!(
+                "the restarts outlasted the load; give a --duration well over {took_s}s"
+            )));
+        }
+        (self.tell)(Progress::Note(format!(
+            "At {:.1} s: every node has been restarted.",
+            f64::from(until_us) / 1e6
+        )));
+        Ok(Event {
+            until_us,
+            ..Event::new("every node restarted in turn".into(), None, SECOND, Demand::Seamless)
+        })
+    }
+
+    fn wait_until_whole(&self, shards: &Config) -> Result<(), Error> {
+        let began = Instant::now();
+        loop {
+            let status =
+                ClusterStatus::fetch_as(shards, self.cluster.credentials(), ClusterStatus::PATIENCE)?;
+            match status.first_problem() {
+                None => return Ok(()),
+                Some(problem) if began.elapsed() > RETURN_PATIENCE => {
+                    return Err(Error::Plan(format!("a restarted node is not back; {problem}")));
+                }
+                Some(_) => thread::sleep(Duration::from_millis(20)),
+            }
+        }
     }
 
     fn stutter(&self, from_us: Micros, to_us: Micros) -> Result<Event, Error> {

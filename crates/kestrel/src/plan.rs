@@ -74,7 +74,7 @@ pub enum Style {
     Watch,
 }
 
-/// What goes wrong. All but the last two strike the busiest shard.
+/// What goes wrong. All but the last three strike the busiest shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
@@ -94,6 +94,8 @@ pub enum Fault {
     FollowerWipe,
     /// Every replica of the shard is killed, and restarted 30 s later
     ShardDown,
+    /// Every node of the cluster is stopped and restarted in turn, as for an upgrade
+    RollingRestart,
     /// Every node of the cluster is killed and restarted
     CrashAll,
     /// You inject faults yourself; they are inferred from what the nodes report
@@ -105,7 +107,7 @@ impl Fault {
     pub(crate) fn span(self) -> Micros {
         match self {
             Self::Pause | Self::Cut | Self::FollowerPause | Self::CrashAll => 5 * SECOND,
-            Self::Stutter => 10 * SECOND,
+            Self::Stutter | Self::RollingRestart => 10 * SECOND,
             Self::ShardDown => 30 * SECOND,
             Self::Kill | Self::FollowerKill | Self::FollowerWipe | Self::Outside => 0,
         }

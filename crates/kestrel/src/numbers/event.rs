@@ -30,6 +30,8 @@ pub(crate) enum Demand {
     Outage,
     /// The affected may wait.
     Contained,
+    /// Nobody notices it, and nobody at all is refused.
+    Seamless,
     /// Commits go on, and the waits recover.
     Surge,
     /// Only that the audit is clean.
@@ -169,6 +171,13 @@ impl Event {
                 [bystanders, turned_away.shortfall("the time to refuse new work", REFUSAL_BOUND)]
             }
             Demand::Contained => [bystanders, None],
+            Demand::Seamless => {
+                let refused = bookings.count(|row| self.covers(row) && row.last.end == End::Refused);
+                [
+                    report.everyone.shortfall("everyone", BOUND),
+                    (refused > 0).then(|| format!("{refused} were refused")),
+                ]
+            }
             Demand::Surge => {
                 let sagged = report.committed_per_s < SURGE_FLOOR * f64::from(bookings.railway.plan.rate);
                 let lingered = report.recovered_ms.is_none_or(|recovered| recovered > ms(RECOVERY_BOUND));
