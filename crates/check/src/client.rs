@@ -3,8 +3,8 @@
 //! They have none of a real client's good sense. They never look for a leader or avoid a sick node, and some
 //! give up on a reply within milliseconds, so that resends race with the attempts that they replace.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, PoisonError, RwLock};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// What the clients of one cluster share.
 pub struct Stage {
-    pub config: Config,
+    pub config: RwLock<Config>,
     pub workload: Workload,
     pub clock: Arc<Clock>,
     pub commits: AtomicU64,
@@ -31,13 +31,23 @@ pub struct Stage {
     pub over: AtomicBool,
 }
 
+impl Stage {
+    fn config(&self) -> impl std::ops::Deref<Target = Config> {
+        self.config.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn holder(&self, place: Place) -> NodeConfig {
+        self.config().node(place).clone()
+    }
+}
+
 pub struct Client<'a> {
     stage: &'a Stage,
     number: usize,
     rng: Rng,
     /// The one node that it talks to, if it does not roam.
-    post: Option<&'a NodeConfig>,
-    connection: Option<(&'a NodeConfig, Connection)>,
+    post: Option<(Place, NodeConfig)>,
+    connection: Option<(NodeConfig, Connection)>,
     operations: Vec<Operation>,
 }
 
@@ -68,7 +78,7 @@ impl<'a> Client<'a> {
     /// as it is paused or cut off. But a read can be provably stale only if it is sent later, when a new leader
     /// has committed something; so this one asks again and again, and at times waits for the node to return.
     pub fn witness(mut self, place: Place) -> Vec<Operation> {
-        self.post = Some(self.stage.config.node(place));
+        self.post = Some((place, self.stage.holder(place)));
         while !self.stage.winding_down.load(Relaxed) {
             let patience = if self.rng.u8(..4) == 0 { LONG_PATIENCE } else { Duration::from_millis(100) };
             let intent = self.stage.workload.draw_local_read(&mut self.rng, place.shard);
@@ -158,9 +168,20 @@ impl<'a> Client<'a> {
         operation.exchanges.push(exchange);
     }
 
-    fn connect(&mut self) -> Option<(&'a NodeConfig, Connection)> {
-        let shard = self.rng.choice(&self.stage.config.shards)?;
-        let node = self.post.or_else(|| self.rng.choice(&shard.nodes))?;
-        Some((node, Connection::open(&node.client, Duration::from_secs(1)).ok()?))
+    /// A witness stays with a node that has been replaced for as long as that takes connections.
+    fn connect(&mut self) -> Option<(NodeConfig, Connection)> {
+        let node = match &self.post {
+            Some((_, node)) => node.clone(),
+            None => {
+                let config = self.stage.config();
+                let shard = self.rng.choice(&config.shards)?;
+                self.rng.choice(&shard.nodes)?.clone()
+            }
+        };
+        let connection = Connection::open(&node.client, Duration::from_secs(1));
+        if let (Err(_), Some((place, node))) = (&connection, &mut self.post) {
+            *node = self.stage.holder(*place);
+        }
+        Some((node, connection.ok()?))
     }
 }

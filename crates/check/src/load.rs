@@ -1,7 +1,7 @@
 //! All the clients of one cluster, each on a thread of its own.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, PoisonError, RwLock};
 use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
@@ -28,7 +28,7 @@ impl Load {
     /// Starts the clients, on a cluster that has not had such a load before.
     pub fn start(config: &Config, seed: u64) -> Self {
         let stage = Stage {
-            config: config.clone(),
+            config: RwLock::new(config.clone()),
             workload: Workload::new(config.slot_map()),
             clock: Arc::new(Clock::start()),
             commits: 0.into(),
@@ -43,6 +43,11 @@ impl Load {
             (0..WITNESSES_PER_NODE).for_each(|_| load.add_client(move |client| client.witness(place)));
         }
         load
+    }
+
+    /// Has the clients use the servers that have replaced others.
+    pub fn follow(&self, config: &Config) {
+        self.stage.config.write().unwrap_or_else(PoisonError::into_inner).clone_from(config);
     }
 
     /// How many transactions have been acknowledged so far.

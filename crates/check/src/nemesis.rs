@@ -3,7 +3,10 @@
 //! Any number of nodes may be down, paused or cut off at once, and the next blow does not wait for a node to
 //! get over the last. The one limit is the one that the promises have: each shard has at most one bad disk.
 
+mod upkeep;
+
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -11,6 +14,8 @@ use fastrand::Rng;
 use serde::Serialize;
 use skein_cluster::{ClusterStatus, Fault, LocalCluster, Place};
 
+pub use self::upkeep::MOST_REPLACEMENTS;
+use self::upkeep::Upkeep;
 use crate::record::Clock;
 use crate::{Error, Violation, disk};
 
@@ -37,11 +42,24 @@ pub enum Harm {
     Corrupt,
     /// Killed together with every other node.
     Blackout,
+    /// SIGTERM, and a restart.
+    Stop,
+    /// Killed, paused or cut off, and replaced by a new server. Then it comes back.
+    Replace,
 }
 
 impl Harm {
-    pub(crate) const ALL: [Self; 7] =
-        [Self::Kill, Self::Pause, Self::Cut, Self::Wipe, Self::OldDisk, Self::Corrupt, Self::Blackout];
+    pub(crate) const ALL: [Self; 9] = [
+        Self::Kill,
+        Self::Pause,
+        Self::Cut,
+        Self::Wipe,
+        Self::OldDisk,
+        Self::Corrupt,
+        Self::Blackout,
+        Self::Stop,
+        Self::Replace,
+    ];
 
     /// Its name for people.
     pub fn name(self) -> &'static str {
@@ -53,6 +71,8 @@ impl Harm {
             Self::OldDisk => "old disk",
             Self::Corrupt => "corrupt file",
             Self::Blackout => "kill of all",
+            Self::Stop => "stop",
+            Self::Replace => "replacement",
         }
     }
 }
@@ -82,7 +102,9 @@ enum BadDisk {
 }
 
 pub struct Nemesis<'a> {
-    cluster: &'a LocalCluster,
+    /// With every successor so far.
+    pub cluster: Arc<LocalCluster>,
+    upkeep: Upkeep,
     clock: &'a Clock,
     rng: Rng,
     old_disks: PathBuf,
@@ -97,11 +119,12 @@ pub struct Nemesis<'a> {
 }
 
 impl<'a> Nemesis<'a> {
-    pub fn new(cluster: &'a LocalCluster, clock: &'a Clock, rng: Rng, old_disks: PathBuf) -> Self {
+    pub fn new(cluster: &LocalCluster, clock: &'a Clock, rng: Rng, old_disks: PathBuf) -> Self {
         let bad_disks = vec![None; cluster.config().shards.len()];
         let (hurt, injuries, crashes) = Default::default();
         Self {
-            cluster,
+            cluster: Arc::new(cluster.clone()),
+            upkeep: Upkeep::new(&rng),
             clock,
             rng,
             old_disks,
@@ -116,6 +139,7 @@ impl<'a> Nemesis<'a> {
     /// Does whatever is due.
     pub fn storm(&mut self) -> Result<(), Error> {
         self.mend_until(self.clock.now_us())?;
+        self.keep_up()?;
         if self.clock.now_us() >= self.next_blow_us {
             self.strike()?;
             self.next_blow_us =
@@ -126,12 +150,13 @@ impl<'a> Nemesis<'a> {
 
     /// Mends everything, as an operator would.
     pub fn calm(&mut self) -> Result<(), Error> {
+        self.wake_predecessors(u64::MAX);
         self.mend_until(u64::MAX)
     }
 
     /// Kills every leader, to stay down until the next [`calm`](Self::calm).
     pub fn depose_leaders(&mut self, status: &ClusterStatus) -> Result<(), Error> {
-        for (place, node) in self.cluster.config().nodes() {
+        for (place, node) in self.cluster.clone().config().nodes() {
             if status.leader(place.shard).is_some_and(|leader| leader.id == node.id) {
                 self.injure(place, Harm::Kill, "leader")?;
             }
@@ -172,7 +197,7 @@ impl<'a> Nemesis<'a> {
         if harm == Harm::OldDisk && !self.old_disks.join(self.id(place)).exists() {
             harm = Harm::Kill;
         }
-        self.injure(place, harm, if leads(self.id(place)) { "leader" } else { "follower" })
+        self.injure(place, harm, if leads(&self.id(place)) { "leader" } else { "follower" })
     }
 
     fn injure(&mut self, place: Place, harm: Harm, role: &str) -> Result<(), Error> {
@@ -180,13 +205,14 @@ impl<'a> Nemesis<'a> {
         let fault = match harm {
             Harm::Pause => Fault::Pause,
             Harm::Cut => Fault::Cut,
+            Harm::Stop => Fault::Stop,
             _ => Fault::Kill,
         };
         if self.apply(fault, place)? {
             let damage = if fault == Fault::Kill { self.treat_disk(place, harm)? } else { String::new() };
             self.note(
                 place,
-                Injury { node: id.into(), harm, detail: format!("{role}{damage}"), from_us, until_us: 0 },
+                Injury { node: id, harm, detail: format!("{role}{damage}"), from_us, until_us: 0 },
             );
         }
         Ok(())
@@ -194,7 +220,7 @@ impl<'a> Nemesis<'a> {
 
     /// Does a killed node's disk its harm, or else perhaps keeps a copy for later.
     fn treat_disk(&mut self, place: Place, harm: Harm) -> Result<String, Error> {
-        let id = self.id(place);
+        let id = &self.id(place);
         let (data, old) = (self.cluster.data_dir(id), self.old_disks.join(id));
         let bad_disk = &mut self.bad_disks[usize::from(place.shard)];
         match harm {
@@ -221,7 +247,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn blackout(&mut self) -> Result<(), Error> {
-        let (cluster, from_us) = (self.cluster, self.clock.now_us());
+        let (cluster, from_us) = (self.cluster.clone(), self.clock.now_us());
         thread::scope(|scope| {
             let kills = cluster
                 .config()
@@ -263,7 +289,7 @@ impl<'a> Nemesis<'a> {
     /// Restarts nodes that have stopped by themselves. The one good reason is damage to the file that says
     /// whose data it is: a node may not discard what could be another's, so it asks an operator to.
     pub fn revive(&mut self) -> Result<(), Error> {
-        for (place, node) in self.cluster.config().nodes() {
+        for (place, node) in self.cluster.clone().config().nodes() {
             if self.is_hurt(place) || self.cluster.pid(&node.id).is_some() {
                 continue;
             }
@@ -285,9 +311,9 @@ impl<'a> Nemesis<'a> {
 
     /// Returns false if the node has stopped by itself, which is for [`revive`](Self::revive) to judge.
     fn apply(&self, fault: Fault, place: Place) -> Result<bool, Error> {
-        match self.cluster.fault(fault, self.id(place)) {
+        match self.cluster.fault(fault, &self.id(place)) {
             Ok(()) => Ok(true),
-            Err(_) if self.cluster.pid(self.id(place)).is_none() => Ok(false),
+            Err(_) if self.cluster.pid(&self.id(place)).is_none() => Ok(false),
             Err(error) => Err(error.into()),
         }
     }
@@ -296,7 +322,7 @@ impl<'a> Nemesis<'a> {
         self.hurt.iter().any(|(hurt, _)| *hurt == place)
     }
 
-    fn id(&self, place: Place) -> &'a str {
-        &self.cluster.config().node(place).id
+    fn id(&self, place: Place) -> String {
+        self.cluster.config().node(place).id.clone()
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use skein_cluster::{ClusterStatus, LocalCluster, Ports, ShardStatus, Spec};
 
-use crate::nemesis::Nemesis;
+use crate::nemesis::{MOST_REPLACEMENTS, Nemesis};
 use crate::{Load, Tally, Violation, evidence, judge, timeline};
 
 /// How long the calm may take over any one thing before the cluster counts as stuck.
@@ -63,7 +63,7 @@ impl Round {
     /// often, and can interrupt the round by returning false.
     pub fn run(&self, mut progress: impl FnMut(Progress) -> bool) -> Result<Findings, Error> {
         let nodes = usize::from(self.spec.shards.unwrap_or(3)) * usize::from(self.spec.replicas.unwrap_or(3));
-        let ports = Ports::reserve(nodes)?;
+        let ports = Ports::reserve(nodes + MOST_REPLACEMENTS)?;
         let spec = Spec { port: self.spec.port.or(Some(ports.first())), ..self.spec.clone() };
         let cluster = LocalCluster::create(self.dir.join("cluster"), &spec)?;
         let guard = cluster.guard()?;
@@ -73,23 +73,24 @@ impl Round {
         let load = Load::start(cluster.config(), rng.u64(..));
         let clock = load.clock();
         let nemesis = Nemesis::new(&cluster, &clock, rng, self.dir.join("old-disks"));
-        let mut play =
-            Play { cluster: &cluster, load, nemesis, started: Instant::now(), progress: &mut progress };
+        let mut play = Play { load, nemesis, started: Instant::now(), progress: &mut progress };
         let stuck = play.storm(self.duration).and_then(|()| play.calm());
         let operations = play.load.stop();
-        let Nemesis { injuries, crashes: mut violations, .. } = play.nemesis;
+        let mut ids: Vec<_> = play.nemesis.predecessors().map(str::to_owned).collect();
+        let Nemesis { cluster: latest, injuries, crashes: mut violations, .. } = play.nemesis;
         match stuck {
             Ok(()) => {}
             Err(Halt::Interrupted) => return Err(skein_cluster::Error::Interrupted.into()),
             Err(Halt::Failed(error)) => violations.push(Violation::new("cut short", error.to_string())),
             Err(Halt::Stuck(what)) => violations.push(Violation::new("stuck", what)),
         }
-        let last_status = cluster.status()?;
+        let last_status = latest.status()?;
         drop(guard);
 
-        for (_, node) in cluster.config().nodes() {
-            let log = std::fs::read(cluster.log_path(&node.id))?;
-            violations.extend(judge::judge_log(&node.id, &String::from_utf8_lossy(&log), &injuries));
+        ids.extend(latest.config().nodes().map(|(_, node)| node.id.clone()));
+        for id in ids {
+            let log = std::fs::read(cluster.log_path(&id))?;
+            violations.extend(judge::judge_log(&id, &String::from_utf8_lossy(&log), &injuries));
         }
         violations.extend(judge::judge(&operations));
         let tally = Tally::of(&operations, &injuries);
@@ -120,7 +121,6 @@ impl<E: Into<Error>> From<E> for Halt {
 
 /// A round while it runs.
 struct Play<'a> {
-    cluster: &'a LocalCluster,
     load: Load,
     nemesis: Nemesis<'a>,
     started: Instant,
@@ -131,6 +131,7 @@ impl Play<'_> {
     fn storm(&mut self, duration: Duration) -> Result<(), Halt> {
         while self.started.elapsed() < duration && self.nemesis.crashes.is_empty() {
             self.nemesis.storm()?;
+            self.load.follow(self.nemesis.cluster.config());
             self.tick()?;
         }
         Ok(())
@@ -141,6 +142,9 @@ impl Play<'_> {
     fn calm(&mut self) -> Result<(), Halt> {
         self.nemesis.calm()?;
         self.wait_for("every node to take part again", |_, status| status.is_whole())?;
+        self.wait_for("every replaced node to end", |play, _| {
+            play.nemesis.predecessors().all(|id| play.nemesis.cluster.pid(id).is_none())
+        })?;
         self.load.wind_down();
         self.wait_for("every client to learn its outcome", |play, _| play.load.is_idle())?;
         self.read_everything()?;
@@ -149,7 +153,7 @@ impl Play<'_> {
             status.is_whole() && answers.all(|node| node.open_transactions == 0)
         })?;
         self.nemesis.depose_leaders(&status)?;
-        if self.cluster.config().replicas() > 1 {
+        if self.nemesis.cluster.config().replicas() > 1 {
             // A follower that only now finds its disk damaged cannot go on until the old leader is back.
             self.wait_for("new leaders", |_, status| {
                 let lacks_two =
@@ -181,7 +185,7 @@ impl Play<'_> {
         let started = Instant::now();
         loop {
             self.nemesis.revive()?;
-            let status = self.cluster.status()?;
+            let status = self.nemesis.cluster.status()?;
             if done(self, &status) {
                 return Ok(status);
             }

@@ -57,7 +57,7 @@ fn faults(config: &Config, injuries: &[Injury], end_us: u64) -> String {
         if index % lanes.div_ceil(NAMED_LANES) == 0 {
             chart.level("grid", lane, &node.id);
         }
-        for injury in injuries.iter().filter(|injury| injury.node == node.id) {
+        for injury in injuries.iter().filter(|injury| injury.node.split('-').next() == Some(&node.id)) {
             let Injury { node, harm, detail, .. } = injury;
             let (from_s, until_s) = (seconds(injury.from_us), seconds(injury.until_us));
             let tooltip = format!("{from_s:.3}–{until_s:.3} s: {}, {node} {detail}", harm.name());

@@ -1,0 +1,95 @@
+//! What an operator does on purpose, in the midst of the storm: stopping nodes, and replacing them.
+//!
+//! A replaced node always comes back a little later, with its old disk and its old config. It must then end by itself.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use skein_cluster::{ClusterStatus, Fault, LocalCluster, Place};
+
+use super::{BadDisk, Harm, INJURY_US, Injury, Nemesis, STATUS_PATIENCE};
+use crate::Error;
+
+/// The time between two stops, and between two replacements.
+const GAP_US: u64 = 6_000_000;
+
+/// Each takes new ports.
+pub const MOST_REPLACEMENTS: usize = 20;
+
+pub(super) struct Upkeep {
+    /// Its own, so that a seed's blows do not depend on what is done here.
+    rng: Rng,
+    turns: u64,
+    predecessors: Vec<Predecessor>,
+}
+
+struct Predecessor {
+    /// As it was before the replacement.
+    cluster: Arc<LocalCluster>,
+    id: String,
+    /// What brings it back, and when, until that has been done.
+    remedy: Option<(Fault, u64)>,
+}
+
+impl Upkeep {
+    pub fn new(storm: &Rng) -> Self {
+        Self { rng: Rng::with_seed(!storm.get_seed()), turns: 1, predecessors: Vec::new() }
+    }
+}
+
+impl Nemesis<'_> {
+    pub(super) fn keep_up(&mut self) -> Result<(), Error> {
+        let now_us = self.clock.now_us();
+        self.wake_predecessors(now_us);
+        if now_us < self.upkeep.turns * GAP_US / 2 {
+            return Ok(());
+        }
+        self.upkeep.turns += 1;
+        let config = self.cluster.config();
+        let status = ClusterStatus::fetch(config, STATUS_PATIENCE)?;
+        let may_replace = self.upkeep.turns.is_multiple_of(2)
+            && config.replicas() > 1
+            && self.upkeep.predecessors.len() < MOST_REPLACEMENTS;
+        // A successor's empty disk is its shard's one bad disk.
+        let can_spare_disk = |place: Place| match self.bad_disks[usize::from(place.shard)] {
+            Some(BadDisk::Damaged(bad)) => bad == place,
+            Some(BadDisk::Behind(bad)) => bad == place || status.node(bad).takes_part(),
+            None => true,
+        };
+        let places = config.nodes().map(|(place, _)| place).filter(|&place| !self.is_hurt(place));
+        let places: Vec<_> = places.filter(|&place| !may_replace || can_spare_disk(place)).collect();
+        let Some(place) = self.upkeep.rng.choice(places) else { return Ok(()) };
+        let role = status.node(place).role.map_or("down".into(), |role| role.to_string());
+        if may_replace { self.replace(place, &role) } else { self.injure(place, Harm::Stop, &role) }
+    }
+
+    fn replace(&mut self, place: Place, role: &str) -> Result<(), Error> {
+        let (id, from_us, rng) = (self.id(place), self.clock.now_us(), &mut self.upkeep.rng);
+        let ways = [(Fault::Kill, Fault::Restart), (Fault::Pause, Fault::Resume), (Fault::Cut, Fault::Heal)];
+        let ((fault, remedy), until_us) = (ways[rng.usize(..ways.len())], from_us + rng.u64(INJURY_US));
+        if !self.apply(fault, place)? {
+            return Ok(());
+        }
+        let replaced = Arc::new(self.cluster.replace(&id, None)?);
+        let cluster = std::mem::replace(&mut self.cluster, replaced);
+        self.bad_disks[usize::from(place.shard)] = Some(BadDisk::Behind(place));
+        let detail = format!("{role}, after a {fault:?}, by {}", self.id(place));
+        self.injuries.push(Injury { node: id.clone(), harm: Harm::Replace, detail, from_us, until_us });
+        self.upkeep.predecessors.push(Predecessor { cluster, id, remedy: Some((remedy, until_us)) });
+        Ok(())
+    }
+
+    pub(super) fn wake_predecessors(&mut self, due_us: u64) {
+        for Predecessor { cluster, id, remedy } in &mut self.upkeep.predecessors {
+            if let Some((remedy, _)) = remedy.take_if(|(_, at_us)| *at_us <= due_us) {
+                // This fails if the node is turned away at once, as it should be.
+                cluster.fault(remedy, id).ok();
+            }
+        }
+    }
+
+    /// The nodes that have been replaced.
+    pub fn predecessors(&self) -> impl Iterator<Item = &str> {
+        self.upkeep.predecessors.iter().map(|predecessor| predecessor.id.as_str())
+    }
+}
