@@ -114,6 +114,11 @@ fn gauges(
         ("skein_leader", "Whether this node leads its shard.", (role == Role::Leader).into()),
         ("skein_recovering", "Whether this node is still catching up.", (role == Role::Recovering).into()),
         ("skein_stalled", "Whether the event loop stands still.", findings.stalled.into()),
+        (
+            "skein_watched",
+            "Whether it asks all nodes how they are, for a dashboard.",
+            node.overview.is_watched().into(),
+        ),
         ("skein_replicas", "How many replicas each shard should have.", node.config.replicas() as u64),
         ("skein_followers_acking", "The followers that ack to this leader.", acking),
         ("skein_log_index", "The last block of the log.", status.log_index),

@@ -116,8 +116,14 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
 /// Claims to be replica `from` of shard 0, asks `s0a` for a snapshot, and returns the start of what comes back.
 fn ask_for_snapshot(cluster: &Cluster, keys: Option<&Keys>, from: u8) -> std::io::Result<Vec<u8>> {
     let config = cluster.local.config();
-    let hello =
-        postcard::to_stdvec(&(config.cluster, (1_usize, 3_usize), (0_u16, from), (0_u16, 0_u8), 1_u8));
+    let hello = postcard::to_stdvec(&(
+        config.cluster,
+        (1_usize, 3_usize),
+        (0_u16, from),
+        (0_u16, 0_u8),
+        (0, 0),
+        1_u8,
+    ));
     let hello = hello.unwrap();
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let tcp = tokio::net::TcpStream::connect(cluster.node("s0a").peer.to_connect()).await?;
@@ -125,7 +131,7 @@ fn ask_for_snapshot(cluster: &Cluster, keys: Option<&Keys>, from: u8) -> std::io
             Some(keys) => keys.dial(Seat { shard: 0, replica: 0 }, tcp).await?,
             None => skein_trust::Stream::Left(tcp),
         };
-        stream.write_all(&[b"skein\x01", &[hello.len() as u8][..], &hello].concat()).await?;
+        stream.write_all(&[b"skein\x02", &[hello.len() as u8][..], &hello, &[0; 4]].concat()).await?;
         let mut answer = vec![0; stream.read_u8().await?.into()];
         stream.read_exact(&mut answer).await?;
         Ok(answer)

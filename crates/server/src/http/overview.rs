@@ -43,6 +43,12 @@ enum Sighting {
     Up(Box<NodeStatus>),
 }
 
+impl Overview {
+    pub fn is_watched(&self) -> bool {
+        !self.0.lock().sightings.is_empty()
+    }
+}
+
 pub(super) async fn look(node: &Arc<Node>) -> Value {
     let began = Instant::now();
     keep_asking(node);
