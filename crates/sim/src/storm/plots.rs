@@ -128,6 +128,12 @@ const CLASSICS: &[fn() -> Plot] = &[
         let plot = Plot::new(&[]).strike(Step::Proposed, Replace).ask(Step::Recovered, Write);
         plot.strike(Step::Multicast, CutFollower).strike(Step::Final, Depose)
     },
+    // Server after server is replaced, until a successor knows none of its peers, nor they it.
+    || {
+        (0..6).fold(Plot::new(&[]).strike(Step::Proposed, Replace), |plot, _| {
+            plot.ask(Step::Recovered, Write).strike(Step::SavedBlocks, Replace)
+        })
+    },
     // An ack is forgotten with a clock.
     || {
         let plot = Plot::new(&[Write]).clocks(Clocks::Behind).strike(Step::Multicast, CutFollower);
