@@ -3,6 +3,7 @@
 
 mod delays;
 mod failover;
+mod homing;
 mod planted;
 mod script;
 mod seeds;
