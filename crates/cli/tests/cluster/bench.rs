@@ -47,6 +47,12 @@ fn bookings_survive_a_killed_leader_and_then_a_crash_of_every_node() {
 }
 
 #[test]
+fn bookings_survive_a_rolling_restart() {
+    let report = bench(&Cluster::start(1), "--duration 20s --fault rolling-restart");
+    assert_eq!(report["events"][0]["what"], "every node restarted in turn");
+}
+
+#[test]
 fn an_interrupted_demo_leaves_nothing_behind() {
     let scratch = TempDir::new().unwrap();
     let mut command = Command::new(SKEIN);

@@ -14,6 +14,9 @@ use tempfile::TempDir;
 pub const SKEIN: &str = env!("CARGO_BIN_EXE_skein");
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
+/// How many nodes a test may replace.
+const SUCCESSORS: usize = 4;
+
 pub struct Cluster {
     // Fields are dropped in this order, and the nodes must be gone before their ports and folder go.
     _guard: Guard,
@@ -29,7 +32,8 @@ impl Cluster {
     }
 
     pub fn start_like(spec: Spec, shards: u16) -> Self {
-        let (scratch, ports) = (TempDir::new().unwrap(), Ports::reserve(3 * usize::from(shards)).unwrap());
+        let (scratch, ports) =
+            (TempDir::new().unwrap(), Ports::reserve(3 * usize::from(shards) + SUCCESSORS).unwrap());
         let (shards, port, memory) = (Some(shards), Some(ports.first()), Some(bytesize::ByteSize::mib(8)));
         let spec = Spec { shards, port, memory, ..spec };
         let local = LocalCluster::create(scratch.path().join("cluster"), &spec).unwrap().with_program(SKEIN);

@@ -12,6 +12,7 @@ mod genuine;
 mod harness;
 mod like_redis;
 mod locked;
+mod operations;
 mod strangers;
 mod transactions;
 mod types;

@@ -1,0 +1,158 @@
+//! Replacing and stopping servers, and asking what is wrong.
+
+use std::fs;
+use std::process::Command;
+
+use skein_client::Client;
+use skein_cluster::{ClusterStatus, Config, Fault, LocalCluster, Spec, discover};
+use tempfile::TempDir;
+
+use crate::harness::{
+    Cluster, PATIENCE, SKEIN, commit_on, eventually, fails_saying, ok, skein, succeeds, text,
+};
+
+/// Replaces node `id`, and returns the handle that still knows it.
+fn replace(cluster: &mut Cluster, id: &str) -> LocalCluster {
+    succeeds(&mut skein(cluster.local.dir(), &format!("replace {id}")));
+    let reopened = LocalCluster::open(cluster.local.dir()).unwrap().with_program(SKEIN);
+    std::mem::replace(&mut cluster.local, reopened)
+}
+
+fn knows(cluster: &Cluster, id: &str, successor: &str) -> bool {
+    let config = discover(&cluster.node(id).client, cluster.local.credentials(), PATIENCE);
+    config.is_ok_and(|config| config.find(successor).is_ok())
+}
+
+#[test]
+fn a_dead_server_is_replaced_under_load_and_turned_away_when_it_returns() {
+    let mut cluster = Cluster::start(2);
+    let load = cluster.load();
+    let stale_config = fs::read(cluster.local.config_path()).unwrap();
+    for (fault, id) in [(Fault::Kill, "s0a"), (Fault::Kill, "s1b"), (Fault::Cut, "s1c")] {
+        cluster.fault(fault, id);
+    }
+    fails_saying(&mut skein(cluster.local.dir(), "replace s0b"), "no answer from s0a");
+    let before = replace(&mut cluster, "s0a");
+    load.follow(cluster.local.config());
+    cluster.wait_until(|status| status.shards[0].nodes.iter().all(|node| node.takes_part()));
+
+    // These two miss the news, and nobody gives them the new file.
+    assert!(!knows(&cluster, "s1c", "s0a-2"));
+    let config = fs::read(cluster.local.config_path()).unwrap();
+    fs::write(cluster.local.config_path(), &stale_config).unwrap();
+    cluster.fault(Fault::Restart, "s1b");
+    cluster.fault(Fault::Heal, "s1c");
+    eventually("the news to spread", || ["s1a", "s1b", "s1c"].iter().all(|id| knows(&cluster, id, "s0a-2")));
+    commit_on(&load);
+
+    before.fault(Fault::Restart, "s0a").ok();
+    eventually("the old server to end", || before.pid("s0a").is_none());
+    assert!(before.last_words("s0a").contains("has been replaced by s0a-2"), "{}", before.last_words("s0a"));
+
+    cluster.local.stop().unwrap();
+    cluster.fault(Fault::Restart, "s1b");
+    eventually("a lone node to remember", || knows(&cluster, "s1b", "s0a-2"));
+    fs::write(cluster.local.config_path(), config).unwrap();
+    cluster.local.start().unwrap();
+    cluster.make_leader("s0a-2");
+    cluster.audit(load);
+}
+
+#[test]
+fn a_client_keeps_a_locked_shard_whose_living_servers_are_all_replaced_in_turn() {
+    let mut cluster = Cluster::start_like(Spec { locked: true, ..Spec::default() }, 1);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (seed, credentials) = (cluster.node("s0a").client.to_string(), cluster.local.credentials().unwrap());
+    let client = runtime.block_on(Client::connect_as([seed], credentials)).unwrap().with_patience(PATIENCE);
+    runtime.block_on(client.set("seat", "ada")).unwrap();
+    for id in ["s0a", "s0b", "s0c", "s0a-2"] {
+        let before = replace(&mut cluster, id);
+        cluster.wait_until(ClusterStatus::is_whole);
+        eventually("the old server to end", || before.pid(id).is_none());
+        // A client learns of successors in passing, while it is in use.
+        for _ in 0..60 {
+            assert_eq!(runtime.block_on(client.get("seat")).unwrap().unwrap(), "ada");
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    }
+    assert_eq!(cluster.ids(), ["s0a-3", "s0b-2", "s0c-2"]);
+}
+
+#[test]
+fn a_deployment_gets_a_successor_with_a_key_of_its_own() {
+    let scratch = TempDir::new().unwrap();
+    let (hosts, dir) = (scratch.path().join("hosts"), scratch.path().join("out"));
+    fs::write(&hosts, "127.0.0.2\n127.0.0.3\n127.0.0.4\n").unwrap();
+    succeeds(Command::new(SKEIN).args(["init", "--port", "1", "--hosts"]).arg(hosts).arg("--out").arg(&dir));
+    fails_saying(&mut skein(&dir, "replace s0b --host 127.0.0.5"), "--force");
+    fails_saying(&mut skein(&dir, "replace s0b --force"), "--host");
+    assert!(succeeds(&mut skein(&dir, "replace s0b --host 127.0.0.5 --force")).contains("skein@s0b-2"));
+    let config = Config::load(dir.join("cluster.toml")).unwrap();
+    assert_eq!(config.find("s0b-2").unwrap().1.peer.to_string(), "127.0.0.5:2");
+    assert!(dir.join("keys/node-s0b-2.pem").exists());
+    let nodes = fs::read_to_string(dir.join("nodes.txt")).unwrap();
+    assert!(nodes.contains("127.0.0.5 s0b-2\n") && !nodes.contains("s0b\n"), "{nodes}");
+}
+
+#[test]
+fn a_stopping_leader_hands_over_and_lets_a_transaction_under_way_finish() {
+    let cluster = &Cluster::start(1);
+    let [leader, follower, _] = cluster.replicas(0);
+    let (mut idle, mut busy) = (cluster.connect(&leader), cluster.connect(&leader));
+    assert_eq!(idle.call("SET seat free").unwrap(), ok());
+    busy.pipeline(&["WATCH seat", "MULTI", "SET seat ada"]).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.fault(Fault::Stop, &leader));
+        assert!(idle.receive().is_err());
+        assert_eq!(busy.call("EXEC").unwrap(), skein_cluster::resp::Reply::Array(vec![ok()]));
+    });
+    assert_eq!(cluster.ask(&follower, &["GET seat"]), text("ada"));
+    assert!(!cluster.log(&leader).contains("without answering"));
+}
+
+#[test]
+fn a_stuck_transaction_and_a_hot_key_can_be_asked_for() {
+    let cluster = Cluster::start(2);
+    let say = |words| succeeds(&mut skein(cluster.local.dir(), words));
+    let (here, there) = (cluster.key(0, "seat"), cluster.key(1, "wallet"));
+    let mut client = cluster.connect("s0b");
+    eventually("the key to count as hot", || {
+        (0..200).for_each(|_| drop(client.call(&format!("GET {here}")).unwrap()));
+        say("hot").lines().nth(1).is_some_and(|line| line.ends_with(&here))
+    });
+    assert!(cluster.metric("s0b", "skein_request_wait_seconds_count", |_| true) >= 200);
+
+    // A part that has gone out to a shard that then says nothing can be neither finished nor refused.
+    let shard = ["s1a", "s1b", "s1c"];
+    eventually("a transaction to be stuck", || {
+        shard.iter().for_each(|id| cluster.fault(Fault::Resume, id));
+        assert_eq!(cluster.ask("s0b", &[format!("SET {there} 1")]), ok());
+        shard.iter().for_each(|id| cluster.fault(Fault::Pause, id));
+        cluster.connect("s0b").send(&[format!("SET {there} 2")]).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        let stuck = say("stuck");
+        stuck.lines().any(|line| line.contains(" s0b ") && line.contains(&there))
+            && stuck.contains("from s1a")
+    });
+    eventually("the node to complain", || say("status").contains("! s0b has transactions stuck"));
+    assert!(cluster.log("s0b").contains("concern=\"stuck\""));
+    shard.iter().for_each(|id| cluster.fault(Fault::Resume, id));
+    eventually("it to be over", || {
+        say("stuck").contains("No transaction") && cluster.log("s0b").contains("is over")
+    });
+}
+
+#[test]
+fn the_alerts_use_only_metrics_that_exist() {
+    let cluster = Cluster::start(1);
+    let [leader, ..] = cluster.replicas(0);
+    let rules = include_str!("../../../../deploy/alerts.yml");
+    let names = rules
+        .split(|c: char| !c.is_ascii_alphanumeric() && c != '_')
+        .filter(|word| word.starts_with("skein_"));
+    for name in names {
+        eventually(name, || {
+            skein_cluster::metrics(cluster.node(&leader), None).unwrap().contains(&format!("\n{name}{{"))
+        });
+    }
+}

@@ -1,0 +1,48 @@
+# promtool test rules deploy/alerts-test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy shard is quiet, one that is gone pages, and one without a follower pages later
+    interval: 1m
+    input_series:
+      - { series: 'skein_replicas{job="skein", shard="0", node="s0a"}', values: 3x30 }
+      - { series: 'skein_leader{job="skein", shard="0", node="s0a"}', values: 1x30 }
+      - { series: 'skein_followers_acking{job="skein", shard="0", node="s0a"}', values: 2x9 1x20 }
+      - { series: 'skein_replicas{job="skein", shard="1", node="s1a"}', values: 3x9 stale }
+      - { series: 'skein_leader{job="skein", shard="1", node="s1a"}', values: 1x9 stale }
+      # Four of five can still lose one.
+      - { series: 'skein_replicas{job="skein-five", shard="0", node="s0a"}', values: 5x30 }
+      - { series: 'skein_leader{job="skein-five", shard="0", node="s0a"}', values: 1x30 }
+      - { series: 'skein_followers_acking{job="skein-five", shard="0", node="s0a"}', values: 3x30 }
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 9m
+      - expr: sum by (alertname, job, shard) (ALERTS{alertstate="firing"})
+        eval_time: 29m
+        exp_samples:
+          - { labels: '{alertname="SkeinShardNotServing", job="skein", shard="1"}', value: 1 }
+          - { labels: '{alertname="SkeinShardHasNoSpare", job="skein", shard="0"}', value: 1 }
+
+  - name: a node with everything wrong sets off every other alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="skein"}', values: 0x40 }
+      - { series: 'skein_recovering{job="skein"}', values: 1x40 }
+      - { series: 'skein_stalled{job="skein"}', values: 1x40 }
+      - { series: 'skein_oldest_stuck_seconds{job="skein"}', values: 0+60x40 }
+      - { series: 'skein_requests_refused_total{job="skein"}', values: 0+20x40 }
+      - { series: 'skein_requests_answered_total{job="skein"}', values: 0+1000x40 }
+      - { series: 'skein_request_wait_seconds_bucket{job="skein", le="0.05"}', values: 0+980x40 }
+      - { series: 'skein_request_wait_seconds_bucket{job="skein", le="0.1"}', values: 0+1000x40 }
+      - { series: 'skein_request_wait_seconds_bucket{job="skein", le="+Inf"}', values: 0+1000x40 }
+      - { series: 'skein_follower_lag_blocks{job="skein"}', values: 6000x40 }
+      - { series: 'skein_protocol_events_total{job="skein", kind="Elected"}', values: 0+1x40 }
+      - { series: 'skein_save_seconds{job="skein"}', values: 0.03x40 }
+      - { series: 'skein_transactions_applied_total{job="skein"}', values: 0+1000x40 }
+      - { series: 'skein_store_bytes{job="skein"}', values: 100e9x40 }
+      - { series: 'skein_disk_free_bytes{job="skein"}', values: 20e9x40 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{ labels: "{}", value: 10 }]

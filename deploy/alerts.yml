@@ -1,0 +1,99 @@
+# Prometheus alert rules for Skein. They expect one job for each cluster, whose name begins with `skein`.
+# docs/operations.md has a section for each alert, under the alert's name.
+groups:
+  - name: skein
+    rules:
+      - alert: SkeinShardNotServing
+        # A shard that is wholly down has no series left, so the shards are those seen in the last day.
+        expr: |
+          max by (job, shard) (last_over_time(skein_replicas[1d]))
+          unless max by (job, shard) (skein_leader) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} has no leader; work that needs it is refused.
+
+      - alert: SkeinShardHasNoSpare
+        expr: |
+          (skein_followers_acking + 1 < skein_replicas)
+          and (2 * skein_followers_acking < skein_replicas)
+          and skein_leader == 1
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: One more failure would stop shard {{ $labels.shard }}.
+
+      - alert: SkeinNodeDown
+        expr: up{job=~"skein.*"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: SkeinNodeRecovering
+        expr: skein_recovering == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has not caught up since it started."
+
+      - alert: SkeinNodeStalled
+        expr: skein_stalled == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: The event loop of {{ $labels.node }} stands still.
+
+      - alert: SkeinTransactionsStuck
+        expr: max by (job, shard) (skein_oldest_stuck_seconds) > 10
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Transactions are stuck at shard {{ $labels.shard }}.
+
+      - alert: SkeinRefusingRequests
+        expr: |
+          sum by (job) (rate(skein_requests_refused_total[2m]))
+          > 0.01 * sum by (job) (rate(skein_requests_answered_total[2m]))
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: More than 1% of the requests get TRYAGAIN.
+
+      - alert: SkeinSlowRequests
+        expr: |
+          histogram_quantile(0.99, sum by (job, shard, le) (rate(skein_request_wait_seconds_bucket[2m]))) > 0.05
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: 1% of the requests to shard {{ $labels.shard }} take more than 50 ms.
+
+      - alert: SkeinFollowerLags
+        expr: skein_follower_lag_blocks > 5000
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.follower }} is far behind its leader."
+
+      - alert: SkeinLeaderKeepsChanging
+        # Restarting every replica of a shard in turn takes up to two elections for each.
+        expr: sum by (job, shard) (increase(skein_protocol_events_total{kind="Elected"}[15m])) > 12
+        labels: { severity: ticket }
+        annotations:
+          summary: Shard {{ $labels.shard }} keeps electing leaders.
+
+      - alert: SkeinSlowDisk
+        expr: skein_save_seconds > 0.025 and rate(skein_transactions_applied_total[2m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} takes more than 25 ms to sync its log."
+
+      - alert: SkeinDiskFilling
+        expr: |
+          skein_disk_free_bytes < clamp_min(skein_store_bytes / 4, 2 ^ 30)
+          or predict_linear(skein_disk_free_bytes[6h], 24 * 3600) < 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: The disk of {{ $labels.node }} is nearly full, or will be within a day.
