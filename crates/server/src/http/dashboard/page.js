@@ -123,9 +123,11 @@ function drawDetail() {
   [...find("#shards").children].forEach((card, at) => card.setAttribute("aria-pressed", at === id));
 }
 
+const withCode = (text) => text.split("`").map((piece, at) => (at % 2 ? make("code", "", piece) : piece));
+
 function troubleOf({ id, client, status }) {
   const texts = status?.concerns ?? [`does not answer. Start it on ${client.replace(/:\d+$/, "")}, or see \`skein replace\`.`];
-  return texts.map((text) => make("li", status ? "warn" : "bad", make("b", "", id), " ", text));
+  return texts.map((text) => make("li", status ? "warn" : "bad", make("b", "", id), " ", ...withCode(text)));
 }
 
 function drawVerdict() {
