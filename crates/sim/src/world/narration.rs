@@ -1,6 +1,6 @@
 //! Telling what happens, in words that a person can follow. It costs nothing unless it is turned on.
 
-use skein_data::{Answer, Condition, Op, Output, Step, TokenUse, Transaction, Verdict};
+use skein_data::{Answer, Condition, Deadline, LifetimeOp, Op, Output, Step, TokenUse, Transaction, Verdict};
 use skein_protocol::{Append, Block, Delivery, Entry, Event, Evidence, GroupMessage, Index, Message};
 use skein_protocol::{NodeId, Outcome, Refusal, Request, Save, Ticket};
 
@@ -90,6 +90,14 @@ fn step(Step { key, op, .. }: &Step) -> String {
     match op {
         Op::Set(value) => format!("set {key:?} {}", value.escape_ascii()),
         Op::Append(value) => format!("append {key:?} {}", value.escape_ascii()),
+        Op::Flush => "flush".into(),
+        Op::Lifetime(op) => match &**op {
+            LifetimeOp::Set { value, condition: None, deadline: Some(Deadline::In(ms)) } => {
+                format!("set {key:?} {} for {ms}", value.escape_ascii())
+            }
+            LifetimeOp::Expire(_) => format!("expire {key:?}"),
+            other => format!("{other:?} {key:?}"),
+        },
         Op::Add(n) => format!("add {key:?} {n}"),
         Op::Require(Condition::AtLeast(n)) => format!("require {key:?} >= {n}"),
         Op::Require(Condition::AtMost(n)) => format!("require {key:?} <= {n}"),

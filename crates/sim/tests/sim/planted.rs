@@ -18,6 +18,8 @@ fn script_for(bug: Bug) -> Option<&'static str> {
         Bug::NeverLetsGo => Some(include_str!("../transcripts/letting_go")),
         Bug::WaitersStayInTheWay => Some(include_str!("../transcripts/convoy")),
         Bug::ReadsNeverYield | Bug::WritersPassWaitingReads => Some(include_str!("../transcripts/hot_reads")),
+        Bug::ReadIgnoresDeadlines | Bug::ExpiryIgnoresRenewal => Some(include_str!("../transcripts/expiry")),
+        Bug::ReadIgnoresFlush => Some(include_str!("../transcripts/flush")),
         _ => None,
     }
 }

@@ -7,6 +7,7 @@
 use std::fmt::Write;
 
 use goldenscript::{Context, Runner};
+use skein_data::{Answer, Output};
 use skein_protocol::{NodeId, Order};
 use skein_sim::world::{Line, Topic};
 
@@ -40,10 +41,12 @@ pub enum Command {
     Isolate(String, f64),
     /// Tells every node that is connected with this one that the connection broke.
     Miss(String),
-    /// Puts the node's wall clock ahead.
+    /// Puts the node's wall clock ahead, or behind.
     Skew(String, f64),
     /// The request has committed, and took no longer than this.
     ExpectCommit(u64, f64),
+    /// The request has read this string, or else nothing.
+    ExpectRead(u64, #[arg(optional)] Option<String>),
     /// The request has no answer yet.
     ExpectWaiting(u64),
     /// The node leads, and there have been just so many elections since the cluster was ready.
@@ -103,7 +106,7 @@ fn direct(command: &Command, stage: &mut Stage) -> Outcome {
         Command::Pause(name, delays) => world.pause(node(name)?, us(delays)),
         Command::Cut(from, to, delays) => world.cut(node(from)?, node(to)?, us(delays)),
         Command::Hold(from, to, delays) => world.hold(node(from)?, node(to)?, us(delays)),
-        Command::Skew(name, delays) => world.set_clock(node(name)?, us(delays) as i64),
+        Command::Skew(name, delays) => world.set_clock(node(name)?, (delays * DELAY_US as f64) as i64),
         Command::Isolate(name, delays) => {
             for other in world.nodes() {
                 world.cut(node(name)?, other, us(delays));
@@ -117,6 +120,12 @@ fn direct(command: &Command, stage: &mut Stage) -> Outcome {
         Command::ExpectCommit(ticket, delays) => {
             let took_us = stage.committed_after_us(*ticket)?;
             expect(took_us <= us(delays), || format!("#{ticket} took {took_us} us"))?;
+        }
+        Command::ExpectRead(ticket, value) => {
+            let output = value.as_deref().map_or(Output::Nil, |value| Output::String(value.into()));
+            let reply = world.reply(*ticket);
+            let holds = reply == Some(&Ok(Answer::Committed(vec![(0, output)])));
+            expect(holds, || format!("#{ticket} has got {reply:?}"))?;
         }
         Command::ExpectWaiting(ticket) => {
             expect(world.reply(*ticket).is_none(), || format!("#{ticket} has been answered"))?;
@@ -181,4 +190,16 @@ macro_rules! transcripts {
     )*};
 }
 
-transcripts!(commit, conflict, genuineness, leader_dies, convoy, letting_go, hot_reads, run_at_once, rejoin);
+transcripts!(
+    expiry,
+    flush,
+    commit,
+    conflict,
+    genuineness,
+    leader_dies,
+    convoy,
+    letting_go,
+    hot_reads,
+    run_at_once,
+    rejoin
+);

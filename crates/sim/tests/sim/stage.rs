@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use skein_data::{Answer, Condition, Key, Op, SlotMap, Step, Transaction};
+use skein_data::{Answer, Condition, Deadline, Key, LifetimeOp, Op, SlotMap, Step, Transaction};
 use skein_protocol::{NodeId, Settings, Ticket};
 use skein_sim::world::{Line, Weather, World};
 
@@ -64,6 +64,11 @@ impl Stage {
         let (name, op) = match text.split(' ').collect::<Vec<_>>()[..] {
             ["get", name] => (name, Op::Get),
             ["set", name, value] => (name, Op::Set(value.to_owned().into())),
+            ["set", name, value, "for", ms] => {
+                let deadline = Some(Deadline::In(ms.parse()?));
+                (name, LifetimeOp::Set { value: value.into(), condition: None, deadline }.into())
+            }
+            ["flush"] => return Ok(Step { position, key: Key::all(), op: Op::Flush }),
             ["append", name, value] => (name, Op::Append(value.to_owned().into())),
             ["add", name, n] => (name, Op::Add(n.parse()?)),
             ["require", name, ">=", n] => (name, Op::Require(Condition::AtLeast(n.parse()?))),
