@@ -14,7 +14,7 @@ use self::pages::Opened;
 pub use self::pages::{Hash, Page};
 use crate::draft::{Draft, spell};
 use crate::limits::MAX_OUTPUT_BYTES;
-use crate::{Blob, Fault, Key, Op, Output, Value, View, parse_integer};
+use crate::{Blob, Fault, Key, Op, Output, Record, Value, View, parse_integer};
 
 /// An operation on a hash. A missing key counts as an empty hash, and a hash that is emptied is deleted. This is a
 /// stored format: add variants only at the end.
@@ -57,6 +57,23 @@ impl From<HashOp> for Op {
 impl HashOp {
     pub(crate) fn writes(&self) -> bool {
         matches!(self, Self::Set(..) | Self::SetIfAbsent(..) | Self::Delete(_) | Self::Increment(..))
+    }
+
+    /// The page that holds its field, if it has one and `record`, which is under `key`, is a hash with pages.
+    pub fn page(&self, key: &Key, record: &Record) -> Option<Key> {
+        let (
+            Self::Get(name)
+            | Self::Exists(name)
+            | Self::Delete(name)
+            | Self::Increment(name, _)
+            | Self::Set(name, _)
+            | Self::SetIfAbsent(name, _),
+            Value::Hash(hash),
+        ) = (self, &record.value)
+        else {
+            return None;
+        };
+        hash.page_for(key, name)
     }
 
     pub(crate) fn payload_bytes(&self) -> usize {

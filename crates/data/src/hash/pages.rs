@@ -51,6 +51,10 @@ impl Hash {
         Ok(matches!(owner, Some(Value::Hash(hash)) if number < hash.pages))
     }
 
+    pub(super) fn page_for(&self, key: &Key, field: &[u8]) -> Option<Key> {
+        (self.pages > 0).then(|| page_key(key, self.locate(hash_of(key, field)).0))
+    }
+
     /// The page for a field's hash, and how many of that hash's bits chose it.
     fn locate(&self, hash: u32) -> (u32, u32) {
         let pages = self.pages.max(1);
@@ -69,6 +73,15 @@ pub(super) struct Opened<'d, 'a, V> {
     pub changed: bool,
 }
 
+/// This is a stored format.
+fn hash_of(key: &Key, field: &[u8]) -> u32 {
+    xxh3_64_with_seed(field, xxh3_64(&key.name)) as u32
+}
+
+fn page_key(key: &Key, number: u32) -> Key {
+    Key { space: Space::Page, name: [&key.name[..], &number.to_be_bytes()].concat().into() }
+}
+
 fn weight((name, value): &(Blob, Blob)) -> usize {
     name.len() + value.len() + FIELD_OVERHEAD_BYTES
 }
@@ -79,20 +92,11 @@ fn parent(number: u32) -> u32 {
 }
 
 impl<V: View> Opened<'_, '_, V> {
-    /// This is a stored format.
-    fn hash_of(&self, name: &[u8]) -> u32 {
-        xxh3_64_with_seed(name, xxh3_64(&self.key.name)) as u32
-    }
-
-    fn page_key(&self, number: u32) -> Key {
-        Key { space: Space::Page, name: [&self.key.name[..], &number.to_be_bytes()].concat().into() }
-    }
-
     fn read(&self, number: u32) -> Page {
         if self.hash.pages == 0 {
             return self.hash.inline.clone();
         }
-        match self.draft.stored(&self.page_key(number)).map(|record| record.value) {
+        match self.draft.stored(&page_key(self.key, number)).map(|record| record.value) {
             Some(Value::Page(page)) => Arc::unwrap_or_clone(page),
             _ => panic!("page {number} of {:?} is missing", self.key),
         }
@@ -104,18 +108,18 @@ impl<V: View> Opened<'_, '_, V> {
         } else {
             self.draft
                 .written
-                .insert(&self.page_key(number), Some(Value::Page(Arc::new(page)).unversioned()));
+                .insert(&page_key(self.key, number), Some(Value::Page(Arc::new(page)).unversioned()));
         }
     }
 
     pub fn get(&self, name: &Blob) -> Option<Blob> {
-        let page = self.read(self.hash.locate(self.hash_of(name)).0);
+        let page = self.read(self.hash.locate(hash_of(self.key, name)).0);
         page.into_iter().find_map(|(other, value)| (other == *name).then_some(value))
     }
 
     /// Sets or removes a field, and returns whether it existed.
     pub fn put(&mut self, name: &Blob, value: Option<Blob>) -> Result<bool, Fault> {
-        let number = self.hash.locate(self.hash_of(name)).0;
+        let number = self.hash.locate(hash_of(self.key, name)).0;
         let mut page = self.read(number);
         let found = page.binary_search_by(|(other, _)| other.cmp(name));
         if let Ok(at) = found {
@@ -158,7 +162,7 @@ impl<V: View> Opened<'_, '_, V> {
         self.hash.pages += 1;
         let fields = self.read(parent(new)).into_iter();
         let (moved, kept): (Page, _) =
-            fields.partition(|(name, _)| self.hash.locate(self.hash_of(name)).0 == new);
+            fields.partition(|(name, _)| self.hash.locate(hash_of(self.key, name)).0 == new);
         self.write(parent(new), kept);
         self.write(new, moved);
     }
@@ -169,7 +173,7 @@ impl<V: View> Opened<'_, '_, V> {
         page.sort_unstable();
         self.hash.pages = last;
         self.write(parent(last), page);
-        self.draft.written.insert(&self.page_key(last), None);
+        self.draft.written.insert(&page_key(self.key, last), None);
     }
 
     /// A cursor is a hash with its bits reversed. In that order each page is one stretch, and a split only cuts a
@@ -178,7 +182,7 @@ impl<V: View> Opened<'_, '_, V> {
         let (mut fields, mut bytes) = (Page::new(), 0);
         let next = 'pages: loop {
             let (number, bits) = self.hash.locate(cursor.reverse_bits());
-            let placed = |field: (Blob, Blob)| (self.hash_of(&field.0).reverse_bits(), field);
+            let placed = |field: (Blob, Blob)| (hash_of(self.key, &field.0).reverse_bits(), field);
             let mut page: Vec<_> = self.read(number).into_iter().map(placed).collect();
             page.sort_unstable_by_key(|(at, _)| *at);
             for (at, field) in page.into_iter().skip_while(move |(at, _)| *at < cursor) {

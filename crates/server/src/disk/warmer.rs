@@ -103,12 +103,22 @@ impl Warmer {
         keys.chain(token.iter().map(|token| &token.key)).filter(move |key| slots.shard_of(&key.name) == shard)
     }
 
+    /// The pages of hashes that will be looked up. To name one takes the hash's own record.
+    fn pages<'a>(&'a self, steps: &'a [Step]) -> impl Iterator<Item = Key> {
+        steps.iter().filter_map(|Step { key, op, .. }| match op {
+            Op::Hash(op) => op.page(key, &self.store.get(key)?),
+            _ => None,
+        })
+    }
+
     fn is_cold(&self, steps: &[Step], token: &Option<Token>) -> bool {
-        self.keys(steps, token).any(|key| !self.store.reader.cached(key))
+        let is_cold = |key: &Key| !self.store.reader.cached(key);
+        self.keys(steps, token).any(is_cold) || self.pages(steps).any(|page| is_cold(&page))
     }
 
     fn fetch(&self, steps: &[Step], token: &Option<Token>) {
         self.keys(steps, token).for_each(|key| drop(self.store.get(key)));
+        self.pages(steps).for_each(|page| drop(self.store.get(&page)));
     }
 }
 
