@@ -89,7 +89,7 @@ pub enum Answer {
     /// Its token is too old for the shard to know whether it was used.
     TokenExpired,
     /// It changed nothing, not even its token. The delegate removes the hitch and tries again; no client sees this.
-    Postponed(Hitch),
+    Postponed(Box<Hitch>),
 }
 
 /// Why an attempt could not be judged.
@@ -111,9 +111,9 @@ pub enum Verdict {
     /// The token settles the matter, whatever the other shards say: no step runs, and this is the answer.
     Overruled(Box<Answer>),
     /// The part has met keys that are past their deadlines.
-    Due(Vec<Due>),
+    Due(Box<[Due]>),
     /// The part could commit, but its outputs pass its ration. These are their positions and sizes.
-    Bulky(Vec<(u32, u32)>),
+    Bulky(Box<[(u32, u32)]>),
 }
 
 impl Verdict {
@@ -151,7 +151,7 @@ impl Answer {
         }
         // A part without a verdict might have had a lesser rejection than the others have.
         if !due.is_empty() {
-            return Self::Postponed(Hitch::Due(due));
+            return Self::Postponed(Box::new(Hitch::Due(due)));
         }
         if let Some(rejection) = rejection {
             return Self::Rejected(rejection);
@@ -163,7 +163,7 @@ impl Answer {
         };
         if is_bulky {
             let ration = |verdict: &Verdict| (verdict.output_bytes() + spare_bytes / verdicts.len()) as u32;
-            return Self::Postponed(Hitch::Rations(verdicts.iter().map(ration).collect()));
+            return Self::Postponed(Box::new(Hitch::Rations(verdicts.iter().map(ration).collect())));
         }
         outputs.sort_by_key(|(position, _)| *position);
         Self::Committed(outputs)

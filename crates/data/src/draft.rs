@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
 use crate::op::counter;
 use crate::planted::{Bug, planted};
-use crate::{Blob, Due, Fault, Key, Map, Op, Output, Part, Record, Rejection, Space, Stamp, Step};
+use crate::{Blob, Due, Fault, Key, Map, Op, Output, Part, Record, Rejection, Stamp, Step};
 use crate::{Value, Version, View, Write};
 
 pub(crate) struct Draft<'a, V> {
@@ -37,16 +37,22 @@ impl Written {
         }
     }
 
+    #[inline]
     pub fn insert(&mut self, key: &Key, record: Option<Record>) {
         if let Some(at) = self.find(key) {
             self.writes[at].1 = record;
             return;
         }
         if self.writes.len() >= Self::FEW {
-            let indexed = || self.writes.iter().map(|(key, _)| key.clone()).zip(0..).collect();
-            self.index.get_or_insert_with(indexed).insert(key.clone(), self.writes.len());
+            self.index_next(key);
         }
         self.writes.push((key.clone(), record));
+    }
+
+    #[cold]
+    fn index_next(&mut self, key: &Key) {
+        let indexed = || self.writes.iter().map(|(key, _)| key.clone()).zip(0..).collect();
+        self.index.get_or_insert_with(indexed).insert(key.clone(), self.writes.len());
     }
 }
 
@@ -120,6 +126,7 @@ impl<'a, V: View> Draft<'a, V> {
     }
 
     /// What is stored under `key`, even if it is past its deadline.
+    #[inline]
     pub fn stored(&self, key: &Key) -> Option<Record> {
         match self.written.find(key) {
             Some(at) => self.written.writes[at].1.clone(),
@@ -129,29 +136,35 @@ impl<'a, V: View> Draft<'a, V> {
     }
 
     /// The key as the steps so far have left it.
-    pub fn get(&self, key: &Key) -> Option<Record> {
-        self.noting_if_due(key, self.stored(key))
-    }
-
-    /// The key as it was before the transaction.
-    pub fn get_before(&self, key: &Key) -> Option<Record> {
-        self.noting_if_due(key, self.view.get(key))
-    }
-
     #[inline]
-    fn noting_if_due(&self, key: &Key, record: Option<Record>) -> Option<Record> {
-        debug_assert_eq!(key.space, Space::Data);
-        if let Some(Record { deadline_ms: Some(deadline_ms), .. }) = record
-            && deadline_ms <= self.now_ms
-        {
-            if planted(Bug::DueKeyLooksAbsent) {
-                return None;
-            }
-            self.due.borrow_mut().push(Due { deadline_ms, name: key.name.clone() });
-        }
+    pub fn get(&self, key: &Key) -> Option<Record> {
+        let mut record = self.stored(key);
+        self.note_if_due(key, &mut record);
         record
     }
 
+    /// The key as it was before the transaction.
+    #[inline]
+    pub fn get_before(&self, key: &Key) -> Option<Record> {
+        let mut record = self.view.get(key);
+        self.note_if_due(key, &mut record);
+        record
+    }
+
+    #[inline]
+    fn note_if_due(&self, key: &Key, record: &mut Option<Record>) {
+        if let Some(Record { deadline_ms: Some(deadline_ms), .. }) = *record
+            && deadline_ms <= self.now_ms
+        {
+            if planted(Bug::DueKeyLooksAbsent) {
+                *record = None;
+            } else {
+                self.due.borrow_mut().push(Due { deadline_ms, name: key.name.clone() });
+            }
+        }
+    }
+
+    #[inline]
     pub fn overwrite(&mut self, key: &Key, value: Value, deadline_ms: Option<u64>) {
         let version = Version { overwritten: self.stamp, ..Version::default() };
         self.written.insert(key, Some(Record { value, version, deadline_ms }));

@@ -82,7 +82,7 @@ fn run(part: &Part, window: TokenWindow, stamp: Stamp, view: &impl View) -> Appl
     if !due.is_empty() {
         due.sort_unstable();
         due.dedup();
-        return without_effect(Verdict::Due(due));
+        return without_effect(Verdict::Due(due.into()));
     }
     match ran {
         Err(rejection) => without_effect(Verdict::No(rejection)),

@@ -125,6 +125,7 @@ impl Only {
 }
 
 impl<V: View> Draft<'_, V> {
+    #[inline(never)]
     pub(crate) fn lifetime_step(&mut self, key: &Key, op: &LifetimeOp) -> Result<Output, Fault> {
         let done = match *op {
             LifetimeOp::Left => {

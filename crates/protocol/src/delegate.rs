@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Answer, Part, ShardId, Transaction, Verdict};
+use skein_data::{Answer, Part, ShardId, Transaction, Verdict, Walked};
 use smallvec::SmallVec;
 
 use self::sequels::Asker;
@@ -62,6 +62,7 @@ struct Attempt {
 }
 
 impl Job {
+    #[inline]
     fn new(asker: Asker, transaction: Transaction, cx: &Context) -> Self {
         let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
         let parts = transaction.cut(&cx.settings.slots).into_iter();
@@ -150,7 +151,9 @@ impl Delegate {
         let mut job = Job::new(Asker::Client(ticket), transaction, cx);
         match job.parts.first() {
             None => return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new())))),
-            Some((_, part)) if part.walk().is_some() => job.asker = Asker::Walker(ticket, Box::default()),
+            Some((_, part)) if part.walk().is_some() => {
+                job.asker = Asker::Walker(Box::new((ticket, Walked::default())))
+            }
             Some(_) => {}
         }
         self.bytes += job.bytes;

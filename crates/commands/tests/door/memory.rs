@@ -42,7 +42,8 @@ impl Memory {
         let (flushes, rest): (Vec<_>, _) = writes.partition(|(key, _)| *key == Key::all());
         self.records.write([flushes, rest].concat());
         match Answer::of(&verdicts) {
-            Answer::Postponed(Hitch::Due(due)) => {
+            Answer::Postponed(hitch) => {
+                let Hitch::Due(due) = *hitch else { panic!("no part has a ration") };
                 self.run(Due::expire(due)).and_then(|_| self.run(transaction))
             }
             answer => Ok(answer),

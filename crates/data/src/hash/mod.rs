@@ -88,6 +88,7 @@ impl HashOp {
 }
 
 impl<V: View> Draft<'_, V> {
+    #[inline(never)]
     pub(crate) fn hash_step(&mut self, key: &Key, op: &HashOp) -> Result<Output, Fault> {
         let old = self.get(key);
         let hash = match old.as_ref().map(|old| &old.value) {

@@ -104,4 +104,5 @@ proptest! {
 #[test]
 fn what_a_leader_holds_for_each_key_stays_small() {
     assert!(size_of::<Op>() <= 88 && size_of::<skein_data::Record>() <= 88 && size_of::<Output>() <= 48);
+    assert!(size_of::<skein_data::Verdict>() <= 24 && size_of::<Answer>() <= 24);
 }

@@ -16,7 +16,7 @@ use crate::{Effect, Event, Mark, Refusal, Ticket, TxnId};
 pub(super) enum Asker {
     Client(Ticket),
     /// A client, for whose walk the earlier legs have found this.
-    Walker(Ticket, Box<Walked>),
+    Walker(Box<(Ticket, Walked)>),
     /// The job expires keys, so that this other one can run.
     Postponed(Box<Job>),
     /// The job expires keys that nobody has touched.
@@ -26,7 +26,8 @@ pub(super) enum Asker {
 impl Job {
     pub(super) fn sent_as(&self, id: TxnId) -> Event {
         match self.asker {
-            Asker::Client(ticket) | Asker::Walker(ticket, _) => Event::Multicast(id, ticket),
+            Asker::Client(ticket) => Event::Multicast(id, ticket),
+            Asker::Walker(ref walker) => Event::Multicast(id, walker.0),
             Asker::Postponed(_) | Asker::Reaper => {
                 let steps = self.parts.iter().flat_map(|(_, part)| &part.steps);
                 Event::Expiring(id, Transaction { steps: steps.cloned().collect(), token: None })
@@ -64,39 +65,53 @@ impl Delegate {
     }
 
     /// Acts on what an attempt has come to.
-    pub(super) fn conclude(&mut self, mut job: Job, answer: Answer, cx: &mut Context) {
-        match answer {
-            Answer::Postponed(Hitch::Due(due)) => {
+    #[inline]
+    pub(super) fn conclude(&mut self, job: Job, answer: Answer, cx: &mut Context) {
+        match (answer, &job.asker) {
+            (Answer::Postponed(hitch), _) => self.remove_hitch(job, *hitch, cx),
+            (Answer::Committed(outputs), Asker::Walker(_)) => self.walk_on(job, outputs, cx),
+            (answer, &Asker::Client(ticket)) => {
+                self.bytes -= job.bytes;
+                cx.emit(Effect::Reply(ticket, Ok(answer)));
+            }
+            (answer, _) => self.reply(job, Ok(answer), cx),
+        }
+    }
+
+    #[cold]
+    fn remove_hitch(&mut self, mut job: Job, hitch: Hitch, cx: &mut Context) {
+        match hitch {
+            Hitch::Due(due) => {
                 cx.mark(Mark::PostponedForExpiry);
                 self.expire(due, Asker::Postponed(Box::new(job)), cx);
             }
-            Answer::Postponed(Hitch::Rations(rations)) => {
+            Hitch::Rations(rations) => {
                 for ((_, part), ration_bytes) in job.parts.iter_mut().zip(rations) {
                     Arc::make_mut(part).ration_bytes = Some(ration_bytes);
                 }
                 self.resume(job);
             }
-            Answer::Committed(outputs) if matches!(job.asker, Asker::Walker(..)) => {
-                self.walk_on(job, outputs, cx)
-            }
-            answer => self.reply(job, Ok(answer), cx),
         }
     }
 
+    #[cold]
     fn walk_on(&mut self, job: Job, mut outputs: Vec<(u32, Output)>, cx: &mut Context) {
-        let (Asker::Walker(ticket, mut walked), Some((_, Output::Walked(leg)))) = (job.asker, outputs.pop())
-        else {
+        let (Asker::Walker(mut walker), Some((_, Output::Walked(leg)))) = (job.asker, outputs.pop()) else {
             unreachable!("a leg is answered with what it found");
         };
-        walked.extend(*leg);
-        match job.parts[0].1.walk().and_then(|walk| walk.after(&walked)) {
+        walker.1.extend(*leg);
+        match job.parts[0].1.walk().and_then(|walk| walk.after(&walker.1)) {
             Some(rest) => {
-                let next = Job::new(Asker::Walker(ticket, walked), rest.request(), cx);
+                let next = Job::new(Asker::Walker(walker), rest.request(), cx);
                 self.resume(Job { bytes: job.bytes, ..next });
             }
             None => {
                 self.bytes -= job.bytes;
-                cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(vec![(0, Output::Walked(walked))]))));
+                let (ticket, walked) = *walker;
+                cx.emit(Effect::Reply(
+                    ticket,
+                    Ok(Answer::Committed(vec![(0, Output::Walked(Box::new(walked)))])),
+                ));
             }
         }
     }
@@ -104,7 +119,8 @@ impl Delegate {
     pub(super) fn reply(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
         self.bytes -= job.bytes;
         match job.asker {
-            Asker::Client(ticket) | Asker::Walker(ticket, _) => cx.emit(Effect::Reply(ticket, result)),
+            Asker::Client(ticket) => cx.emit(Effect::Reply(ticket, result)),
+            Asker::Walker(walker) => cx.emit(Effect::Reply(walker.0, result)),
             Asker::Postponed(job) if result.is_ok() => self.resume(*job),
             Asker::Postponed(job) => self.reply(*job, result, cx),
             Asker::Reaper => self.reaping = false,
