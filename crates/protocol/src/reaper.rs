@@ -33,7 +33,11 @@ impl Reaper {
         (self.found, self.searching) = (due.into(), false);
     }
 
+    #[inline]
     pub fn advance(&mut self, leader: Option<&mut Leader>, delegate: &mut Delegate, cx: &mut Context) {
+        if self.found.is_empty() && cx.now_us < self.search_us {
+            return;
+        }
         let Some(leader) = leader else { return self.found.clear() };
         if self.searching || delegate.is_reaping() || !delegate.has_room(cx) {
             return;
@@ -41,8 +45,8 @@ impl Reaper {
         if !self.found.is_empty() {
             cx.mark(Mark::Reaped);
             delegate.reap(self.found.drain(..KEYS_AT_ONCE.min(self.found.len())), cx);
-        } else if cx.now_us >= self.search_us {
-            (self.searching, self.search_us) = (true, cx.now_us + cx.settings.timing.forget_us);
+        } else {
+            (self.searching, self.search_us) = (true, cx.now_us + cx.settings.timing.reap_us);
             let now_ms = leader.time_ms(cx);
             cx.emit(Effect::FindDue { now_ms, most: KEYS_PER_SEARCH });
         }

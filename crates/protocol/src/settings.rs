@@ -87,6 +87,8 @@ pub struct Timing {
     pub sweep_us: u64,
     /// How often ended transactions are forgotten, if they do not gather sooner.
     pub forget_us: u64,
+    /// How often a leader looks for keys that are past their deadlines.
+    pub reap_us: u64,
     /// How long a shard's first replica must have kept up before it is given back the lead.
     pub homing_us: u64,
 }
@@ -104,6 +106,7 @@ impl Timing {
             refuse_us: 700 * MS + 24 * delay_us,
             sweep_us: 3 * MS,
             forget_us: 1_000 * MS,
+            reap_us: 500 * MS,
             homing_us: 30_000 * MS,
         }
     }

@@ -43,6 +43,7 @@ fn timing(tick_us: u64, dice: &mut Dice) -> Timing {
         refuse_us: ticks(&[30, 80, 200]),
         sweep_us: ticks(&[3, 6]),
         forget_us: ticks(&[5, 15, 40]),
+        reap_us: 2 * heartbeat_us,
         homing_us: ticks(&[20, 100, 10_000, 10_000]),
     }
 }

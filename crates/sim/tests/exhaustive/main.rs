@@ -99,6 +99,7 @@ fn settings(reservation_us: u64) -> Settings {
         refuse_us: never_us,
         sweep_us: soon_us,
         forget_us: never_us,
+        reap_us: never_us,
     };
     Settings { reservation_us, timing, trace: true, ..usual }
 }
