@@ -1,0 +1,45 @@
+# Commands on all keys
+
+Numbers are from one shard of three replicas with 1 ms of delay on every link, on a shared and overloaded machine.
+
+## `FLUSHALL`
+
+It must be atomic and strictly serializable across shards, so it is a transaction with a part on each. Two things were open.
+
+**How it conflicts.** Every part could claim one common key for reading, which a flush writes. That is a queue on one key
+for all bookings. Instead flushes stand in a line of their own that is nearly always empty, and it is the flush that looks
+at everybody else.
+
+**How it removes.** Deleting key by key has no bound, and an epoch in each record is work for each key. Instead a flush is
+one write that hides everything older: in the leader's overlay until the store has it, and in the store's rows in memory
+until the next checkpoint, which drops the tables. With 2 million keys it was answered in 5 ms, and the store had gone
+from 117 MB to under 1 MB when I looked 4 s later. Tokens stay, or a resent `MULTI` with a flush in it would run twice.
+
+## `SCAN` and `DBSIZE`
+
+Tables are sorted by slot and then by a hash of the name. That place is the same on every replica, so it serves as the
+cursor, which therefore survives failovers and needs no state. It is cut to 53 bits, for clients whose numbers are floats.
+
+The rows in memory are in no order, and keeping one would tax every write. So each call copies and sifts them, on a
+background thread, and makes up for that by returning a thousand keys or more: 60 ms a call just after 2 million were written.
+
+An exact count that is always at hand would need every `SET` to look whether its key exists. An estimate would be a wrong
+answer. So `DBSIZE` walks: 2.2 s for 2 million keys. It also walks over deletions that no merge has dropped yet, and took
+3.3 s to count one key after 500,000 had expired.
+
+## The outputs of many shards
+
+Every destination logs the verdicts of all, outputs included. With 8 MiB allowed to each part, a read of 60 shards could
+have put 480 MiB in each of 60 logs before it was rejected as too large.
+
+An even share for each part is simple, but with 60 shards it is 136 KiB, so whether an `MGET` works would depend on where
+its keys lie. So a part starts with an even share, and if that is too little it votes only the sizes of its outputs. If
+all sizes together fit, the delegate tries again with shares to match; if not, the transaction fails at the same step as
+it would on one shard. A decision now holds at most 8 MiB of outputs, and as much again if a token repeats a saved answer.
+
+## `MSETNX` inside `MULTI`
+
+Not done. With several keys it makes writes on one shard depend on a key on another while the transaction commits
+either way, and shards exchange only verdicts. The delegate could guess the answer, have the shards check the guess, and
+try again with the other; but it would have to rewrite steps that it otherwise never looks into, and could guess wrong for
+ever under contention. `REQUIRE key ABSENT` with `MSET` does what such a block is for.
