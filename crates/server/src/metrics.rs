@@ -142,6 +142,11 @@ fn counters(node: &Node, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sa
         ("skein_requests_refused", "Requests that got TRYAGAIN.", clients.refused),
         ("skein_transactions_applied", "The shard's transactions, as this replica applies them.", applied),
         ("skein_clients_dropped", "Clients that did not log in, stalled or held too much.", clients.dropped),
+        (
+            "skein_cross_shard_messages_received",
+            "Messages from other shards' nodes.",
+            peers.received_from_other_shards,
+        ),
         ("skein_peer_frames_sent", "Batches of messages sent to other nodes.", peers.frames_sent),
         ("skein_peer_sent_bytes", "Bytes sent to other nodes.", peers.bytes_sent),
         ("skein_peer_messages_dropped", "Messages dropped because a peer was slow.", peers.dropped),

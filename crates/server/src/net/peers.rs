@@ -65,6 +65,7 @@ struct Connection {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct PeerTraffic {
     pub received: BTreeMap<&'static str, u64>,
+    pub received_from_other_shards: u64,
     pub frames_sent: u64,
     pub bytes_sent: u64,
     pub dropped: u64,
@@ -184,6 +185,8 @@ impl Peers {
                 deframer.receive(bytes.ok_or(io::ErrorKind::UnexpectedEof)?, |message| {
                     if !cut {
                         *self.traffic.received.entry(message.kind()).or_default() += 1;
+                        self.traffic.received_from_other_shards +=
+                            u64::from(peer.shard != self.node.me.shard);
                         if let Some(message) = warmer.pass_message(*peer, message) {
                             replica.handle_message(*peer, message);
                         }
