@@ -69,7 +69,12 @@ Six runs of ten minutes side by side, on af00588 with the simpler nemesis, at a 
 | 6 × 3 | 1,451 | 180,610 | 17,774 | 0 |
 | **In all** | **5,303** | **1,734,925** | **114,182** | **0** |
 
-## A false alarm
+## False alarms
 
 The judge of the nodes' logs first counted lines that report damage, and so took one discovery, logged by two
 layers, for two. It now counts at most one between two starts of a node.
+
+The end-to-end test of genuineness also cried wolf, in about one run of 40 on two busy cores. It counted messages
+by kind, and a follower that cannot reach its first leader at start-up asks its own shard who leads. Nodes now
+count what they receive from other shards, of any kind, and the test demands none at all. That is stricter too:
+before, another shard's ack could have hidden among the heartbeats.

@@ -24,10 +24,11 @@ fn transact_elsewhere(cluster: &Cluster, name: &str) {
 #[test]
 fn an_uninvolved_shard_hears_nothing() {
     let cluster = Cluster::start(3);
-    // All but the heartbeats, acks and elections with which an idle shard keeps itself going.
+    // Among themselves its replicas may keep the shard going and look for its leader, and do no more.
     let about_transactions =
-        |labels: &str| !["append", "ack", "group"].iter().any(|kind| labels.contains(kind));
-    let heard = |id| cluster.metric(id, RECEIVED, about_transactions);
+        |labels: &str| !["append", "ack", "group", "directory"].iter().any(|kind| labels.contains(kind));
+    let from_outside = |id| cluster.metric(id, "skein_cross_shard_messages_received_total", |_| true);
+    let heard = |id| (from_outside(id), cluster.metric(id, RECEIVED, about_transactions));
 
     transact_elsewhere(&cluster, "transfer");
     // Metrics lag a little. Once they show a later heartbeat, they show all that came before it.
@@ -36,11 +37,13 @@ fn an_uninvolved_shard_hears_nothing() {
         let so_far = everything();
         eventually("a heartbeat", || everything() > so_far + 2);
     }
-    assert_eq!(UNINVOLVED.map(heard), [0; 3]);
+    assert_eq!(UNINVOLVED.map(heard), [(0, 0); 3]);
 
-    // The same count does see a transaction that concerns the shard.
+    // The same counts do see a transaction that concerns the shard.
     assert_eq!(cluster.ask("s0a", &[format!("SET {} 1", cluster.key(2, "mine"))]), ok());
-    eventually("the count to rise", || UNINVOLVED.map(heard) != [0; 3]);
+    eventually("the counts to rise", || {
+        UNINVOLVED.map(heard).iter().any(|counts| counts.0 > 0 && counts.1 > 0)
+    });
 }
 
 #[test]
