@@ -102,5 +102,5 @@ pub(crate) fn lock(dir: &Path, config: &Config) -> Result<(), Error> {
 /// Gives node `id` a new key, good for the place and the addresses that it has in `config`. Returns its file.
 pub fn certify(authority: &Authority, config: &Config, id: &str) -> Result<PathBuf, Error> {
     let (place, node) = config.find(id)?;
-    Ok(authority.certify(id, place.into(), &node.hosts())?)
+    Ok(authority.certify(id, node.seat(place), &node.hosts())?)
 }

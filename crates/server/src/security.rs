@@ -22,7 +22,9 @@ impl Security {
     pub(crate) fn keys(&self, place: Place, own: &NodeConfig) -> Result<Option<Keys>, Error> {
         let addresses = [&own.client, &own.peer, &own.http];
         match (self, addresses.into_iter().find(|address| !address.listen_on().ip().is_loopback())) {
-            (Self::Locked(dir), _) => return Ok(Some(Keys::load(dir, &own.id, place.into(), &own.hosts())?)),
+            (Self::Locked(dir), _) => {
+                return Ok(Some(Keys::load(dir, &own.id, own.seat(place), &own.hosts())?));
+            }
             (Self::LoopbackOnly, Some(address)) => return Err(Error::Unlocked(address.clone())),
             (Self::Insecure, Some(_)) => {
                 tracing::warn!("insecure: whoever can reach this node can do anything")
@@ -38,10 +40,9 @@ impl NodeConfig {
     pub fn hosts(&self) -> [&str; 2] {
         [&self.client.host, &self.http.host]
     }
-}
 
-impl From<Place> for Seat {
-    fn from(Place { shard, replica }: Place) -> Self {
-        Self { shard, replica }
+    /// What its certificate must be good for among its peers, given that it is at this place in the config.
+    pub fn seat(&self, Place { shard, replica }: Place) -> Seat {
+        Seat { shard, replica, generation: self.generation }
     }
 }

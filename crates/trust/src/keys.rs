@@ -19,19 +19,22 @@ use crate::users::Users;
 use crate::{Error, Stream, files, tls};
 
 /// A node's place in its cluster, by which the protocol counts its votes. A certificate is good for one seat, so
-/// whoever takes over one server cannot pose as a majority.
+/// whoever takes over one server cannot pose as a majority, nor as its successor once it has been replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seat {
     /// Its shard.
     pub shard: ShardId,
     /// Its position among that shard's nodes.
     pub replica: u8,
+    /// Which of the servers that have held that position in turn.
+    pub generation: u32,
 }
 
 impl Seat {
     /// As a certificate names it. No real host is under `.invalid`.
     pub(crate) fn name(self) -> String {
-        format!("replica-{}.shard-{}.skein.invalid", self.replica, self.shard)
+        let Self { shard, replica, generation } = self;
+        format!("generation-{generation}.replica-{replica}.shard-{shard}.skein.invalid")
     }
 
     /// Whether the other end of `stream` has shown this seat's certificate.

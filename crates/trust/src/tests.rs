@@ -11,7 +11,7 @@ use crate::*;
 const HOSTS: [&str; 1] = ["db1"];
 
 fn seat(replica: u8) -> Seat {
-    Seat { shard: 7, replica }
+    Seat { shard: 7, replica, generation: 0 }
 }
 
 /// A cluster of the nodes `0` and `1`.

@@ -1,16 +1,17 @@
 //! A locked cluster's three doors, each tried without credentials, with the wrong role, and as another cluster.
 
+mod peers;
+
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::Command;
 use std::{fs, iter};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Address, Authority, ClusterStatus, Credentials, Fault, Spec};
-use skein_trust::{Channel, Keys, Seat};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use skein_trust::{Channel, Keys};
 
 use crate::harness::{Cluster, PATIENCE, SKEIN, eventually, fails_saying, ok, skein, succeeds, text};
 
@@ -113,93 +114,6 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
     assert!(skein_cluster::metrics(cluster.node("s0a"), Some(&theirs)).is_err());
 }
 
-/// Claims to be replica `from` of shard 0, asks `s0a` for a snapshot, and returns the start of what comes back.
-fn ask_for_snapshot(cluster: &Cluster, keys: Option<&Keys>, from: u8) -> std::io::Result<Vec<u8>> {
-    let config = cluster.local.config();
-    let hello = postcard::to_stdvec(&(
-        config.cluster,
-        (1_usize, 3_usize),
-        (0_u16, from),
-        (0_u16, 0_u8),
-        (0, 0),
-        1_u8,
-    ));
-    let hello = hello.unwrap();
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let tcp = tokio::net::TcpStream::connect(cluster.node("s0a").peer.to_connect()).await?;
-        let mut stream = match keys {
-            Some(keys) => keys.dial(Seat { shard: 0, replica: 0 }, tcp).await?,
-            None => skein_trust::Stream::Left(tcp),
-        };
-        stream.write_all(&[b"skein\x02", &[hello.len() as u8][..], &hello, &[0; 4]].concat()).await?;
-        let mut answer = vec![0; stream.read_u8().await?.into()];
-        stream.read_exact(&mut answer).await?;
-        Ok(answer)
-    })
-}
-
-#[test]
-fn the_peer_port_takes_the_certificate_of_the_node_that_is_calling() {
-    let cluster = locked(1);
-    let keys = |dir: &Path| Keys::load(&dir.join("keys"), "s0c", Seat { shard: 0, replica: 2 }, &[]).unwrap();
-    let is_told = |keys, from, what: &str| {
-        // On a busy machine the node may lose patience before it has heard the request.
-        let mut answers = iter::repeat_with(|| ask_for_snapshot(&cluster, keys, from)).take(20).flatten();
-        let answer = String::from_utf8(answers.next().unwrap()).unwrap();
-        assert!(answer.contains(what) && answer.is_empty() == what.is_empty(), "{answer}");
-    };
-    let ours = keys(cluster.local.dir());
-    is_told(Some(&ours), 2, "");
-    is_told(Some(&ours), 1, "another node's");
-    is_told(None, 2, "it is locked");
-
-    // The stranger trusts this cluster too, so that only this cluster's check can stop it.
-    let (ca, rival) = (|dir: &Path| dir.join("keys/ca.pem"), rival(&cluster));
-    fs::write(ca(&rival), [ca(&rival), ca(cluster.local.dir())].map(|ca| fs::read(ca).unwrap()).concat())
-        .unwrap();
-    assert!(ask_for_snapshot(&cluster, Some(&keys(&rival)), 2).is_err());
-
-    let mut user = encrypted(&cluster, &cluster.node("s0a").peer);
-    assert!(user.read(&mut [0]).is_err());
-}
-
-struct Process(Child);
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
-    }
-}
-
-#[test]
-fn a_node_with_another_clusters_keys_does_not_join_and_one_with_its_own_rebuilds() {
-    let cluster = locked(1);
-    cluster.fault(Fault::Kill, "s0c");
-    cluster.fault(Fault::Wipe, "s0c");
-    // More than the others keep of their logs.
-    let value = "v".repeat(500_000);
-    (0..40).for_each(|at| assert_eq!(cluster.ask("s0a", &[format!("SET big{at} {value}")]), ok()));
-
-    let (rival, log) = (rival(&cluster), cluster.scratch.path().join("rival.log"));
-    let mut command = Command::new(SKEIN);
-    command.args(["node", "--id", "s0c", "--config"]).arg(cluster.local.config_path());
-    command.arg("--data").arg(rival.join("data")).arg("--keys").arg(rival.join("keys"));
-    let impostor = Process(command.stderr(fs::File::create(&log).unwrap()).spawn().unwrap());
-    eventually("each side to turn the other away", || {
-        let logs = [fs::read_to_string(&log).unwrap(), cluster.log("s0a") + &cluster.log("s0b")];
-        logs.iter().all(|log| log.contains("TLS failed"))
-    });
-    let theirs = Credentials::load(path_of(&rival, "admin")).unwrap();
-    let seen = ClusterStatus::fetch_as(cluster.local.config(), Some(&theirs), PATIENCE).unwrap();
-    assert_eq!(seen.shards[0].nodes[2].status.as_ref().unwrap().log_index, 0);
-
-    drop(impostor);
-    cluster.fault(Fault::Restart, "s0c");
-    cluster.make_leader("s0c");
-    assert!(cluster.log("s0c").contains("copied a snapshot"));
-    assert_eq!(cluster.ask("s0c", &["GET big0"]), text(value));
-}
-
 #[test]
 fn the_tools_work_with_credentials_and_no_secret_shows() {
     let cluster = locked(2);
@@ -290,6 +204,6 @@ fn a_deployment_listens_beyond_loopback_only_if_it_is_locked_or_told_to() {
     let config = skein_cluster::Config::load(scratch.path().join("locked/cluster.toml")).unwrap();
     assert!(!config.fault_injection);
     for (place, node) in config.nodes() {
-        Keys::load(&scratch.path().join("locked/keys"), &node.id, place.into(), &node.hosts()).unwrap();
+        Keys::load(&scratch.path().join("locked/keys"), &node.id, node.seat(place), &node.hosts()).unwrap();
     }
 }

@@ -63,8 +63,8 @@ fn shape(node: &Node) -> (usize, usize) {
     (node.config.shards.len(), node.config.replicas())
 }
 
-fn seat(node: NodeId) -> Seat {
-    Seat { shard: node.shard, replica: node.replica }
+fn seat(node: NodeId, generation: Generation) -> Seat {
+    Seat { shard: node.shard, replica: node.replica, generation }
 }
 
 /// As [`open`], for a connection that leaves the runtime.
@@ -82,7 +82,7 @@ pub(crate) async fn open(node: &Arc<Node>, to: NodeId, purpose: Purpose) -> io::
     let exchange = async {
         let tcp = TcpStream::connect(wanted.peer.to_connect()).await?;
         let mut stream = match &node.keys {
-            Some(keys) => keys.dial(seat(to), tcp).await?,
+            Some(keys) => keys.dial(seat(to, wanted.generation), tcp).await?,
             None => Stream::Left(tcp),
         };
         send(&mut stream, &[&MAGIC[..], &line(&hello), &news(node)].concat()).await?;
@@ -170,7 +170,7 @@ async fn greet(node: &Arc<Node>, tcp: TcpStream) -> io::Result<(Hello, Stream)> 
         Some(hello) if hello.shape != shape(node) || hello.to != node.me || !node.knows(hello.from) => {
             "its config lists other nodes; give every node the same cluster.toml"
         }
-        Some(hello) if node.keys.is_some() && !seat(hello.from).is_held_by(&stream) => {
+        Some(hello) if node.keys.is_some() && !seat(hello.from, hello.generations.0).is_held_by(&stream) => {
             "the certificate shown to it is another node's; make this node its own with `skein certify`"
         }
         Some(hello) => return greet_member(node, hello, &news, stream).await,
@@ -185,7 +185,10 @@ async fn greet_member(
     told: &[u8],
     mut stream: Stream,
 ) -> io::Result<(Hello, Stream)> {
-    hear(node, told);
+    // A server that has been replaced may be in other hands, and could name successors to every node.
+    if !is_replaced(node, &hello) {
+        hear(node, told);
+    }
     let why = if node.is_cut() && matches!(hello.purpose, Purpose::News) {
         return Err(ErrorKind::NetworkUnreachable.into());
     } else if is_replaced(node, &hello) {
