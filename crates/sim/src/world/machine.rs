@@ -19,7 +19,7 @@ pub(crate) struct Machine {
     pub(super) generation: Generation,
     /// Set on a spare machine, while a server that has been replaced runs there.
     pub(super) predecessor: Option<Predecessor>,
-    /// Counts starts and crashes.
+    /// Changes with every start and crash, to a number that no machine has had.
     pub(super) life: u32,
     /// The share of its last messages that the last crash took with it.
     pub(super) unflushed_percent: u64,
@@ -76,17 +76,23 @@ impl World {
         Now { monotonic_us: self.now_us, wall_us }
     }
 
+    pub(super) fn new_life(&mut self) -> u32 {
+        self.lives += 1;
+        self.lives
+    }
+
     /// Starts the node from its disk, unless it is running.
     pub fn start(&mut self, node: NodeId) {
         if self.machine(node).process.is_some() {
             return;
         }
         self.narrate(node, Topic::Fault, || "starts".into());
+        let life = self.new_life();
         let settings = Settings { generation: self.machine(node).generation, ..self.settings.clone() };
         let (nonce, now) = (self.dice.any(), self.clocks(node));
         let machine = self.machine_mut(node);
         let (checkpoint, store) = machine.disk.store.clone().unzip();
-        machine.life += 1;
+        machine.life = life;
         machine.process = Some(Box::new(Process {
             replica: Replica::new(node, settings, machine.disk.log.clone(), checkpoint.as_ref(), nonce, now),
             store: store.unwrap_or_default(),
@@ -107,10 +113,10 @@ impl World {
     /// Cuts the node's power. What its disk was writing may or may not be there afterwards, and `unflushed_percent`
     /// of its messages that are still on their way are lost.
     pub fn crash(&mut self, node: NodeId, unflushed_percent: u64) {
-        let number = self.number(node);
+        let (number, life) = (self.number(node), self.new_life());
         let machine = &mut self.machines[number];
         let Some(mut process) = machine.process.take() else { return };
-        (machine.life, machine.unflushed_percent) = (machine.life + 1, unflushed_percent);
+        (machine.life, machine.unflushed_percent) = (life, unflushed_percent);
         machine.paused_until_us = 0;
         match process.save {
             Some((save, _)) if self.dice.percent(30) => machine.disk.write(&save),

@@ -42,6 +42,8 @@ pub struct World {
     pub(crate) moments: Vec<(NodeId, Moment)>,
     pub(crate) events: u64,
     now_us: u64,
+    /// Counts the starts and crashes of all machines.
+    lives: u32,
     /// The true Unix time at which the run began.
     epoch_us: u64,
     agenda: Agenda<Event>,
@@ -96,6 +98,7 @@ impl World {
             moments: Vec::new(),
             events: 0,
             now_us: 0,
+            lives: 0,
             epoch_us,
             agenda: Agenda::new(),
             links: vec![Link::default(); count * count],

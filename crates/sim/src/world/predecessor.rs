@@ -9,9 +9,6 @@ use skein_protocol::NodeId;
 
 use super::{Machine, Topic, World};
 
-/// Sets a successor's lives apart from all that its predecessor has had.
-const LIVES: u32 = 1 << 16;
-
 #[derive(Clone, Copy)]
 pub(super) struct Predecessor {
     replica: NodeId,
@@ -29,8 +26,8 @@ impl World {
     pub(crate) fn replace(&mut self, node: NodeId, percents: [u64; 2]) {
         self.bury(node.shard);
         self.narrate(node, Topic::Fault, || format!("is replaced, and lives on as {:?}", spare(node.shard)));
-        let Machine { generation, life, wall_offset_us, .. } = *self.machine(node);
-        let life = life.max(self.machine(spare(node.shard)).life) + LIVES;
+        let Machine { generation, wall_offset_us, .. } = *self.machine(node);
+        let life = self.new_life();
         let successor = Machine { generation: generation + 1, life, wall_offset_us, ..Machine::new() };
         let old = std::mem::replace(self.machine_mut(node), successor);
         let predecessor = old.process.is_some().then_some(Predecessor { replica: node, percents });
