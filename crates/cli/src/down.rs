@@ -19,7 +19,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.when_orphaned {
         return Ok(stop_when_orphaned(&cluster)?);
     }
-    cluster.stop()?;
+    cluster.shut_down()?;
     println!("Stopped. `skein up --dir {}` resumes it.", args.dir.display());
     Ok(())
 }

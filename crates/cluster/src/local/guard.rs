@@ -21,7 +21,7 @@ use crate::error::Context;
 pub struct Guard {
     cluster: LocalCluster,
     /// Written to the guard file. A guard acts only while it finds this there, so it never stops a cluster
-    /// that was meanwhile stopped and started again by someone else.
+    /// that was meanwhile shut down and started again by someone else.
     name: String,
     watcher: Child,
 }
@@ -43,6 +43,14 @@ impl LocalCluster {
         Ok(Guard { cluster: self.clone(), name, watcher })
     }
 
+    /// Stops the cluster and dismisses its guard. After a mere [`stop`](Self::stop) the guard stays on duty,
+    /// and covers nodes that are started again.
+    pub fn shut_down(&self) -> Result<(), Error> {
+        self.stop()?;
+        self.dismiss_guards();
+        Ok(())
+    }
+
     fn guard_file(&self) -> PathBuf {
         self.dir.join(RUN).join("guard")
     }
@@ -51,14 +59,14 @@ impl LocalCluster {
         fs::read_to_string(self.guard_file()).is_ok_and(|found| found == name)
     }
 
-    pub(super) fn dismiss_guards(&self) {
+    fn dismiss_guards(&self) {
         // It fails where there was no guard.
         fs::remove_file(self.guard_file()).ok();
     }
 }
 
 impl Guard {
-    /// False once the cluster has been stopped, or another guard has taken over.
+    /// False once the cluster has been shut down, or another guard has taken over.
     pub fn is_on_duty(&self) -> bool {
         self.cluster.is_guarded_by(&self.name)
     }
@@ -77,7 +85,7 @@ impl Drop for Guard {
         self.watcher.wait().ok();
         if self.is_on_duty() {
             // The watcher was killed, and there is nobody left to tell if this fails too.
-            self.cluster.stop().ok();
+            self.cluster.shut_down().ok();
         }
     }
 }
@@ -89,5 +97,5 @@ pub fn stop_when_orphaned(cluster: &LocalCluster) -> Result<(), Error> {
     pipe.read_line(&mut name)
         .and_then(|_| io::copy(&mut pipe, &mut io::sink()))
         .while_trying_to("read", Path::new("standard input"))?;
-    if cluster.is_guarded_by(&name) { cluster.stop() } else { Ok(()) }
+    if cluster.is_guarded_by(&name) { cluster.shut_down() } else { Ok(()) }
 }
