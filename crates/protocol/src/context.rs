@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use skein_data::ShardId;
 
-use crate::time::Vigour;
+use crate::time::Stalls;
 use crate::{Effect, Event, Generations, Mark, Message, NodeId, Settings};
 
 #[derive(Clone, Debug)]
@@ -14,7 +14,7 @@ pub(crate) struct Context {
     /// The time awake; see [`Stopwatch`](crate::time::Stopwatch).
     pub now_us: u64,
     pub wall_us: u64,
-    pub vigour: Vigour,
+    pub stalls: Stalls,
     /// A copy of those in the hard state, for the messages that go out.
     pub generations: Generations,
     /// The node is about to stop, and should not lead.
@@ -33,7 +33,7 @@ impl Context {
             settings,
             now_us: 0,
             wall_us,
-            vigour: Vigour::Brisk,
+            stalls: Stalls::default(),
             generations,
             leaving,
             effects,

@@ -7,6 +7,7 @@
 //! as a failover takes, and then refuses it.
 
 mod sequels;
+mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use skein_data::{Answer, Part, ShardId, Transaction, Verdict, Walked};
 use smallvec::SmallVec;
 
 use self::sequels::Asker;
+use self::windows::Windows;
 use crate::context::Context;
 use crate::multicast::Directory;
 use crate::time::Backoff;
@@ -28,6 +30,7 @@ pub(crate) struct Delegate {
     next_sequence: u64,
     /// The attempts under way, by sequence number.
     sent: BTreeMap<u64, Attempt>,
+    windows: Windows,
     /// Requests that wait for a shard, or for their next attempt.
     held: Vec<Job>,
     /// One of those can go at once.
@@ -58,6 +61,7 @@ struct Attempt {
     job: Job,
     /// For each part, how many copies may have reached its shard.
     copies: SmallVec<[u32; 2]>,
+    sent_us: u64,
     resend: Backoff,
 }
 
@@ -172,17 +176,27 @@ impl Delegate {
                 self.reply(job, Err(Refusal::Unreachable(shard)), cx);
             }
             None if overdue => self.reply(job, Err(Refusal::Blocked), cx),
-            None if self.incarnation.is_some() && cx.now_us >= job.not_before_us => {
-                let id = self.id(self.next_sequence, cx);
-                self.next_sequence += 1;
-                cx.trace(|| job.sent_as(id));
-                let resend = Backoff::new(cx.now_us, 2 * cx.settings.timing.retry_us);
-                let mut attempt = Attempt { copies: job.parts.iter().map(|_| 0).collect(), job, resend };
-                attempt.send(id, |_| true, directory, cx);
-                self.sent.insert(id.sequence, attempt);
+            None if self.incarnation.is_none() || cx.now_us < job.not_before_us => self.held.push(job),
+            None if job.shards().all(|shard| self.windows.has_room(shard)) => {
+                self.attempt(job, directory, cx)
+            }
+            None if self.held.len() >= cx.settings.limits.held => {
+                self.reply(job, Err(Refusal::Overloaded), cx)
             }
             _ => self.held.push(job),
         }
+    }
+
+    fn attempt(&mut self, job: Job, directory: &mut Directory, cx: &mut Context) {
+        let id = self.id(self.next_sequence, cx);
+        self.next_sequence += 1;
+        cx.trace(|| job.sent_as(id));
+        job.shards().for_each(|shard| self.windows.on_sent(shard));
+        let resend = Backoff::new(cx.now_us, 2 * cx.settings.timing.retry_us);
+        let mut attempt =
+            Attempt { copies: job.parts.iter().map(|_| 0).collect(), job, sent_us: cx.now_us, resend };
+        attempt.send(id, |_| true, directory, cx);
+        self.sent.insert(id.sequence, attempt);
     }
 
     /// Ends the attempt `id`, if it is one of this delegate's and still under way.
@@ -190,7 +204,8 @@ impl Delegate {
         if id != self.id(id.sequence, cx) {
             return None;
         }
-        let job = self.sent.remove(&id.sequence)?.job;
+        let Attempt { job, sent_us, .. } = self.sent.remove(&id.sequence)?;
+        job.shards().for_each(|shard| self.windows.on_ended(shard, cx.now_us - sent_us, cx));
         if !job.is_read() {
             self.to_release.extend(job.shards());
             self.unreleased += 1;
@@ -270,6 +285,7 @@ impl Delegate {
             let job = self.finish(id, cx);
             self.held.extend(job);
         }
+        self.windows.review(directory, cx);
         self.dispatch_held(directory, cx);
         let due = cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch;
         if due && !planted(Bug::NeverReleases) {

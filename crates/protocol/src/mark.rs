@@ -74,6 +74,8 @@ marks! {
     PostponedForExpiry,
     /// A leader expired keys that it found in its timetable.
     Reaped,
+    /// A delegate narrowed its window at a slow shard.
+    Narrowed,
     /// A replica began to doubt a shard's leader.
     Doubted,
 }

@@ -163,7 +163,7 @@ impl Replica {
     /// further along. Returns the monotonic time at which to call this again if nothing comes in before.
     pub fn advance(&mut self, now: Now, store: &impl View) -> u64 {
         (self.cx.now_us, self.cx.wall_us) = (self.stopwatch.read(now), now.wall_us);
-        self.cx.vigour = self.stopwatch.vigour();
+        self.cx.stalls = self.stopwatch.stalls();
         while let Some(input) = self.inbox.pop_front() {
             self.take_in(input);
         }

@@ -119,6 +119,10 @@ pub struct Limits {
     pub requests: usize,
     /// The most bytes in them.
     pub request_bytes: usize,
+    /// The most that it holds for want of room at their shards. Beyond this it refuses at once.
+    pub held: usize,
+    /// How many it may have under way at one shard, however slow that is.
+    pub least_window: usize,
     /// The most undelivered transactions, and the most waiting reads, at a leader.
     pub open: usize,
     /// How many ended transactions gather before they are forgotten. All who forget stand still meanwhile.
@@ -138,6 +142,8 @@ impl Default for Limits {
         Self {
             requests: 32_768,
             request_bytes: 256 << 20,
+            held: 512,
+            least_window: 32,
             open: 32_768,
             forget_batch: 2_048,
             block_bytes: 1 << 20,

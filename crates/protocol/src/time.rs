@@ -16,14 +16,21 @@ const STALL_US: u64 = 20_000;
 /// third of it at most, for it takes several to make a habit.
 const SLUGGISH_US: u64 = 300_000;
 
-/// How a replica's process has fared lately.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Vigour {
-    #[default]
-    Brisk,
-    /// It has been stalled, but not often enough to act on.
-    Shaken,
-    Sluggish,
+/// How much a replica's process has been stalled lately.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Stalls {
+    /// The time stalled, less a tenth of the time awake since.
+    pub debt_us: u64,
+}
+
+impl Stalls {
+    pub fn is_brisk(self) -> bool {
+        self.debt_us < SLUGGISH_US / 8
+    }
+
+    pub fn is_sluggish(self) -> bool {
+        self.debt_us >= SLUGGISH_US
+    }
 }
 
 /// The time that this replica was awake to see.
@@ -35,7 +42,6 @@ pub(crate) struct Stopwatch {
     host_us: u64,
     awake_us: u64,
     wake_us: u64,
-    /// The time stalled, less a tenth of the time awake since.
     debt_us: u64,
 }
 
@@ -57,12 +63,8 @@ impl Stopwatch {
         self.awake_us
     }
 
-    pub fn vigour(&self) -> Vigour {
-        match self.debt_us {
-            debt_us if debt_us >= SLUGGISH_US => Vigour::Sluggish,
-            debt_us if debt_us >= SLUGGISH_US / 8 => Vigour::Shaken,
-            _ => Vigour::Brisk,
-        }
+    pub fn stalls(&self) -> Stalls {
+        Stalls { debt_us: self.debt_us }
     }
 
     /// Notes when the next timer is due, and returns that moment on the host's clock.

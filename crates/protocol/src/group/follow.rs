@@ -5,7 +5,6 @@ use skein_data::planted::{Bug, planted};
 use super::lead::add_listeners;
 use super::{Group, Log, Role};
 use crate::context::Context;
-use crate::time::Vigour;
 use crate::{Ack, Append, GroupMessage, HardState, Index, Mark, Message, NodeId};
 
 /// All of this is relative to the promised ballot, and starts afresh when that changes.
@@ -56,7 +55,8 @@ impl Follower {
 
     /// Puts off any thought of an election.
     pub fn stay_loyal(&mut self, cx: &Context) {
-        self.canvass_us = cx.now_us + cx.settings.timing.election_us;
+        // If this replica keeps stalling the leader probably does too, and an election would only add to the load.
+        self.canvass_us = cx.now_us + cx.settings.timing.election_us + 2 * cx.stalls.debt_us;
         // A little sooner, so that the first follower to canvass does not find the others still loyal.
         self.loyal_until_us = self.canvass_us - cx.settings.timing.election_us / 8;
         self.supporters = None;
@@ -73,7 +73,7 @@ impl Follower {
             index: self.matched,
             clock: hard.clock,
             round: self.round,
-            brisk: cx.vigour == Vigour::Brisk && !cx.leaving,
+            brisk: cx.stalls.is_brisk() && !cx.leaving,
         };
         out.extend(
             [NodeId { replica, ..cx.me }].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))),

@@ -10,7 +10,6 @@ use serde::Serialize;
 use super::homing::Probation;
 use super::{Group, Role};
 use crate::context::Context;
-use crate::time::Vigour;
 use crate::{
     Ack, Append, Block, Event, Evidence, GroupMessage, HardState, Held, Index, MAX_REPLICAS, Mark, Message,
 };
@@ -334,7 +333,7 @@ impl Group {
     /// or a network that stalls them all, a new leader would be no better.
     fn is_outpaced(&self, cx: &Context) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
-        cx.vigour == Vigour::Sluggish
+        cx.stalls.is_sluggish()
             && leader.heir(self.commit, cx).is_some_and(|heir| leader.progress(heir).brisk)
     }
 

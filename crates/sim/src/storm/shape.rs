@@ -52,6 +52,8 @@ fn limits(dice: &mut Dice) -> Limits {
     Limits {
         requests: dice.pick(&[2, 100, 100, 100]),
         request_bytes: dice.pick(&[500, 1 << 20, 1 << 20, 1 << 20]),
+        held: 3,
+        least_window: 2,
         open: dice.pick(&[2, 6, 40, 40]),
         forget_batch: 4,
         block_bytes: dice.pick(&[1, 300, 2_000, 2_000]),
