@@ -182,7 +182,8 @@ impl Replica {
         let busy = self.delegate.is_busy()
             || self.directory.is_watching()
             || self.leader.as_ref().is_some_and(Leader::is_busy);
-        let sweep_us = if busy { self.sweep_us } else { u64::MAX };
+        // A sweep is not worth a wake-up of its own until it is well overdue.
+        let sweep_us = if busy { self.sweep_us + self.cx.settings.timing.sweep_us } else { u64::MAX };
         self.stopwatch.set_alarm(self.group.wake_us(&self.cx).min(sweep_us))
     }
 
@@ -197,6 +198,11 @@ impl Replica {
     /// The next thing for the host to do.
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.cx.effects.pop_front()
+    }
+
+    /// Whether it has nothing to do but to follow, so that nothing would wait if its host blocked on a save.
+    pub fn only_follows(&self) -> bool {
+        !self.group.aspires() && self.group.known_leader().is_some() && !self.delegate.is_busy()
     }
 
     /// Whether it leads, and serves.

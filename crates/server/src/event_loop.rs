@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use skein_protocol::{Effect, Event, Replica};
+use skein_protocol::{Effect, Event, Replica, Save};
 
 use crate::clock;
 use crate::disk::{Disk, Warmer};
@@ -81,11 +81,26 @@ impl EventLoop {
             self.node.admission.take(|ticket, request| self.replica.handle_request(ticket, request));
 
         let replica_us = self.replica.advance(self.node.clock.now(), &self.disk);
-        self.carry_out_effects(now_us);
+        let mut save = self.carry_out_effects(now_us);
+        if let Some(save) = save.take_if(|_| more_requests || !self.replica.only_follows()) {
+            self.disk.saver.save_later(save);
+        }
 
         let now_us = self.node.clock.monotonic_us();
         let peers_us = self.peers.flush(now_us);
         self.publish(now_us);
+        match save {
+            Some(save) if peers_us < u64::MAX => self.disk.saver.save_later(save),
+            Some(save) => {
+                self.disk
+                    .saver
+                    .save_now(save)
+                    .into_iter()
+                    .for_each(|receipt| self.replica.handle_saved(receipt));
+                return now_us;
+            }
+            None => {}
+        }
         let store_us = if self.replica.awaits_store() { now_us + STORE_POLL_US } else { u64::MAX };
         if more_requests { now_us } else { replica_us.min(peers_us).min(store_us).min(self.survey_us) }
     }
@@ -129,13 +144,14 @@ impl EventLoop {
         }
     }
 
-    fn carry_out_effects(&mut self, now_us: u64) {
-        let mut replies = Vec::new();
+    /// Carries out all but the save, which it returns.
+    fn carry_out_effects(&mut self, now_us: u64) -> Option<Save> {
+        let (mut replies, mut wanted_save) = (Vec::new(), None);
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
                 Effect::Send(to, message) => self.peers.send(to, message, now_us),
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
-                Effect::Save(save) => self.disk.save(save),
+                Effect::Save(save) => wanted_save = Some(save),
                 Effect::Apply { index, deliveries } => self.disk.apply(index, deliveries),
                 Effect::Checkpoint(checkpoint) => self.disk.checkpoint(checkpoint),
                 Effect::FetchSnapshot { from, beyond } => self.disk.fetch_snapshot(from, beyond),
@@ -152,5 +168,6 @@ impl EventLoop {
         if !replies.is_empty() {
             self.node.door.post(DoorMail::Replies(replies));
         }
+        wanted_save
     }
 }

@@ -14,7 +14,7 @@ use super::Store;
 use crate::mailbox::Mail;
 
 /// No client waits for this thread, so it lets work gather instead of being woken for every block.
-const NAP: Duration = Duration::from_millis(4);
+const NAP: Duration = Duration::from_millis(8);
 
 /// Small entries can make large writes. This bounds the memory that they take.
 const DIRTY_BYTES: u64 = 128 << 20;

@@ -14,10 +14,11 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use skein_data::{Key, Record, View};
-use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Save};
+use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId};
 use skein_storage::{Log, Reader, Writer};
 
 use self::applier::Job;
+use self::saver::Saver;
 use self::walker::Errand;
 pub(crate) use self::warmer::Warmer;
 use crate::mailbox::Mail;
@@ -25,7 +26,7 @@ use crate::node::Node;
 
 pub(crate) struct Disk {
     store: Store,
-    saves: mpsc::Sender<Save>,
+    pub saver: Saver,
     jobs: mpsc::Sender<Job>,
     errands: mpsc::SyncSender<Errand>,
     applied: Arc<AtomicU64>,
@@ -53,17 +54,16 @@ impl View for Disk {
 impl Disk {
     pub fn start(node: &Arc<Node>, log: Log, reader: Reader, writer: Writer) -> io::Result<Self> {
         let store = Store { node: node.clone(), reader };
-        let (saves, save_queue) = mpsc::channel();
+        let saver = Saver::start(node.clone(), log)?;
         let (jobs, job_queue) = mpsc::channel();
         let applied = Arc::new(AtomicU64::new(0));
-        let (node, view, progress) = (node.clone(), store.clone(), applied.clone());
-        thread::Builder::new().name("saver".into()).spawn(move || saver::run(&node, log, &save_queue))?;
+        let (view, progress) = (store.clone(), applied.clone());
         thread::Builder::new()
             .name("applier".into())
             .spawn(move || applier::run(&view, writer, &job_queue, &progress))?;
         let (view, (errands, errand_queue)) = (store.clone(), mpsc::sync_channel(walker::MOST_ERRANDS));
         thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &errand_queue))?;
-        Ok(Self { store, saves, jobs, errands, applied })
+        Ok(Self { store, saver, jobs, errands, applied })
     }
 
     pub fn warmer(&self) -> Warmer {
@@ -73,10 +73,6 @@ impl Disk {
     /// How much of the log the store shows.
     pub fn applied(&self) -> Index {
         self.applied.load(Acquire)
-    }
-
-    pub fn save(&self, save: Save) {
-        self.saves.send(save).expect("the saver outlives the event loop");
     }
 
     pub fn apply(&self, index: Index, deliveries: Vec<Delivery>) {
