@@ -69,6 +69,8 @@ impl Settings {
 pub struct Timing {
     /// While one block is still unacknowledged, a leader collects entries this long before it sends the next.
     pub pace_us: u64,
+    /// How long a follower that a busy leader can spare is left waiting for blocks.
+    pub standby_us: u64,
     /// The longest that a leader stays silent.
     pub heartbeat_us: u64,
     /// A follower that hears nothing for this long looks for a new leader.
@@ -97,6 +99,7 @@ impl Timing {
     fn for_delay(delay_us: u64) -> Self {
         Self {
             pace_us: 4 * MS,
+            standby_us: 12 * MS,
             heartbeat_us: 25 * MS,
             election_us: 150 * MS + 4 * delay_us,
             quorum_us: 1_000 * MS + 8 * delay_us,

@@ -1,7 +1,11 @@
 //! The leader's side of replication: gather entries into blocks, push them, and count the acks.
 //!
-//! The leader pushes each block once, to every follower alike. A follower that missed something asks for it
-//! (see [`catch_up`](super::catch_up)), so a slow or dead one costs the leader nothing.
+//! The leader pushes each block to each follower once. A follower that missed something asks for it (see
+//! [`catch_up`](super::catch_up)), so a slow or dead one costs the leader nothing.
+//!
+//! A round costs each replica a few wake-ups and a sync, however little it carries. So when the shard is busy, only the
+//! followers that make up a majority get every round: those that have acked most. The others **stand by**, and get
+//! several rounds' blocks at a time. If a prompt follower falters, the next such batch lets one of them overtake it.
 
 use std::collections::VecDeque;
 
@@ -50,16 +54,42 @@ pub(super) struct Leader {
     probation: Probation,
 }
 
+enum Round {
+    /// Every replica gets it, and acks to these listeners as well.
+    Quiet(Vec<NodeId>),
+    Busy,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Progress {
     matched: Index,
     round: u64,
     heard_us: u64,
     brisk: bool,
+    /// The last round that it was sent, when, and the end of the log at the time.
+    sent_round: u64,
+    sent_us: u64,
+    sent: Index,
 }
 
 impl Leader {
     pub fn wake_us(&self, cx: &Context) -> u64 {
+        cx.peers().map(|peer| self.batch_due_us(peer, cx)).fold(self.round_due_us(cx), u64::min)
+    }
+
+    /// When a follower that stands by is next sent what it has missed.
+    fn batch_due_us(&self, peer: NodeId, cx: &Context) -> u64 {
+        let Progress { sent_round, sent_us, .. } = self.progress(peer);
+        if sent_round < self.round { sent_us + cx.settings.timing.standby_us } else { u64::MAX }
+    }
+
+    /// Whether a majority can be made of the leader and of followers that have acked more than `peer`.
+    fn can_spare(&self, peer: NodeId, cx: &Context) -> bool {
+        let rank = |peer: NodeId| (self.progress(peer).matched, self.progress(peer).round, peer);
+        1 + cx.peers().filter(|&other| rank(other) > rank(peer)).count() >= cx.settings.majority()
+    }
+
+    fn round_due_us(&self, cx: &Context) -> u64 {
         let timing = &cx.settings.timing;
         match self.waiting {
             0 => self.sent_us + timing.heartbeat_us,
@@ -125,7 +155,7 @@ impl Group {
             sent,
             urgent_round: 0,
             ack_due: None,
-            replicas: [Progress { heard_us: cx.now_us, ..Progress::default() }; MAX_REPLICAS],
+            replicas: [Progress { heard_us: cx.now_us, sent, ..Progress::default() }; MAX_REPLICAS],
             congested_since: None,
             probation: Probation::new(self.commit, cx),
         });
@@ -198,11 +228,22 @@ impl Group {
                 > self.unflushed_limit_bytes(cx) + backlog_bytes
     }
 
-    /// Sends the next round, if it is due.
+    /// Sends whatever is due.
     pub(super) fn replicate(&mut self, cx: &mut Context) {
-        if !matches!(&self.role, Role::Leader(leader) if cx.now_us >= leader.wake_us(cx)) {
-            return;
+        let Role::Leader(leader) = &self.role else { return };
+        let round = (cx.now_us >= leader.round_due_us(cx)).then(|| self.begin_round(cx));
+        for peer in cx.peers() {
+            let leader = self.leader();
+            match &round {
+                Some(Round::Quiet(listeners)) => self.push(peer, listeners, cx),
+                Some(Round::Busy) if !leader.can_spare(peer, cx) => self.push(peer, &[], cx),
+                _ if cx.now_us >= leader.batch_due_us(peer, cx) => self.push(peer, &[], cx),
+                _ => {}
+            }
         }
+    }
+
+    fn begin_round(&mut self, cx: &Context) -> Round {
         self.seal();
         let (ballot, tail) = (self.hard.promised, self.log.tail().index);
         let leader = self.leader();
@@ -214,19 +255,34 @@ impl Group {
         }
         let own = &mut leader.replicas[usize::from(cx.me.replica)];
         (own.round, own.heard_us) = (leader.round, cx.now_us);
-        let mut listeners = std::mem::take(&mut leader.listeners);
-        if waiting >= BUSY_ROUND && !listeners.is_empty() {
-            let needed = Held { ballot, index: tail, clock: leader.clock };
-            leader.owed.push_back((needed, std::mem::take(&mut listeners)));
-        }
-        add_listeners(leader.ack_due.get_or_insert_default(), listeners.iter().copied());
-        let (mut sent, clock) = (std::mem::replace(&mut leader.sent, tail), leader.clock);
+        leader.sent = tail;
+        let (listeners, clock) = (std::mem::take(&mut leader.listeners), leader.clock);
+        let own_listeners = leader.ack_due.get_or_insert_default();
+        let round = if waiting < BUSY_ROUND {
+            add_listeners(own_listeners, listeners.iter().copied());
+            Round::Quiet(listeners)
+        } else {
+            leader
+                .owed
+                .extend((!listeners.is_empty()).then_some((Held { ballot, index: tail, clock }, listeners)));
+            Round::Busy
+        };
         self.hard.clock = self.hard.clock.max(clock);
+        round
+    }
+
+    /// Sends a follower the latest round, with all the blocks that it has not been sent.
+    fn push(&mut self, peer: NodeId, listeners: &[NodeId], cx: &mut Context) {
+        let leader = self.leader();
+        let (round, tail) = (leader.round, leader.sent);
+        let progress = &mut leader.replicas[usize::from(peer.replica)];
+        (progress.sent_round, progress.sent_us) = (round, cx.now_us);
+        let mut sent = std::mem::replace(&mut progress.sent, tail).max(self.log.base().index);
         loop {
             let append =
-                Append { listeners: listeners.clone(), ..self.append_after(self.log.position(sent), cx) };
+                Append { listeners: listeners.to_vec(), ..self.append_after(self.log.position(sent), cx) };
             sent += append.blocks.len() as u64;
-            cx.peers().for_each(|peer| cx.send(peer, GroupMessage::Append(append.clone())));
+            cx.send(peer, GroupMessage::Append(append));
             if sent == tail {
                 break;
             }
@@ -345,8 +401,8 @@ impl Group {
 
     fn hand_over_to(&mut self, heir: NodeId, cx: &mut Context) {
         // The heir needs the whole log to be elected, so send the rest of it now.
-        self.leader().waiting += FULL_ROUND;
-        self.replicate(cx);
+        self.begin_round(cx);
+        cx.peers().for_each(|peer| self.push(peer, &[], cx));
         cx.send(heir, GroupMessage::TakeOver(self.hard.promised));
         cx.mark(Mark::HandedOver);
         self.step_down(cx);

@@ -34,6 +34,7 @@ fn timing(tick_us: u64, dice: &mut Dice) -> Timing {
     let election_us = 2 * heartbeat_us + ticks(&[4, 12]);
     Timing {
         pace_us: ticks(&[0, 1, 4]) / 2,
+        standby_us: tick_us,
         heartbeat_us,
         election_us,
         quorum_us: election_us + ticks(&[10, 60, 150]),

@@ -90,6 +90,7 @@ fn settings(reservation_us: u64) -> Settings {
     let timing = Timing {
         homing_us: u64::MAX,
         pace_us: 0,
+        standby_us: 0,
         heartbeat_us: never_us,
         election_us: never_us,
         quorum_us: never_us,
