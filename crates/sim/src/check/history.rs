@@ -101,6 +101,11 @@ impl History {
         self.ran_ahead.insert((id, stamp), instant);
     }
 
+    /// It is being ordered the long way, so an earlier run at once came to nothing, even if under the same stamp.
+    pub fn on_final(&mut self, id: TxnId, stamp: Stamp) {
+        self.ran_ahead.remove(&(id, stamp));
+    }
+
     pub fn on_decided(&mut self, id: TxnId, decision: &Decision) -> Verdict {
         let (now, answer) = (self.tick(), Answer::of(&decision.verdicts));
         let instant = self.ran_ahead.get(&(id, decision.stamp)).copied().unwrap_or(now);

@@ -133,6 +133,9 @@ impl Checkers {
                 Ok(())
             }
             Event::Final(id, stamp) | Event::Delivered(id, stamp) => {
+                if matches!(event, Event::Final(..)) {
+                    self.history.on_final(*id, *stamp);
+                }
                 self.genuineness.destinations(*id).for_each(|shard| self.finality.on_final(shard, *stamp));
                 self.agreement.on_final(node, *id, *stamp)
             }
