@@ -83,6 +83,7 @@ impl Group {
 
     pub(super) fn on_take_over(&mut self, ballot: Ballot, cx: &mut Context) {
         if ballot == self.hard.promised && self.is_fit_to_lead(cx) {
+            self.took_over_us = Some(cx.now_us);
             self.campaign(cx);
         }
     }

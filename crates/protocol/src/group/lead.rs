@@ -386,10 +386,14 @@ impl Group {
     }
 
     /// Whether it keeps stalling, though never for long enough to be replaced, while a follower does not. On a machine
-    /// or a network that stalls them all, a new leader would be no better.
+    /// or a network that stalls them all, a new leader would be no better. Nor would it if it is the leading that makes
+    /// a replica stall, so one that was itself handed the lead keeps it for a good while.
     fn is_outpaced(&self, cx: &Context) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
         cx.stalls.is_sluggish()
+            && self
+                .took_over_us
+                .is_none_or(|took_over_us| cx.now_us - took_over_us > 60 * cx.settings.timing.quorum_us)
             && leader.heir(self.commit, cx).is_some_and(|heir| leader.progress(heir).brisk)
     }
 

@@ -53,6 +53,8 @@ pub(crate) struct Group {
     lending_until_us: u64,
     /// The round of the fence with which this replica recovered.
     incarnation: Option<u32>,
+    /// When a leader last asked it to take over.
+    took_over_us: Option<u64>,
     homing: Homing,
 }
 
@@ -82,6 +84,7 @@ impl Group {
             awaiting_snapshot: false,
             lending_until_us: 0,
             incarnation: None,
+            took_over_us: None,
             homing: Homing::default(),
         };
         group.adopt_checkpoint(checkpoint);
