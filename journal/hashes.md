@@ -37,6 +37,6 @@ has been written to set off a merge.
 ## What is not solved
 
 - Writers of one hash take turns, even on different fields.
-- A field's page is fetched from the disk before the event loop needs it. The pages of `HGETALL` and `HSCAN` are not, so on
-  a store that is larger than memory a large one holds up its shard's leader.
+- Pages are fetched from the disk before the event loop needs them, but not those of a split. That is up to one wait
+  for every kilobyte by which a hash grows, on a store that is larger than memory.
 - `HKEYS` reads the values too, and they count toward its limit. Otherwise its output would not bound its work.

@@ -59,21 +59,21 @@ impl HashOp {
         matches!(self, Self::Set(..) | Self::SetIfAbsent(..) | Self::Delete(_) | Self::Increment(..))
     }
 
-    /// The page that holds its field, if it has one and `record`, which is under `key`, is a hash with pages.
-    pub fn page(&self, key: &Key, record: &Record) -> Option<Key> {
-        let (
+    /// The pages that it is likely to read, if `record` is under `key`. This is for fetching them ahead of time.
+    pub fn pages(&self, key: &Key, record: &Record) -> Vec<Key> {
+        let Value::Hash(hash) = &record.value else { return Vec::new() };
+        match self {
+            Self::Length => Vec::new(),
+            Self::All if hash.bytes > MAX_OUTPUT_BYTES as u64 => Vec::new(),
+            Self::All => hash.pages_from(key, 0, hash.fields),
+            Self::Scan { cursor, count } => hash.pages_from(key, *cursor, (*count).into()),
             Self::Get(name)
             | Self::Exists(name)
             | Self::Delete(name)
             | Self::Increment(name, _)
             | Self::Set(name, _)
-            | Self::SetIfAbsent(name, _),
-            Value::Hash(hash),
-        ) = (self, &record.value)
-        else {
-            return None;
-        };
-        hash.page_for(key, name)
+            | Self::SetIfAbsent(name, _) => hash.pages_from(key, pages::cursor_of(key, name), 0),
+        }
     }
 
     pub(crate) fn payload_bytes(&self) -> usize {

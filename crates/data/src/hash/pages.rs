@@ -51,8 +51,19 @@ impl Hash {
         Ok(matches!(owner, Some(Value::Hash(hash)) if number < hash.pages))
     }
 
-    pub(super) fn page_for(&self, key: &Key, field: &[u8]) -> Option<Key> {
-        (self.pages > 0).then(|| page_key(key, self.locate(hash_of(key, field)).0))
+    /// The page at `cursor`, and as many after it as hold about this many fields.
+    pub(super) fn pages_from(&self, key: &Key, cursor: u32, fields: u64) -> Vec<Key> {
+        let pages = u64::from(self.pages);
+        let wanted = pages.min(1 + fields.saturating_mul(pages) / self.fields.max(1));
+        let cursors =
+            std::iter::successors(Some(cursor), |&at| Some(self.page_at(at).1).filter(|&next| next != 0));
+        cursors.take(wanted as usize).map(|at| page_key(key, self.page_at(at).0)).collect()
+    }
+
+    /// The page at a cursor, and the cursor of the next page or else 0.
+    fn page_at(&self, cursor: u32) -> (u32, u32) {
+        let (number, bits) = self.locate(cursor.reverse_bits());
+        (number, (cursor | u32::MAX >> bits).wrapping_add(1))
     }
 
     /// The page for a field's hash, and how many of that hash's bits chose it.
@@ -76,6 +87,10 @@ pub(super) struct Opened<'d, 'a, V> {
 /// This is a stored format.
 fn hash_of(key: &Key, field: &[u8]) -> u32 {
     xxh3_64_with_seed(field, xxh3_64(&key.name)) as u32
+}
+
+pub(super) fn cursor_of(key: &Key, field: &[u8]) -> u32 {
+    hash_of(key, field).reverse_bits()
 }
 
 fn page_key(key: &Key, number: u32) -> Key {
@@ -181,8 +196,8 @@ impl<V: View> Opened<'_, '_, V> {
     pub fn scan(&self, mut cursor: u32, count: usize, most_bytes: usize) -> Output {
         let (mut fields, mut bytes) = (Page::new(), 0);
         let next = 'pages: loop {
-            let (number, bits) = self.hash.locate(cursor.reverse_bits());
-            let placed = |field: (Blob, Blob)| (hash_of(self.key, &field.0).reverse_bits(), field);
+            let (number, next_page) = self.hash.page_at(cursor);
+            let placed = |field: (Blob, Blob)| (cursor_of(self.key, &field.0), field);
             let mut page: Vec<_> = self.read(number).into_iter().map(placed).collect();
             page.sort_unstable_by_key(|(at, _)| *at);
             for (at, field) in page.into_iter().skip_while(move |(at, _)| *at < cursor) {
@@ -192,7 +207,7 @@ impl<V: View> Opened<'_, '_, V> {
                 (cursor, bytes) = (at, bytes + weight(&field));
                 fields.push(field);
             }
-            cursor = (cursor | u32::MAX >> bits).wrapping_add(1);
+            cursor = next_page;
             if cursor == 0 || fields.len() >= count || bytes >= most_bytes {
                 break cursor;
             }

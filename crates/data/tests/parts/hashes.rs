@@ -101,3 +101,16 @@ fn a_scan_returns_large_values_one_at_a_time() {
     let sizes = batches.map(|(_, fields)| fields.len()).filter(|&size| size > 0);
     assert_eq!(sizes.collect::<Vec<_>>(), [1; 20]);
 }
+
+#[test]
+fn a_read_needs_no_pages_but_those_that_it_names_beforehand() {
+    let mut database = Database::default();
+    database.fill(0..500, 20);
+    for op in [HashOp::Get(field(7)), HashOp::All, HashOp::Scan { cursor: 1 << 30, count: 1 }] {
+        let named = op.pages(&skein_data::Key::data("a"), database.record("a").unwrap());
+        assert_eq!(named.len(), if op == HashOp::All { database.pages() } else { 1 });
+        let mut fetched = database.clone();
+        fetched.records.retain(|key, _| key.space == Space::Data || named.contains(key));
+        assert_eq!(fetched.on_hash(op.clone()), database.on_hash(op));
+    }
+}

@@ -20,6 +20,9 @@ const ERRAND_REQUESTS: usize = 4;
 /// With this many errands waiting, the disk is the limit, and more threads or a longer line would not help.
 const MOST_ERRANDS: usize = 4096;
 
+/// About as many as one request can get through before its outputs are too large.
+const MOST_PAGES: usize = 16 << 10;
+
 const SIZE_CHECK_US: u64 = 1_000_000;
 
 #[derive(Clone)]
@@ -105,10 +108,11 @@ impl Warmer {
 
     /// The pages of hashes that will be looked up. To name one takes the hash's own record.
     fn pages<'a>(&'a self, steps: &'a [Step]) -> impl Iterator<Item = Key> {
-        steps.iter().filter_map(|Step { key, op, .. }| match op {
-            Op::Hash(op) => op.page(key, &self.store.get(key)?),
+        let pages = steps.iter().filter_map(|Step { key, op, .. }| match op {
+            Op::Hash(op) => Some(op.pages(key, &self.store.get(key)?)),
             _ => None,
-        })
+        });
+        pages.flatten().take(MOST_PAGES)
     }
 
     fn is_cold(&self, steps: &[Step], token: &Option<Token>) -> bool {
