@@ -182,8 +182,7 @@ impl Replica {
         let busy = self.delegate.is_busy()
             || self.directory.is_watching()
             || self.leader.as_ref().is_some_and(Leader::is_busy);
-        // A sweep is not worth a wake-up of its own until it is well overdue.
-        let sweep_us = if busy { self.sweep_us + self.cx.settings.timing.sweep_us } else { u64::MAX };
+        let sweep_us = if busy { self.sweep_us } else { u64::MAX };
         self.stopwatch.set_alarm(self.group.wake_us(&self.cx).min(sweep_us))
     }
 

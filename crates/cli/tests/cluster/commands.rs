@@ -144,7 +144,9 @@ fn a_failed_start_says_what_to_do_and_leaves_nothing_behind() {
     fails_saying(&mut up(""), "choose another --port");
     drop(squatter);
     // A process that another test is just starting has a copy of the socket until it runs its program.
-    eventually("the port to be free", || std::net::TcpStream::connect(("127.0.0.1", ports.first() + 7)).is_err());
+    eventually("the port to be free", || {
+        std::net::TcpStream::connect(("127.0.0.1", ports.first() + 7)).is_err()
+    });
     fails_saying(&mut skein(scratch.path(), "up"), "give an empty or new folder");
 
     succeeds(&mut up(""));
