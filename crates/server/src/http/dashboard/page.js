@@ -69,11 +69,10 @@ function drawTiles(waits) {
   const total = (field) => sum(nodes, ({ status }) => status?.recent[field] ?? 0);
   const [answered, refused] = [total("answered_per_s"), total("refused_per_s")];
   const able = sum(shards, (shard) => shard.able.length);
-  const stored = sum(nodes, ({ status }) => status?.store_bytes ?? 0);
   drawTile("rate", count(answered), "reads and commits", answered, 10);
   drawTile("waits", millis(waits.p99_us), `half within ${millis(waits.p50_us)}`, waits.p99_us ?? 0, SLOW_US);
   drawTile("refused", count(refused), "told to try again", refused, 10);
-  drawTile("nodes", `${able} of ${nodes.length}`, `${bytes(stored)} stored`, able, nodes.length);
+  drawTile("nodes", `${able} of ${nodes.length}`, `in ${shards.length} ${shards.length > 1 ? "shards" : "shard"}`, able, nodes.length);
 }
 
 function addCard({ id, nodes }) {
