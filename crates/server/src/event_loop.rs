@@ -76,7 +76,7 @@ impl EventLoop {
             self.open(mail, now_us);
         }
         self.replica.handle_applied(self.disk.applied());
-        self.peers.receive(&mut self.replica, &mut self.warmer);
+        self.peers.receive(&mut self.replica, &self.warmer);
         let more_requests =
             self.node.admission.take(|ticket, request| self.replica.handle_request(ticket, request));
 

@@ -62,18 +62,29 @@ pub(crate) fn open_for_random_reads(path: &Path) -> Result<File, Error> {
     Ok(file)
 }
 
-/// Fills `bytes` if the system has them in memory. Returns false if not, or if it cannot tell.
+/// Fills `bytes` if the system has them in memory, and says whether it had. `None` if it cannot tell.
 #[cfg(target_os = "linux")]
-pub(crate) fn read_if_cached(file: &File, bytes: &mut [u8], offset: u64) -> bool {
-    use rustix::io::{ReadWriteFlags, preadv2};
+pub(crate) fn read_if_cached(file: &File, bytes: &mut [u8], offset: u64) -> Option<bool> {
+    use rustix::io::{Errno, ReadWriteFlags, preadv2};
     let wanted = bytes.len();
-    preadv2(file, &mut [io::IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
+    match preadv2(file, &mut [io::IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT) {
+        Ok(read) => Some(read == wanted),
+        Err(error) => (error == Errno::AGAIN).then_some(false),
+    }
 }
 
 /// Only Linux can tell whether a read would wait.
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn read_if_cached(_file: &File, _bytes: &mut [u8], _offset: u64) -> bool {
-    false
+pub(crate) fn read_if_cached(_file: &File, _bytes: &mut [u8], _offset: u64) -> Option<bool> {
+    None
+}
+
+/// Has the system start reading these bytes into its cache, if it will.
+pub(crate) fn read_ahead(file: &File, bytes: usize, offset: u64) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, offset, (bytes as u64).try_into().ok(), rustix::fs::Advice::WillNeed);
+    #[cfg(not(target_os = "linux"))]
+    let _ = (file, bytes, offset);
 }
 
 /// The path of a numbered file.

@@ -1,12 +1,13 @@
 //! The thread that changes the store. It alone does, in the order in which the replica asked.
 
+use std::cell::Cell;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use skein_data::Space;
+use skein_data::{Key, Record, Space, View};
 use skein_protocol::{Checkpoint, Delivery, Index};
 use skein_storage::{Error, Staged, Writer};
 
@@ -25,6 +26,26 @@ pub(super) enum Job {
     Install(Staged),
 }
 
+/// The store as a batch of deliveries sees it. Nobody has fetched a follower's keys, and one read after another is
+/// slower than its leader's pool. So the first read that must wait has the disk start on the keys of the whole batch.
+struct Batch<'a> {
+    store: &'a Store,
+    unread: Cell<&'a [Delivery]>,
+}
+
+impl View for Batch<'_> {
+    fn get(&self, key: &Key) -> Option<Record> {
+        let Store { node, reader } = self.store;
+        if let Some(found) = reader.get_if_cached(key) {
+            return found.unwrap_or_else(|error| node.halt(error));
+        }
+        for part in self.unread.take().iter().map(|delivery| delivery.proposed.part.unpack()) {
+            self.store.keys(&part.steps, &part.token).for_each(|key| reader.read_ahead(key));
+        }
+        self.store.get(key)
+    }
+}
+
 pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>, applied: &AtomicU64) {
     let node = &store.node;
     while let Ok(first) = jobs.recv() {
@@ -35,7 +56,8 @@ pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>,
                     node.transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
                     // The disk gives up flushed keys at the next checkpoint.
                     let mut flushed = false;
-                    for writes in deliveries.into_iter().map(|delivery| delivery.apply(store)) {
+                    let batch = Batch { store, unread: Cell::new(&deliveries) };
+                    for writes in deliveries.iter().map(|delivery| delivery.apply(&batch)) {
                         flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
                         writer.write(writes);
                     }

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Acquire};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use skein_data::{Key, Record, View};
+use skein_data::{Key, Op, Record, Step, Token, View};
 use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId};
 use skein_storage::{Log, Reader, Writer};
 
@@ -37,6 +37,18 @@ pub(crate) struct Disk {
 struct Store {
     node: Arc<Node>,
     reader: Reader,
+}
+
+impl Store {
+    /// The keys of this shard that will be looked up. An overwrite does not look.
+    fn keys<'a>(&self, steps: &'a [Step], token: &'a Option<Token>) -> impl Iterator<Item = &'a Key> {
+        let (slots, shard) = (self.node.config.slot_map(), self.node.me.shard);
+        let keys = steps
+            .iter()
+            .filter(|step| !matches!(step.op, Op::Set(_) | Op::Flush | Op::Walk(_)))
+            .map(|step| &step.key);
+        keys.chain(token.iter().map(|token| &token.key)).filter(move |key| slots.shard_of(&key.name) == shard)
+    }
 }
 
 impl View for Store {

@@ -1,8 +1,7 @@
 //! Fetching a request's keys into memory before the event loop sees it, so that the loop never waits for a table.
 //!
-//! To the protocol this is only a slower network. While the whole store fits in its caches, a lookup takes
-//! microseconds and the door does it on the spot. A larger store may have to read the disk, so requests with keys
-//! that are not in memory take a detour through a pool of threads, and the others overtake them.
+//! To the protocol this is only a slower network. What the system has cached takes microseconds, and is fetched on
+//! the spot. Requests that need the disk take a detour through a pool of threads, and the others overtake them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -23,26 +22,21 @@ const MOST_ERRANDS: usize = 4096;
 /// About as many as one request can get through before its outputs are too large.
 const MOST_PAGES: usize = 16 << 10;
 
-const SIZE_CHECK_US: u64 = 1_000_000;
-
 #[derive(Clone)]
 pub(crate) struct Warmer {
     store: Store,
     errands: Arc<AtomicUsize>,
-    store_is_large: bool,
-    size_check_us: u64,
 }
 
 impl Warmer {
     pub(super) fn new(store: Store) -> Self {
-        Self { store, errands: Arc::default(), store_is_large: false, size_check_us: 0 }
+        Self { store, errands: Arc::default() }
     }
 
     /// Passes clients' requests on to the event loop.
-    pub fn pass_requests(&mut self, mut requests: Vec<(Ticket, Transaction)>) {
+    pub fn pass_requests(&self, mut requests: Vec<(Ticket, Transaction)>) {
         // Another replica's requests go to the leader, which fetches for itself.
-        let leads = self.store.node.leads.load(Relaxed);
-        if leads && self.is_store_large() {
+        if self.store.node.leads.load(Relaxed) {
             let is_cold = |(_, request): &mut (_, Transaction)| self.is_cold(&request.steps, &request.token);
             let mut cold: Vec<_> = requests.extract_if(.., is_cold).collect();
             while !cold.is_empty() {
@@ -52,18 +46,16 @@ impl Warmer {
                     admit(&warmer.store.node, errand);
                 });
             }
-        } else if leads {
-            requests.iter().for_each(|(_, request)| self.fetch(&request.steps, &request.token));
         }
         admit(&self.store.node, requests);
     }
 
     /// Gives a peer's message back, unless it takes the detour and comes later as mail.
-    pub fn pass_message(&mut self, from: NodeId, message: Message) -> Option<Message> {
+    pub fn pass_message(&self, from: NodeId, message: Message) -> Option<Message> {
         let Message::Request(Request::Part { part, .. } | Request::Read(_, part)) = &message else {
             return Some(message);
         };
-        if !self.is_store_large() || !self.is_cold(&part.steps, &part.token) {
+        if !self.is_cold(&part.steps, &part.token) {
             return Some(message);
         }
         let part = part.clone();
@@ -86,26 +78,6 @@ impl Warmer {
         });
     }
 
-    fn is_store_large(&mut self) -> bool {
-        let Store { node, reader } = &self.store;
-        let now_us = node.clock.monotonic_us();
-        if now_us >= self.size_check_us {
-            self.size_check_us = now_us + SIZE_CHECK_US;
-            self.store_is_large = reader.disk_bytes() > node.config.memory.as_u64();
-        }
-        self.store_is_large
-    }
-
-    /// The keys of this shard that will be looked up. An overwrite does not look.
-    fn keys<'a>(&self, steps: &'a [Step], token: &'a Option<Token>) -> impl Iterator<Item = &'a Key> {
-        let (slots, shard) = (self.store.node.config.slot_map(), self.store.node.me.shard);
-        let keys = steps
-            .iter()
-            .filter(|step| !matches!(step.op, Op::Set(_) | Op::Flush | Op::Walk(_)))
-            .map(|step| &step.key);
-        keys.chain(token.iter().map(|token| &token.key)).filter(move |key| slots.shard_of(&key.name) == shard)
-    }
-
     /// The pages of hashes that will be looked up. To name one takes the hash's own record.
     fn pages<'a>(&'a self, steps: &'a [Step]) -> impl Iterator<Item = Key> {
         let pages = steps.iter().filter_map(|Step { key, op, .. }| match op {
@@ -117,11 +89,11 @@ impl Warmer {
 
     fn is_cold(&self, steps: &[Step], token: &Option<Token>) -> bool {
         let is_cold = |key: &Key| !self.store.reader.cached(key);
-        self.keys(steps, token).any(is_cold) || self.pages(steps).any(|page| is_cold(&page))
+        self.store.keys(steps, token).any(is_cold) || self.pages(steps).any(|page| is_cold(&page))
     }
 
     fn fetch(&self, steps: &[Step], token: &Option<Token>) {
-        self.keys(steps, token).for_each(|key| drop(self.store.get(key)));
+        self.store.keys(steps, token).for_each(|key| drop(self.store.get(key)));
         self.pages(steps).for_each(|page| drop(self.store.get(&page)));
     }
 }

@@ -175,7 +175,7 @@ impl Peers {
     }
 
     /// Gives the replica what has come in.
-    pub fn receive(&mut self, replica: &mut Replica, warmer: &mut Warmer) {
+    pub fn receive(&mut self, replica: &mut Replica, warmer: &Warmer) {
         let cut = self.node.is_cut();
         for key in std::mem::take(&mut self.readable) {
             let Some(Connection { peer, socket, deframer, .. }) = self.connections.get_mut(key) else {

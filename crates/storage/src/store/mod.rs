@@ -106,9 +106,20 @@ impl Reader {
     /// Whether [`get`](Self::get) would answer without waiting for the disk.
     ///
     /// It finds out by fetching the record, unless that would wait, so the `get` that follows is nearly free.
-    /// It is a hint: where the system cannot tell what it has cached, a large value stays `false` for good.
+    /// Where the system cannot tell what it has cached, it waits.
     pub fn cached(&self, key: &Key) -> bool {
         self.look(key, Patience::GiveUp, |_| ()).is_ok()
+    }
+
+    /// What [`get`](Self::get) would return, unless it would wait for the disk.
+    pub fn get_if_cached(&self, key: &Key) -> Option<Result<Option<Record>, Error>> {
+        let decode = |value: &[u8]| encoding::decode_record(value, self.store.shelf.folder());
+        self.look(key, Patience::GiveUp, decode).ok()
+    }
+
+    /// Has the disk start on `key`, without waiting for it. So one thread can keep many reads under way.
+    pub fn read_ahead(&self, key: &Key) {
+        drop(self.look(key, Patience::ReadAhead, |_| ()));
     }
 
     /// The size of the store's tables.

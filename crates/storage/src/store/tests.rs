@@ -131,6 +131,7 @@ impl Rig {
             let alive =
                 |record: &Record| key.space == Space::Data || record.deadline_ms >= Some(self.floor_ms());
             self.reader.cached(&key);
+            self.reader.read_ahead(&key);
             assert_eq!(
                 self.reader.get(&key)?.filter(alive),
                 self.model.get(&key).cloned().filter(alive),

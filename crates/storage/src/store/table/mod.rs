@@ -53,6 +53,8 @@ pub(super) struct Facts {
 pub(super) enum Patience {
     Wait,
     GiveUp,
+    /// Give up, but have the disk start on what was missing.
+    ReadAhead,
 }
 
 /// Why a lookup has no answer.
@@ -181,11 +183,15 @@ impl Table {
     }
 
     fn read(&self, bytes: &mut [u8], offset: u64, patience: Patience) -> Result<(), Unanswered> {
-        match patience {
-            Patience::Wait => Ok(self.handle.read_exact_at(bytes, offset).at(&self.file.path)?),
-            Patience::GiveUp if files::read_if_cached(&self.handle, bytes, offset) => Ok(()),
-            Patience::GiveUp => Err(Unanswered::WouldWait),
+        if patience != Patience::Wait
+            && let Some(was_cached) = files::read_if_cached(&self.handle, bytes, offset)
+        {
+            if !was_cached && patience == Patience::ReadAhead {
+                files::read_ahead(&self.handle, bytes.len(), offset);
+            }
+            return if was_cached { Ok(()) } else { Err(Unanswered::WouldWait) };
         }
+        Ok(self.handle.read_exact_at(bytes, offset).at(&self.file.path)?)
     }
 
     fn bucket_offset(&self, number: u32) -> u64 {
