@@ -24,6 +24,10 @@ const STORE_POLL_US: u64 = 500;
 /// How long the shards are given to say who leads them, besides the network's delay.
 const SURVEY_US: u64 = 20_000;
 
+/// A survey asks every node, and may have to dial it first. One survey follows another, so this also bounds the messages
+/// that clients can cause by asking for the map, however large the cluster.
+const SURVEY_US_PER_SHARD: u64 = 500;
+
 /// How many stuck transactions are described to an operator.
 const MOST_STUCK: usize = 20;
 
@@ -131,7 +135,8 @@ impl EventLoop {
             Mail::Walked(id, walked) => self.replica.handle_walked(id, walked),
             Mail::Survey => {
                 self.replica.survey_leaders();
-                self.survey_us = now_us + SURVEY_US + 2 * self.node.delay_us();
+                let asking_us = SURVEY_US_PER_SHARD * self.node.config.shards.len() as u64;
+                self.survey_us = now_us + SURVEY_US + asking_us + 2 * self.node.delay_us();
             }
             Mail::PeerAccepted(peer, stream) => self.peers.on_accepted(peer, stream),
             Mail::PeerDialled(peer, stream) => self.peers.on_dialled(peer, stream, now_us),

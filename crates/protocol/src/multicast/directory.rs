@@ -10,6 +10,9 @@ use skein_data::ShardId;
 use crate::context::Context;
 use crate::{Ballot, Mark, Message, NodeId};
 
+/// How many shards a node probes at the full rate. More than that share it.
+const SHARDS_PER_PROBE: u64 = 2;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Directory {
     shards: Vec<Listing>,
@@ -140,6 +143,10 @@ impl Directory {
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
+        // When many shards fall silent at once the cause is most likely overload, which probes would only add to.
+        let doubted =
+            self.watched.iter().filter(|&&shard| self.doubted_us(shard, cx).is_some()).count() as u64;
+        let least_interval_us = cx.settings.timing.probe_us * doubted.div_ceil(SHARDS_PER_PROBE).max(1);
         for shard in std::mem::take(&mut self.watched) {
             if let State::Awaited { since_us } = self.shards[usize::from(shard)].state
                 && cx.now_us - since_us > cx.settings.timing.retry_us
@@ -150,9 +157,9 @@ impl Directory {
                 State::Trusted => continue,
                 State::Doubted { since_us, probe_us, .. } if cx.now_us >= *probe_us => {
                     // Often while a failover is to be expected, then ever more rarely.
-                    let timing = &cx.settings.timing;
-                    let interval_us =
-                        ((cx.now_us - *since_us) / 16).min(timing.election_us).max(timing.probe_us);
+                    let interval_us = ((cx.now_us - *since_us) / 16)
+                        .min(cx.settings.timing.election_us)
+                        .max(least_interval_us);
                     *probe_us = cx.now_us + interval_us;
                     cx.replicas_of(shard).for_each(|node| cx.send(node, Message::WhoLeads));
                 }
