@@ -87,7 +87,7 @@ impl Node {
         // The kept log, and what the store has not saved yet, are both held in memory.
         let (memory_bytes, usual) = (self.config.memory.as_u64(), Limits::default());
         let limits = Limits {
-            checkpoint_bytes: usual.checkpoint_bytes.min(memory_bytes / 32),
+            checkpoint_bytes: self.stagger(usual.checkpoint_bytes.min(memory_bytes / 32)),
             retained_bytes: usual.retained_bytes.min(memory_bytes / 4),
             ..usual
         };
@@ -99,6 +99,14 @@ impl Node {
             trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
             ..Settings::new(self.config.slot_map(), self.config.replicas() as u8, self.delay_us())
         }
+    }
+
+    /// This node's own period, within a quarter of the `usual` one. A shard's replicas have the same log, and with the
+    /// same period they would all flush and merge at once, when the shard needs only two of them to be quick.
+    fn stagger(&self, usual: u64) -> u64 {
+        let ordinal = u64::from(self.me.shard) * self.config.replicas() as u64 + u64::from(self.me.replica);
+        // Steps of 0.618 of the way round keep any few neighbours far apart.
+        usual * 3 / 4 + usual * (ordinal * 618 % 1_000) / 2_000
     }
 
     /// Returns how long ago `began_us` was, and logs it if that would show in clients' waits.
