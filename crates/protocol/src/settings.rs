@@ -138,6 +138,9 @@ pub struct Limits {
     pub checkpoint_bytes: u64,
     /// The log kept for a replica that lags. Beyond this it needs a snapshot.
     pub retained_bytes: u64,
+    /// The most checkpoints that this log may span. Tiny blocks take far more of the disk than their size, and
+    /// the host asks for checkpoints by what the disk is given, so this is what bounds the files.
+    pub retained_checkpoints: u64,
 }
 
 impl Default for Limits {
@@ -153,6 +156,7 @@ impl Default for Limits {
             backlog_bytes: 64 << 20,
             checkpoint_bytes: 32 << 20,
             retained_bytes: 256 << 20,
+            retained_checkpoints: 8,
         }
     }
 }

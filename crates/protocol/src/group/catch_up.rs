@@ -26,12 +26,14 @@ impl Group {
                 let blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
                 GroupMessage::Blocks { nonce, after, blocks, tail: self.log.tail(), commit: self.commit }
             }
-            (None, _) if after[1].index < self.log.base().index => {
-                self.lending_until_us = cx.now_us + 4 * cx.settings.timing.quorum_us;
-                GroupMessage::TooFarBehind
-            }
+            (None, _) if after[1].index < self.log.base().index => GroupMessage::TooFarBehind,
             (None, _) => return,
         };
+        // The loan lasts until the peer has caught up. The log that gathers during a long copy takes a while to fetch,
+        // and were it dropped meanwhile, the peer would need another snapshot, and then another.
+        if self.is_lending(cx) || matches!(answer, GroupMessage::TooFarBehind) {
+            self.lending_until_us = cx.now_us + 4 * cx.settings.timing.quorum_us;
+        }
         cx.send(from, answer);
     }
 
@@ -64,6 +66,9 @@ impl Group {
     pub fn on_snapshot(&mut self, installed: Option<Position>, cx: &mut Context) {
         assert!(std::mem::take(&mut self.awaiting_snapshot), "a snapshot came unasked");
         if let Some(position) = installed {
+            if let Role::Recovering(recovery) = &mut self.role {
+                recovery.on_snapshot(self.log.tail(), cx);
+            }
             // The shard may have moved on meanwhile. An older leader's log need not fit this one any more.
             self.observe(position.ballot, cx);
             self.adopt_checkpoint(position);
@@ -82,18 +87,32 @@ impl Group {
     }
 
     pub fn on_checkpointed(&mut self, index: Index) {
-        self.checkpointed = self.checkpointed.max(index);
+        if index > self.checkpointed {
+            self.checkpointed = index;
+            self.checkpoints.push_back(index);
+        }
+    }
+
+    fn is_lending(&self, cx: &Context) -> bool {
+        cx.now_us < self.lending_until_us
     }
 
     /// Drops the blocks that the store has saved, unless a peer needs them and there is room to keep them.
     pub(super) fn trim(&mut self, cx: &Context) {
-        let lending = cx.now_us < self.lending_until_us;
-        let room_bytes = cx.settings.limits.retained_bytes * if lending { 4 } else { 1 };
-        while self.log.base().index < self.checkpointed.min(self.saving.handed())
-            && ((self.log.base().index < self.everyone_holds && !lending)
-                || self.log.bytes_after(0) > room_bytes)
-        {
+        let (limits, lending) = (&cx.settings.limits, self.is_lending(cx));
+        let stretch = if lending { 4 } else { 1 };
+        let mut unneeded = if lending { 0 } else { self.everyone_holds.min(self.checkpointed) };
+        // Room is made a checkpoint at a time.
+        for (&index, spanned) in self.checkpoints.iter().zip((1..=self.checkpoints.len() as u64).rev()) {
+            if self.log.bytes_after(unneeded) > stretch * limits.retained_bytes
+                || spanned > stretch * limits.retained_checkpoints
+            {
+                unneeded = unneeded.max(index);
+            }
+        }
+        while self.log.base().index < unneeded.min(self.saving.handed()) {
             self.log.trim_one();
         }
+        self.checkpoints.retain(|&index| index > self.log.base().index);
     }
 }

@@ -23,6 +23,8 @@ mod recovery;
 mod saving;
 mod succession;
 
+use std::collections::VecDeque;
+
 use self::election::Candidate;
 use self::follow::Follower;
 use self::homing::Homing;
@@ -47,6 +49,8 @@ pub(crate) struct Group {
     everyone_holds: Index,
     /// The store has saved everything up to here.
     checkpointed: Index,
+    /// The checkpoints that the kept log spans, the oldest first.
+    checkpoints: VecDeque<Index>,
     /// The log is frozen, and the replica stands for no election, until its host is done with a snapshot.
     awaiting_snapshot: bool,
     /// Until then a peer is thought to be copying a snapshot, and will need the log that follows it.
@@ -81,6 +85,7 @@ impl Group {
             commit: 0,
             everyone_holds: 0,
             checkpointed: 0,
+            checkpoints: VecDeque::new(),
             awaiting_snapshot: false,
             lending_until_us: 0,
             incarnation: None,
@@ -132,7 +137,7 @@ impl Group {
             GroupMessage::Standing { nonce, hard, tail } => self.on_standing(from, nonce, hard, tail, cx),
             GroupMessage::Fetch { after, nonce } => self.on_fetch(from, after, nonce, cx),
             GroupMessage::Blocks { nonce, after, blocks, tail, commit } => {
-                self.on_blocks(nonce, after, blocks, tail, commit, cx);
+                self.on_blocks((from, nonce), after, blocks, tail, commit, cx);
             }
             GroupMessage::TooFarBehind => self.on_too_far_behind(from, cx),
             _ if matches!(self.role, Role::Recovering(_)) => {}

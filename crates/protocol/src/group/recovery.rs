@@ -32,6 +32,9 @@ pub(super) struct Recovery {
     progress_us: u64,
     /// The log matches that of the peer being copied up to here.
     matched: Index,
+    /// The peer whose snapshot was installed. Only it is sure to have kept the log from there on, so it is followed to
+    /// its present tail, and not just to the one that it had before the copy.
+    lender: Option<NodeId>,
     /// An operator has said to go on without the peers that do not answer.
     vouched: bool,
     /// Every peer has been told of this server's generation, or needs no telling.
@@ -48,6 +51,7 @@ impl Recovery {
             ask_us: 0,
             progress_us: 0,
             matched: 0,
+            lender: None,
             vouched: false,
             introduced,
         }
@@ -62,6 +66,11 @@ impl Recovery {
             introduced: self.introduced,
             ..fresh
         };
+    }
+
+    /// A snapshot is progress, however long it took. `tail` is that of the log that it replaces.
+    pub fn on_snapshot(&mut self, tail: Position, cx: &Context) {
+        (self.lender, self.progress_us) = (self.source(tail, cx), cx.now_us);
     }
 
     fn silent_peers(&self, cx: &Context) -> Vec<NodeId> {
@@ -228,7 +237,7 @@ impl Group {
 
     pub(super) fn on_blocks(
         &mut self,
-        nonce: u64,
+        (from, nonce): (NodeId, u64),
         after: Position,
         blocks: Vec<Block>,
         tail: Position,
@@ -242,6 +251,12 @@ impl Group {
         }
         let Some(matched) = self.splice(after, blocks, cx) else { return };
         self.commit = self.commit.max(commit.min(matched));
+        if let Role::Recovering(recovery) = &mut self.role
+            && recovery.lender == Some(from)
+            && let Some((_, goal)) = &mut recovery.answers[usize::from(from.replica)]
+        {
+            *goal = tail.max(*goal);
+        }
         if let Role::Recovering(recovery) = &mut self.role
             && matched > recovery.matched
         {

@@ -61,6 +61,7 @@ fn limits(dice: &mut Dice) -> Limits {
         backlog_bytes: dice.pick(&[400, 2_000, 20_000]),
         checkpoint_bytes: dice.pick(&[1, 400, 1_500, 20_000]),
         retained_bytes: dice.pick(&[0, 500, 20_000]),
+        retained_checkpoints: 8,
     }
 }
 
