@@ -1,5 +1,6 @@
 //! The store's one standing worker. It writes checkpoints to disk, and starts a thread for each merge.
 
+use std::hint::black_box;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use crate::error::{At, Error};
 const MAX_MERGES_PER_SPACE: usize = 3;
 /// With this many runs in a space, flushes wait for merges, so that reads cannot slow down without end.
 const MAX_RUNS: usize = 48;
+const ROWS_FETCHED_AT_ONCE: usize = 32;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(500);
 
 struct Flusher<'a> {
@@ -95,8 +97,11 @@ impl Flusher<'_> {
         for (space, mut rows) in SPACES.into_iter().zip(sorted).filter(|(_, rows)| !rows.is_empty()) {
             rows.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
             let mut writer = RunWriter::new(&self.store.shelf, space, seed);
-            for (place, name, value) in rows {
-                writer.add(place, name, value)?;
+            for some in rows.chunks(ROWS_FETCHED_AT_ONCE) {
+                // In this order the rows lie all over memory. These loads wait for their cache misses together.
+                let ends = some.iter().flat_map(|(_, name, value)| [name.first(), value.last()]);
+                black_box(ends.flatten().fold(0, |sum, byte| sum ^ byte));
+                some.iter().try_for_each(|&(place, name, value)| writer.add(place, name, value).map(drop))?;
             }
             writer.finish_table()?;
             runs.push((space, writer.run));

@@ -3,6 +3,8 @@
 //! Copying rows into one buffer costs less than allocating for each, frees them all at once, makes their
 //! size exact, and keeps no network buffer alive through a slice of it.
 
+use std::hint::black_box;
+
 use hashbrown::HashTable;
 use skein_data::{Key, Space};
 
@@ -107,7 +109,10 @@ impl Rows {
         rows.for_each(|(_, bytes)| buffer.extend_from_slice(bytes));
     }
 
+    /// The rows, in no order.
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
+        // One pass in order brings the buffer into the processor's cache far faster than jumping about in it would.
+        black_box(self.buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
         self.index.iter().map(|entry| entry.row(&self.buffer))
     }
 }
