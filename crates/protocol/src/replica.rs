@@ -282,8 +282,13 @@ impl Replica {
                 }
             }
             Input::PeerLost(peer) => {
-                self.directory.lose(peer, cx);
-                if peer.shard == cx.me.shard {
+                // Every node of the cluster may have had a link to it. Were they all to look for its successor, their
+                // probes would hold up the election. One that has no work finds out when it next sends something.
+                let is_peer = peer.shard == cx.me.shard;
+                if is_peer || self.delegate.is_busy() || self.leader.as_ref().is_some_and(Leader::is_busy) {
+                    self.directory.lose(peer, cx);
+                }
+                if is_peer {
                     self.group.on_peer_lost(peer, cx);
                 }
             }
