@@ -2,23 +2,27 @@
 //!
 //! It has two halves. [`history`] needs only the clients' record, and checks that the answers are consistent
 //! with one another and with real time. [`books`] reads the database after the run, and checks that it holds
-//! exactly the bookings that were acknowledged, each once and whole.
+//! exactly the bookings that were acknowledged, each once and whole. Before either, [`doubts`] settles the
+//! bookings that got no answer.
 
 mod books;
+mod doubts;
 mod history;
 mod source;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use skein_client::Map;
 use skein_data::ShardId;
 
 use crate::Error;
 use crate::railway::Railway;
-use crate::record::Record;
+use crate::record::{Record, TrainRecord};
 use crate::report::count;
 use crate::threads::{Tell, block_on, on_shards, ticking};
 use books::{Accounts, Books};
@@ -132,38 +136,44 @@ pub(crate) fn audit(railway: &Railway, map: &Map, record: &Record, tell: Tell) -
     let keys_read = AtomicU64::new(0);
     let line = || format!("auditing: {} keys read back", count(keys_read.load(Relaxed)));
     let shards: Vec<_> = (0..railway.shards()).collect();
+    let mut findings = record.findings.clone();
     let by_shard = ticking(tell, line, || {
-        let accounts = Accounts::of(railway, record);
+        let committed = on_shards(map, &shards, async |client, shard| {
+            doubts::committed(railway, record, client, shard).await
+        })?;
+        let trains = doubts::settled(railway, record, committed.concat(), &mut findings);
+        let accounts = Accounts::of(railway, &trains);
         on_shards(map, &shards, async |client, shard| {
-            check_shard(railway, record, &accounts, Books::new(railway, client, &keys_read), shard).await
+            check_shard(railway, &trains, &accounts, Books::new(railway, client, &keys_read), shard).await
         })
     })?;
-    let mut findings = Findings { keys_checked: keys_read.into_inner(), ..record.findings.clone() };
     by_shard.into_iter().for_each(|found| findings.absorb(found));
-    Ok(findings)
+    Ok(Findings { keys_checked: keys_read.into_inner(), ..findings })
 }
 
 /// The same audit, of a copy of all that a database holds.
 pub(crate) fn audit_copy(railway: &Railway, copy: &Dump, record: &Record) -> Result<Findings, Error> {
-    let (accounts, keys_read) = (Accounts::of(railway, record), AtomicU64::new(0));
     let mut findings = record.findings.clone();
+    let committed = (0..railway.shards()).map(|shard| doubts::committed(railway, record, copy, shard));
+    let trains = doubts::settled(railway, record, block_on(try_join_all(committed))?.concat(), &mut findings);
+    let (accounts, keys_read) = (Accounts::of(railway, &trains), AtomicU64::new(0));
     for shard in 0..railway.shards() {
         let books = Books::new(railway, copy, &keys_read);
-        findings.absorb(block_on(check_shard(railway, record, &accounts, books, shard))?);
+        findings.absorb(block_on(check_shard(railway, &trains, &accounts, books, shard))?);
     }
     Ok(Findings { keys_checked: keys_read.into_inner(), ..findings })
 }
 
 async fn check_shard(
     railway: &Railway,
-    record: &Record,
+    trains: &[Cow<'_, TrainRecord>],
     accounts: &Accounts,
     books: Books<'_, impl Source>,
     shard: ShardId,
 ) -> Result<Findings, Error> {
     let mut findings = Findings::default();
-    let trains = &record.trains[railway.trains_of(shard)];
-    let by_seat: Vec<_> = trains.iter().map(history::by_seat).collect();
+    let trains = &trains[railway.trains_of(shard)];
+    let by_seat: Vec<_> = trains.iter().map(|train| history::by_seat(train)).collect();
     for (train, attempts) in trains.iter().zip(&by_seat) {
         history::check(railway, train, attempts, &mut findings);
     }

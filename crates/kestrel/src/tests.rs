@@ -246,6 +246,36 @@ fn one_booking_that_is_never_answered_is_found() {
 }
 
 #[test]
+fn bookings_that_commit_unanswered_are_only_unknown() {
+    let mut bookings = 0;
+    // Enough of them that some keep a rival from the seat.
+    let report = run(4, plan(), move |store, transaction| {
+        bookings += usize::from(is_booking(&transaction));
+        match bookings % 4 {
+            0 | 1 if is_booking(&transaction) => (store.run(&transaction), Response::Withhold).1,
+            2 if is_booking(&transaction) => Response::Withhold,
+            _ => correct(store, transaction),
+        }
+    });
+    assert!(report.findings.violations.keys().eq([&Violation::UnknownOutcome]), "{report}");
+}
+
+#[test]
+fn an_unanswered_booking_is_audited_like_any_other() {
+    each([false, true], |doubled| {
+        let report = once(move |store, booking| {
+            store.run(&without(booking.clone(), |step| !doubled && on(step, ":wallet:")));
+            store.run(&Transaction {
+                token: None,
+                ..without(booking, |step| !(doubled && on(step, ":sold:")))
+            });
+            Response::Withhold
+        });
+        assert_finds(&report, if doubled { Violation::DoubledBooking } else { Violation::PartialBooking });
+    });
+}
+
+#[test]
 fn one_senseless_reply_is_found() {
     assert_finds(&once(|_, _| Response::Answer(Answer::TokenMisused)), Violation::WrongReply);
 }

@@ -1,5 +1,6 @@
 //! Checks of the database against the record, with `MGET`s that each stay on one shard.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -12,7 +13,7 @@ use super::{Findings, Source, Violation};
 use crate::Error;
 use crate::keys::{Name, SEATS_PER_DEPARTURE, parse};
 use crate::railway::{Railway, STOCK};
-use crate::record::{Attempt, End, Record};
+use crate::record::{Attempt, End, TrainRecord};
 use crate::threads::batches;
 
 const ITEMS_PER_BATCH: usize = 400;
@@ -39,10 +40,11 @@ pub(super) struct Accounts {
 }
 
 impl Accounts {
-    pub fn of(railway: &Railway, record: &Record) -> Self {
+    pub fn of(railway: &Railway, trains: &[Cow<'_, TrainRecord>]) -> Self {
         let mut riders = vec![Account::default(); railway.rider_count() as usize];
         let mut booked = 0;
-        for (_, attempt) in record.last_attempts() {
+        let attempts = trains.iter().flat_map(|train| &train.attempts);
+        for attempt in attempts.filter(|attempt| !attempt.end.starts_again()) {
             let fare = if attempt.end == End::Booked { u32::from(attempt.fare) } else { 0 };
             booked += i64::from(attempt.end == End::Booked);
             let earner = &mut riders[attempt.booking.points as usize];
@@ -149,7 +151,7 @@ impl<'a, S: Source> Books<'a, S> {
         for &(train, rivals) in seats {
             let tag = self.railway.trains[train].tag;
             let seat = values.next().flatten();
-            if seat.is_some() && rivals.iter().all(|rival| !matches!(rival.end, End::Booked | End::Unknown)) {
+            if seat.is_some() && rivals.iter().all(|rival| rival.end != End::Booked) {
                 let key = keys.seat(tag, rivals[0].booking.seat);
                 self.report(Violation::PartialBooking, || {
                     format!("{key} holds {seat:?}, but was never sold")
@@ -175,7 +177,6 @@ impl<'a, S: Source> Books<'a, S> {
     ) -> Option<(Violation, &'static str)> {
         let seated = parse(seat.as_ref()) == Some(attempt.booking.id);
         match (attempt.end, seated, receipt) {
-            (End::Unknown, ..) => None,
             (End::Booked, false, None) => Some((Violation::LostBooking, "was acknowledged, and is gone")),
             (End::Booked, false, Some(_)) => {
                 Some((Violation::PartialBooking, "has its record but not its seat"))
@@ -238,7 +239,7 @@ fn last_attempts<'a>(rivals: &'a [&'a Attempt]) -> impl Iterator<Item = &'a Atte
     rivals.iter().copied().filter(|attempt| !attempt.end.starts_again())
 }
 
-async fn in_batches<T>(
+pub(super) async fn in_batches<T>(
     items: impl Iterator<Item = T>,
     check: impl AsyncFn(Vec<T>) -> Result<(), Error>,
 ) -> Result<(), Error> {

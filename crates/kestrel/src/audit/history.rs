@@ -45,7 +45,6 @@ fn seat_fault(attempt: &Attempt, winner: Option<&Attempt>) -> Fault {
     let sent_by = |moment: Micros| rival.filter(|rival| rival.read_us <= moment);
     let read_as_free = attempt.read_us != NEVER && !matches!(attempt.end, End::SeatHeldBy(_));
     match attempt.end {
-        End::Unknown => Some((Violation::UnknownOutcome, "was never answered")),
         End::Booked if rival.is_some() => Some((Violation::SeatSoldTwice, "got a seat that another got too")),
         End::SeatHeldBy(holder)
             if sent_by(attempt.read_us).is_none_or(|rival| rival.booking.id != holder) =>
@@ -127,7 +126,7 @@ mod tests {
             ([90, 95, 99], End::SeatTaken, Some(Violation::FalseDecline)),
             ([95, 99, 99], End::SeatHeldBy(7), Some(Violation::FalseDecline)),
             ([120, 125, 125], End::SeatHeldBy(6), Some(Violation::FalseDecline)),
-            ([90, 100, NEVER], End::Unknown, Some(Violation::UnknownOutcome)),
+            ([90, 100, NEVER], End::Booked, Some(Violation::SeatSoldTwice)),
         ] {
             let fault = seat_fault(&attempt(8, 20, times, end), Some(&winner));
             assert_eq!(fault.map(|(violation, _)| violation), expected, "{times:?} {end:?}");

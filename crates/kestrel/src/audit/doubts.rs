@@ -1,0 +1,67 @@
+//! Finds out what became of the bookings that were never answered.
+//!
+//! Each is a violation in itself. But it may well have committed, and then it rightly holds its seat against
+//! other riders and has moved its counters. Taking it for undone would blame the cluster for false declines and
+//! doubled bookings; allowing for either would hide real ones. So it is settled first, and then audited as
+//! strictly as any other.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+
+use futures_util::future::try_join_all;
+use skein_data::ShardId;
+
+use super::books::in_batches;
+use super::{Findings, Source, Violation};
+use crate::Error;
+use crate::railway::Railway;
+use crate::record::{Attempt, End, NEVER, Record, TrainRecord};
+
+/// A train, and a place among its attempts.
+pub(super) type Place = (usize, usize);
+
+fn unanswered(train: &TrainRecord) -> impl Iterator<Item = (Place, &Attempt)> {
+    let all = train.attempts.iter().enumerate().map(|(at, attempt)| ((train.train, at), attempt));
+    all.filter(|(_, attempt)| attempt.end == End::Unknown)
+}
+
+/// Those of a shard's unanswered bookings that committed. The others now never will.
+pub(super) async fn committed(
+    railway: &Railway,
+    record: &Record,
+    source: &impl Source,
+    shard: ShardId,
+) -> Result<Vec<Place>, Error> {
+    let unanswered = record.trains[railway.trains_of(shard)].iter().flat_map(unanswered);
+    let sent = unanswered.filter(|(_, attempt)| attempt.read_us != NEVER);
+    let found = RefCell::new(Vec::new());
+    let settle = async |(place, attempt): (Place, &Attempt)| {
+        let (keys, tag, id) = (&railway.keys, railway.trains[place.0].tag, attempt.booking.id);
+        if source.committed(keys.token(tag, id, attempt.round), keys.booking(tag, id)).await? {
+            found.borrow_mut().push(place);
+        }
+        Ok(())
+    };
+    in_batches(sent, async |batch| try_join_all(batch.into_iter().map(settle)).await.map(drop)).await?;
+    Ok(found.into_inner())
+}
+
+/// Reports every unanswered booking, and gives the trains' records with the true end of each. The time of that
+/// end stays [`NEVER`], as no rider heard of it.
+pub(super) fn settled<'a>(
+    railway: &Railway,
+    record: &'a Record,
+    committed: Vec<Place>,
+    findings: &mut Findings,
+) -> Vec<Cow<'a, TrainRecord>> {
+    let mut trains: Vec<_> = record.trains.iter().map(Cow::Borrowed).collect();
+    for ((train, at), attempt) in record.trains.iter().flat_map(unanswered) {
+        let key = railway.keys.booking(railway.trains[train].tag, attempt.booking.id);
+        findings.add(Violation::UnknownOutcome, || format!("{key} was never answered: {attempt:?}"));
+        trains[train].to_mut().attempts[at].end = End::Refused;
+    }
+    for (train, at) in committed {
+        trains[train].to_mut().attempts[at].end = End::Booked;
+    }
+    trains
+}
