@@ -66,8 +66,7 @@ impl LocalCluster {
             Fault::Wipe if running => Err(Error::Running(id.to_owned())),
             Fault::Wipe => {
                 let data = self.data_dir(id);
-                let removed = if data.exists() { fs::remove_dir_all(&data) } else { Ok(()) };
-                removed.and_then(|()| fs::create_dir(&data)).while_trying_to("empty", &data)
+                empty(&data).while_trying_to("empty", &data)
             }
             Fault::Pause | Fault::Cut if !running => Err(Error::NotRunning(id.to_owned())),
             Fault::Resume | Fault::Heal if !running => Ok(()),
@@ -125,4 +124,17 @@ impl LocalCluster {
             }
         }
     }
+}
+
+/// The folder itself stays, as it may be a mount point or a link to another disk.
+fn empty(folder: &std::path::Path) -> std::io::Result<()> {
+    fs::create_dir_all(folder)?;
+    fs::read_dir(folder)?.try_for_each(|entry| {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            fs::remove_dir_all(entry.path())
+        } else {
+            fs::remove_file(entry.path())
+        }
+    })
 }
