@@ -118,7 +118,9 @@ fn a_damaged_log_is_rebuilt_from_peers() {
     damage(&cluster, &victim, "log");
     cluster.fault(Fault::Restart, &victim);
     cluster.make_leader(&victim);
-    assert!(cluster.log(&victim).contains(" is damaged ("), "{}", cluster.log(&victim));
+    // `skein check` reads the logs for just these words.
+    let log = cluster.log(&victim);
+    assert!(log.contains(" is damaged (") && log.contains(": started "), "{log}");
     cluster.audit(load);
 }
 
