@@ -137,7 +137,10 @@ impl World {
             Effect::Checkpoint(checkpoint) => self.give_store(node, StoreJob::Checkpoint(checkpoint)),
             Effect::FetchSnapshot { from, beyond } => {
                 self.narrate(node, Topic::Group, || format!("asks {from:?} for a snapshot beyond {beyond}"));
-                self.process(node).snapshot_wanted = Some((from, beyond));
+                // What arrives is as old as the copying was long.
+                let offered = self.machine(from).disk.store.clone();
+                let offered = offered.filter(|(checkpoint, _)| checkpoint.position.index > beyond);
+                self.process(node).snapshot_wanted = Some((from, offered));
                 self.set_to_work(node, Device::SnapshotCopier);
             }
             Effect::FindDue { now_ms, most } => {
@@ -258,10 +261,9 @@ impl World {
     }
 
     fn finish_copying(&mut self, node: NodeId) -> Option<Input> {
-        let (from, beyond) = self.process(node).snapshot_wanted.take()?;
+        let (from, offered) = self.process(node).snapshot_wanted.take()?;
         let works = self.can_reach(node, from) && !self.dice.percent(self.weather.snapshot_failure_percent);
-        let offered = self.machine(from).disk.store.as_ref();
-        match offered.filter(|(checkpoint, _)| works && checkpoint.position.index > beyond).cloned() {
+        match offered.filter(|_| works) {
             Some((checkpoint, image)) => {
                 self.give_store(node, StoreJob::Install(checkpoint, image));
                 None

@@ -29,10 +29,14 @@ pub(crate) struct Machine {
 
 /// What does a host's slow work. Each does one thing at a time, and may stall while the others go on.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Device {
+pub enum Device {
+    /// Saves the log.
     Log,
+    /// Changes the store.
     Applier,
+    /// Makes the store durable.
     Checkpointer,
+    /// Copies a peer's store.
     SnapshotCopier,
 }
 
@@ -47,7 +51,7 @@ pub(crate) struct Process {
     pub(super) awaits_receipt: bool,
     pub(super) store_jobs: VecDeque<StoreJob>,
     pub(super) unflushed: VecDeque<(Checkpoint, Image)>,
-    pub(super) snapshot_wanted: Option<(NodeId, Index)>,
+    pub(super) snapshot_wanted: Option<(NodeId, Option<(Checkpoint, Image)>)>,
     /// When the replica wants to be woken.
     pub(super) alarm_us: u64,
     /// The earliest alarm on the agenda. Putting one off is common, and costs nothing until this one rings.
@@ -141,7 +145,8 @@ impl World {
         machine.paused_until_us = machine.paused_until_us.max(until_us);
     }
 
-    pub(crate) fn stall(&mut self, node: NodeId, device: Device, for_us: u64) {
+    /// Keeps one of the node's devices from finishing anything for a while.
+    pub fn stall(&mut self, node: NodeId, device: Device, for_us: u64) {
         let until_us = self.now_us + for_us;
         let stalled_until_us = &mut self.machine_mut(node).stalled_until_us[device as usize];
         *stalled_until_us = until_us.max(*stalled_until_us);

@@ -17,7 +17,8 @@ use skein_data::{Answer, ShardId, Transaction};
 use skein_protocol::{Index, Leg, Message, NodeId, Receipt, Refusal, Role, Settings, Status, Ticket};
 
 pub(crate) use self::disk::{Disk, Image};
-pub(crate) use self::machine::{Device, Machine};
+pub use self::machine::Device;
+pub(crate) use self::machine::Machine;
 pub(crate) use self::moment::{Moment, Step};
 pub use self::narration::{Line, Topic};
 use self::network::Link;

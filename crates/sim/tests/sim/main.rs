@@ -4,6 +4,7 @@
 mod delays;
 mod failover;
 mod homing;
+mod laggards;
 mod planted;
 mod script;
 mod seeds;

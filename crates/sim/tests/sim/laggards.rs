@@ -1,0 +1,54 @@
+//! How much log is kept for a replica that has fallen behind, and that it is enough to catch up from.
+
+use skein_protocol::{Role, Settings};
+use skein_sim::world::Device;
+
+use crate::stage::{DELAY_US, Outcome, Stage, node, settings};
+
+/// Commits a small write every ten delays.
+fn write(stage: &mut Stage, writes: u64) -> Outcome {
+    (0..writes).try_for_each(|_| stage.ask("s0a", "set x0 a").and_then(|_| stage.run(10 * DELAY_US)))
+}
+
+fn log_bytes(stage: &Stage) -> Outcome<u64> {
+    Ok(stage.world.status(node("s0a")?).ok_or("the leader is down")?.log_bytes)
+}
+
+/// A shard whose follower `s0b` is down.
+fn bereaved(settings: Settings) -> Outcome<Stage> {
+    let mut stage = Stage::new(settings)?;
+    stage.world.crash(node("s0b")?, 0);
+    Ok(stage)
+}
+
+#[test]
+fn the_log_for_a_dead_follower_spans_only_so_many_checkpoints() -> Outcome {
+    let mut settings = settings(1);
+    settings.limits.checkpoint_bytes = 1_000;
+    let checkpoints = settings.limits.retained_checkpoints;
+    let mut stage = bereaved(settings)?;
+    write(&mut stage, 500)?;
+    let kept_bytes = log_bytes(&stage)?;
+    assert!((checkpoints * 1_000..2 * checkpoints * 1_000).contains(&kept_bytes), "{kept_bytes} bytes");
+    Ok(())
+}
+
+#[test]
+fn one_snapshot_is_enough_though_the_other_peer_drops_the_log_meanwhile() -> Outcome {
+    let mut settings = settings(1);
+    (settings.limits.checkpoint_bytes, settings.limits.block_bytes) = (10_000, 300);
+    let (mut stage, laggard) = (bereaved(settings)?, node("s0b")?);
+    write(&mut stage, 2_000)?;
+    let (usual_bytes, copying_writes) = (log_bytes(&stage)?, 1_500);
+
+    stage.world.start(laggard);
+    stage.world.stall(laggard, Device::SnapshotCopier, copying_writes * 10 * DELAY_US);
+    write(&mut stage, copying_writes)?;
+    write(&mut stage, 1_000)?;
+
+    let installed = stage.lines.iter().filter(|line| line.text.starts_with("installs a snapshot"));
+    assert_eq!(installed.count(), 1);
+    assert_eq!(stage.world.status(laggard).map(|status| status.role), Some(Role::Follower));
+    assert!(log_bytes(&stage)? < usual_bytes / 2, "the log is still kept for it");
+    Ok(())
+}
