@@ -97,7 +97,8 @@ impl Group {
 
     pub(super) fn tick_candidate(&mut self, cx: &mut Context) {
         let Role::Candidate(candidate) = &mut self.role else { return };
-        if is_majority(candidate.promisers, cx) {
+        // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
+        if is_majority(candidate.promisers, cx) && self.saving.promised() >= self.hard.promised {
             self.lead(cx);
         } else if cx.now_us - candidate.since_us > cx.settings.timing.quorum_us {
             self.step_down(cx);

@@ -72,3 +72,17 @@ fn the_final_stamp_never_differs_from_one_that_was_acted_on() -> Outcome {
     }
     Ok(())
 }
+
+/// Otherwise a crash lets it use the ballot again, with another log, while other shards remember the first.
+#[test]
+fn a_sole_replica_saves_its_ballot_before_it_leads() -> Outcome {
+    let mut stage = Stage::new(Settings { replicas: 1, ..settings(1) })?;
+    stage.world.crash(node("s0a")?, 0);
+    stage.world.start(node("s0a")?);
+    stage.run(100 * DELAY_US)?;
+    let texts = || stage.lines.iter().map(|line| line.text.as_str());
+    let ballot = texts().find_map(|text| text.strip_prefix("is elected under ")).ok_or("nobody leads")?;
+    let mut before = texts().take_while(|text| !text.starts_with("is elected"));
+    assert!(before.any(|text| text.starts_with(&format!("has saved {ballot},"))), "{:#?}", stage.lines);
+    Ok(())
+}
