@@ -12,6 +12,9 @@ pub struct Now {
 /// How late a wake-up may be before the replica takes itself to have been stalled.
 const STALL_US: u64 = 20_000;
 
+/// Shorter stalls than this are common on a busy machine, and cost clients less than a new leader would.
+const HARMFUL_STALL_US: u64 = 50_000;
+
 /// A replica is sluggish once it has been stalled this much longer than a tenth of the time. One stall counts for a
 /// third of it at most, for it takes several to make a habit.
 const SLUGGISH_US: u64 = 300_000;
@@ -55,7 +58,8 @@ impl Stopwatch {
         let elapsed_us = now.monotonic_us.saturating_sub(self.host_us);
         self.host_us += elapsed_us;
         let counted_us = elapsed_us.min(self.wake_us.saturating_sub(self.awake_us) + STALL_US);
-        let stalled_us = if counted_us < elapsed_us { elapsed_us - counted_us + STALL_US } else { 0 };
+        let late_us = elapsed_us - counted_us + STALL_US;
+        let stalled_us = if late_us > HARMFUL_STALL_US { late_us } else { 0 };
         self.debt_us = (self.debt_us + stalled_us.min(SLUGGISH_US / 3))
             .saturating_sub(counted_us / 10)
             .min(2 * SLUGGISH_US);
