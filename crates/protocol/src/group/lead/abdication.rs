@@ -1,0 +1,88 @@
+//! When a leader gives up the lead of its own accord.
+//!
+//! Followers replace a leader that is silent. One that is cut off, or is alive but no good, only it can notice: no
+//! majority answers, or its disk hangs, or its store or its whole process falls behind where a follower's does not.
+
+use super::{Leader, Progress};
+use crate::context::Context;
+use crate::group::{Group, Role};
+use crate::{GroupMessage, Index, Mark, NodeId};
+
+impl Leader {
+    /// The follower that would best take over: one that is alive and well, and furthest along.
+    fn heir(&self, commit: Index, cx: &Context) -> Option<NodeId> {
+        cx.peers().filter(|&peer| self.is_alive(peer, cx)).max_by_key(|&peer| {
+            let Progress { matched, brisk, .. } = self.progress(peer);
+            (brisk && matched >= commit, matched)
+        })
+    }
+}
+
+impl Group {
+    pub(in crate::group) fn tick_leader(&mut self, cx: &mut Context) {
+        self.leader().hear(cx.me, cx);
+        let heard_us = cx.majority_of(self.leader().replicas.map(|replica| replica.heard_us));
+        if cx.now_us - heard_us > cx.settings.timing.quorum_us {
+            cx.mark(Mark::QuorumLost);
+            self.step_down(cx);
+        } else if self.saving.hangs(cx) {
+            if !self.hand_over(cx) {
+                self.step_down(cx);
+            }
+        } else if cx.leaving || self.is_the_bottleneck(cx) || self.is_outpaced(cx) {
+            self.hand_over(cx);
+        } else if cx.me.replica != 0 {
+            self.consider_homing(cx);
+        }
+    }
+
+    fn consider_homing(&mut self, cx: &mut Context) {
+        let (first, commit) = (NodeId { replica: 0, ..cx.me }, self.commit);
+        let leader = self.leader();
+        let Progress { matched, brisk, .. } = leader.progress(first);
+        let is_well = brisk && leader.is_alive(first, cx);
+        let served_us = leader.probation.served_us(is_well, matched, commit, cx);
+        if self.homing.fire(served_us, cx) {
+            cx.mark(Mark::ReturnedLead);
+            self.hand_over_to(first, cx);
+        }
+    }
+
+    /// Whether it leads, and has long been too congested to take work although its followers still take blocks.
+    fn is_the_bottleneck(&mut self, cx: &Context) -> bool {
+        let congested = self.is_congested(cx);
+        let Role::Leader(leader) = &mut self.role else { return false };
+        leader.congested_since =
+            leader.congested_since.or(Some((cx.now_us, leader.sent))).filter(|_| congested);
+        leader.congested_since.is_some_and(|(since_us, tail)| {
+            cx.now_us - since_us > cx.settings.timing.quorum_us && self.commit > tail
+        })
+    }
+
+    /// Whether it keeps stalling, though never for long enough to be replaced, while a follower does not. On a machine
+    /// or a network that stalls them all, a new leader would be no better. Nor would it if it is the leading that makes
+    /// a replica stall, so one that was itself handed the lead keeps it for a good while.
+    fn is_outpaced(&self, cx: &Context) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        cx.stalls.is_sluggish()
+            && self
+                .took_over_us
+                .is_none_or(|took_over_us| cx.now_us - took_over_us > 60 * cx.settings.timing.quorum_us)
+            && leader.heir(self.commit, cx).is_some_and(|heir| leader.progress(heir).brisk)
+    }
+
+    /// Stops leading in favour of the follower that is furthest along. False if there is none to be had.
+    pub fn hand_over(&mut self, cx: &mut Context) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        leader.heir(self.commit, cx).inspect(|&heir| self.hand_over_to(heir, cx)).is_some()
+    }
+
+    fn hand_over_to(&mut self, heir: NodeId, cx: &mut Context) {
+        // The heir needs the whole log to be elected, so send the rest of it now.
+        self.begin_round(cx);
+        cx.peers().for_each(|peer| self.push(peer, &[], cx));
+        cx.send(heir, GroupMessage::TakeOver(self.hard.promised));
+        cx.mark(Mark::HandedOver);
+        self.step_down(cx);
+    }
+}

@@ -1,0 +1,213 @@
+//! The leader's side of replication: gather entries into blocks, push them in [`rounds`], and count the acks; and
+//! know when to stop ([`abdication`]).
+
+mod abdication;
+mod rounds;
+
+use std::collections::VecDeque;
+
+use serde::Serialize;
+
+use self::rounds::FULL_ROUND;
+use super::homing::Probation;
+use super::{Group, Role};
+use crate::context::Context;
+use crate::{Ack, Block, Event, HardState, Held, Index, MAX_REPLICAS, Mark, Message};
+use crate::{Lag, NodeId};
+
+#[derive(Clone, Debug)]
+pub(super) struct Leader {
+    /// Its first block. Those before it are inherited.
+    start: Index,
+    /// The entries of the block that comes next.
+    draft: Vec<u8>,
+    /// The clock that the next round has everybody save.
+    clock: u64,
+    /// Who, outside the group, waits for the next round's acks.
+    listeners: Vec<NodeId>,
+    /// The listeners of earlier rounds that are owed a summary, and what a majority must hold first.
+    owed: VecDeque<(Held, Vec<NodeId>)>,
+    /// How many wait for the next round.
+    waiting: u32,
+    /// The last round sent, when it was sent, and the end of the log at the time.
+    round: u64,
+    sent_us: u64,
+    sent: Index,
+    /// The last round for which somebody waited.
+    urgent_round: u64,
+    /// Who is owed this replica's own ack, if one is due.
+    ack_due: Option<Vec<NodeId>>,
+    replicas: [Progress; MAX_REPLICAS],
+    /// Since when its own disk or store has kept it from taking work, and the end of the log at the time.
+    congested_since: Option<(u64, Index)>,
+    probation: Probation,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Progress {
+    matched: Index,
+    round: u64,
+    heard_us: u64,
+    brisk: bool,
+    /// The last round that it was sent, when, and the end of the log at the time.
+    sent_round: u64,
+    sent_us: u64,
+    sent: Index,
+}
+
+impl Leader {
+    fn confirmed_round(&self, cx: &Context) -> u64 {
+        cx.majority_of(self.replicas.map(|replica| replica.round))
+    }
+
+    fn progress(&self, node: NodeId) -> Progress {
+        self.replicas[usize::from(node.replica)]
+    }
+
+    fn is_alive(&self, peer: NodeId, cx: &Context) -> bool {
+        let Progress { matched, heard_us, .. } = self.progress(peer);
+        matched > 0 && cx.now_us - heard_us < cx.settings.timing.election_us
+    }
+
+    pub fn hear(&mut self, from: NodeId, cx: &Context) {
+        self.replicas[usize::from(from.replica)].heard_us = cx.now_us;
+    }
+
+    /// The leader's own ack, which like any other waits for the disk.
+    pub fn ack(&mut self, hard: HardState, me: NodeId, out: &mut Vec<(NodeId, Message)>) {
+        let ack = Ack {
+            ballot: hard.promised,
+            index: self.sent,
+            clock: hard.clock,
+            round: self.round,
+            brisk: false,
+        };
+        if let Some(listeners) = self.ack_due.take() {
+            out.extend([me].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))));
+        }
+    }
+}
+
+impl Group {
+    pub(super) fn lead(&mut self, cx: &mut Context) {
+        let sent = self.log.tail().index;
+        self.log.push(Block { ballot: self.hard.promised, payload: Default::default() });
+        self.role = Role::Leader(Leader {
+            start: sent + 1,
+            draft: Vec::new(),
+            clock: self.hard.clock,
+            listeners: Vec::new(),
+            owed: VecDeque::new(),
+            waiting: 1,
+            round: 0,
+            sent_us: cx.now_us,
+            sent,
+            urgent_round: 0,
+            ack_due: None,
+            replicas: [Progress { heard_us: cx.now_us, sent, ..Progress::default() }; MAX_REPLICAS],
+            congested_since: None,
+            probation: Probation::new(self.commit, cx),
+        });
+        cx.mark(Mark::Elected);
+        cx.report(Event::Elected(self.hard.promised));
+    }
+
+    /// The index of this leader's first block, if it leads.
+    pub fn start(&self) -> Option<Index> {
+        if let Role::Leader(leader) = &self.role { Some(leader.start) } else { None }
+    }
+
+    fn leader(&mut self) -> &mut Leader {
+        let Role::Leader(leader) = &mut self.role else { panic!("only a leader writes to the log") };
+        leader
+    }
+
+    /// Adds an entry to the log, and returns its block. Unless hurried, the block waits for a heartbeat.
+    pub fn append(&mut self, entry: &impl Serialize, cx: &Context) -> Index {
+        let index = self.log.tail().index + 1;
+        let leader = self.leader();
+        postcard::to_io(entry, &mut leader.draft).expect("entries can be encoded");
+        if leader.draft.len() as u64 >= cx.settings.limits.block_bytes {
+            leader.waiting += FULL_ROUND;
+            self.seal();
+        }
+        index
+    }
+
+    fn seal(&mut self) {
+        let draft = &mut self.leader().draft;
+        if !draft.is_empty() {
+            let payload = bytes::Bytes::copy_from_slice(draft);
+            draft.clear();
+            self.log.push(Block { ballot: self.hard.promised, payload });
+        }
+    }
+
+    /// Has the next round sent soon, and returns its number.
+    pub fn hurry(&mut self) -> u64 {
+        let leader = self.leader();
+        leader.waiting += 1;
+        leader.round + 1
+    }
+
+    /// Has the next round sent soon, raise the replicas' clocks to at least `clock`, and be acked to `listeners`
+    /// as well.
+    pub fn reserve(&mut self, clock: u64, listeners: &[NodeId]) {
+        let leader = self.leader();
+        leader.clock = leader.clock.max(clock);
+        leader.waiting += 1;
+        add_listeners(&mut leader.listeners, listeners.iter().copied());
+    }
+
+    /// The last round in which a majority still followed this leader.
+    pub fn confirmed_round(&mut self, cx: &Context) -> u64 {
+        self.leader().confirmed_round(cx)
+    }
+
+    /// Whether the majority, the disk or the store is so far behind that new work should be refused.
+    pub fn is_backlogged(&self, cx: &Context) -> bool {
+        self.is_congested(cx) || self.log.bytes_after(self.commit) > cx.settings.limits.backlog_bytes
+    }
+
+    /// Whether it is further behind still, so that not even a refusal may be logged.
+    pub fn is_swamped(&self, cx: &Context) -> bool {
+        let backlog_bytes = cx.settings.limits.backlog_bytes;
+        self.log.bytes_after(self.commit.min(self.saving.handed())) > 2 * backlog_bytes
+            || self.log.bytes_between(self.checkpointed, self.commit)
+                > self.unflushed_limit_bytes(cx) + backlog_bytes
+    }
+
+    pub fn on_ack(&mut self, from: NodeId, ack: Ack, cx: &Context) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        if ack.ballot != self.hard.promised {
+            return;
+        }
+        leader.hear(from, cx);
+        let progress = &mut leader.replicas[usize::from(from.replica)];
+        progress.matched = progress.matched.max(ack.index);
+        progress.round = progress.round.max(ack.round);
+        progress.brisk = ack.brisk;
+        let matched = leader.replicas.map(|replica| replica.matched);
+        self.commit = self.commit.max(cx.majority_of(matched));
+        self.everyone_holds = matched.into_iter().take(cx.settings.replicas.into()).min().unwrap_or(0);
+    }
+
+    /// How the followers keep up, if it leads.
+    pub fn lags(&self, cx: &Context) -> Vec<Lag> {
+        let Role::Leader(leader) = &self.role else { return Vec::new() };
+        let lag = |node| {
+            let Progress { matched, heard_us, .. } = leader.progress(node);
+            let blocks = (matched > 0).then(|| self.commit.saturating_sub(matched));
+            Lag { node, blocks, silent_us: cx.now_us - heard_us }
+        };
+        cx.peers().map(lag).collect()
+    }
+}
+
+pub(super) fn add_listeners(listeners: &mut Vec<NodeId>, more: impl IntoIterator<Item = NodeId>) {
+    for listener in more {
+        if let Err(at) = listeners.binary_search(&listener) {
+            listeners.insert(at, listener);
+        }
+    }
+}

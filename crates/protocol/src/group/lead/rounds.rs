@@ -1,0 +1,147 @@
+//! When a leader sends what to whom.
+//!
+//! The leader pushes each block to each follower once. A follower that missed something asks for it (see
+//! [`catch_up`](crate::group::catch_up)), so a slow or dead one costs the leader nothing.
+//!
+//! A round costs each replica a few wake-ups and a sync, however little it carries. So when the shard is busy, only the
+//! followers that make up a majority get every round: those that have acked most. The others **stand by**, and get
+//! several rounds' blocks at a time. If a prompt follower falters, the next such batch lets one of them overtake it.
+
+use super::{Leader, Progress, add_listeners};
+use crate::context::Context;
+use crate::group::{Group, Role};
+use crate::{Append, Evidence, GroupMessage, Held, NodeId, Position};
+
+/// A round costs about as much as a few transactions do, so with this many it is cheap enough to send at once.
+pub(super) const FULL_ROUND: u32 = 48;
+
+/// When this many wait for a round, the shard is busy enough for packets to matter more than one message delay. Its
+/// listeners then get one summary from the leader, instead of an ack from every replica.
+const BUSY_ROUND: u32 = 4;
+
+pub(super) enum Round {
+    /// Every replica gets it, and acks to these listeners as well.
+    Quiet(Vec<NodeId>),
+    Busy,
+}
+
+impl Leader {
+    pub fn wake_us(&self, cx: &Context) -> u64 {
+        cx.peers().map(|peer| self.batch_due_us(peer, cx)).fold(self.round_due_us(cx), u64::min)
+    }
+
+    /// When a follower that stands by is next sent what it has missed.
+    fn batch_due_us(&self, peer: NodeId, cx: &Context) -> u64 {
+        let Progress { sent_round, sent_us, .. } = self.progress(peer);
+        if sent_round < self.round { sent_us + cx.settings.timing.standby_us } else { u64::MAX }
+    }
+
+    /// Whether a majority can be made of the leader and of followers that have acked more than `peer`.
+    fn can_spare(&self, peer: NodeId, cx: &Context) -> bool {
+        let rank = |peer: NodeId| (self.progress(peer).matched, self.progress(peer).round, peer);
+        1 + cx.peers().filter(|&other| rank(other) > rank(peer)).count() >= cx.settings.majority()
+    }
+
+    fn round_due_us(&self, cx: &Context) -> u64 {
+        let timing = &cx.settings.timing;
+        match self.waiting {
+            0 => self.sent_us + timing.heartbeat_us,
+            // There is nothing to be gained by waiting if nothing is in flight, or if enough share the round's cost.
+            waiting if waiting >= FULL_ROUND || self.confirmed_round(cx) >= self.urgent_round => 0,
+            _ => self.sent_us + timing.pace_us,
+        }
+    }
+}
+
+impl Group {
+    /// Sends whatever is due.
+    pub(in crate::group) fn replicate(&mut self, cx: &mut Context) {
+        let Role::Leader(leader) = &self.role else { return };
+        let round = (cx.now_us >= leader.round_due_us(cx)).then(|| self.begin_round(cx));
+        for peer in cx.peers() {
+            let leader = self.leader();
+            match &round {
+                Some(Round::Quiet(listeners)) => self.push(peer, listeners, cx),
+                Some(Round::Busy) if !leader.can_spare(peer, cx) => self.push(peer, &[], cx),
+                _ if cx.now_us >= leader.batch_due_us(peer, cx) => self.push(peer, &[], cx),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn begin_round(&mut self, cx: &Context) -> Round {
+        self.seal();
+        let (ballot, tail) = (self.hard.promised, self.log.tail().index);
+        let leader = self.leader();
+        leader.round += 1;
+        leader.sent_us = cx.now_us;
+        let waiting = std::mem::take(&mut leader.waiting);
+        if waiting > 0 {
+            leader.urgent_round = leader.round;
+        }
+        let own = &mut leader.replicas[usize::from(cx.me.replica)];
+        (own.round, own.heard_us) = (leader.round, cx.now_us);
+        leader.sent = tail;
+        let (listeners, clock) = (std::mem::take(&mut leader.listeners), leader.clock);
+        let own_listeners = leader.ack_due.get_or_insert_default();
+        let round = if waiting < BUSY_ROUND {
+            add_listeners(own_listeners, listeners.iter().copied());
+            Round::Quiet(listeners)
+        } else {
+            leader
+                .owed
+                .extend((!listeners.is_empty()).then_some((Held { ballot, index: tail, clock }, listeners)));
+            Round::Busy
+        };
+        self.hard.clock = self.hard.clock.max(clock);
+        round
+    }
+
+    /// Sends a follower the latest round, with all the blocks that it has not been sent.
+    pub(super) fn push(&mut self, peer: NodeId, listeners: &[NodeId], cx: &mut Context) {
+        let leader = self.leader();
+        let (round, tail) = (leader.round, leader.sent);
+        let progress = &mut leader.replicas[usize::from(peer.replica)];
+        (progress.sent_round, progress.sent_us) = (round, cx.now_us);
+        let mut sent = std::mem::replace(&mut progress.sent, tail).max(self.log.base().index);
+        loop {
+            let append =
+                Append { listeners: listeners.to_vec(), ..self.append_after(self.log.position(sent), cx) };
+            sent += append.blocks.len() as u64;
+            cx.send(peer, GroupMessage::Append(append));
+            if sent == tail {
+                break;
+            }
+        }
+    }
+
+    /// Passes on what the majority holds to the listeners who wait for that.
+    pub fn relay(&mut self, held: Held, cx: &mut Context) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let mut listeners = Vec::new();
+        while let Some((_, owed)) = leader.owed.pop_front_if(|(needed, _)| held.covers(*needed)) {
+            add_listeners(&mut listeners, owed);
+        }
+        listeners.into_iter().for_each(|listener| cx.send(listener, Evidence::Held(held)));
+    }
+
+    /// A message with as many of the blocks after `after` as fit.
+    pub(in crate::group) fn append_after(&mut self, after: Position, cx: &Context) -> Append {
+        let leader = self.leader();
+        let (tail, round) = (leader.sent, leader.round);
+        let mut blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
+        // A block must not get ahead of the round that carries its clock.
+        blocks.truncate(tail.saturating_sub(after.index) as usize);
+        Append {
+            ballot: self.hard.promised,
+            after,
+            blocks,
+            tail,
+            commit: self.commit,
+            everyone_holds: self.everyone_holds,
+            clock: self.hard.clock,
+            round,
+            listeners: Vec::new(),
+        }
+    }
+}

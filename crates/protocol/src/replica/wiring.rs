@@ -1,0 +1,165 @@
+//! Which part of a replica gets which input, and how work passes between them.
+
+use skein_data::View;
+
+use super::{Input, Replica};
+use crate::delivery::{Leader, Parts};
+use crate::multicast::Learned;
+use crate::{Message, NodeId, Request};
+
+impl Replica {
+    pub(super) fn take_in(&mut self, input: Input) {
+        let cx = &mut self.cx;
+        match input {
+            Input::Submit(ticket, transaction) => {
+                self.delegate.submit(ticket, transaction, &mut self.directory, cx)
+            }
+            Input::Message(from, message) => self.receive(from, message),
+            Input::Saved(receipt) => self.group.on_saved(receipt, cx),
+            Input::Unsent(to, message) => {
+                self.directory.lose(to, cx);
+                if let Message::Request(Request::Part { id, .. }) = message {
+                    self.delegate.on_unsent(id, to.shard, cx);
+                }
+            }
+            Input::PeerLost(peer) => {
+                // Every node of the cluster may have had a link to it. Were they all to look for its successor, their
+                // probes would hold up the election. One that has no work finds out when it next sends something.
+                let is_peer = peer.shard == cx.me.shard;
+                if is_peer || self.delegate.is_busy() || self.leader.as_ref().is_some_and(Leader::is_busy) {
+                    self.directory.lose(peer, cx);
+                }
+                if is_peer {
+                    self.group.on_peer_lost(peer, cx);
+                }
+            }
+        }
+    }
+
+    fn receive(&mut self, from: NodeId, message: Message) {
+        let cx = &mut self.cx;
+        let is_peer = from.shard == cx.me.shard;
+        match message {
+            Message::Group(generations, message) => {
+                if is_peer && self.group.meet(from, generations, cx) {
+                    self.group.receive(from, message, cx);
+                }
+            }
+            Message::Ack(ack) => {
+                if is_peer {
+                    self.group.observe(ack.ballot, cx);
+                    self.group.on_ack(from, ack, cx);
+                }
+                self.learner.hear_ack(from, ack, cx);
+            }
+            Message::Evidence(evidence) => {
+                if let Some(ballot) = evidence.ballot() {
+                    self.directory.hear_from(from.shard, ballot);
+                    if is_peer {
+                        self.group.observe(ballot, cx);
+                    }
+                }
+                self.directory.hear(from);
+                self.learner.hear(from.shard, evidence, cx);
+            }
+            Message::Request(request) => {
+                self.directory.hear(from);
+                // A leader that serves empties the lobby before it next sleeps.
+                if self.leader.is_some() || self.lobby.len() < 2 * cx.settings.limits.open {
+                    self.lobby.push_back((from, request));
+                }
+            }
+            Message::Raise { clock, listeners } => self.group.raise(clock, listeners),
+            Message::ReadReply(id, verdict) => {
+                self.directory.hear(from);
+                self.delegate.on_read_reply(id, verdict, cx);
+            }
+            Message::AskRelease => self.delegate.on_ask_release(from.shard),
+            Message::WhoLeads => {
+                if let Some(leader) = self.leader.as_ref().filter(|_| !self.group.is_swamped(cx)) {
+                    cx.send(from, Message::Leading(leader.ballot()));
+                }
+            }
+            Message::Leading(ballot) => self.directory.confirm(from.shard, ballot),
+            Message::NotLeader(followed) => {
+                self.directory.learn(from.shard, followed.unwrap_or_default());
+                self.directory.lose(from, cx);
+            }
+        }
+    }
+
+    /// Passes work between the parts until none has any left.
+    pub(super) fn work(&mut self, store: &impl View) {
+        loop {
+            while let Some(message) = self.cx.loopback.pop_front() {
+                self.receive(self.cx.me, message);
+            }
+            self.applying.advance(&self.group, &mut self.cx);
+            self.follow_group();
+            self.group.relay(self.learner.held(self.cx.me.shard), &mut self.cx);
+
+            let Self { cx, group, applying, learner, directory, delegate, leader, lobby, .. } = self;
+            let mut parts = Parts { group, ledger: applying.ledger(), learner, directory, cx };
+            while let Some(shard) = parts.directory.poll_found() {
+                // Parts first: a chase that overtook its part would get the transaction refused.
+                delegate.on_leader_found(shard, parts.directory, parts.cx);
+                leader.iter().for_each(|leader| leader.on_leader_found(shard, &mut parts));
+            }
+            if let Some(leader) = leader {
+                leader.catch_up(applying.applied(), &mut parts);
+                lobby.drain(..).for_each(|(from, request)| leader.receive(from, request, store, &mut parts));
+            }
+            loop {
+                while let Some((id, learned)) = parts.learner.poll() {
+                    leader.iter_mut().for_each(|leader| leader.on_learned(id, &learned, &mut parts));
+                    if let Learned::Outcome(outcome) = learned {
+                        delegate.on_outcome(id, &outcome, parts.cx);
+                    }
+                }
+                if !leader.as_mut().is_some_and(|leader| leader.run(store, &mut parts)) {
+                    break;
+                }
+            }
+            self.reaper.advance(leader.as_mut(), delegate, cx);
+            delegate.advance(directory, cx);
+            if self.cx.loopback.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Starts and stops leading as the group does, and turns away what only a leader could serve.
+    fn follow_group(&mut self) {
+        let Self { cx, group, applying, learner, directory, .. } = self;
+        self.delegate.set_incarnation(group.incarnation());
+        let start = group.start();
+        self.leader.take_if(|leader| start.is_none() || leader.ballot() != group.promised());
+        if let Some(start) = start.filter(|&start| self.leader.is_none() && applying.applied() >= start) {
+            directory.confirm(cx.me.shard, group.promised());
+            let mut parts = Parts { group, ledger: applying.ledger(), learner, directory, cx };
+            self.leader = Some(Leader::new(start, applying.time_seen_us(), &mut parts));
+        }
+        if let Some(ballot) = group.known_leader() {
+            directory.learn(cx.me.shard, ballot);
+        }
+        if !group.aspires() {
+            let mut askers: Vec<_> = self.lobby.drain(..).map(|(from, _)| from).collect();
+            askers.dedup();
+            askers.into_iter().for_each(|asker| cx.send(asker, Message::NotLeader(group.known_leader())));
+        }
+    }
+
+    pub(super) fn sweep(&mut self) {
+        let Self { cx, group, applying, learner, directory, .. } = self;
+        self.sweep_us = cx.now_us + cx.settings.timing.sweep_us;
+        directory.sweep(cx);
+        self.delegate.sweep(directory, cx);
+        if cx.now_us >= self.tidy_us {
+            self.tidy_us = cx.now_us + cx.settings.timing.quorum_us;
+            learner.tidy(cx);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.sweep(&mut Parts { group, ledger: applying.ledger(), learner, directory, cx });
+        }
+    }
+}
