@@ -3,17 +3,16 @@
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 use skein_protocol::{Effect, Event, Replica, Save};
 
-use crate::clock;
 use crate::disk::{Disk, Warmer};
 use crate::door::DoorMail;
 use crate::mailbox::Mail;
 use crate::metrics::Readings;
 use crate::net::{Peers, Token};
 use crate::node::Node;
+use crate::turns;
 
 /// How stale `/status` and `/metrics` may be on a busy node.
 const PUBLISH_US: u64 = 5_000;
@@ -37,7 +36,6 @@ pub(crate) struct EventLoop {
     disk: Disk,
     warmer: Warmer,
     peers: Peers,
-    poll: mio::Poll,
     mail: mpsc::Receiver<Mail>,
     /// When the shards will have said who leads them, if they have been asked.
     survey_us: u64,
@@ -49,23 +47,15 @@ impl EventLoop {
         node: Arc<Node>,
         replica: Replica,
         disk: Disk,
-        poll: mio::Poll,
+        registry: &mio::Registry,
         mail: mpsc::Receiver<Mail>,
     ) -> io::Result<Self> {
-        let (peers, warmer) = (Peers::new(node.clone(), poll.registry().try_clone()?), disk.warmer());
-        Ok(Self { node, replica, disk, warmer, peers, poll, mail, survey_us: u64::MAX, publish_us: 0 })
+        let (peers, warmer) = (Peers::new(node.clone(), registry.try_clone()?), disk.warmer());
+        Ok(Self { node, replica, disk, warmer, peers, mail, survey_us: u64::MAX, publish_us: 0 })
     }
 
-    pub fn run(mut self) {
-        clock::sharpen_timers();
-        let mut events = mio::Events::with_capacity(1024);
-        loop {
-            let began_us = self.node.clock.monotonic_us();
-            let wake_us = self.turn(&events);
-            self.node.note_if_slow("a turn of the event loop", began_us);
-            let timeout = Duration::from_micros(wake_us.saturating_sub(self.node.clock.monotonic_us()));
-            clock::wait(&mut self.poll, &mut events, timeout).unwrap_or_else(|error| self.node.halt(error));
-        }
+    pub fn run(mut self, poll: mio::Poll) {
+        turns::take(&self.node.clone(), "a turn of the event loop", poll, |events| self.turn(events));
     }
 
     /// Takes all input, lets the replica work, and gives out all output. Returns when to do so again.

@@ -30,6 +30,7 @@ mod roster;
 mod run;
 mod security;
 mod status;
+mod turns;
 
 pub use config::{Address, ClusterId, Config, ConfigError, Delivery, NodeConfig, Place, ShardConfig};
 pub use error::Error;

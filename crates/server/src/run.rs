@@ -79,10 +79,10 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
     let replica = Replica::new(node.me, node.settings(), stored, checkpoint, nonce, node.clock.now());
     let disk = Disk::start(&node, log, reader.clone(), writer)?;
-    let door = Door::new(node.clone(), disk.warmer(), door_poll, door_mail)?;
-    thread::Builder::new().name("door".into()).spawn(move || door.run())?;
-    let event_loop = EventLoop::new(node.clone(), replica, disk, poll, mail)?;
-    thread::Builder::new().name("event-loop".into()).spawn(move || event_loop.run())?;
+    let door = Door::new(node.clone(), disk.warmer(), door_poll.registry(), door_mail)?;
+    thread::Builder::new().name("door".into()).spawn(move || door.run(door_poll))?;
+    let event_loop = EventLoop::new(node.clone(), replica, disk, poll.registry(), mail)?;
+    thread::Builder::new().name("event-loop".into()).spawn(move || event_loop.run(poll))?;
 
     let welcoming = tokio::spawn(handshake::accept_clients(node.clone(), clients));
     tokio::spawn(watchman::run(node.clone(), reader.clone(), data.to_owned()));

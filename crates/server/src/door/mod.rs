@@ -9,7 +9,6 @@ mod clients;
 
 use std::io;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 use skein_data::Answer;
 use skein_protocol::{Refusal, Ticket};
@@ -18,11 +17,11 @@ use skein_trust::Channel;
 pub(crate) use self::admission::Admission;
 pub(crate) use self::clients::ClientTraffic;
 use self::clients::Clients;
-use crate::clock;
 use crate::disk::Warmer;
 use crate::insight::hot_keys::Sampler;
 use crate::net::Token;
 use crate::node::Node;
+use crate::turns;
 
 /// News for the door.
 pub(crate) enum DoorMail {
@@ -48,7 +47,6 @@ pub(crate) struct Door {
     clients: Clients,
     sampler: Sampler,
     warmer: Warmer,
-    poll: mio::Poll,
     mail: mpsc::Receiver<DoorMail>,
 }
 
@@ -56,23 +54,15 @@ impl Door {
     pub fn new(
         node: Arc<Node>,
         warmer: Warmer,
-        poll: mio::Poll,
+        registry: &mio::Registry,
         mail: mpsc::Receiver<DoorMail>,
     ) -> io::Result<Self> {
-        let clients = Clients::new(node.clone(), poll.registry().try_clone()?);
-        Ok(Self { node, clients, sampler: Sampler::default(), warmer, poll, mail })
+        let clients = Clients::new(node.clone(), registry.try_clone()?);
+        Ok(Self { node, clients, sampler: Sampler::default(), warmer, mail })
     }
 
-    pub fn run(mut self) {
-        clock::sharpen_timers();
-        let mut events = mio::Events::with_capacity(1024);
-        loop {
-            let began_us = self.node.clock.monotonic_us();
-            let wake_us = self.turn(&events);
-            self.node.note_if_slow("a turn of the door", began_us);
-            let timeout = Duration::from_micros(wake_us.saturating_sub(self.node.clock.monotonic_us()));
-            clock::wait(&mut self.poll, &mut events, timeout).unwrap_or_else(|error| self.node.halt(error));
-        }
+    pub fn run(mut self, poll: mio::Poll) {
+        turns::take(&self.node.clone(), "a turn of the door", poll, |events| self.turn(events));
     }
 
     /// Takes all input and gives out all output. Returns when to do so again.
