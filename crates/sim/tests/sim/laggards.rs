@@ -36,10 +36,12 @@ fn the_log_for_a_dead_follower_spans_only_so_many_checkpoints() -> Outcome {
 #[test]
 fn one_snapshot_is_enough_though_the_other_peer_drops_the_log_meanwhile() -> Outcome {
     let mut settings = settings(1);
-    (settings.limits.checkpoint_bytes, settings.limits.block_bytes) = (10_000, 300);
+    // So catching up takes several times as long as the log is kept for a peer that stops asking.
+    (settings.limits.block_bytes, settings.timing.quorum_us) = (1, 200 * DELAY_US);
+    settings.limits.checkpoint_bytes = 10_000;
     let (mut stage, laggard) = (bereaved(settings)?, node("s0b")?);
     write(&mut stage, 2_000)?;
-    let (usual_bytes, copying_writes) = (log_bytes(&stage)?, 1_500);
+    let (usual_bytes, copying_writes) = (log_bytes(&stage)?, 1_000);
 
     stage.world.start(laggard);
     stage.world.stall(laggard, Device::SnapshotCopier, copying_writes * 10 * DELAY_US);
