@@ -11,7 +11,7 @@ use skein_data::ShardId;
 use crate::Error;
 
 /// Loading and auditing wait out a restart or a rebuild rather than fail.
-const BULK_PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const BULK_PATIENCE: Duration = Duration::from_secs(120);
 const MOST_BULK_THREADS: usize = 8;
 
 /// A line for the user while a run goes on.

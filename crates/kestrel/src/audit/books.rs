@@ -239,7 +239,7 @@ fn last_attempts<'a>(rivals: &'a [&'a Attempt]) -> impl Iterator<Item = &'a Atte
     rivals.iter().copied().filter(|attempt| !attempt.end.starts_again())
 }
 
-pub(super) async fn in_batches<T>(
+async fn in_batches<T>(
     items: impl Iterator<Item = T>,
     check: impl AsyncFn(Vec<T>) -> Result<(), Error>,
 ) -> Result<(), Error> {

@@ -6,16 +6,17 @@
 //! strictly as any other.
 
 use std::borrow::Cow;
-use std::cell::RefCell;
 
-use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, future, stream};
 use skein_data::ShardId;
 
-use super::books::in_batches;
 use super::{Findings, Source, Violation};
 use crate::Error;
 use crate::railway::Railway;
 use crate::record::{Attempt, End, NEVER, Record, TrainRecord};
+
+/// For each shard. Few, as a cluster that left bookings unanswered is likely to be overloaded still.
+const IN_FLIGHT: usize = 32;
 
 /// A train, and a place among its attempts.
 pub(super) type Place = (usize, usize);
@@ -34,16 +35,12 @@ pub(super) async fn committed(
 ) -> Result<Vec<Place>, Error> {
     let unanswered = record.trains[railway.trains_of(shard)].iter().flat_map(unanswered);
     let sent = unanswered.filter(|(_, attempt)| attempt.read_us != NEVER);
-    let found = RefCell::new(Vec::new());
     let settle = async |(place, attempt): (Place, &Attempt)| {
         let (keys, tag, id) = (&railway.keys, railway.trains[place.0].tag, attempt.booking.id);
-        if source.committed(keys.token(tag, id, attempt.round), keys.booking(tag, id)).await? {
-            found.borrow_mut().push(place);
-        }
-        Ok(())
+        let committed = source.committed(keys.token(tag, id, attempt.round), keys.booking(tag, id)).await?;
+        Ok::<_, Error>(committed.then_some(place))
     };
-    in_batches(sent, async |batch| try_join_all(batch.into_iter().map(settle)).await.map(drop)).await?;
-    Ok(found.into_inner())
+    stream::iter(sent).map(settle).buffer_unordered(IN_FLIGHT).try_filter_map(future::ok).try_collect().await
 }
 
 /// Reports every unanswered booking, and gives the trains' records with the true end of each. The time of that

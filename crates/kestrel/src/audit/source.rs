@@ -1,12 +1,16 @@
 //! Where the audit reads the books: in a Skein cluster, or in a copy of another database's contents.
 
 use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use skein_client::{Client, Token};
 
 use crate::Error;
 use crate::keys::Name;
+use crate::threads::BULK_PATIENCE;
+
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(200);
 
 /// All of a database's values, under the names that they would have in Skein.
 pub(crate) type Dump = HashMap<Vec<u8>, Bytes>;
@@ -29,7 +33,24 @@ impl Source for Client {
 
     /// A token that has been forgotten looks aborted, so the record counts too.
     async fn committed(&self, token: Name, record: Name) -> Result<bool, Error> {
-        Ok(self.settle(&Token::new(token)).await? || self.get(record).await?.is_some())
+        let token = Token::new(token);
+        Ok(insist(|| self.settle(&token)).await? || insist(|| self.get(&record)).await?.is_some())
+    }
+}
+
+/// The client soon stops retrying at a shard that refuses much, but the audit has to have its answer.
+async fn insist<T, F>(request: impl Fn() -> F) -> Result<T, skein_client::Error>
+where
+    F: Future<Output = Result<T, skein_client::Error>>,
+{
+    let deadline = Instant::now() + BULK_PATIENCE;
+    loop {
+        match request().await {
+            Err(skein_client::Error::Refused(_)) if Instant::now() < deadline => {
+                tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
+            }
+            answer => return answer,
+        }
     }
 }
 
