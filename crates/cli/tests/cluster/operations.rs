@@ -120,7 +120,9 @@ fn a_stuck_transaction_and_a_hot_key_can_be_asked_for() {
         (0..200).for_each(|_| drop(client.call(&format!("GET {here}")).unwrap()));
         say("hot").lines().nth(1).is_some_and(|line| line.ends_with(&here))
     });
-    assert!(cluster.metric("s0b", "skein_request_wait_seconds_count", |_| true) >= 200);
+    assert!(
+        cluster.metric("s0b", "skein_request_wait_seconds_bucket", |labels| labels.contains("+Inf")) >= 200
+    );
 
     // A part that has gone out to a shard that then says nothing can be neither finished nor refused.
     let shard = ["s1a", "s1b", "s1c"];

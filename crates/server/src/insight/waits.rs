@@ -37,7 +37,7 @@ impl Waits {
 
     /// Each bucket's bound in seconds, and its own count.
     pub(crate) fn buckets(&self) -> Vec<(f64, u64)> {
-        let bounds_s = BOUNDS_US.iter().map(|&bound_us| bound_us as f64 / 1e6).chain([f64::MAX]);
+        let bounds_s = BOUNDS_US.iter().map(|&bound_us| bound_us as f64 / 1e6).chain([f64::INFINITY]);
         bounds_s.zip(self.counts).collect()
     }
 
