@@ -60,6 +60,9 @@ impl Leader {
             // The delegate may have died before it sent this shard's part, and nothing must depend on it.
             self.turn_away(id, from, Mark::AbandonedUnknown, parts);
         }
+        if matches!(self.ending.get(&id), Some(Ending::IfHeld(_))) && !self.open.contains_key(&id) {
+            self.chasers.entry(id).or_default().insert(from);
+        }
     }
 
     /// The other shard either never saw the transaction, or has forgotten it. It forgets a decision only once

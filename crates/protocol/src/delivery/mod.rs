@@ -32,7 +32,7 @@ mod reads;
 mod voting;
 mod walks;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub(crate) use applying::Applying;
@@ -74,6 +74,8 @@ pub(crate) struct Leader {
     /// Transactions whose end it has logged, until the ledger has that too.
     ending: Map<TxnId, Ending>,
     ending_in_order: VecDeque<(Index, TxnId)>,
+    /// Who has chased those of them that were never proposed here, and whose destinations are thus unknown.
+    chasers: Map<TxnId, BTreeSet<NodeId>>,
     /// The block of the last transaction that it ran at once. Until a majority holds that, the overlay shows
     /// writes that may yet come to nothing.
     ran_ahead: Index,
@@ -127,6 +129,7 @@ impl Leader {
             overlay: Overlay::new(parts.cx.wall_us),
             ending: Map::default(),
             ending_in_order: VecDeque::new(),
+            chasers: Map::default(),
             ran_ahead: 0,
             reads: Reads::default(),
             legs: Vec::new(),
@@ -217,7 +220,10 @@ impl Leader {
             parts.cx.trace(|| Event::Delivered(id, decision.stamp));
         }
         let destinations = self.close(id).map(|open| open.proposed.destinations).unwrap_or_default();
-        parts.publish(&parts.audience(id, &destinations), Evidence::Outcome(id, outcome));
+        let mut audience = parts.audience(id, &destinations);
+        audience
+            .extend(self.chasers.remove(&id).into_iter().flatten().filter(|&chaser| chaser != id.delegate));
+        parts.publish(&audience, Evidence::Outcome(id, outcome));
     }
 
     fn close(&mut self, id: TxnId) -> Option<Open> {

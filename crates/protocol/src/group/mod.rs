@@ -126,6 +126,11 @@ impl Group {
         }
     }
 
+    /// Whether another replica leads, as far as this one hears.
+    pub fn follows(&self) -> bool {
+        matches!(&self.role, Role::Follower(follower) if follower.has_leader())
+    }
+
     /// Whether it leads, or may be about to.
     pub fn aspires(&self) -> bool {
         matches!(self.role, Role::Leader(_) | Role::Candidate(_))

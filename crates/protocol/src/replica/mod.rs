@@ -34,6 +34,8 @@ pub struct Replica {
     leader: Option<Leader>,
     /// Requests for the leader that this replica is, or may be about to become.
     lobby: VecDeque<(NodeId, Request)>,
+    /// Those who asked who leads while nobody did. They are told the moment that this replica does.
+    seekers: Vec<NodeId>,
     sweep_us: u64,
     tidy_us: u64,
 }
@@ -73,6 +75,7 @@ impl Replica {
             reaper: Reaper::default(),
             leader: None,
             lobby: VecDeque::new(),
+            seekers: Vec::new(),
             sweep_us: 0,
             tidy_us: 0,
         }

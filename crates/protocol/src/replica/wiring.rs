@@ -75,6 +75,11 @@ impl Replica {
                 self.delegate.on_read_reply(id, verdict, cx);
             }
             Message::AskRelease => self.delegate.on_ask_release(from.shard),
+            Message::WhoLeads if self.leader.is_none() && !self.group.follows() => {
+                if !self.seekers.contains(&from) {
+                    self.seekers.push(from);
+                }
+            }
             Message::WhoLeads => {
                 if let Some(leader) = self.leader.as_ref().filter(|_| !self.group.is_swamped(cx)) {
                     cx.send(from, Message::Leading(leader.ballot()));
@@ -136,11 +141,15 @@ impl Replica {
         self.leader.take_if(|leader| start.is_none() || leader.ballot() != group.promised());
         if let Some(start) = start.filter(|&start| self.leader.is_none() && applying.applied() >= start) {
             directory.confirm(cx.me.shard, group.promised());
+            self.seekers.drain(..).for_each(|seeker| cx.send(seeker, Message::Leading(group.promised())));
             let mut parts = Parts { group, ledger: applying.ledger(), learner, directory, cx };
             self.leader = Some(Leader::new(start, applying.time_seen_us(), &mut parts));
         }
         if let Some(ballot) = group.known_leader() {
             directory.learn(cx.me.shard, ballot);
+        }
+        if group.follows() {
+            self.seekers.clear();
         }
         if !group.aspires() {
             let mut askers: Vec<_> = self.lobby.drain(..).map(|(from, _)| from).collect();

@@ -1,8 +1,8 @@
-//! The lead goes back to a shard's first replica, but never often.
+//! Handing over the lead. It goes back to a shard's first replica, but never often.
 
 use skein_sim::world::World;
 
-use crate::stage::{Outcome, Stage, node, settings};
+use crate::stage::{DELAY_US, Outcome, Stage, node, settings};
 
 const SECOND_US: u64 = 1_000_000;
 
@@ -52,5 +52,20 @@ fn one_that_crashes_whenever_it_leads_gets_it_ever_more_rarely() -> Outcome {
     // Either follower may succeed it, and each doubles its own wait. Without that there would be thirty.
     let led_s = watch(1_000, crash)?;
     assert!((4..=8).contains(&led_s.len()), "{led_s:?}");
+    Ok(())
+}
+
+#[test]
+fn another_shard_finds_the_heir_as_soon_as_it_leads() -> Outcome {
+    let mut waits = Vec::new();
+    for after_delays in 0..10 {
+        let mut stage = Stage::new(settings(2))?;
+        stage.world.hand_over(node("s0a")?);
+        stage.run(after_delays * DELAY_US)?;
+        let ticket = stage.ask("s1a", "set x0 a, set x1 a")?;
+        stage.run(200 * DELAY_US)?;
+        waits.push(stage.committed_after_us(ticket)? / DELAY_US);
+    }
+    assert!(waits.iter().all(|&delays| delays <= 10), "{waits:?}");
     Ok(())
 }

@@ -193,6 +193,7 @@ macro_rules! transcripts {
 transcripts!(
     expiry,
     flush,
+    chased,
     commit,
     conflict,
     genuineness,
