@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Answer, Part, ShardId, Transaction, Verdict, Walked};
+use skein_data::{Answer, ShardId, Verdict, Walked};
 use smallvec::SmallVec;
 
 use self::sequels::Asker;
@@ -21,7 +21,9 @@ use self::windows::Windows;
 use crate::context::Context;
 use crate::multicast::Directory;
 use crate::time::Backoff;
-use crate::{Effect, Hindrance, Horizon, Mark, Outcome, Pending, Refusal, Request, Ticket, TxnId};
+use crate::{
+    Effect, Hindrance, Horizon, Mark, Outcome, Pending, Prepared, Refusal, Request, Share, Ticket, TxnId,
+};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Delegate {
@@ -47,7 +49,7 @@ pub(crate) struct Delegate {
 #[derive(Clone, Debug)]
 struct Job {
     asker: Asker,
-    parts: SmallVec<[(ShardId, Arc<Part>); 2]>,
+    parts: SmallVec<[(ShardId, Arc<Share>); 2]>,
     writes: bool,
     bytes: usize,
     came_us: u64,
@@ -67,10 +69,7 @@ struct Attempt {
 
 impl Job {
     #[inline]
-    fn new(asker: Asker, transaction: Transaction, cx: &Context) -> Self {
-        let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
-        let parts = transaction.cut(&cx.settings.slots).into_iter();
-        let parts = parts.map(|(shard, part)| (shard, Arc::new(part))).collect();
+    fn new(asker: Asker, Prepared { shares: parts, writes, bytes }: Prepared, cx: &Context) -> Self {
         Self { asker, parts, writes, bytes, came_us: cx.now_us, not_before_us: 0, refusals: 0 }
     }
 
@@ -145,7 +144,7 @@ impl Delegate {
     pub fn submit(
         &mut self,
         ticket: Ticket,
-        transaction: Transaction,
+        transaction: Prepared,
         directory: &mut Directory,
         cx: &mut Context,
     ) {

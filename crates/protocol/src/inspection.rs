@@ -3,9 +3,9 @@
 use std::fmt;
 use std::sync::Arc;
 
-use skein_data::{Key, Part, ShardId};
+use skein_data::{Key, ShardId};
 
-use crate::{Destinations, Index, NodeId, TxnId};
+use crate::{Destinations, Index, NodeId, Share, TxnId};
 
 /// A closer look than [`Status`](crate::Status), which takes time in proportion to the work under way.
 #[derive(Clone, Debug, Default)]
@@ -53,7 +53,7 @@ pub(crate) struct Pending {
     pub id: TxnId,
     pub since_us: u64,
     pub shards: Destinations,
-    pub part: Arc<Part>,
+    pub part: Arc<Share>,
     pub hindrance: Hindrance,
 }
 

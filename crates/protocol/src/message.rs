@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Part, ShardId, Stamp, Verdict};
+use skein_data::{ShardId, Stamp, Verdict};
 use smallvec::SmallVec;
 
-use crate::{Ballot, Block, Generations, HardState, Index, NodeId, Position, TxnId};
+use crate::{Ballot, Block, Generations, HardState, Index, NodeId, Position, Share, TxnId};
 
 /// The shards that a transaction touches, in ascending order.
 pub type Destinations = SmallVec<[ShardId; 4]>;
@@ -164,10 +164,10 @@ pub enum Request {
         /// All its shards.
         destinations: Destinations,
         /// The receiver's share.
-        part: Arc<Part>,
+        part: Arc<Share>,
     },
     /// From the delegate: evaluate a part that writes nothing.
-    Read(TxnId, Arc<Part>),
+    Read(TxnId, Arc<Share>),
     /// From another destination: say how far this transaction has got, or refuse it.
     Chase(TxnId),
     /// An answer to `Chase`: the sender has no record of the transaction, and will never propose it.

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use skein_data::{Answer, Due, Hitch, Output, Transaction, Walked};
+use skein_data::{Answer, Due, Hitch, Output, Part, Transaction, Walked};
 
 use super::{Delegate, Job};
 use crate::context::Context;
-use crate::{Effect, Event, Mark, Refusal, Ticket, TxnId};
+use crate::{Effect, Event, Mark, Prepared, Refusal, Ticket, TxnId};
 
 /// Who waits for a job.
 #[derive(Clone, Debug)]
@@ -54,7 +54,7 @@ impl Delegate {
     }
 
     fn expire(&mut self, due: impl IntoIterator<Item = Due>, asker: Asker, cx: &Context) {
-        let job = Job::new(asker, Due::expire(due), cx);
+        let job = Job::new(asker, Prepared::new(Due::expire(due), &cx.settings.slots), cx);
         self.bytes += job.bytes;
         self.resume(job);
     }
@@ -87,7 +87,7 @@ impl Delegate {
             }
             Hitch::Rations(rations) => {
                 for ((_, part), ration_bytes) in job.parts.iter_mut().zip(rations) {
-                    Arc::make_mut(part).ration_bytes = Some(ration_bytes);
+                    *part = Arc::new(Part { ration_bytes: Some(ration_bytes), ..Part::clone(part) }.into());
                 }
                 self.resume(job);
             }
@@ -102,7 +102,8 @@ impl Delegate {
         walker.1.extend(*leg);
         match job.parts[0].1.walk().and_then(|walk| walk.after(&walker.1)) {
             Some(rest) => {
-                let next = Job::new(Asker::Walker(walker), rest.request(), cx);
+                let next =
+                    Job::new(Asker::Walker(walker), Prepared::new(rest.request(), &cx.settings.slots), cx);
                 self.resume(Job { bytes: job.bytes, ..next });
             }
             None => {

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skein_data::planted::{Bug, planted};
-use skein_data::{Blob, Part, ShardId, Stamp, TokenWindow, View, Write};
+use skein_data::{Blob, ShardId, Stamp, TokenWindow, View, Write};
 use smallvec::SmallVec;
 
-use crate::{Block, Checkpoint, Decision, Destinations, Horizon, NodeId, Outcome, Position, TxnId};
+use crate::{Block, Checkpoint, Decision, Destinations, Horizon, NodeId, Outcome, Packed, Position, TxnId};
 
 /// One entry of a shard's log. This is a stored format: add variants only at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,25 +57,6 @@ pub struct Proposed {
     pub part: Packed,
     /// The time that the part sees.
     pub window: TokenWindow,
-}
-
-/// A part as the log holds it. Only whoever runs it unpacks it, which on a follower is not the thread that acks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Packed(Blob);
-
-impl Packed {
-    /// Packs `part`, with the help of a buffer that is left empty.
-    pub(super) fn new(part: &Part, buffer: &mut Vec<u8>) -> Self {
-        postcard::to_io(part, &mut *buffer).expect("a part can be encoded");
-        let packed = Self(Blob::new(buffer));
-        buffer.clear();
-        packed
-    }
-
-    /// The part.
-    pub fn unpack(&self) -> Part {
-        postcard::from_bytes(&self.0).expect("a checksummed block holds whole parts")
-    }
 }
 
 /// A committed delivery, for the store.

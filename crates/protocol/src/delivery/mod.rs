@@ -37,9 +37,9 @@ use std::sync::Arc;
 
 pub(crate) use applying::Applying;
 pub(crate) use ledger::Ledger;
-pub use ledger::{Delivery, Entry, Packed, Proposed};
+pub use ledger::{Delivery, Entry, Proposed};
 use skein_data::planted::{Bug, planted};
-use skein_data::{Map, Part, Stamp, View};
+use skein_data::{Map, Stamp, View};
 
 use self::conflicts::{Conflicts, Holder, PlaceId};
 use self::forgetting::Forgetting;
@@ -50,7 +50,7 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::multicast::{Directory, Learner};
 use crate::time::Backoff;
-use crate::{Ballot, Event, Evidence, Index, NodeId, Outcome, Request, TxnId, Vote};
+use crate::{Ballot, Event, Evidence, Index, NodeId, Outcome, Request, Share, TxnId, Vote};
 
 /// The rest of the replica, as its leader uses it.
 pub(crate) struct Parts<'a> {
@@ -82,7 +82,6 @@ pub(crate) struct Leader {
     reads: Reads,
     legs: Vec<WaitingLeg>,
     forgetting: Forgetting,
-    packing_buffer: Vec<u8>,
 }
 
 /// A logged end that the ledger does not have yet.
@@ -98,7 +97,7 @@ enum Ending {
 #[derive(Clone, Debug)]
 struct Open {
     proposed: Proposed,
-    part: Arc<Part>,
+    part: Arc<Share>,
     /// A prefix of the log that contains the proposal.
     index: Index,
     /// The clock that the replicas were told to save for it.
@@ -134,7 +133,6 @@ impl Leader {
             reads: Reads::default(),
             legs: Vec::new(),
             forgetting: Forgetting::new(parts.ledger.window, time_seen_us, parts.cx),
-            packing_buffer: Vec::new(),
         };
         for (&id, proposed) in &parts.ledger.open {
             leader.inherit(id, proposed.clone(), start, parts);

@@ -6,10 +6,10 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Part, ShardId, Stamp, View};
 use smallvec::SmallVec;
 
-use super::{Ending, Entry, Holder, Leader, Open, Packed, Parts, PlaceId, Proposed};
+use super::{Ending, Entry, Holder, Leader, Open, Parts, PlaceId, Proposed};
 use crate::context::Context;
 use crate::time::Backoff;
-use crate::{Ballot, Destinations, Evidence, Index, Mark, Message, NodeId, Proposal, TxnId};
+use crate::{Ballot, Destinations, Evidence, Index, Mark, Message, NodeId, Proposal, Share, TxnId};
 
 impl Parts<'_> {
     /// The other nodes that draw conclusions about a transaction: its delegate, and its other leaders.
@@ -40,7 +40,7 @@ impl Parts<'_> {
 }
 
 impl Open {
-    fn new(proposed: Proposed, part: Arc<Part>, index: Index, place: PlaceId, cx: &Context) -> Self {
+    fn new(proposed: Proposed, part: Arc<Share>, index: Index, place: PlaceId, cx: &Context) -> Self {
         Self {
             proposed,
             part,
@@ -76,7 +76,7 @@ impl Leader {
         &mut self,
         id: TxnId,
         destinations: Destinations,
-        part: Arc<Part>,
+        part: Arc<Share>,
         store: &impl View,
         parts: &mut Parts,
     ) {
@@ -93,9 +93,11 @@ impl Leader {
         let window = self.forgetting.window(parts.cx);
         // A client's Unix time means what this leader's clock says it does, also while the shard's time is off.
         let shift_ms = window.now_ms as i64 - (parts.cx.wall_us / 1_000) as i64;
-        let part = (shift_ms != 0).then(|| part.shifted(shift_ms)).flatten().map_or(part, Arc::new);
-        let packed = Packed::new(&part, &mut self.packing_buffer);
-        let proposed = Proposed { stamp, destinations, part: packed, window };
+        let part = (shift_ms != 0)
+            .then(|| part.shifted(shift_ms))
+            .flatten()
+            .map_or(part, |part| Arc::new(part.into()));
+        let proposed = Proposed { stamp, destinations, part: part.packed().clone(), window };
         let index = parts.group.append(&Entry::Propose(id, proposed.clone()), parts.cx);
         let place = self.take_place(id, &part, stamp);
         let is_solitary = proposed.destinations.len() == 1 && id.delegate == parts.cx.me;
@@ -112,7 +114,7 @@ impl Leader {
         if proposed.destinations.len() > 1 {
             parts.cx.mark(Mark::Inherited);
         }
-        let part = Arc::new(proposed.part.unpack());
+        let part = Arc::new(Share::from(&proposed.part));
         let place = self.take_place(id, &part, proposed.stamp);
         if !planted(Bug::ReadIgnoresInherited) {
             self.conflicts.expose(place);

@@ -16,7 +16,7 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Key, Map, Part, Stamp, TokenWindow, Verdict, View};
 
 use super::{Holder, Leader, Parts, PlaceId};
-use crate::{Index, Mark, Message, TxnId};
+use crate::{Index, Mark, Message, Share, TxnId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
@@ -33,7 +33,7 @@ pub(super) struct Reads {
 #[derive(Clone, Debug, Default)]
 struct Party {
     /// Each with the time at which it came.
-    reads: Vec<(TxnId, Arc<Part>, u64)>,
+    reads: Vec<(TxnId, Arc<Share>, u64)>,
     /// It has given up its place, and takes a new one at this time.
     yielded_until_us: Option<u64>,
 }
@@ -45,7 +45,7 @@ impl Reads {
 }
 
 impl Leader {
-    pub(super) fn on_read(&mut self, id: TxnId, part: Arc<Part>, store: &impl View, parts: &mut Parts) {
+    pub(super) fn on_read(&mut self, id: TxnId, part: Arc<Share>, store: &impl View, parts: &mut Parts) {
         // The delegate asks again, or refuses.
         if self.reads.waiting_count.max(self.reads.evaluated.len()) >= parts.cx.settings.limits.open {
             return;

@@ -4,7 +4,7 @@ mod wiring;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use skein_data::{Due, Output, ShardId, Transaction, Verdict, View, Walked};
+use skein_data::{Due, Output, ShardId, Verdict, View, Walked};
 
 use crate::context::Context;
 use crate::delegate::Delegate;
@@ -13,7 +13,9 @@ use crate::group::Group;
 use crate::multicast::{Directory, Learner};
 use crate::reaper::Reaper;
 use crate::time::Stopwatch;
-use crate::{Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Receipt, Request, Role, Settings};
+use crate::{
+    Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Prepared, Receipt, Request, Role, Settings,
+};
 use crate::{Inspection, Pending, Status, Stored, Stuck, Ticket, TxnId};
 
 /// One replica of one shard, which is also the delegate of its own clients.
@@ -42,7 +44,7 @@ pub struct Replica {
 
 #[derive(Clone, Debug)]
 enum Input {
-    Submit(Ticket, Transaction),
+    Submit(Ticket, Prepared),
     Message(NodeId, Message),
     Unsent(NodeId, Message),
     PeerLost(NodeId),
@@ -82,7 +84,7 @@ impl Replica {
     }
 
     /// A client wants a transaction or a read done. Exactly one [`Effect::Reply`] follows, in time.
-    pub fn handle_request(&mut self, ticket: Ticket, transaction: Transaction) {
+    pub fn handle_request(&mut self, ticket: Ticket, transaction: Prepared) {
         self.inbox.push_back(Input::Submit(ticket, transaction));
     }
 
@@ -207,6 +209,11 @@ impl Replica {
     /// Whether it has nothing to do but to follow, so that nothing would wait if its host blocked on a save.
     pub fn only_follows(&self) -> bool {
         !self.group.aspires() && self.group.known_leader().is_some() && !self.delegate.is_busy()
+    }
+
+    /// What it was told about its cluster.
+    pub fn settings(&self) -> &Settings {
+        &self.cx.settings
     }
 
     /// Whether it leads, and serves.

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use skein_data::{Key, Op, Step, Token, Transaction, View};
-use skein_protocol::{Message, NodeId, Request, Ticket};
+use skein_data::{Key, Op, Part, Step, View};
+use skein_protocol::{Message, NodeId, Prepared, Request, Ticket};
 
 use super::Store;
 use crate::mailbox::Mail;
@@ -34,15 +34,20 @@ impl Warmer {
     }
 
     /// Passes clients' requests on to the event loop.
-    pub fn pass_requests(&self, mut requests: Vec<(Ticket, Transaction)>) {
+    pub fn pass_requests(&self, mut requests: Vec<(Ticket, Prepared)>) {
+        let shard = self.store.node.me.shard;
         // Another replica's requests go to the leader, which fetches for itself.
         if self.store.node.leads.load(Relaxed) {
-            let is_cold = |(_, request): &mut (_, Transaction)| self.is_cold(&request.steps, &request.token);
+            let is_cold =
+                |(_, request): &mut (_, Prepared)| request.part(shard).is_some_and(|part| self.is_cold(part));
             let mut cold: Vec<_> = requests.extract_if(.., is_cold).collect();
             while !cold.is_empty() {
                 let errand = cold.split_off(cold.len().saturating_sub(ERRAND_REQUESTS));
                 self.run_errand(move |warmer| {
-                    errand.iter().for_each(|(_, request)| warmer.fetch(&request.steps, &request.token));
+                    errand
+                        .iter()
+                        .filter_map(|(_, request)| request.part(shard))
+                        .for_each(|part| warmer.fetch(part));
                     admit(&warmer.store.node, errand);
                 });
             }
@@ -55,12 +60,12 @@ impl Warmer {
         let Message::Request(Request::Part { part, .. } | Request::Read(_, part)) = &message else {
             return Some(message);
         };
-        if !self.is_cold(&part.steps, &part.token) {
+        if !self.is_cold(part) {
             return Some(message);
         }
         let part = part.clone();
         self.run_errand(move |warmer| {
-            warmer.fetch(&part.steps, &part.token);
+            warmer.fetch(&part);
             warmer.store.node.mailbox.post(Mail::Warmed(from, message));
         });
         None
@@ -87,18 +92,18 @@ impl Warmer {
         pages.flatten().take(MOST_PAGES)
     }
 
-    fn is_cold(&self, steps: &[Step], token: &Option<Token>) -> bool {
+    fn is_cold(&self, Part { steps, token, .. }: &Part) -> bool {
         let is_cold = |key: &Key| !self.store.reader.cached(key);
         self.store.keys(steps, token).any(is_cold) || self.pages(steps).any(|page| is_cold(&page))
     }
 
-    fn fetch(&self, steps: &[Step], token: &Option<Token>) {
+    fn fetch(&self, Part { steps, token, .. }: &Part) {
         self.store.keys(steps, token).for_each(|key| drop(self.store.get(key)));
         self.pages(steps).for_each(|page| drop(self.store.get(&page)));
     }
 }
 
-fn admit(node: &Node, requests: Vec<(Ticket, Transaction)>) {
+fn admit(node: &Node, requests: Vec<(Ticket, Prepared)>) {
     if !requests.is_empty() {
         node.admission.push(requests, node.clock.monotonic_us());
         node.mailbox.wake();

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use parking_lot::Mutex;
 use skein_data::Transaction;
-use skein_protocol::Ticket;
+use skein_protocol::{Prepared, Ticket};
 
 /// The most requests, and about the most bytes, that the event loop takes in one turn: a few milliseconds' work.
 const TURN_REQUESTS: usize = 256;
@@ -43,7 +43,7 @@ struct Line {
 
 struct Waiting {
     ticket: Ticket,
-    transaction: Transaction,
+    transaction: Prepared,
     bytes: usize,
     came_us: u64,
 }
@@ -75,8 +75,8 @@ impl Admission {
         }
     }
 
-    pub fn push(&self, requests: Vec<(Ticket, Transaction)>, now_us: u64) {
-        let waiting = |(ticket, transaction): (Ticket, Transaction)| Waiting {
+    pub fn push(&self, requests: Vec<(Ticket, Prepared)>, now_us: u64) {
+        let waiting = |(ticket, transaction): (Ticket, Prepared)| Waiting {
             ticket,
             bytes: transaction.size_bytes(),
             transaction,
@@ -92,7 +92,7 @@ impl Admission {
     }
 
     /// Gives up one turn's requests, and returns whether more are waiting.
-    pub fn take(&self, mut take: impl FnMut(Ticket, Transaction)) -> bool {
+    pub fn take(&self, mut take: impl FnMut(Ticket, Prepared)) -> bool {
         let mut line = self.0.lock();
         let floor_bytes = line.bytes.saturating_sub(TURN_BYTES);
         for _ in 0..TURN_REQUESTS {
@@ -111,8 +111,8 @@ impl Admission {
 mod tests {
     use super::*;
 
-    fn burst(count: usize) -> Vec<(Ticket, Transaction)> {
-        vec![(0, Transaction::default()); count]
+    fn burst(count: usize) -> Vec<(Ticket, Prepared)> {
+        vec![(0, Prepared::new(Transaction::default(), &skein_data::SlotMap::even(1))); count]
     }
 
     #[test]

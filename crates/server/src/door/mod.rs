@@ -11,7 +11,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 
 use skein_data::Answer;
-use skein_protocol::{Refusal, Ticket};
+use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
 
 pub(crate) use self::admission::Admission;
@@ -95,7 +95,9 @@ impl Door {
             for (ticket, _) in requests.extract_if(.., |(_, transaction)| !room.admits(transaction)) {
                 self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);
             }
-            self.warmer.pass_requests(requests);
+            let slots = self.node.config.slot_map();
+            let prepare = |(ticket, transaction)| (ticket, Prepared::new(transaction, &slots));
+            self.warmer.pass_requests(requests.into_iter().map(prepare).collect());
         }
         let wake_us = self.clients.flush(self.node.clock.monotonic_us());
         *self.node.client_traffic.lock() = self.clients.traffic();

@@ -31,7 +31,10 @@ impl World {
         let replica = &mut process.replica;
         match input {
             Input::Alarm => return self.ring(node),
-            Input::Request(ticket, transaction) => replica.handle_request(ticket, transaction),
+            Input::Request(ticket, transaction) => replica.handle_request(
+                ticket,
+                skein_protocol::Prepared::new(transaction, &replica.settings().slots),
+            ),
             Input::Message(from, message) => replica.handle_message(from, message),
             Input::Unsent(to, message) => replica.handle_unsent(to, message),
             Input::PeerLost(peer) => replica.handle_peer_lost(peer),

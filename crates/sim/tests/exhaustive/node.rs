@@ -140,7 +140,10 @@ impl Nodes {
         let (mut replica, mut store, mut now) = (node.replica().clone(), node.store.clone(), node.now);
         match input {
             Input::Message(from, message) => replica.handle_message(*from, message.clone()),
-            Input::Request(ticket, transaction) => replica.handle_request(*ticket, transaction.clone()),
+            Input::Request(ticket, transaction) => replica.handle_request(
+                *ticket,
+                skein_protocol::Prepared::new(transaction.clone(), &replica.settings().slots),
+            ),
             Input::PeerLost(peer) => replica.handle_peer_lost(*peer),
             Input::Survey => replica.survey_leaders(),
             Input::Wait(us) => now = Now { monotonic_us: now.monotonic_us + us, wall_us: now.wall_us + us },
