@@ -17,6 +17,7 @@ use crate::insight::watchman::Findings;
 use crate::mailbox::{Mail, Mailbox};
 use crate::metrics::Readings;
 use crate::roster::Roster;
+use crate::turns::Nap;
 use crate::{Config, Delivery, Error, NodeConfig, Place};
 
 const SLOW_US: u64 = 15_000;
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub cut: AtomicBool,
     /// How long a save has taken lately.
     pub save_us: AtomicU64,
+    pub nap: Nap,
     pub readings: Mutex<Readings>,
     pub client_traffic: Mutex<ClientTraffic>,
     pub stopping: AtomicBool,

@@ -62,6 +62,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         runtime: tokio::runtime::Handle::current(),
         cut: false.into(),
         save_us: 0.into(),
+        nap: Default::default(),
         readings: Default::default(),
         stopping: false.into(),
         overview: Default::default(),

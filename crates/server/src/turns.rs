@@ -1,9 +1,38 @@
 //! The life of a thread that waits on a poller: take a turn, and sleep until there is input or a timer is due.
+//!
+//! A wake-up costs as much as several transactions, and more in a virtual machine. So a node with many requests under
+//! way takes a short **nap** after each turn, deaf to input, and then serves all that has gathered. A nap is a small
+//! share of what requests wait anyway, so a lone client, or a fast network, gets none.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::node::Node;
+
+/// With fewer requests under way than this, too little would gather in a nap.
+const NAP_REQUESTS: usize = 8;
+
+/// A request meets about four naps, and sleeps through half of each.
+const NAPS_IN_A_WAIT: u64 = 10;
+
+/// A shorter nap saves nothing, and a longer one little more.
+const NAP_RANGE_US: std::ops::Range<u64> = 100..800;
+
+/// The least time from one turn's start to the next.
+#[derive(Default)]
+pub(crate) struct Nap(AtomicU64);
+
+impl Nap {
+    /// Fits the nap to how many requests are under way, and how long they have waited lately.
+    pub fn fit(&self, requests: usize, wait_us: u64) {
+        let nap_us = (wait_us / NAPS_IN_A_WAIT).min(NAP_RANGE_US.end);
+        self.0.store(
+            if requests >= NAP_REQUESTS && nap_us >= NAP_RANGE_US.start { nap_us } else { 0 },
+            Relaxed,
+        );
+    }
+}
 
 /// Calls `turn` for ever. It is given what is ready, and says when it wants its next turn at the latest.
 pub(crate) fn take(
@@ -17,8 +46,13 @@ pub(crate) fn take(
     loop {
         let began_us = node.clock.monotonic_us();
         let wake_us = turn(&events);
-        let now_us = began_us + node.note_if_slow(what, began_us);
-        let timeout = Duration::from_micros(wake_us.saturating_sub(now_us));
+        let took_us = node.note_if_slow(what, began_us);
+        if let Some(left_us) = node.nap.0.load(Relaxed).checked_sub(took_us + 1)
+            && wake_us > began_us + took_us
+        {
+            std::thread::sleep(Duration::from_micros(left_us));
+        }
+        let timeout = Duration::from_micros(wake_us.saturating_sub(node.clock.monotonic_us()));
         wait(&mut poll, &mut events, timeout).unwrap_or_else(|error| node.halt(error));
     }
 }

@@ -33,6 +33,7 @@ pub(super) struct Clients {
     clients: Slab<Client>,
     /// The requests that the replica has, by its ticket, and when each came.
     tickets: Slab<(Address, skein_commands::Ticket, u64)>,
+    usual_wait_us: u64,
     /// Those that may have input to read or requests to make, and those that may have output.
     to_poll: Vec<usize>,
     to_flush: Vec<usize>,
@@ -99,6 +100,7 @@ impl Clients {
             registry,
             clients: Slab::new(),
             tickets: Slab::new(),
+            usual_wait_us: 0,
             to_poll: Vec::new(),
             to_flush: Vec::new(),
             surveys: Vec::new(),
@@ -244,7 +246,9 @@ impl Clients {
     pub fn reply(&mut self, ticket: Ticket, answer: Result<Answer, Refusal>, now_us: u64) {
         *if answer.is_ok() { &mut self.traffic.answered } else { &mut self.traffic.refused } += 1;
         let (address, ticket, came_us) = self.tickets.remove(ticket as usize);
-        self.traffic.waits.record(now_us.saturating_sub(came_us));
+        let wait_us = now_us.saturating_sub(came_us);
+        self.traffic.waits.record(wait_us);
+        self.usual_wait_us = (63 * self.usual_wait_us + wait_us) / 64;
         if let Some(client) = self.find(address) {
             client.session.complete(ticket, answer);
             self.poll_soon(address.0);
@@ -254,6 +258,7 @@ impl Clients {
 
     /// Writes what has gathered, and returns when there is next something to do.
     pub fn flush(&mut self, now_us: u64) -> u64 {
+        self.node.nap.fit(self.tickets.len(), self.usual_wait_us);
         while let Some((address, bytes)) = self.delayed_output.pop(now_us) {
             let Some(client) = self.find(address) else { continue };
             client.socket.delayed_bytes -= bytes.len();
