@@ -43,6 +43,8 @@ pub(crate) struct Group {
     log: Log,
     role: Role,
     saving: Saving,
+    /// How long a save has taken lately.
+    save_us: u64,
     /// A majority holds the log up to here.
     commit: Index,
     /// Every replica does up to here, as far as the leader has said.
@@ -82,6 +84,7 @@ impl Group {
             saving: Saving::new(&log, stored.hard),
             log,
             role: Role::Recovering(Recovery::new(nonce, cx)),
+            save_us: 0,
             commit: 0,
             everyone_holds: 0,
             checkpointed: 0,

@@ -95,7 +95,8 @@ impl Group {
     }
 
     pub fn on_saved(&mut self, receipt: Receipt, cx: &mut Context) {
-        assert!(self.saving.busy_since_us.take().is_some(), "a receipt came for no save");
+        let took_us = cx.now_us - self.saving.busy_since_us.take().expect("a receipt comes only for a save");
+        self.save_us = (7 * self.save_us + took_us) / 8;
         self.saving.promised = self.saving.hard.promised;
         receipt.0.into_iter().for_each(|(to, message)| cx.send(to, message));
     }

@@ -33,6 +33,8 @@ pub(super) struct Leader {
     round: u64,
     sent_us: u64,
     sent: Index,
+    /// A round that is not full waits until then, for the disk's sake.
+    rest_until_us: u64,
     /// The last round for which somebody waited.
     urgent_round: u64,
     /// Who is owed this replica's own ack, if one is due.
@@ -102,6 +104,7 @@ impl Group {
             round: 0,
             sent_us: cx.now_us,
             sent,
+            rest_until_us: 0,
             urgent_round: 0,
             ack_due: None,
             replicas: [Progress { heard_us: cx.now_us, sent, ..Progress::default() }; MAX_REPLICAS],

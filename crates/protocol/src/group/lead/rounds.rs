@@ -19,6 +19,10 @@ pub(super) const FULL_ROUND: u32 = 48;
 /// listeners then get one summary from the leader, instead of an ack from every replica.
 const BUSY_ROUND: u32 = 4;
 
+/// Rounds that follow each other as fast as they can keep a shared disk saturated, however light the load, and then
+/// every save queues. So they are at least this many saves' time apart.
+const SAVES_IN_A_REST: u64 = 3;
+
 pub(super) enum Round {
     /// Every replica gets it, and acks to these listeners as well.
     Quiet(Vec<NodeId>),
@@ -46,9 +50,9 @@ impl Leader {
         let timing = &cx.settings.timing;
         match self.waiting {
             0 => self.sent_us + timing.heartbeat_us,
-            // There is nothing to be gained by waiting if nothing is in flight, or if enough share the round's cost.
-            waiting if waiting >= FULL_ROUND || self.confirmed_round(cx) >= self.urgent_round => 0,
-            _ => self.sent_us + timing.pace_us,
+            waiting if waiting >= FULL_ROUND => 0,
+            _ if self.confirmed_round(cx) >= self.urgent_round => self.rest_until_us,
+            _ => self.rest_until_us.max(self.sent_us + timing.pace_us),
         }
     }
 }
@@ -71,6 +75,7 @@ impl Group {
 
     pub(super) fn begin_round(&mut self, cx: &Context) -> Round {
         self.seal();
+        let rest_us = (SAVES_IN_A_REST * self.save_us).min(2 * cx.settings.timing.pace_us);
         let (ballot, tail) = (self.hard.promised, self.log.tail().index);
         let leader = self.leader();
         leader.round += 1;
@@ -79,6 +84,8 @@ impl Group {
         if waiting > 0 {
             leader.urgent_round = leader.round;
         }
+        // A lone client's rounds follow each other at once: a rest would gather nobody else.
+        leader.rest_until_us = if waiting > 1 { cx.now_us + rest_us } else { 0 };
         let own = &mut leader.replicas[usize::from(cx.me.replica)];
         (own.round, own.heard_us) = (leader.round, cx.now_us);
         leader.sent = tail;
