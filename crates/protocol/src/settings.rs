@@ -99,7 +99,7 @@ impl Timing {
     fn for_delay(delay_us: u64) -> Self {
         Self {
             pace_us: 4 * MS,
-            standby_us: 12 * MS,
+            standby_us: 20 * MS,
             heartbeat_us: 25 * MS,
             election_us: 150 * MS + 4 * delay_us,
             quorum_us: 1_000 * MS + 8 * delay_us,

@@ -17,7 +17,7 @@ pub(super) const FULL_ROUND: u32 = 48;
 
 /// When this many wait for a round, the shard is busy enough for packets to matter more than one message delay. Its
 /// listeners then get one summary from the leader, instead of an ack from every replica.
-const BUSY_ROUND: u32 = 4;
+const BUSY_ROUND: u32 = 3;
 
 /// Rounds that follow each other as fast as they can keep a shared disk saturated, however light the load, and then
 /// every save queues. So they are at least this many saves' time apart.
