@@ -20,11 +20,6 @@ const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
 /// A small save takes a whole page, so under light load the files grow far faster than the blocks in them.
 const WRITTEN_BETWEEN_CHECKPOINTS_BYTES: u64 = 64 << 20;
 
-/// Until a checkpoint frees old files, the log must fill new ones with zeros first, which doubles what it writes. So
-/// where it grows slowly, a checkpoint comes after this much, once this long has passed.
-const WRITTEN_SLOWLY_BYTES: u64 = 4 << 20;
-const SLOWLY_US: u64 = 3_000_000;
-
 pub(crate) struct Saver {
     /// Never contended, since the replica has one save under way at a time.
     pen: Arc<Mutex<Pen>>,
@@ -34,15 +29,14 @@ pub(crate) struct Saver {
 struct Pen {
     node: Arc<Node>,
     log: Log,
-    /// The log's base, and when it last moved or was asked to, and how much had been written by then.
+    /// The log's base, and how much had been written when it last moved or was asked to.
     base: u64,
-    moved_us: u64,
     written_bytes: u64,
 }
 
 impl Saver {
     pub(super) fn start(node: Arc<Node>, log: Log) -> io::Result<Self> {
-        let pen = Arc::new(Mutex::new(Pen { node, log, base: 0, moved_us: 0, written_bytes: 0 }));
+        let pen = Arc::new(Mutex::new(Pen { node, log, base: 0, written_bytes: 0 }));
         let (queue, saves) = mpsc::channel::<Save>();
         let borrowed = pen.clone();
         let run = move || saves.into_iter().for_each(|save| borrowed.lock().save_when_there_is_room(save));
@@ -79,11 +73,9 @@ impl Pen {
         node.save_us.store((15 * node.save_us.load(Relaxed) + took_us) / 16, Relaxed);
 
         let trimmed = std::mem::replace(&mut self.base, save.base.index) != save.base.index;
-        let slowly = began_us - self.moved_us > SLOWLY_US;
-        let due = log.written_bytes() - self.written_bytes
-            > if slowly { WRITTEN_SLOWLY_BYTES } else { WRITTEN_BETWEEN_CHECKPOINTS_BYTES };
+        let due = log.written_bytes() - self.written_bytes > WRITTEN_BETWEEN_CHECKPOINTS_BYTES;
         if trimmed || due {
-            (self.moved_us, self.written_bytes) = (began_us, log.written_bytes());
+            self.written_bytes = log.written_bytes();
         }
         if due {
             node.mailbox.post(Mail::CheckpointWanted);
