@@ -89,7 +89,7 @@ impl Leader {
 
     fn abandon(&mut self, id: TxnId, why: Mark, parts: &mut Parts) {
         parts.cx.mark(why);
-        self.log_end(id, &Entry::Abandon(id), Ending::IfHeld(Outcome::Refused), parts);
+        self.log_end(id, Entry::Abandon(id), Ending::IfHeld(Outcome::Refused), parts);
         parts.group.hurry();
         if let Some(open) = self.open.get_mut(&id) {
             open.abandoned = true;

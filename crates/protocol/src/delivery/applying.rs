@@ -1,9 +1,24 @@
 //! Feeding the committed log to the ledger and the store, at the pace that the store can take.
 
-use super::Ledger;
+use std::collections::VecDeque;
+
+use super::{Entry, Ledger, Parts};
 use crate::context::Context;
 use crate::group::Group;
-use crate::{Checkpoint, Effect, Index};
+use crate::{Checkpoint, Effect, Index, Position};
+
+/// The entries that the present leader has logged, and that the ledger has yet to take in.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Written(VecDeque<(Position, Entry)>);
+
+impl Parts<'_> {
+    /// Appends an entry to the log, and returns its block.
+    pub(super) fn log(&mut self, entry: Entry) -> Index {
+        let index = self.group.append(&entry, self.cx);
+        self.written.0.push_back((Position { ballot: self.group.promised(), index }, entry));
+        index
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Applying {
@@ -54,7 +69,8 @@ impl Applying {
         self.checkpoint_wanted = true;
     }
 
-    pub fn advance(&mut self, group: &Group, cx: &mut Context) {
+    /// `written` is what this replica has logged as leader, which need not be decoded again.
+    pub fn advance(&mut self, group: &Group, written: &mut Written, cx: &mut Context) {
         let (log, limits) = (group.log(), &cx.settings.limits);
         let (applied, window) = (self.applied(), self.ledger.window);
         let mut deliveries = Vec::new();
@@ -63,7 +79,18 @@ impl Applying {
             && (deliveries.is_empty() && self.applied >= self.handed
                 || log.bytes_between(applied, self.ledger.position.index) < 4 * limits.block_bytes)
         {
-            self.ledger.absorb(log.block(self.ledger.position.index + 1), cx.me.shard, &mut deliveries);
+            let position = log.position(self.ledger.position.index + 1);
+            if written.0.front().is_some_and(|(first, _)| *first == position) {
+                let entries = std::iter::from_fn(|| written.0.pop_front_if(|(at, _)| *at == position));
+                self.ledger.absorb(position, entries.map(|(_, entry)| entry), cx.me.shard, &mut deliveries);
+            } else {
+                self.ledger.absorb(
+                    position,
+                    Entry::all_in(log.block(position.index)),
+                    cx.me.shard,
+                    &mut deliveries,
+                );
+            }
         }
         if self.ledger.window != window {
             self.time_seen_us = Some(cx.now_us);

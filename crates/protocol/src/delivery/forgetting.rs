@@ -128,7 +128,7 @@ impl Forgetting {
         let window = self.window(parts.cx);
         let idle = window.now_ms >= parts.ledger.window.now_ms + LOG_TIME_MS;
         if idle || !horizons.is_empty() || !ended_everywhere.is_empty() {
-            parts.group.append(&Entry::Forget { horizons, ended_everywhere, window }, parts.cx);
+            parts.log(Entry::Forget { horizons, ended_everywhere, window });
         }
     }
 

@@ -137,9 +137,15 @@ impl Ledger {
     }
 
     /// Takes in the log's next block.
-    pub fn absorb(&mut self, block: &Block, shard: ShardId, deliveries: &mut Vec<Delivery>) {
-        self.position = Position { ballot: block.ballot, index: self.position.index + 1 };
-        for entry in Entry::all_in(block) {
+    pub fn absorb(
+        &mut self,
+        position: Position,
+        entries: impl Iterator<Item = Entry>,
+        shard: ShardId,
+        deliveries: &mut Vec<Delivery>,
+    ) {
+        self.position = position;
+        for entry in entries {
             match entry {
                 Entry::Propose(id, proposed) => {
                     self.highest = self.highest.max(proposed.stamp.counter);

@@ -35,7 +35,7 @@ mod walks;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-pub(crate) use applying::Applying;
+pub(crate) use applying::{Applying, Written};
 pub(crate) use ledger::Ledger;
 pub use ledger::{Delivery, Entry, Proposed};
 use skein_data::planted::{Bug, planted};
@@ -55,6 +55,7 @@ use crate::{Ballot, Event, Evidence, Index, NodeId, Outcome, Request, Share, Txn
 /// The rest of the replica, as its leader uses it.
 pub(crate) struct Parts<'a> {
     pub group: &'a mut Group,
+    pub written: &'a mut Written,
     pub ledger: &'a Ledger,
     pub learner: &'a mut Learner,
     pub directory: &'a mut Directory,
@@ -204,8 +205,8 @@ impl Leader {
     }
 
     /// Logs a transaction's end, and returns the entry's block.
-    fn log_end(&mut self, id: TxnId, entry: &Entry, ending: Ending, parts: &mut Parts) -> Index {
-        let index = parts.group.append(entry, parts.cx);
+    fn log_end(&mut self, id: TxnId, entry: Entry, ending: Ending, parts: &mut Parts) -> Index {
+        let index = parts.log(entry);
         self.forgetting.ends += 1;
         self.ending.insert(id, ending);
         self.ending_in_order.push_back((index, id));

@@ -98,7 +98,7 @@ impl Leader {
             .flatten()
             .map_or(part, |part| Arc::new(part.into()));
         let proposed = Proposed { stamp, destinations, part: part.packed().clone(), window };
-        let index = parts.group.append(&Entry::Propose(id, proposed.clone()), parts.cx);
+        let index = parts.log(Entry::Propose(id, proposed.clone()));
         let place = self.take_place(id, &part, stamp);
         let is_solitary = proposed.destinations.len() == 1 && id.delegate == parts.cx.me;
         if is_solitary && self.conflicts.may_pass(place, stamp, &self.overlay, store, parts.cx) {

@@ -49,7 +49,7 @@ impl Leader {
         }
         if open.outcome == Some(Outcome::Refused) {
             self.close(id);
-            self.log_end(id, &Entry::Abandon(id), Ending::Proven(Outcome::Refused), parts);
+            self.log_end(id, Entry::Abandon(id), Ending::Proven(Outcome::Refused), parts);
             return;
         }
         let Some(stamp) = open.stamp else { return };
@@ -120,12 +120,8 @@ impl Leader {
         writes: Vec<Write>,
         parts: &mut Parts,
     ) -> Index {
-        let index = self.log_end(
-            id,
-            &Entry::Deliver(id, decision.clone()),
-            ending(Outcome::Decided(decision)),
-            parts,
-        );
+        let index =
+            self.log_end(id, Entry::Deliver(id, decision.clone()), ending(Outcome::Decided(decision)), parts);
         self.overlay.write(index, writes);
         index
     }

@@ -8,7 +8,7 @@ use skein_data::{Due, Output, ShardId, Verdict, View, Walked};
 
 use crate::context::Context;
 use crate::delegate::Delegate;
-use crate::delivery::{Applying, Leader};
+use crate::delivery::{Applying, Leader, Written};
 use crate::group::Group;
 use crate::multicast::{Directory, Learner};
 use crate::reaper::Reaper;
@@ -29,6 +29,7 @@ pub struct Replica {
     inbox: VecDeque<Input>,
     group: Group,
     applying: Applying,
+    written: Written,
     learner: Learner,
     directory: Directory,
     delegate: Delegate,
@@ -71,6 +72,7 @@ impl Replica {
             stopwatch: Stopwatch::new(now),
             inbox: VecDeque::new(),
             applying,
+            written: Written::default(),
             learner: Learner::new(shards),
             directory: Directory::new(shards),
             delegate: Delegate::default(),

@@ -99,12 +99,12 @@ impl Replica {
             while let Some(message) = self.cx.loopback.pop_front() {
                 self.receive(self.cx.me, message);
             }
-            self.applying.advance(&self.group, &mut self.cx);
+            self.applying.advance(&self.group, &mut self.written, &mut self.cx);
             self.follow_group();
             self.group.relay(self.learner.held(self.cx.me.shard), &mut self.cx);
 
-            let Self { cx, group, applying, learner, directory, delegate, leader, lobby, .. } = self;
-            let mut parts = Parts { group, ledger: applying.ledger(), learner, directory, cx };
+            let Self { cx, group, written, applying, learner, directory, delegate, leader, lobby, .. } = self;
+            let mut parts = Parts { group, written, ledger: applying.ledger(), learner, directory, cx };
             while let Some(shard) = parts.directory.poll_found() {
                 // Parts first: a chase that overtook its part would get the transaction refused.
                 delegate.on_leader_found(shard, parts.directory, parts.cx);
@@ -135,14 +135,16 @@ impl Replica {
 
     /// Starts and stops leading as the group does, and turns away what only a leader could serve.
     fn follow_group(&mut self) {
-        let Self { cx, group, applying, learner, directory, .. } = self;
+        let Self { cx, group, written, applying, learner, directory, .. } = self;
         self.delegate.set_incarnation(group.incarnation());
         let start = group.start();
-        self.leader.take_if(|leader| start.is_none() || leader.ballot() != group.promised());
+        if self.leader.take_if(|leader| start.is_none() || leader.ballot() != group.promised()).is_some() {
+            *written = Default::default();
+        }
         if let Some(start) = start.filter(|&start| self.leader.is_none() && applying.applied() >= start) {
             directory.confirm(cx.me.shard, group.promised());
             self.seekers.drain(..).for_each(|seeker| cx.send(seeker, Message::Leading(group.promised())));
-            let mut parts = Parts { group, ledger: applying.ledger(), learner, directory, cx };
+            let mut parts = Parts { group, written, ledger: applying.ledger(), learner, directory, cx };
             self.leader = Some(Leader::new(start, applying.time_seen_us(), &mut parts));
         }
         if let Some(ballot) = group.known_leader() {
@@ -159,7 +161,7 @@ impl Replica {
     }
 
     pub(super) fn sweep(&mut self) {
-        let Self { cx, group, applying, learner, directory, .. } = self;
+        let Self { cx, group, written, applying, learner, directory, .. } = self;
         self.sweep_us = cx.now_us + cx.settings.timing.sweep_us;
         directory.sweep(cx);
         self.delegate.sweep(directory, cx);
@@ -168,7 +170,7 @@ impl Replica {
             learner.tidy(cx);
         }
         if let Some(leader) = &mut self.leader {
-            leader.sweep(&mut Parts { group, ledger: applying.ledger(), learner, directory, cx });
+            leader.sweep(&mut Parts { group, written, ledger: applying.ledger(), learner, directory, cx });
         }
     }
 }
