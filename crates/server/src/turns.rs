@@ -17,7 +17,7 @@ const NAP_REQUESTS: usize = 8;
 const NAPS_IN_A_WAIT: u64 = 10;
 
 /// A shorter nap saves nothing, and a longer one little more.
-const NAP_RANGE_US: std::ops::Range<u64> = 100..800;
+const NAP_RANGE_US: std::ops::Range<u64> = 100..300;
 
 /// The least time from one turn's start to the next.
 #[derive(Default)]

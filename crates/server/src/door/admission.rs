@@ -14,7 +14,7 @@ use skein_data::Transaction;
 use skein_protocol::{Prepared, Ticket};
 
 /// The most requests, and about the most bytes, that the event loop takes in one turn: a few milliseconds' work.
-const TURN_REQUESTS: usize = 256;
+const TURN_REQUESTS: usize = 128;
 const TURN_BYTES: usize = 1 << 20;
 
 /// A line that has not been empty for this long is not a burst.
@@ -25,7 +25,7 @@ const READS_WAIT_US: u64 = 6_000;
 const WRITES_WAIT_US: u64 = 20_000;
 
 /// A line that a few turns would clear is never too long, however slowly the machine runs.
-const SHORT_REQUESTS: usize = 2 * TURN_REQUESTS;
+const SHORT_REQUESTS: usize = 4 * TURN_REQUESTS;
 
 /// The line is never longer than this, standing or not.
 const MOST_BYTES: usize = 128 << 20;
