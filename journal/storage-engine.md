@@ -71,7 +71,7 @@ after another. Only the first and third held the full rate; the others made 85 t
 | RocksDB, universal | 94 µs | 23 ms, 65 ms | 2.1 ms |
 
 I did not find the cause of the 1,360 ms. With 4.4 GB the store opened in 65 ms, and was copied to another on the same
-disk at 210 MB/s. It has not been run at 33 GB.
+disk at 210 MB/s. [Whole nodes](more-data-than-memory.md) have since been run with 15 GB.
 
 ## Smaller decisions
 

@@ -1,0 +1,53 @@
+# A thousand nodes
+
+**Problem.** Nothing in Skein should cost more because the cluster is large. 333 shards of 3 replicas on one machine show
+whatever does.
+
+```sh
+skein up --dir /tmp/big --shards 333 --port 20000 --delay 1ms --detach
+skein bench --dir /tmp/big --rate 500 --duration 20s --fault kill
+```
+
+The machine had 32 cores and was **busy with other work**; each row gives its load average. Each figure is one run. Counts of
+links and messages are sums over all nodes' `/metrics`.
+
+## Idle
+
+The cluster served after 1.6 s at a load of 29, and 6.9 s at 80. A node had at most 15.2 MB resident, 6.3 MB of it its
+own. It had two to four links, to its own shard's replicas: two can dial each other at once. The only steady messages
+are a leader's heartbeats and their acks. They are not free: 40 rounds a second, each held back by the injected delay, took 4 to 5.6
+cores in all, or about 0.5% of a core for each node.
+
+## Two storms of probes
+
+A node that doubts who leads a shard asks all its replicas, every 12 ms at first. That is cheap until many do it at once.
+
+| | Load | Bookings a second | Messages about who leads | Bystanders' p99 at the kill | Commits again after |
+| --- | --- | --- | --- | --- | --- |
+| At first | 140 | 3,000 | 5,840,000 | no answer | 9.4 s |
+| Doubted shards share one rate of probes (`bda5047`) | 29 | 500 | not counted | 769 ms | 1.17 s |
+| Only nodes with work look for a lost leader (`6dc8ce1`) | 75 | 500 | 1,183 | 18 ms | 111 ms |
+
+The audit was clean each time. The first run asked too much of the machine, and then fed on itself: every node doubted
+dozens of shards, probes were more than half of all messages, and there were 4,300 changes of leader. The rows differ in their rates, so
+they do not show how much the first change helps.
+
+The second storm was a surprise. The killed leader happened to be the node that the bench had asked for the map, so all
+998 others had a link to it. They all saw it close, and all probed the two replicas that were trying to hold an election.
+Now a node with no work ignores a closed link, and finds out when it next sends something, which costs it a message delay.
+
+The last row held: 500 bookings a second with a p99 of 24 ms, the affected too within 25 ms. At 2,000 a second (load 19 before
+the start) the audit was clean and the kill cost bystanders a p99 of 31 ms, but the rate **did not hold**: outside the
+kill the p99 was 368 ms. The run opened 85,000 links in its 20 s, which I suspect and have not shown to be the cause.
+
+## Who talks to whom
+
+After 10,000 bookings the median node had 38 links of a possible 998. Links are opened by transactions, and this
+traffic draws its shards at random, so a long run does link every leader with every node. They carry nothing when idle,
+and are not closed. With 999 links a node had 3 MB more.
+
+`CLUSTER SLOTS` is the one thing that involves everybody: the node that is asked sends each node one message, and keeps
+the links. Clients that ask together share a survey, and a survey now takes half a millisecond for each shard, so clients can make
+a node send at most 6,000 such messages a second in a cluster of any size. A client that asks *every* node for the map
+will still link them all. Asking only the supposed leaders would take a third of the links, but would name a paused leader
+for as long as it takes to doubt it. I did not build that.

@@ -1,0 +1,77 @@
+# More data than memory
+
+**Problem.** At the target a replica holds 33 GB with 4 GB of memory. The busiest shard takes 6,000 bookings a second, and
+1,000 reads of an archive that is not cached, while a replica restarts or is rebuilt.
+
+```sh
+skein up --dir /tmp/one --shards 1 --delay 1ms --detach
+skein bench --dir /tmp/one --rate 6000 --duration 600s --riders 667000 --archive 12GB --archive-reads 1000 --fault follower-wipe
+```
+
+**It has not been run at 33 GB.** The disk had room for three replicas of 15 GB. So each node was put in a memory cgroup of
+2 GiB, page cache included, which gives about the same ratio. All three shared the disk, and the machine (32 cores) was
+**busy with other work**. Each figure is one run.
+
+| Ten minutes | Store | Load average | Bookings: median, p99 | Archive reads: p99 | A node's own memory |
+| --- | --- | --- | --- | --- | --- |
+| No fault | 5.5 to 6.9 GB | 15 to 138 | 16.0 ms, 35.7 ms | 20.7 ms | 288 to 512 MiB |
+| A follower wiped at 200 s | 14 to 15 GB | 6 to 62 | 15.9 ms, 45.5 ms | 25.8 ms | 380 to 800 MiB |
+
+Both held, with clean audits. Memory rises and falls with merges and with the log that is kept for the rebuild; in the second run
+the leader had 523 MiB after one minute and 566 MiB after nine. The locators do grow with the keys, up to the `memory` budget.
+
+The wiped follower was back after 77 s. From the wipe to the end the p99 was 48.6 ms, which is close. The worst seconds were
+those of the wipe itself, while the file system discarded 14 GB on the disk that the other two were saving to. Two runs
+of a minute or less, in which those seconds weigh more, **did not hold** (133 and 71 ms). Most other slow moments were saves that took 30
+to 150 ms on all three replicas at once. One fell together with another user's deleting 4 GB; I cannot place the rest.
+
+With 15 GB, under this load and with none of its files cached, a follower that had been down for 3 s was following again
+0.9 s after its start, and had applied everything after 2.0 s (again: 0.8 and 2.2 s). Loading went at 70 MB/s.
+
+## A stall every 30 seconds
+
+Some turns of the event loop took 20 to 60 ms, once 116, with no slow save in them. On each node they came at multiples of
+30 s, which is how long the allocator keeps freed memory: it gives it back in whichever thread next frees something.
+Now a thread of our own does that first. In the next run, of 92 s, I saw no such turn above 15 ms.
+
+## A rebuild that could go on for ever
+
+The first wiped replica copied 5 GB in 27 s, and then began again. By then it had chosen another peer to fetch the log from, and
+only the one that lent the snapshot had kept it. Reading on, I found two more ways to the same end. It counted as
+recovered at the tail that the lender had *before* the copy, and then turned to the leader. And the lender kept the log for only 4 s
+after the copy, however much had gathered. Now the replica follows the lender to its present tail, and the loan lasts while it
+fetches (`caa9be4`).
+
+The simulator had missed all three, because its snapshots were taken at the *end* of the copy. They are now taken at the start,
+and the test `laggards` fails if any of the three is put back.
+
+There is still a limit. A loan holds 1 GiB of log, or 32 checkpoints, and a copy goes at 200 MiB/s. If a shard writes more than that
+during one copy, the rebuild starts over. Here the log files reached 290 MiB during the copy, so 33 GB should fit, though not by a wide margin.
+
+## The log of a shard with a follower down
+
+The log kept for a missing follower was bounded by the size of its blocks. But a save takes a page however small it is, so a
+light load could have filled many gigabytes. Counting pages in the protocol would miss the saves that carry no block. The host already asks for a checkpoint for every
+64 MiB that it writes, so the kept log now spans at most eight checkpoints.
+
+Three shards, with a follower of the first and all of the third down. One client set a key at a time, about 1,100 a second, one
+wrote across the first two shards, and one was refused by the third. The first shard's leader:
+
+| After | 60 s | 140 s | 200 s | 400 s | 600 s |
+| --- | --- | --- | --- | --- | --- |
+| Log files, before | 271 MiB | 552 MiB | 783 MiB | | |
+| Log files, now | 292 MiB | 591 MiB | 591 MiB | 591 MiB | 607 MiB |
+| Memory, now | 27 MiB | 39 MiB | 42 MiB | 45 MiB | 45 MiB |
+
+The second shard's leader stayed at 79 MiB of log and 16 MiB of memory.
+
+## Smaller decisions
+
+- **Cold keys take the detour whatever the store's size.** Asking whether a block is cached costs no more than reading
+  it, and after a reboot a small store is cold too.
+- **A follower reads ahead.** Its first read that must wait has the disk start on the keys of the whole batch. I did not measure this alone.
+- **Replicas' checkpoints are staggered**, by periods that differ by up to a quarter either way. Nor this.
+- **A flush loads 32 rows at once**, so that their cache misses overlap. In `examples/load`, side by side, a booking took 15.9
+  and 16.0 µs of a replica's CPU instead of 16.6 and 16.2. I first measured three times that gain, because one of the builds had huge pages. A row cache
+  of 1 MiB instead of 8 gave another 0.2 µs, which is within the noise, and was not kept. The largest cost left is the miss in
+  the memtable's index on a write, which each stripe's lock keeps from overlapping with the next.
