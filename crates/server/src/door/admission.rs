@@ -3,9 +3,9 @@
 //! The event loop serves other nodes first, and takes only so many new requests in a turn. So when it has too much
 //! to do, the excess gathers here, where it has cost almost nothing yet, and what was admitted finishes at full speed.
 //!
-//! A long line is no reason to refuse: it may be a burst, or the machine may have stood still for a moment. A line
-//! that *stays* long is. Then reads are refused first, because a read usually begins a piece of work and a write
-//! usually ends one.
+//! A long line is no reason to refuse: it may be a burst, such as all that gathered during a failover, and those
+//! clients would rather wait. A line that grows *too* long, or never clears, is. From then until it has cleared it is
+//! kept short. Reads are refused first, because a read usually begins a piece of work and a write usually ends one.
 
 use std::collections::VecDeque;
 
@@ -17,8 +17,10 @@ use skein_protocol::{Prepared, Ticket};
 const TURN_REQUESTS: usize = 128;
 const TURN_BYTES: usize = 1 << 20;
 
-/// A line that has not been empty for this long is not a burst.
-const STANDING_US: u64 = 100_000;
+/// A line in which requests wait this long, or that has not been empty for this long, is no burst.
+const BURST_WAIT_US: u64 = 500_000;
+const BURST_US: u64 = 4_000_000;
+const CLEARED_US: u64 = 200_000;
 
 /// How long a standing line may be before reads are refused, and before all requests are.
 const READS_WAIT_US: u64 = 6_000;
@@ -39,6 +41,9 @@ struct Line {
     bytes: usize,
     /// When it was last empty.
     since_us: u64,
+    /// It has been found to be no burst since then.
+    standing: bool,
+    refused_us: u64,
 }
 
 struct Waiting {
@@ -64,10 +69,16 @@ impl Room {
 
 impl Admission {
     pub fn room(&self, now_us: u64) -> Room {
-        let line = self.0.lock();
-        let standing =
-            line.waiting.len() > SHORT_REQUESTS && now_us.saturating_sub(line.since_us) > STANDING_US;
-        match line.waiting.front().map_or(0, |first| now_us.saturating_sub(first.came_us)) {
+        let mut line = self.0.lock();
+        let wait_us = line.waiting.front().map_or(0, |first| now_us.saturating_sub(first.came_us));
+        let is_long = line.waiting.len() > SHORT_REQUESTS;
+        line.standing |=
+            is_long && (wait_us > BURST_WAIT_US || now_us.saturating_sub(line.since_us) > BURST_US);
+        let standing = is_long && line.standing;
+        if standing && wait_us > READS_WAIT_US {
+            line.refused_us = now_us;
+        }
+        match wait_us {
             _ if line.bytes > MOST_BYTES => Room::Nothing,
             wait_us if standing && wait_us > WRITES_WAIT_US => Room::Nothing,
             wait_us if standing && wait_us > READS_WAIT_US => Room::Writes,
@@ -85,6 +96,8 @@ impl Admission {
         let requests: Vec<_> = requests.into_iter().map(waiting).collect();
         let mut line = self.0.lock();
         if line.waiting.is_empty() {
+            // Refusing empties the line too, so it has cleared only if nothing was refused for a while.
+            line.standing &= now_us.saturating_sub(line.refused_us) < CLEARED_US;
             line.since_us = now_us;
         }
         line.bytes += requests.iter().map(|request| request.bytes).sum::<usize>();
@@ -119,22 +132,24 @@ mod tests {
     fn a_burst_is_admitted_but_a_standing_line_sheds_reads_and_then_writes() {
         let admission = Admission::default();
         admission.push(burst(TURN_REQUESTS), 0);
-        admission.push(burst(10 * TURN_REQUESTS), STANDING_US);
-        assert_eq!(admission.room(STANDING_US), Room::Everything);
-        assert_eq!(admission.room(STANDING_US + 1), Room::Nothing);
+        admission.push(burst(10 * TURN_REQUESTS), BURST_WAIT_US);
+        assert_eq!(admission.room(BURST_WAIT_US), Room::Everything);
+        assert_eq!(admission.room(BURST_WAIT_US + 1), Room::Nothing);
 
         assert!(admission.take(|_, _| ()));
-        assert_eq!(admission.room(STANDING_US + READS_WAIT_US), Room::Everything);
-        assert_eq!(admission.room(STANDING_US + READS_WAIT_US + 1), Room::Writes);
+        assert_eq!(admission.room(BURST_WAIT_US + READS_WAIT_US), Room::Everything);
+        assert_eq!(admission.room(BURST_WAIT_US + READS_WAIT_US + 1), Room::Writes);
 
+        // Once it has cleared, it gets the benefit of the doubt again.
         while admission.take(|_, _| ()) {}
-        assert_eq!(admission.room(10 * STANDING_US), Room::Everything);
+        admission.push(burst(10 * TURN_REQUESTS), BURST_US);
+        assert_eq!(admission.room(BURST_US + BURST_WAIT_US), Room::Everything);
     }
 
     #[test]
     fn a_short_line_is_never_shed() {
         let admission = Admission::default();
         admission.push(burst(SHORT_REQUESTS), 0);
-        assert_eq!(admission.room(100 * STANDING_US), Room::Everything);
+        assert_eq!(admission.room(100 * BURST_US), Room::Everything);
     }
 }
