@@ -95,7 +95,11 @@ impl EventLoop {
             }
             None => {}
         }
-        let store_us = if self.replica.awaits_store() { now_us + STORE_POLL_US } else { u64::MAX };
+        let mut store_us = u64::MAX;
+        if self.replica.awaits_store() {
+            self.disk.hurry();
+            store_us = now_us + STORE_POLL_US;
+        }
         if more_requests { now_us } else { replica_us.min(peers_us).min(store_us).min(self.survey_us) }
     }
 

@@ -14,7 +14,8 @@ use skein_storage::{Error, Staged, Writer};
 use super::Store;
 use crate::mailbox::Mail;
 
-/// No client waits for this thread, so it lets work gather instead of being woken for every block.
+/// No client waits for this thread, so it lets work gather instead of being woken for every block. A replica
+/// that does wait for it cuts the nap short.
 const NAP: Duration = Duration::from_millis(8);
 
 /// Small entries can make large writes. This bounds the memory that they take.
@@ -81,6 +82,6 @@ pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>,
                 }
             }
         }
-        thread::sleep(NAP);
+        thread::park_timeout(NAP);
     }
 }

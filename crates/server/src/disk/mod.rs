@@ -27,6 +27,7 @@ use crate::node::Node;
 pub(crate) struct Disk {
     store: Store,
     pub saver: Saver,
+    applier: thread::Thread,
     jobs: mpsc::Sender<Job>,
     errands: mpsc::SyncSender<Errand>,
     applied: Arc<AtomicU64>,
@@ -70,12 +71,12 @@ impl Disk {
         let (jobs, job_queue) = mpsc::channel();
         let applied = Arc::new(AtomicU64::new(0));
         let (view, progress) = (store.clone(), applied.clone());
-        thread::Builder::new()
+        let applier = thread::Builder::new()
             .name("applier".into())
             .spawn(move || applier::run(&view, writer, &job_queue, &progress))?;
         let (view, (errands, errand_queue)) = (store.clone(), mpsc::sync_channel(walker::MOST_ERRANDS));
         thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &errand_queue))?;
-        Ok(Self { store, saver, jobs, errands, applied })
+        Ok(Self { store, saver, applier: applier.thread().clone(), jobs, errands, applied })
     }
 
     pub fn warmer(&self) -> Warmer {
@@ -85,6 +86,11 @@ impl Disk {
     /// How much of the log the store shows.
     pub fn applied(&self) -> Index {
         self.applied.load(Acquire)
+    }
+
+    /// Has what was given to the store applied without delay.
+    pub fn hurry(&self) {
+        self.applier.unpark();
     }
 
     pub fn apply(&self, index: Index, deliveries: Vec<Delivery>) {
