@@ -301,6 +301,10 @@ impl Conflicts {
         self.places.get(id)?.blocker
     }
 
+    pub fn has_waiters(&self, id: PlaceId) -> bool {
+        !self.places[id].waiters.is_empty()
+    }
+
     /// Every place that waits.
     pub fn waiters(&self) -> Vec<PlaceId> {
         self.places.iter().filter(|(_, place)| place.blocker.is_some()).map(|(id, _)| id).collect()

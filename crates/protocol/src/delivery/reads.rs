@@ -4,7 +4,7 @@
 //! hears the outcome. So a read is evaluated at an instant when no writer of its keys has a vote out. If there is
 //! one, the read takes a place in the order like a transaction, and writers that come later wait for it, so it
 //! cannot starve. Reads of the same keys share a place: however many there are, a hot key's writers are held up
-//! once in a round.
+//! once. And if any were, the next reads rest a little before they take a place, so that the writers can catch up.
 //!
 //! Only *after* that does a majority confirm that the leader still leads. The other way round would not do: a
 //! deposed leader goes on learning outcomes from other shards, so what it has is not even an old truth.
@@ -34,7 +34,7 @@ pub(super) struct Reads {
 struct Party {
     /// Each with the time at which it came.
     reads: Vec<(TxnId, Arc<Share>, u64)>,
-    /// It has given up its place, and takes a new one at this time.
+    /// It has no place for the writers' sake, and takes one at this time.
     yielded_until_us: Option<u64>,
 }
 
@@ -81,8 +81,16 @@ impl Leader {
         let (keys, stamp) = &self.reads.placed[&place];
         let clear = !keys.iter().any(|key| self.conflicts.has_exposed_writer(key, &self.overlay));
         if clear || self.conflicts.may_pass(place, *stamp, &self.overlay, store, parts.cx) {
+            let held_up_writers = self.conflicts.has_waiters(place);
             let keys = self.unplace_reads(place);
-            for (id, part, _) in self.reads.waiting.remove(&keys).unwrap_or_default().reads {
+            let reads = self.reads.waiting.remove(&keys).unwrap_or_default().reads;
+            if held_up_writers {
+                let until_us = parts.cx.now_us + parts.cx.settings.timing.patience_us / 2;
+                self.reads
+                    .waiting
+                    .insert(keys, Party { reads: Vec::new(), yielded_until_us: Some(until_us) });
+            }
+            for (id, part, _) in reads {
                 self.reads.waiting_count -= 1;
                 self.evaluate(id, &part, store, parts);
             }
@@ -104,11 +112,11 @@ impl Leader {
         self.reads.waiting.retain(|keys, party| {
             party.reads.retain(|(.., came_us)| now_us - came_us < refuse_us);
             self.reads.waiting_count += party.reads.len();
-            let is_wanted = !party.reads.is_empty() || party.yielded_until_us.is_none();
-            if is_wanted && party.yielded_until_us.take_if(|until_us| now_us >= *until_us).is_some() {
+            let is_due = party.yielded_until_us.take_if(|until_us| now_us >= *until_us).is_some();
+            if is_due && !party.reads.is_empty() {
                 returning.push(keys.clone());
             }
-            is_wanted
+            !(is_due && party.reads.is_empty())
         });
         returning.into_iter().for_each(|keys| self.place_reads(keys, parts));
     }
