@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use skein_commands::{Request, Session};
 use skein_data::{Answer, Transaction};
-use skein_protocol::{Refusal, Ticket};
+use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
 use slab::Slab;
 
@@ -32,7 +32,7 @@ pub(super) struct Clients {
     registry: mio::Registry,
     clients: Slab<Client>,
     /// The requests that the replica has, by its ticket, and when each came.
-    tickets: Slab<(Address, skein_commands::Ticket, u64)>,
+    tickets: Slab<Pending>,
     usual_wait_us: u64,
     /// Those that may have input to read or requests to make, and those that may have output.
     to_poll: Vec<usize>,
@@ -46,6 +46,14 @@ pub(super) struct Clients {
     closing: Option<Closing>,
     buffer: Box<[u8]>,
     traffic: ClientTraffic,
+}
+
+struct Pending {
+    address: Address,
+    ticket: skein_commands::Ticket,
+    came_us: u64,
+    /// Kept so that its memory is freed by the thread that took it, and not by the event loop.
+    _transaction: Option<Prepared>,
 }
 
 struct Client {
@@ -230,9 +238,11 @@ impl Clients {
         let address = (key, socket.serial);
         while let Some((ticket, request)) = session.poll_request(&*self.node) {
             match request {
-                Request::Run(transaction) => {
-                    requests.push((self.tickets.insert((address, ticket, now_us)) as Ticket, transaction))
-                }
+                Request::Run(transaction) => requests.push((
+                    self.tickets.insert(Pending { address, ticket, came_us: now_us, _transaction: None })
+                        as Ticket,
+                    transaction,
+                )),
                 Request::FindLeaders => {
                     if self.surveys.is_empty() {
                         self.node.mailbox.post(Mail::Survey);
@@ -243,9 +253,13 @@ impl Clients {
         }
     }
 
+    pub fn keep(&mut self, ticket: Ticket, transaction: Prepared) {
+        self.tickets[ticket as usize]._transaction = Some(transaction);
+    }
+
     pub fn reply(&mut self, ticket: Ticket, answer: Result<Answer, Refusal>, now_us: u64) {
         *if answer.is_ok() { &mut self.traffic.answered } else { &mut self.traffic.refused } += 1;
-        let (address, ticket, came_us) = self.tickets.remove(ticket as usize);
+        let Pending { address, ticket, came_us, .. } = self.tickets.remove(ticket as usize);
         let wait_us = now_us.saturating_sub(came_us);
         self.traffic.waits.record(wait_us);
         self.usual_wait_us = (63 * self.usual_wait_us + wait_us) / 64;

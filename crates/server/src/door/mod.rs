@@ -96,7 +96,11 @@ impl Door {
                 self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);
             }
             let slots = self.node.config.slot_map();
-            let prepare = |(ticket, transaction)| (ticket, Prepared::new(transaction, &slots));
+            let prepare = |(ticket, transaction)| {
+                let prepared = Prepared::new(transaction, &slots);
+                self.clients.keep(ticket, prepared.clone());
+                (ticket, prepared)
+            };
             self.warmer.pass_requests(requests.into_iter().map(prepare).collect());
         }
         let wake_us = self.clients.flush(self.node.clock.monotonic_us());
