@@ -4,7 +4,7 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
-use skein_protocol::{Effect, Event, Replica, Save};
+use skein_protocol::{Effect, Event, Replica};
 
 use crate::disk::{Disk, Warmer};
 use crate::door::DoorMail;
@@ -75,26 +75,11 @@ impl EventLoop {
             self.node.admission.take(|ticket, request| self.replica.handle_request(ticket, request));
 
         let replica_us = self.replica.advance(self.node.clock.now(), &self.disk);
-        let mut save = self.carry_out_effects(now_us);
-        if let Some(save) = save.take_if(|_| more_requests || !self.replica.only_follows()) {
-            self.disk.saver.save_later(save);
-        }
+        self.carry_out_effects(now_us);
 
         let now_us = self.node.clock.monotonic_us();
         let peers_us = self.peers.flush(now_us);
         self.publish(now_us);
-        match save {
-            Some(save) if peers_us < u64::MAX => self.disk.saver.save_later(save),
-            Some(save) => {
-                self.disk
-                    .saver
-                    .save_now(save)
-                    .into_iter()
-                    .for_each(|receipt| self.replica.handle_saved(receipt));
-                return now_us;
-            }
-            None => {}
-        }
         let mut store_us = u64::MAX;
         if self.replica.awaits_store() {
             self.disk.hurry();
@@ -143,14 +128,13 @@ impl EventLoop {
         }
     }
 
-    /// Carries out all but the save, which it returns.
-    fn carry_out_effects(&mut self, now_us: u64) -> Option<Save> {
-        let (mut replies, mut wanted_save) = (Vec::new(), None);
+    fn carry_out_effects(&mut self, now_us: u64) {
+        let mut replies = Vec::new();
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
                 Effect::Send(to, message) => self.peers.send(to, message, now_us),
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
-                Effect::Save(save) => wanted_save = Some(save),
+                Effect::Save(save) => self.disk.save(save),
                 Effect::Apply { index, deliveries } => self.disk.apply(index, deliveries),
                 Effect::Checkpoint(checkpoint) => self.disk.checkpoint(checkpoint),
                 Effect::FetchSnapshot { from, beyond } => self.disk.fetch_snapshot(from, beyond),
@@ -167,6 +151,5 @@ impl EventLoop {
         if !replies.is_empty() {
             self.node.door.post(DoorMail::Replies(replies));
         }
-        wanted_save
     }
 }

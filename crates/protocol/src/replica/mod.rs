@@ -208,11 +208,6 @@ impl Replica {
         self.cx.effects.pop_front()
     }
 
-    /// Whether it has nothing to do but to follow, so that nothing would wait if its host blocked on a save.
-    pub fn only_follows(&self) -> bool {
-        !self.group.aspires() && self.group.known_leader().is_some() && !self.delegate.is_busy()
-    }
-
     /// What it was told about its cluster.
     pub fn settings(&self) -> &Settings {
         &self.cx.settings

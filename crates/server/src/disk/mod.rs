@@ -14,11 +14,10 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use skein_data::{Key, Op, Record, Step, Token, View};
-use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId};
+use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Save};
 use skein_storage::{Log, Reader, Writer};
 
 use self::applier::Job;
-use self::saver::Saver;
 use self::walker::Errand;
 pub(crate) use self::warmer::Warmer;
 use crate::mailbox::Mail;
@@ -26,7 +25,7 @@ use crate::node::Node;
 
 pub(crate) struct Disk {
     store: Store,
-    pub saver: Saver,
+    saves: mpsc::Sender<Save>,
     applier: thread::Thread,
     jobs: mpsc::Sender<Job>,
     errands: mpsc::SyncSender<Errand>,
@@ -67,7 +66,8 @@ impl View for Disk {
 impl Disk {
     pub fn start(node: &Arc<Node>, log: Log, reader: Reader, writer: Writer) -> io::Result<Self> {
         let store = Store { node: node.clone(), reader };
-        let saver = Saver::start(node.clone(), log)?;
+        let (node, (saves, save_queue)) = (node.clone(), mpsc::channel());
+        thread::Builder::new().name("saver".into()).spawn(move || saver::run(&node, log, &save_queue))?;
         let (jobs, job_queue) = mpsc::channel();
         let applied = Arc::new(AtomicU64::new(0));
         let (view, progress) = (store.clone(), applied.clone());
@@ -76,7 +76,7 @@ impl Disk {
             .spawn(move || applier::run(&view, writer, &job_queue, &progress))?;
         let (view, (errands, errand_queue)) = (store.clone(), mpsc::sync_channel(walker::MOST_ERRANDS));
         thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &errand_queue))?;
-        Ok(Self { store, saver, applier: applier.thread().clone(), jobs, errands, applied })
+        Ok(Self { store, saves, applier: applier.thread().clone(), jobs, errands, applied })
     }
 
     pub fn warmer(&self) -> Warmer {
@@ -86,6 +86,10 @@ impl Disk {
     /// How much of the log the store shows.
     pub fn applied(&self) -> Index {
         self.applied.load(Acquire)
+    }
+
+    pub fn save(&self, save: Save) {
+        self.saves.send(save).expect("the saver outlives the event loop");
     }
 
     /// Has what was given to the store applied without delay.
