@@ -22,13 +22,6 @@ pub enum Message {
     Evidence(Evidence),
     /// For a shard's leader. Any other replica answers [`Message::NotLeader`].
     Request(Request),
-    /// Another shard's proposal, as a follower needs it: raise the clock this far, and ack to these nodes.
-    Raise {
-        /// The proposed counter.
-        clock: u64,
-        /// Those who wait for the transaction's final stamp.
-        listeners: Vec<NodeId>,
-    },
     /// The answer to [`Request::Read`].
     ReadReply(TxnId, Verdict),
     /// Asks for [`Message::Leading`], which only a leader sends.
@@ -291,7 +284,7 @@ impl Message {
             Self::Group(_, GroupMessage::Append(_)) => "append",
             Self::Group(..) => "group",
             Self::Ack(_) => "ack",
-            Self::Evidence(Evidence::Proposal(_)) | Self::Raise { .. } => "proposal",
+            Self::Evidence(Evidence::Proposal(_)) => "proposal",
             Self::Evidence(Evidence::Vote(_)) => "vote",
             Self::Evidence(Evidence::Held(_)) => "held",
             Self::Evidence(Evidence::Outcome(..)) => "outcome",

@@ -31,8 +31,8 @@ pub struct Settings {
     pub order: Order,
     /// How long tokens are kept.
     pub keep_tokens_ms: u64,
-    /// How far past its proposals a leader has its followers save their clocks. With 0 it does not, and they
-    /// hear the other shards' proposals themselves.
+    /// How far past its proposals a leader has its followers save their clocks. Where another shard proposes
+    /// more still, it takes one more message delay to have them go further.
     pub reservation_us: u64,
     /// Whether to report the [`Event`](crate::Event)s of single transactions.
     pub trace: bool,

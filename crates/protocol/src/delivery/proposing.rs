@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::{Ending, Entry, Holder, Leader, Open, Parts, PlaceId, Proposed};
 use crate::context::Context;
 use crate::time::Backoff;
-use crate::{Ballot, Destinations, Evidence, Index, Mark, Message, NodeId, Proposal, Share, TxnId};
+use crate::{Ballot, Destinations, Evidence, Index, Mark, NodeId, Proposal, Share, TxnId};
 
 impl Parts<'_> {
     /// The other nodes that draw conclusions about a transaction: its delegate, and its other leaders.
@@ -140,18 +140,9 @@ impl Leader {
     fn propose(&mut self, id: TxnId, mut open: Open, parts: &mut Parts) {
         let proposed = &open.proposed;
         let audience = parts.audience(id, &proposed.destinations);
-        let clock = proposed.stamp.counter;
         open.reserved = parts.reserve(proposed.stamp, &audience);
         for &shard in proposed.destinations.iter().filter(|&&shard| shard != proposed.stamp.shard) {
             parts.directory.expect(shard, parts.cx);
-            if parts.cx.settings.reservation_us == 0 {
-                let leader = parts.directory.leader(shard);
-                let listeners: Vec<_> =
-                    audience.iter().copied().chain([parts.cx.me]).filter(|&n| n != leader).collect();
-                for follower in parts.cx.replicas_of(shard).filter(|&node| node != leader) {
-                    parts.cx.send(follower, Message::Raise { clock, listeners: listeners.clone() });
-                }
-            }
         }
         parts.publish(&audience, open.proposal(id, self.ballot));
         self.open.insert(id, open);

@@ -89,10 +89,11 @@ impl Group {
         self.observe(append.ballot, cx);
         let congested = self.is_congested(cx);
         let matched = if congested { None } else { self.splice(append.after, append.blocks, cx) };
-        self.raise(append.clock, append.listeners);
+        self.hard.clock = self.hard.clock.max(append.clock);
 
         let Role::Follower(follower) = &mut self.role else { unreachable!("two leaders share a ballot") };
         follower.stay_loyal(cx);
+        add_listeners(follower.ack_due.get_or_insert_default(), append.listeners);
         follower.round = follower.round.max(append.round);
         if let Some(matched) = matched.filter(|&matched| matched > follower.matched) {
             (follower.matched, follower.fetch_us) = (matched, 0);
@@ -105,14 +106,6 @@ impl Group {
             let shared = self.log.position(follower.matched.max(self.commit));
             cx.mark(Mark::GapFetched);
             cx.send(from, GroupMessage::Fetch { after: [self.log.tail(), shared], nonce: None });
-        }
-    }
-
-    /// Raises a follower's clock, and has it ack to the leader and to `listeners`.
-    pub fn raise(&mut self, clock: u64, listeners: Vec<NodeId>) {
-        if let Role::Follower(follower) = &mut self.role {
-            self.hard.clock = self.hard.clock.max(clock);
-            add_listeners(follower.ack_due.get_or_insert_default(), listeners);
         }
     }
 }

@@ -69,7 +69,6 @@ impl Replica {
                     self.lobby.push_back((from, request));
                 }
             }
-            Message::Raise { clock, listeners } => self.group.raise(clock, listeners),
             Message::ReadReply(id, verdict) => {
                 self.directory.hear(from);
                 self.delegate.on_read_reply(id, verdict, cx);

@@ -218,7 +218,6 @@ pub(super) fn message(message: &Message) -> String {
         Message::Request(Request::Part { id, .. }) => format!("part of {id:?}"),
         Message::Request(Request::Read(id, _)) => format!("read {id:?}"),
         Message::Request(other) => format!("{other:?}"),
-        Message::Raise { clock, .. } => format!("raise the clock to {clock}"),
         Message::ReadReply(id, found) => format!("read {id:?}: {}", verdict(found)),
         other => format!("{other:?}"),
     }

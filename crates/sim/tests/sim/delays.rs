@@ -9,10 +9,7 @@ const SKEWS_US: [i64; 5] = [-20_000, -700, 0, 700, 20_000];
 
 fn variants(shards: u16) -> impl Iterator<Item = Settings> {
     let usual = settings(shards);
-    [Order::ConflictAware, Order::Total].into_iter().flat_map(move |order| {
-        let usual = usual.clone();
-        [0, usual.reservation_us].map(|reservation_us| Settings { order, reservation_us, ..usual.clone() })
-    })
+    [Order::ConflictAware, Order::Total].into_iter().map(move |order| Settings { order, ..usual.clone() })
 }
 
 /// The time to the answer, and to the delivery at each of the two leaders.
