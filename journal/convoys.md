@@ -1,0 +1,53 @@
+# Convoys
+
+**Problem.** Under total order, a paused leader at 8 × 3 stopped everybody: the cluster committed 6 bookings in the first 100 ms instead of
+410, and bystanders waited over 50 ms for 1.7 s (`baseline.md`). One hot counter brought it to 76 bookings a second.
+
+## Who waits for whom
+
+| Option | Cost of one delivery |
+| --- | --- |
+| Compare the voter with every undelivered transaction | Grows with the number that are stuck, just when many are. |
+| A queue for each key, waiting on the *first* conflicting claim | A line of n writers is woken n²/2 times. |
+| **A sorted queue for each key, waiting on the *last* one** | Chosen. A lookup for each key, and one wake-up for each writer. |
+
+For counters, the exact rule looks at all earlier claims on the key. Each key also keeps the sum of *all* its claims, earlier or not, which
+is a stronger test and needs no walk. Only near a bound does the exact one run.
+
+## Conflict-aware delivery is not enough
+
+A booking that was voted on just as its other shard paused holds a read claim on its train's fare until the failover. Once a second the fare
+is changed. That writer must wait, and every later booking on the busiest train waits behind *it*, though none conflicts with the stuck one.
+
+- **Abandon whatever has waited too long.** Then a deep but moving queue on a hot key is torn up and retried, over and over.
+- **Let later readers overtake a waiting writer.** They cannot: its stamp is lower.
+- **Abandon only where that frees somebody** (chosen). A sweep follows each chain of waits to its head. If the head has waited on another
+  shard for 17 ms, or that shard is known to be gone, it is abandoned if it may be. If not, whoever stands behind it is, but only for a
+  waiter that does not itself conflict with the head. The delegate retries with a growing pause, so the fare changes late and no client sees
+  an error.
+
+The `convoy` and `letting_go` transcripts show each step.
+
+## Not sending at all
+
+A transaction that is never sent holds no keys. So a delegate that has heard nothing from a leader for 58 ms, or whose link to it broke,
+*holds* new work for that shard, and asks its replicas who leads. After 0.7 s it refuses. A part that provably never left the node, because
+the connection was refused, also counts as refused; that is what makes the very first request to a dead shard fail quickly and definitely.
+
+## Reads of a hot counter
+
+With both counters read 1,000 times a second, the reads' barriers came back to back. At 12,000 bookings a second on 8 × 3, one run each of 6 s:
+
+| Rest between two parties of reads | Bookings' p99 | Reads' p99 |
+| --- | --- | --- |
+| none | 43 ms | 27 ms |
+| 8 ms (chosen) | 24 ms | 26 ms |
+| 17 ms | 24 ms | 34 ms |
+
+## Detecting the failure
+
+Heartbeats come every 25 ms and a follower gives up after 150, so that a pause is over within 250 ms. A closed connection counts at once.
+Both followers must agree before anything changes, so one that is cut off or starved unseats nobody. Other shards' complaints are *not* used
+as evidence: they come after 58 ms, and under load they are often false, so they would have bought 90 ms at the price of needless elections.
+
+The results are in [`docs/performance.md`](../docs/performance.md).

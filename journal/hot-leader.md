@@ -1,0 +1,53 @@
+# The busiest leader's one thread
+
+**Problem.** At 8 shards one shard is home to 31% of the bookings, and one thread of its leader orders them all. With
+conflict-aware delivery, that thread was 80 to 90% busy at 60,000 bookings a second while most of the machine idled. At the end
+it is still the limit. This is the record of pushing it from about 50 µs for each of its bookings to about 27.
+
+Profiles are from `perf` on virtual machines, some of them shared. One machine's figure for one build varied by 20% from hour to
+hour, so only differences between runs made back to back mean much.
+
+## The wrong guess
+
+I estimated 15 µs by counting instructions. The profile was flat, and what stood out was not work but *first touches*: finding a
+hash-table row that had been inserted 4 ms before took 230 ns. On these machines a thread that sleeps comes back to cold caches.
+Parsing 600 bytes of RESP took 0.5 µs; looking up nine keys took 2. So the cost is the number of cache lines touched, times the
+number of separate moments at which they are touched.
+
+## What was tried
+
+| Change | Commit | Effect on that thread |
+| --- | --- | --- |
+| Keys and values of up to 38 bytes inline; a logged part stays encoded until it is run | 83f1c4d, a8385fa | Allocation and decoding left the top of the profile. Server CPU for a booking, with the pacing of the same hour: 245 to 165 µs (shared machine) |
+| One row for each key in use, shared by the conflict table and the unapplied writes: 16 hash lookups for a booking instead of 90 | 6fdf439 | 2 × 3 at 30,000 a second: from saturated to 84% |
+| A thread of its own for clients, which also fetches keys | e530ca6 | 84% to 64%; total CPU up from 127 to 137 µs |
+| A lone transaction is run as it is proposed, while its keys are in the cache | 18c24f4 | **None that could be measured** at 2 × 3 (57.5% and 59%). Kept: it replaced two other special cases, and such a transaction no longer holds its keys for a round trip |
+| The door cuts and encodes the transaction | "Cut and encode a transaction in the door" | About 7 points of the profile moved to the door |
+| The leader keeps its own entries instead of decoding them again | ec85f79 | 9.6% of the profile to 6.0% |
+| The door frees what it allocated | e5b0c76 | About 3 points moved to the door |
+| Whole-program optimisation, and one code unit | 4897cc8, removed in the next commit | No gain above the noise (p99 at 125,000 a second: 53, 335 and 76 ms against 143 and 44), and a build of 175 s instead of 30 |
+
+The simulator failed 20 seeds of the first 3,872 after the fourth change. The protocol was right and the checker was not: it had
+assumed that some node *learns* an outcome before any replica *applies* it. The mended checker was reviewed independently.
+
+## Stalls
+
+At 20,000 a second the p99 of single tenths of a second went to 200 ms at every checkpoint, with both the door and the loop
+stalled for 15 to 80 ms. A first touch of a page cost 1.6 to 8.4 µs there, so a transparent huge page cost milliseconds. Two runs
+of 20 s, back to back:
+
+| Allocator | p99 | Longest stall of a thread |
+| --- | --- | --- |
+| With huge pages | 85 ms | 83 ms |
+| Without | 48 ms | 15 ms |
+
+## Where it stands
+
+The loop is 90% busy from 90,000 a second on, its batches growing with the load, and the door is at 75%. Runs of 6 s hold 125,000;
+runs of a minute do not, because the door's lookups get dearer as the data moves into tables, and every dip in the machine's speed
+then builds a queue. What is left of the loop, in percent: store lookups 11, the table of rows 12, claims 10, running the steps 12,
+the ledger 6, the delegate 8, peers 9. No single item is worth more than a tenth.
+
+Considered and not built: handing the records that the door has fetched to the loop (about 5% net, and a new rule about when
+they are stale), and splitting a shard's keys among several threads (which is what more shards are for: at 60 shards the busiest
+has 6,250 a second).
