@@ -78,11 +78,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// Prints and writes the report, and fails if the audit did. A rate that did not hold is a result.
 pub fn publish(report: &Report, json: Option<&Path>, html: Option<&Path>) -> anyhow::Result<()> {
-    print!("\n{report}");
+    say!("\n{}", report.to_string().trim_end());
     let files = [(json, serde_json::to_string_pretty(report)?), (html, report.to_html())];
     for (path, contents) in files.into_iter().filter_map(|(path, contents)| Some((path?, contents))) {
         std::fs::write(path, contents).with_context(|| format!("cannot write {}", path.display()))?;
-        println!("Wrote {}", path.display());
+        say!("Wrote {}", path.display());
     }
     ensure!(report.findings.violations.is_empty(), "the audit failed; keep the cluster's data and logs");
     Ok(())
@@ -92,9 +92,9 @@ pub fn publish(report: &Report, json: Option<&Path>, html: Option<&Path>) -> any
 pub fn show(progress: Progress) {
     static TICKS: AtomicU32 = AtomicU32::new(1);
     match (progress, std::io::stderr().is_terminal()) {
-        (Progress::Tick(line), true) => eprint!("\x1b[2K{line}\r"),
-        (Progress::Note(line), true) => eprintln!("\x1b[2K{line}"),
+        (Progress::Tick(line), true) => remark!("\x1b[2K{line}\r"),
+        (Progress::Note(line), true) => remark!("\x1b[2K{line}\n"),
         (Progress::Tick(_), false) if !TICKS.fetch_add(1, Ordering::Relaxed).is_multiple_of(5) => {}
-        (Progress::Tick(line) | Progress::Note(line), false) => eprintln!("{line}"),
+        (Progress::Tick(line) | Progress::Note(line), false) => remark!("{line}\n"),
     }
 }

@@ -16,6 +16,6 @@ pub struct Args {
 pub fn run(Args { dir, node }: Args) -> anyhow::Result<()> {
     let config = Config::load(dir.join("cluster.toml"))?;
     let path = certify(&Authority::at(dir), &config, &node)?;
-    println!("Wrote {}. Copy it to {node}'s folder of keys, and restart {node}.", path.display());
+    say!("Wrote {}. Copy it to {node}'s folder of keys, and restart {node}.", path.display());
     Ok(())
 }

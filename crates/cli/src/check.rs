@@ -57,7 +57,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let seed = first_seed.wrapping_add(number.into());
         let round =
             Round { dir: dir.path().into(), spec: spec.clone(), duration: args.duration / rounds, seed };
-        println!("Round {} of {rounds}: {} × {} nodes, seed {seed}.", number + 1, args.shards, args.replicas);
+        say!("Round {} of {rounds}: {} × {} nodes, seed {seed}.", number + 1, args.shards, args.replicas);
         let findings = run_round(&round, &interrupt)?;
         tally.add(&findings.tally);
         let saved = std::fs::write(&args.report, &findings.timeline);
@@ -66,9 +66,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         saved.with_context(|| format!("cannot write {}; give another --report", args.report.display()))?;
     }
-    println!("{tally}");
-    println!("Clean: strictly serializable, every booking accounted for, no outcome unknown.");
-    println!("Timeline: {}", args.report.display());
+    say!("{tally}");
+    say!("Clean: strictly serializable, every booking accounted for, no outcome unknown.");
+    say!("Timeline: {}", args.report.display());
     Ok(())
 }
 
@@ -85,9 +85,9 @@ fn run_round(round: &Round, interrupt: &Interrupt) -> anyhow::Result<Findings> {
 }
 
 fn fail(findings: &Findings, evidence: &Path) -> anyhow::Result<()> {
-    println!("{}", findings.tally);
+    say!("{}", findings.tally);
     for violation in findings.violations.iter().take(VIOLATIONS_SHOWN) {
-        println!("\nVIOLATION {violation}");
+        say!("\nVIOLATION {violation}");
     }
     bail!("{} violations; the evidence is in {}", findings.violations.len(), evidence.display())
 }

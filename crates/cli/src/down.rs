@@ -20,6 +20,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(stop_when_orphaned(&cluster)?);
     }
     cluster.shut_down()?;
-    println!("Stopped. `skein up --dir {}` resumes it.", args.dir.display());
+    say!("Stopped. `skein up --dir {}` resumes it.", args.dir.display());
     Ok(())
 }

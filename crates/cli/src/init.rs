@@ -52,22 +52,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     deployment.write(&args.out, !args.insecure)?;
 
     let (out, first) = (args.out.display(), &deployment.config.shards[0].nodes[0].client);
-    println!("Wrote {out}: {shards} × {replicas} (shards × replicas) on {machines} hosts.");
-    println!("For each line `HOST NODE` in {out}/nodes.txt, put on HOST:");
-    println!("  in /usr/local/bin       skein");
-    println!("  in /etc/systemd/system  {out}/skein@.service");
-    println!("  in /etc/skein           {out}/cluster.toml");
+    say!("Wrote {out}: {shards} × {replicas} (shards × replicas) on {machines} hosts.");
+    say!("For each line `HOST NODE` in {out}/nodes.txt, put on HOST:");
+    say!("  in /usr/local/bin       skein");
+    say!("  in /etc/systemd/system  {out}/skein@.service");
+    say!("  in /etc/skein           {out}/cluster.toml");
     let (lock, login) = if args.insecure {
         ("--insecure", String::new())
     } else {
-        println!("  in /etc/skein/keys      {out}/keys/{{ca.pem,users.toml,node-NODE.pem}}");
+        say!("  in /etc/skein/keys      {out}/keys/{{ca.pem,users.toml,node-NODE.pem}}");
         ("--keys /etc/skein/keys", format!(" --credentials {out}/credentials/admin.toml"))
     };
-    println!("and there run `systemctl enable --now skein@NODE`, or without systemd:");
-    println!("  skein node --config /etc/skein/cluster.toml --id NODE --data DIR {lock}");
-    println!("Then look:\n  skein status --connect {first}{login}");
+    say!("and there run `systemctl enable --now skein@NODE`, or without systemd:");
+    say!("  skein node --config /etc/skein/cluster.toml --id NODE --data DIR {lock}");
+    say!("Then look:\n  skein status --connect {first}{login}");
     if !args.insecure {
-        println!("Keep {out} safe, and off the servers: whoever has it can do anything to the cluster.");
+        say!("Keep {out} safe, and off the servers: whoever has it can do anything to the cluster.");
     }
     Ok(())
 }

@@ -1,5 +1,10 @@
 //! The `skein` command. Each subcommand has a file of its own, with its arguments and its printing.
 
+#![deny(clippy::print_stdout, clippy::print_stderr, reason = "they panic on a closed pipe")]
+
+#[macro_use]
+mod output;
+
 mod allocator;
 mod bench;
 mod certify;
@@ -88,7 +93,7 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            remark!("error: {error:#}\n");
             ExitCode::FAILURE
         }
     }

@@ -31,7 +31,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let filter = EnvFilter::try_from_env("SKEIN_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     let colour = std::io::stderr().is_terminal();
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(colour).init();
+    let log =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(colour);
+    // Otherwise a line that cannot be written is reported with `eprintln!`, which panics for the same reason.
+    log.log_internal_errors(false).init();
     crate::allocator::give_back_in_the_background()?;
     // Release builds abort anyway. In others a node would live on without the thread that panicked.
     let report = std::panic::take_hook();

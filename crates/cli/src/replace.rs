@@ -36,7 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ensure!(args.host.is_none(), "this cluster runs on this machine alone; leave out --host");
         let cluster = cluster.replace(&args.node, args.port)?;
         let NodeConfig { id, client, .. } = cluster.config().node(place);
-        println!(
+        say!(
             "{id} has started at {client}, in {}'s place. `skein status` shows when it has caught up.",
             args.node
         );
@@ -51,13 +51,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let NodeConfig { id, .. } = appoint(&args.dir, &args.node, host, args.port)?;
     let dir = args.dir.display();
-    println!("{dir}/cluster.toml now has {id} on {host}, in {}'s place.", args.node);
-    println!("Install {id} on {host} as any other node, from this folder, and start it with no data:");
-    println!("  systemctl enable --now skein@{id}");
-    println!(
-        "It then tells the other nodes, which need no restart, and {} is turned away for good.",
-        args.node
-    );
+    say!("{dir}/cluster.toml now has {id} on {host}, in {}'s place.", args.node);
+    say!("Install {id} on {host} as any other node, from this folder, and start it with no data:");
+    say!("  systemctl enable --now skein@{id}");
+    say!("It then tells the other nodes, which need no restart, and {} is turned away for good.", args.node);
     Ok(())
 }
 

@@ -46,12 +46,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn play_one(seed: u64, trace: bool) -> anyhow::Result<()> {
     let mut out = BufWriter::new(io::stdout());
-    let run = if trace { skein_sim::trace(seed, &mut out)? } else { skein_sim::run(seed) };
-    out.flush()?;
+    let run = if trace { skein_sim::trace(seed, &mut out) } else { Ok(skein_sim::run(seed)) };
+    let run = match run.and_then(|run| out.flush().map(|()| run)) {
+        // The reader has seen enough of the trace. The verdict is still owed, as the exit code.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => skein_sim::run(seed),
+        run => run?,
+    };
     match run.violation {
         Some(violation) if trace => bail!("seed {seed} breaks {violation}"),
         Some(violation) => bail!("seed {seed} breaks {violation}\nAdd --trace to see how."),
-        None => println!("Seed {seed} passes: {} requests, {} events.", run.requests, run.events),
+        None => say!("Seed {seed} passes: {} requests, {} events.", run.requests, run.events),
     }
     Ok(())
 }
@@ -63,13 +67,13 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, reach_all: bool) -> anyhow::
     let summary = skein_sim::sweep(seeds, jobs, |so_far| bar.set_position(so_far.seeds));
     bar.finish_and_clear();
 
-    println!("{}", summary.coverage);
+    say!("{}", summary.coverage);
     for (seed, violation) in &summary.failures {
-        println!("seed {seed} breaks {violation}");
+        say!("seed {seed} breaks {violation}");
     }
     let (failed, seconds) = (summary.failures.len() as u64, began.elapsed().as_secs_f64());
-    println!("{} requests and {} events in {seconds:.1} s", summary.requests, summary.events);
-    println!("seeds: {} passed, {failed} failed", summary.seeds - failed);
+    say!("{} requests and {} events in {seconds:.1} s", summary.requests, summary.events);
+    say!("seeds: {} passed, {failed} failed", summary.seeds - failed);
     if let Some((seed, _)) = summary.failures.first() {
         bail!("some seeds fail; `skein sim --seed {seed} --trace` shows the first");
     }

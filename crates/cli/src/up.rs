@@ -62,22 +62,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (config, dir) = (cluster.config(), dir.display());
     let (shards, replicas, took_s) =
         (config.shards.len(), config.replicas(), started.elapsed().as_secs_f64());
-    println!("Serving after {took_s:.1} s: {shards} × {replicas} (shards × replicas).");
+    say!("Serving after {took_s:.1} s: {shards} × {replicas} (shards × replicas).");
     let port = config.shards[0].nodes[0].client.port;
     if cluster.credentials().is_some() {
-        println!("  connect:  redis-cli -p {port} --tls --cacert {dir}/keys/ca.pem --user app --askpass");
-        println!("  password: in {dir}/credentials/app.toml");
+        say!("  connect:  redis-cli -p {port} --tls --cacert {dir}/keys/ca.pem --user app --askpass");
+        say!("  password: in {dir}/credentials/app.toml");
     } else {
-        println!("  connect:  redis-cli -p {port}");
+        say!("  connect:  redis-cli -p {port}");
     }
-    println!("  look:     skein status --dir {dir}");
+    say!("  look:     skein status --dir {dir}");
     if detach {
-        println!("  stop:     skein down --dir {dir}");
+        say!("  stop:     skein down --dir {dir}");
         guard.into_iter().for_each(|guard| guard.release());
         return Ok(());
     }
     let guard = guard.take().map_or_else(|| cluster.guard(), Ok)?;
-    println!("  stop:     Ctrl-C");
+    say!("  stop:     Ctrl-C");
     while guard.is_on_duty() && !interrupt.happened() {
         std::thread::sleep(Duration::from_millis(50));
     }

@@ -29,13 +29,10 @@ fn role_parser() -> impl TypedValueParser<Value = Rights> {
 pub fn run(Args { dir, name, role, .. }: Args) -> anyhow::Result<()> {
     let authority = Authority::at(dir);
     match role {
-        Some(role) => println!("Wrote {}.", authority.enrol(&name, role)?.display()),
+        Some(role) => say!("Wrote {}.", authority.enrol(&name, role)?.display()),
         None => authority.dismiss(&name)?,
     }
     let users = authority.users_path();
-    println!(
-        "For this to take effect, copy {} to every host and restart the nodes in turn.",
-        users.display()
-    );
+    say!("For this to take effect, copy {} to every host and restart the nodes in turn.", users.display());
     Ok(())
 }

@@ -35,16 +35,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let silent =
         if silent.is_empty() { "the peers that it cannot reach".into() } else { silent.join(" and ") };
 
-    eprintln!(
+    remark!(
         "WARNING: this can lose acknowledged commits, for good.\n\n\
          {id} waits because only its peers can tell it whether its disk has lost anything. You are about to\n\
          tell it to go on without {silent}. That is safe only if {id}'s data folder is exactly as {id} last\n\
          left it: not wiped, damaged, or restored from a copy. Otherwise shard {shard} may forget commits, and\n\
          transactions that it shares with other shards may be left half applied.\n\n\
-         If you can bring back {silent}, even for a minute, do that instead.\n"
+         If you can bring back {silent}, even for a minute, do that instead.\n\n"
     );
     ensure!(args.accept_data_loss, "nothing was done; add --accept-data-loss to go ahead");
     skein_cluster::vouch(node, cluster.credentials())?;
-    println!("Vouched for {id}. `skein status` shows when it has recovered.");
+    say!("Vouched for {id}. `skein status` shows when it has recovered.");
     Ok(())
 }

@@ -83,6 +83,25 @@ fn a_cluster_is_resumed_with_its_data() {
 }
 
 #[test]
+fn a_reader_that_has_left_changes_nothing() {
+    let unheard = |mut command: Command| {
+        let (_, pipe) = std::io::pipe().unwrap();
+        command.stdout(pipe.try_clone().unwrap()).stderr(pipe).status().unwrap().code()
+    };
+    let cluster = Cluster::start(1);
+    let dir = cluster.local.dir();
+    assert_eq!(unheard(skein(dir, "down")), Some(0));
+    assert_eq!(unheard(skein(dir, "up --detach")), Some(0));
+    let _guard = cluster.local.guard().unwrap();
+    assert_eq!(cluster.ask("s0a", &["SET a 1"]), ok());
+    assert_eq!(unheard(skein(dir, "fault kill s9z")), Some(1));
+
+    let mut sim = Command::new(SKEIN);
+    sim.args(["sim", "--seed", "1", "--trace"]);
+    assert_eq!(unheard(sim), Some(0));
+}
+
+#[test]
 fn status_tells_who_leads_and_who_is_down() {
     let cluster = Cluster::start(2);
     cluster.fault(Fault::Pause, "s0b");

@@ -1,0 +1,20 @@
+//! Printing that cannot end the program.
+//!
+//! `println!` panics once its reader has left, as `head` does, and a command that dies half way takes its
+//! cluster down with it. So the standard macros are banned here, and words that nobody can hear are dropped.
+
+/// A line on standard output.
+macro_rules! say {
+    ($($words:tt)*) => {{
+        use std::io::Write;
+        writeln!(std::io::stdout(), $($words)*).ok();
+    }};
+}
+
+/// Text on standard error. It brings its own line ending, so that a progress line can be written over.
+macro_rules! remark {
+    ($($words:tt)*) => {{
+        use std::io::Write;
+        write!(std::io::stderr(), $($words)*).ok();
+    }};
+}
