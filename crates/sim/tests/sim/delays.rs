@@ -1,4 +1,4 @@
-//! Message delays, counted exactly, under both orders and with and without clock reservation.
+//! Message delays, counted exactly, under both orders.
 
 use skein_protocol::{Order, Settings};
 
