@@ -51,6 +51,40 @@ replicas, one replica, and total order. They had 223 faults, and 1.4 million tra
 | With total order, a failed shard has unrelated keys on other shards refused. That is what total order means, but promise 5 did not say so. | It does now. |
 | The manual said to vouch first for the node that kept its data, which is refused if that node never restarted. | Corrected. |
 
+## The check repeated
+
+After the last changes for speed, the same client and judge were run on 297edb6, by somebody who had written neither them
+nor the server. The machine was overloaded again.
+
+| Run on three shards | Faults | Transactions in the graph | Result |
+| --- | ---: | ---: | --- |
+| 2 ms of delay | 36 | 52,175 | Clean |
+| Five replicas | 33 | 109,283 | Seven violations, all the check's own mistake; see below |
+| Usual settings | | | Not judged: another program took a killed node's port, so that it could not start again |
+| The same seed in two short runs, with half of the kinds of fault each | 31 | 213,576 | Clean |
+| Five replicas, all killed again and again, with the mended check | 33 | 68,449 | Clean |
+
+The 31 behaviours of the command line held in each of the three long runs.
+
+**The seven violations.** The check reads the final state, and then goes on resending its last 300 tokens among the flushes.
+In this run the last fault had killed every node, so nine of those tokens had only ever been refused. They rightly ran
+when they were resent, 0.8 to 16 s into the flushes, and the judge missed their writes in the state that it had read before.
+Judged as refused, which is what they were when that state was read, the same record is clean. The check now closes such
+tokens with `OUTCOME` first, and holds the later resends to that answer.
+
+**Its list against the documents.** It still covers all five promises. Beyond what is named above, it does not judge that a
+stopping node closes its connections gently, that the lead returns home, `EXPIREAT`, `HSCAN`, large hashes, `DBSIZE` under
+faults, most of the limits, or `stuck`, `hot` and `/health`. And it is weak on "requests that do not touch the shard go on": it
+has only three clients for each node, and it notes a bystander's refusal without failing. It noted none, yet reading found this:
+
+| Finding | Done |
+| --- | --- |
+| Transactions that waited for a failed shard went on counting in the delegate's *windows* of their sound shards. With more than 32 of them, and 100 ms in which nothing else ended, such a window shut, and nothing could get through to open it. With a shard's two followers paused, 40 `MSET`s across two shards made their node refuse every `GET` on the sound shard; 20 did not. No answer was wrong. | Not mended yet. |
+| `skein up --detach \| head -1` could panic on the closed pipe, and take its cluster down. | Printing no longer panics in any subcommand, nor does a node's log (2ba65d7). |
+
+Reading found no way to a wrong answer in transactions that run at once, in reads, in the leader's reuse of its own entries,
+in followers that stand by, or in relayed acks.
+
 ## Were the doubled bookings real?
 
 When an overloaded cluster collapsed, `skein bench` reported doubled bookings and false declines beside its unknown
@@ -81,3 +115,13 @@ each shard and gave up at the first refusal, which the same overloaded cluster w
 | 75aded7 | Looser, with reason: the search for a leader, which names no transaction, may reach a delegate's peers. A shard with neither a part nor the delegate must still hear nothing. |
 | ad0ae9c | Looser, with reason: the bound on the log grew by the two backlogs that the protocol had been given for refusals. The old bound was never exceeded in 300,000 seeds, but the code does not guarantee it, so the new one stays. |
 | 07e8051 | It allows more seeds for catching a planted bug, and catches one bug by a script. Every bug must still be caught. |
+| 9adc628 | Stricter. An unanswered booking still fails the run, and its seat, record and sums are now checked too. |
+| 1727e14 | Yes. Only a refusal is retried, for two minutes at most, and then the audit fails. |
+| b283266 | Yes: no checker changed, and two tests were added. A snapshot is now as old as its copying was long, which is the harder case. It is always the oldest possible, though, so one that is newer than the request is no longer simulated. |
+| cfb9750 | Stricter. The assertions are the same, and catching up now outlasts a loan. The fewer writes, some 150 kB, still exceed the 80 kB that are kept. |
+| bff23b8 | Yes. The transcript is still exact, and the answer and the undisturbed shard are the same. It recorded a real cost of one delay; ea0614b has since gained nine. |
+| 75aded7, new disks | Looser, with reason. Until all its replicas have recovered once, a shard is spared the bad disk that it could not bear, and the check for electable laggards is off. An empty disk cannot be told from a wiped one. The promises did not say that a new disk counts as bad; they do now. |
+| ad0ae9c, one audit at a time | Nearly: the deadline is the same, but the audits no longer compete. They only served to prompt forgetting, which 536d162 demands with no prompting at all. That is stricter than either. |
+| 4b7314e | Yes. It mends the simulator, which could hand one process's receipt to another. No fault or checker changed. |
+| f170afe | As strict, about a new rule: both sides of each limit are still pinned, and a cleared line is now tested with a burst. But nothing tests the two limits that it added, 4 s without clearing and 200 ms without a refusal. |
+| 297edb6 | Yes, for what remains. The counts of delays lost only the variant that was removed. A transcript pins the fourth delay exactly, and the seeds, the leaders' deaths and the exhaustive search still run without reservation. |
