@@ -65,6 +65,8 @@ struct Attempt {
     copies: SmallVec<[u32; 2]>,
     sent_us: u64,
     resend: Backoff,
+    /// It waits for a shard that has failed, and so no longer counts in any window.
+    stranded: bool,
 }
 
 impl Job {
@@ -192,8 +194,8 @@ impl Delegate {
         cx.trace(|| job.sent_as(id));
         job.shards().for_each(|shard| self.windows.on_sent(shard));
         let resend = Backoff::new(cx.now_us, 2 * cx.settings.timing.retry_us);
-        let mut attempt =
-            Attempt { copies: job.parts.iter().map(|_| 0).collect(), job, sent_us: cx.now_us, resend };
+        let copies = job.parts.iter().map(|_| 0).collect();
+        let mut attempt = Attempt { copies, job, sent_us: cx.now_us, resend, stranded: false };
         attempt.send(id, |_| true, directory, cx);
         self.sent.insert(id.sequence, attempt);
     }
@@ -203,8 +205,10 @@ impl Delegate {
         if id != self.id(id.sequence, cx) {
             return None;
         }
-        let Attempt { job, sent_us, .. } = self.sent.remove(&id.sequence)?;
-        job.shards().for_each(|shard| self.windows.on_ended(shard, cx.now_us - sent_us, cx));
+        let Attempt { job, sent_us, stranded, .. } = self.sent.remove(&id.sequence)?;
+        if !stranded {
+            job.shards().for_each(|shard| self.windows.on_ended(shard, cx.now_us - sent_us, cx));
+        }
         if !job.is_read() {
             self.to_release.extend(job.shards());
             self.unreleased += 1;
@@ -272,6 +276,13 @@ impl Delegate {
         let mut given_up = Vec::new();
         for (&sequence, attempt) in &mut self.sent {
             let id = TxnId { sequence, ..first };
+            // Soon enough for the requests that are held behind it not to be refused.
+            let waited_us = cx.now_us - attempt.sent_us;
+            let is_old = !attempt.stranded && waited_us > cx.settings.timing.refuse_us / 2;
+            if is_old && attempt.job.doubted(directory, cx).is_some() {
+                attempt.stranded = true;
+                attempt.job.shards().for_each(|shard| self.windows.on_ended(shard, waited_us, cx));
+            }
             let harmless = attempt.job.is_harmless() || planted(Bug::DelegateGuessesRefusal);
             if harmless && cx.now_us - attempt.job.came_us > cx.settings.timing.refuse_us {
                 given_up.push(id);

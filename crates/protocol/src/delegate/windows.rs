@@ -4,7 +4,8 @@
 //! piles up behind it until all of it is overdue, is abandoned and comes back as retries, and nothing ever finishes.
 //! So each shard has a **window**, which works as TCP's does. It halves when not one attempt there has ended quickly for
 //! a while, and grows again when some do. Single slow attempts say nothing: they may be waiting for a key, or for
-//! another shard.
+//! another shard. Those that wait for a shard that has failed cease to count, or they would keep the windows of their
+//! other shards shut for as long as it is down.
 
 use std::collections::BTreeMap;
 

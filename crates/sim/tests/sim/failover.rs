@@ -86,3 +86,22 @@ fn a_sole_replica_saves_its_ballot_before_it_leads() -> Outcome {
     assert!(before.any(|text| text.starts_with(&format!("has saved {ballot},"))), "{:#?}", stage.lines);
     Ok(())
 }
+
+#[test]
+fn a_crowd_that_waits_for_a_failed_shard_does_not_shut_others_out_of_a_sound_one() -> Outcome {
+    let settings = settings(2);
+    let crowd = 2 * settings.limits.least_window;
+    let mut stage = Stage::new(settings)?;
+    // Its leader goes on proposing for a while, so shard 0 votes on them all and cannot let go.
+    for follower in ["s1b", "s1c"] {
+        stage.world.crash(node(follower)?, 0);
+    }
+    for n in 0..crowd {
+        stage.ask("s0a", &format!("set k{n}x0 a, set k{n}x1 a"))?;
+    }
+    stage.run(2_000 * DELAY_US)?;
+    let bystander = stage.ask("s0a", "set y0 a")?;
+    stage.run(1_000 * DELAY_US)?;
+    assert_eq!(stage.committed_after_us(bystander)?, 2 * DELAY_US);
+    Ok(())
+}
