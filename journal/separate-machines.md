@@ -1,0 +1,149 @@
+# On separate machines
+
+Does 60 × 3 carry 150,000 bookings a second over a real network, does a booking's cost stay flat as shards are added,
+and does an acknowledged booking survive a loss of power?
+
+**It carries the rate, with clean audits, and it misses the 50 ms bound.** In nine runs of 60 s with 40 million riders,
+every booking was answered, the median wait was 16 to 18 ms, and p99 was 46 to 81 ms. No run held. The target's 180
+separate servers and 2 TB were **not run**. The cost is flat, and no power loss lost a booking.
+
+[`machines-runs.csv`](../docs/data/machines-runs.csv) has all 47 runs, with their commits; "run 7" means its rows.
+[`machines-faults.csv`](../docs/data/machines-faults.csv) has the waits around each kill and pause, and
+`scripts/plot-machines` draws both. Waits are in milliseconds.
+
+## The machines
+
+Virtual machines (AMD EPYC, 4 GiB a core, one virtual disk with 24 GB free) on hosts shared with strangers. We could
+not get 180 at once, so the full cluster is **45 machines of 8 cores with four nodes each**, no two of one shard: the
+target's 360 cores, on a quarter of its machines. Four more machines (28 cores) generated the load.
+
+- **Delay.** None was added. An idle `PING` and its answer took a median of 1.4 to 3.7 ms, depending on the machine
+  (15 sampled; the middle one 2.1 ms, p99 up to 8 ms). So about 1 ms one way. A sync took 0.3 to 0.5 ms.
+- **The network is a tunnel** that runs on each machine's own cores. On the busiest leader's machine it took more CPU
+  than the leader (about 1.2 cores against 0.7). It is not in the figures for server CPU.
+- **The hosts withhold CPU.** The typical machine lost 0.2 of a core as steal time. At most moments some machine lost
+  about 3 of its 8, and which one changed within minutes. The 45 were those of 60 that had lost least in run 1.
+- No TLS, and `--memory 3GiB`. The archive was 240 GB, or 4 GB a replica, which took two thirds of each disk's room.
+  Twenty generators loaded it in 108 s. Nothing read it, and it fits in the page cache.
+
+```sh
+skein init --hosts hosts.txt --shards 60 --memory 3GiB --insecure --out rail
+skein node --config cluster.toml --id s0a --data DIR --insecure               # for each line of nodes.txt
+skein bench --connect db0:6379 --rate 150000 --riders 40000000 --archive 240GB --seed 60 \
+    --worker 0/4 --gather load0:7000 --json run.json                          # --fault outside with a fault
+```
+
+## 60 × 3
+
+Runs 1 to 5 are of commit `0cdcc9a`, and 6 to 11 of `e5b0c76`. From run 3 on they share one cluster, with the archive.
+The busiest leader got `SIGKILL` and was restarted 15 s later, or `SIGSTOP` and 5 s later `SIGCONT`. Bystanders are given
+for the 5 s after that, and after the slash for the 5 s after its return.
+
+| run | offered | fault | committed | median | p99 | cross-shard | CPU, µs | bystanders | affected | commits again |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 150,000 | | 143,974 | 18.1 | 65.0 | 70.5 | 308 | | | |
+| 2 | 150,000 | | 143,974 | 16.0 | 53.0 | 57.2 | 306 | | | |
+| 3 | 150,000 | | 144,105 | 17.1 | 62.3 | 67.7 | 321 | | | |
+| 4 | 150,000 | kill | 144,089 | 16.2 | 55.4 | 59.8 | 321 | 57.9 / 59.4 | 82 | 73 |
+| 6 | 150,000 | kill | 144,105 | 15.8 | 56.9 | 61.7 | 327 | 50.2 / 62.5 | 102 | 95 |
+| 8 | 150,000 | kill | 144,038 | 15.8 | 56.7 | 61.6 | 332 | 51.1 / 58.8 | 131 | 125 |
+| 5 | 150,000 | pause | 144,038 | 16.6 | 62.4 | 68.0 | 325 | 56.7 / 70.0 | 180 | 159 |
+| 7 | 150,000 | pause | 144,089 | 15.5 | 46.3 | 50.5 | 335 | 46.3 / 43.0 | 169 | 158 |
+| 9 | 150,000 | pause | 144,173 | 18.2 | 81.4 | 88.0 | 329 | 60.9 / 69.2 | 185 | 151 |
+| 10 | 100,000 | kill | 96,058 | 14.9 | 58.3 | 62.3 | 433 | 65.6 / 53.7 | 84 | 67 |
+| 11 | 100,000 | pause | 96,060 | 12.7 | 39.5 | 42.6 | 429 | 53.0 / 37.6 | 168 | 162 |
+
+The other 4% were declined, as the traffic intends. Run 1 had 60 machines, with each of three nodes pinned to two cores.
+Each audit read back 27 or 38 million keys and was clean. The runs without a fault had no election. No highest rate
+that holds was found: both runs at 100,000 missed too, and nothing lower was tried on these machines.
+
+![Waits around a kill and a pause](../docs/machines-faults.svg)
+
+Over 5 s, a fault shows little in the bystanders' p99 beside the noise. Yet their bound was kept only in run 7, which then
+missed by 1.7 ms on the cross-shard bookings outside the faults. Two of the three kills took under 100 ms to mend, and one did not.
+
+## What makes the tail
+
+The machine that its host treats worst. For each of the 480 seconds of runs 2 to 9, here is the most that any one
+machine lost, against that second's p99 (the median of its ten steps). They correlate at 0.75, and at 0.63 to 0.87 within
+each run. The one second below 1.5 cores had 55 ms.
+
+| cores withheld from the worst machine | 1.5 to 2 | 2 to 2.5 | 2.5 to 3 | 3 to 3.5 | more |
+| --- | --- | --- | --- | --- | --- |
+| seconds | 23 | 76 | 154 | 122 | 104 |
+| median of their p99 | 38 | 42 | 49 | 55 | 68 |
+
+One leader of 60 has a part in 2% of the bookings, so a single starved machine sets everybody's p99. The nearest to an
+experiment is runs 31 and 32, which differ in the machine of the busiest leader: p99 was 132 where half its time was
+withheld, and 41 where none was. That 60 × 3 would hold on hosts of its own is likely, and has not been shown.
+
+Wrong guesses:
+
+- **That the busiest shard would be the limit.** In run 2 its bookings had a lower p99 than the others (40 against 48,
+  in the median step). Its leader used 0.7 of a core in run 1: 0.38 in the event loop and 0.2 in the door.
+- **That it would be stalls in the nodes.** Most nodes logged no turn or save over 15 ms in run 2, and the longest was
+  48 ms. A starved machine is a little late at every wake-up, in the tunnel too, and never late enough to be called stalled.
+- **That a lower rate would hold.** Rounds get smaller and hardly fewer: the servers used 42 cores at 100,000 and 47 at
+  150,000.
+- **That opening links on first use would matter.** In runs 1 and 2, on fresh clusters, the first seconds were no worse
+  than many later ones. It was left as it is.
+
+Two things would help, and neither was built. A leader hands over when it stalls, but not when it is steadily starved,
+although a follower on a better machine is nearly always at hand. And packets: at 60 shards the busiest leader sends
+10,000 frames a second, against 5,300 at 8 shards with the same bookings, because few messages share a peer. A vote could
+often wait for the summary of acks that follows it.
+
+## The busiest shard on two cores
+
+At 8 shards and 20,000 a second, the busiest is home to 6,250, as in the target. With its replicas on three two-core
+machines and the rest on four large ones, that **held for 60 s** (run 35: p99 45.3, cross-shard 49.1). Its leader's
+machine was half busy. None of three kills and three pauses held (runs 33, 34, 36 to 39: p99 49 to 99, bystanders 40
+to 112); both followers' machines, and most of the large ones, were starved. The shard committed again after 35 to 114 ms
+and 171 to 218 ms. A lone shard on two-core machines held 8,000 a second, and committed all of 20,000 at a p99 of 112.
+
+## Growth
+
+2,500 bookings a second and 667,000 riders for each shard, four nodes on each machine, 30 s, `e5b0c76` (runs 12 to 18).
+
+| shards | 10 | 20 | 40 | 60 |
+| --- | --- | --- | --- | --- |
+| server CPU for each booking, µs | 290, 297, 320 | 314, 316 | 298 | 304 |
+| p99 | 30, 38, 32 | 160, 56 | 145 | 127 |
+
+![Server CPU for each booking by shards](../docs/machines-growth.svg)
+
+The cost at 60 shards is **1.01 times** the mean at 10. The dearest of the longer runs above would make it 1.11.
+Only the runs at 10 shards held. Those with 160 and 145 began just after the archive was deleted, and were slow mostly in
+their first 13 s; we did not isolate why. In the run with 127, one machine lost half its cores throughout.
+
+Runs 40 to 47 put 5 to 60 shards on the same four machines. Their cost for each booking falls as shards are added, but
+that says nothing of growth: a crowded machine batches more.
+
+## Power, partitions and clocks
+
+A loss of power kills the processes without closing their connections, and drops what was not synced. Every audit here
+was **clean**: nothing acknowledged was lost, and no outcome stayed unknown. While everything was down, bookings were refused.
+
+| run | cluster | what happened | commits again |
+| --- | --- | --- | --- |
+| 19 | 2 × 3 on three machines, 4,000 a second | power: a machine with only followers | no stall |
+| | | power: a leader's machine | 161 ms |
+| | | power: all machines, twice | under 1.9 s after the restart |
+| 20 | 60 × 3 on 45 machines, 50,000 a second | power: a machine with two leaders, the busiest among them | 177 and 187 ms |
+| | | power: all machines, restarted 2 s later | every shard within 2.8 s of the loss |
+| 21 | as 19 | a leader cut off from its peers, but not from clients | 167 ms |
+| | | a leader that hears its peers, and is not heard | 181 ms |
+| | | two leaders that are heard, and hear no peers | 231 and 249 ms |
+| | | a leader cut off from peers and clients | 163 ms |
+| 22 | as 19 | a leader's wall clock an hour ahead, then an hour behind; the other's an hour behind | no election; p99 23 ms |
+
+## What went wrong with the measuring
+
+- **Run 28 failed its audit**, with 64,041 doubled and 195,027 partial bookings. The cause was our script, which wiped
+  the nodes for the next run without waiting for the audit. The nodes' logs have them start with empty disks 2.7 s into
+  an audit of 4.1 s, and the counts fit every key from wallet 482,269 on reading as absent. Run 29 is the same kill
+  without the wipe.
+- After run 20 the bench took a minute to write its report. It passes over all bookings several times for each event,
+  and a whole cluster going down and up is 360 events.
+- With `--fault outside`, two nodes on one machine are two events, and each counts the other's shard among its
+  bystanders. The lead going home 30 s after a return is listed as a lost leader too.
