@@ -9,7 +9,7 @@ separate servers and 2 TB were **not run**. The cost is flat, and no power loss 
 
 [`machines-runs.csv`](../docs/data/machines-runs.csv) has all 47 runs, with their commits; "run 7" means its rows.
 [`machines-faults.csv`](../docs/data/machines-faults.csv) has the waits around each kill and pause, and
-`scripts/plot-machines` draws both. Waits are in milliseconds.
+`scripts/plot` draws both. Waits are in milliseconds.
 
 ## The machines
 

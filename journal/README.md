@@ -1,0 +1,57 @@
+# The journal
+
+One entry for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way. An
+entry describes things as they stood when it was written. [The design](../docs/design.md) describes them as they are.
+
+## The protocol
+
+- [Weave Skeen's algorithm into Paxos, or stack it on top?](weaving.md)
+- [When does a shard vote?](votes-beside-acks.md)
+- [Reads that neither starve nor throttle](reads.md)
+- [Convoys](convoys.md)
+- [Forgetting, without trusting a clock](forgetting.md)
+- [Overload](overload.md)
+- [Replacing a server](replacing-a-server.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [The busiest leader's one thread](hot-leader.md)
+- [Packets, wake-ups and syncs](packets.md)
+- [On separate machines](separate-machines.md)
+- [A thousand nodes](a-thousand-nodes.md)
+- [More data than memory](more-data-than-memory.md)
+- [Setting up the peers](peers.md)
+
+## Storage
+
+- [The storage engine](storage-engine.md)
+- [The log on disk, and sharing a disk](log-on-disk.md)
+
+## Commands and clients
+
+- [RESP as the door](resp-as-the-door.md)
+- [Parsing requests: a crate, or our own](resp-parser.md)
+- [Pipelined commands](pipelined-commands.md)
+- [Hashes](hashes.md)
+- [Expiry](expiry.md)
+- [Commands on all keys](all-keys.md)
+- [How the client follows a failover](client-failover.md)
+- [Proving that stock clients book exactly once](stock-clients.md)
+
+## Testing
+
+- [The simulator](simulator.md)
+- [Checking real processes under faults](fault-check.md)
+- [An independent check](independent-check.md)
+- [Auditing millions of bookings](booking-audit.md)
+- [A load generator that shares the machine](load-generator.md)
+
+## Operating
+
+- [Running a cluster on one machine](local-cluster.md)
+- [Placing replicas on hosts](placement.md)
+- [Who gets in](who-gets-in.md)
+- [TLS on threads that have no runtime](tls.md)
+- [Seeing what a cluster does](seeing-it.md)
+- [Restarting without being noticed](restarting.md)
