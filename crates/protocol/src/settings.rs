@@ -69,7 +69,7 @@ impl Settings {
 pub struct Timing {
     /// While one block is still unacknowledged, a leader collects entries this long before it sends the next.
     pub pace_us: u64,
-    /// The longest that a follower which a busy leader can spare is left waiting for blocks.
+    /// How long a follower that a busy leader can spare is left waiting for blocks.
     pub standby_us: u64,
     /// The longest that a leader stays silent.
     pub heartbeat_us: u64,

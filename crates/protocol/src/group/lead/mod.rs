@@ -35,8 +35,6 @@ pub(super) struct Leader {
     sent: Index,
     /// A round that is not full waits until then, for the disk's sake.
     rest_until_us: u64,
-    /// How long a follower that stands by is left waiting.
-    standby_us: u64,
     /// The last round for which somebody waited.
     urgent_round: u64,
     /// Who is owed this replica's own ack, if one is due.
@@ -107,7 +105,6 @@ impl Group {
             sent_us: cx.now_us,
             sent,
             rest_until_us: 0,
-            standby_us: 0,
             urgent_round: 0,
             ack_due: None,
             replicas: [Progress { heard_us: cx.now_us, sent, ..Progress::default() }; MAX_REPLICAS],

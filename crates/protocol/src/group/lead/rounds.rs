@@ -23,10 +23,6 @@ const BUSY_ROUND: u32 = 3;
 /// every save queues. So they are at least this many saves' time apart.
 const SAVES_IN_A_REST: u64 = 3;
 
-/// A stall of the prompt follower holds up commits until the next batch for the one that stands by. That is worth
-/// risking only as far as the disk needs sparing.
-const SAVES_IN_STANDBY: u64 = 6;
-
 pub(super) enum Round {
     /// Every replica gets it, and acks to these listeners as well.
     Quiet(Vec<NodeId>),
@@ -35,13 +31,13 @@ pub(super) enum Round {
 
 impl Leader {
     pub fn wake_us(&self, cx: &Context) -> u64 {
-        cx.peers().map(|peer| self.batch_due_us(peer)).fold(self.round_due_us(cx), u64::min)
+        cx.peers().map(|peer| self.batch_due_us(peer, cx)).fold(self.round_due_us(cx), u64::min)
     }
 
     /// When a follower that stands by is next sent what it has missed.
-    fn batch_due_us(&self, peer: NodeId) -> u64 {
+    fn batch_due_us(&self, peer: NodeId, cx: &Context) -> u64 {
         let Progress { sent_round, sent_us, .. } = self.progress(peer);
-        if sent_round < self.round { sent_us + self.standby_us } else { u64::MAX }
+        if sent_round < self.round { sent_us + cx.settings.timing.standby_us } else { u64::MAX }
     }
 
     /// Whether a majority can be made of the leader and of followers that have acked more than `peer`.
@@ -71,7 +67,7 @@ impl Group {
             match &round {
                 Some(Round::Quiet(listeners)) => self.push(peer, listeners, cx),
                 Some(Round::Busy) if !leader.can_spare(peer, cx) => self.push(peer, &[], cx),
-                _ if cx.now_us >= leader.batch_due_us(peer) => self.push(peer, &[], cx),
+                _ if cx.now_us >= leader.batch_due_us(peer, cx) => self.push(peer, &[], cx),
                 _ => {}
             }
         }
@@ -80,7 +76,6 @@ impl Group {
     pub(super) fn begin_round(&mut self, cx: &Context) -> Round {
         self.seal();
         let rest_us = (SAVES_IN_A_REST * self.save_us).min(2 * cx.settings.timing.pace_us);
-        let standby_us = (SAVES_IN_STANDBY * self.save_us).min(cx.settings.timing.standby_us);
         let (ballot, tail) = (self.hard.promised, self.log.tail().index);
         let leader = self.leader();
         leader.round += 1;
@@ -93,7 +88,7 @@ impl Group {
         leader.rest_until_us = if waiting > 1 { cx.now_us + rest_us } else { 0 };
         let own = &mut leader.replicas[usize::from(cx.me.replica)];
         (own.round, own.heard_us) = (leader.round, cx.now_us);
-        (leader.sent, leader.standby_us) = (tail, standby_us);
+        leader.sent = tail;
         let (listeners, clock) = (std::mem::take(&mut leader.listeners), leader.clock);
         let own_listeners = leader.ack_due.get_or_insert_default();
         let round = if waiting < BUSY_ROUND {
