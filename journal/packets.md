@@ -52,6 +52,18 @@ the prompt follower stalls, the other overtakes it with its next batch. Against 
 ran on the machine: a median of 26.5, 26.6 and 32.9 against 30.0, 34.8 and 104. On a quiet machine one pair showed no difference in
 waits (p99 65 against 55), and 55,000 disk operations against 67,000.
 
+On separate machines, where disks are not shared and any follower may lose its CPU for a moment, 20 ms of standing by should lengthen the tail. So
+I tried six saves' time instead, which is 2 or 3 ms there (e02ea57, removed in 1f02fdd). The p99 at 60 × 3, runs in turn:
+
+| | 20 ms | Six saves |
+| --- | --- | --- |
+| 37 machines, 150,000 a second, 60 s | 64, 131 | 58, 55, 80 (and 81 with a kill, 69 with a pause) |
+| CPU there, µs | 295, 305 | 313, 318, 322 |
+| One machine, 42,000 a second, 12 s | 60, 54 | 142, 65 |
+
+The run of 131 had a machine that lost half its cores. So it may help a little there, not enough to hold the bound, and it costs 6% of CPU and hurts on
+a shared disk. It deserves another try on steadier hosts.
+
 ## Naps
 
 A thread that is woken all the time can sleep a moment, deaf, and serve what gathers (ca6e25d). At 8 × 3 near 105,000 a second:
