@@ -125,3 +125,9 @@ each shard and gave up at the first refusal, which the same overloaded cluster w
 | 4b7314e | Yes. It mends the simulator, which could hand one process's receipt to another. No fault or checker changed. |
 | f170afe | As strict, about a new rule: both sides of each limit are still pinned, and a cleared line is now tested with a burst. But nothing tests the two limits that it added, 4 s without clearing and 200 ms without a refusal. |
 | 297edb6 | Yes, for what remains. The counts of delays lost only the variant that was removed. A transcript pins the fourth delay exactly, and the seeds, the leaders' deaths and the exhaustive search still run without reservation. |
+
+## After the last fix
+
+On the code of c5a3f2f, the check was run once more with its default settings, and with tokens that had only been refused closed before
+the final read: 40 faults, over 300,000 transactions, all nine planted lies caught, 31 of 31 checks of the command line, and no violation.
+The case of the shut window no longer refuses reads on real processes, and a fresh million simulator seeds (4,000,000 to 5,000,000) pass.
