@@ -25,7 +25,7 @@ const FIRST_USERS: [(&str, Rights); 4] = [
     ("monitor", Rights::Monitor),
 ];
 
-const UNIT: &str = include_str!("deploy/skein@.service");
+const UNIT: &str = include_str!("skein@.service");
 
 /// A cluster laid out over machines.
 #[derive(Clone, Debug)]

@@ -13,9 +13,9 @@ use crate::node::Node;
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
 const FILES: [(&str, &str, &str); 3] = [
-    ("/", "text/html; charset=utf-8", include_str!("dashboard/page.html")),
-    ("/dashboard.css", "text/css; charset=utf-8", include_str!("dashboard/page.css")),
-    ("/dashboard.js", "text/javascript; charset=utf-8", include_str!("dashboard/page.js")),
+    ("/", "text/html; charset=utf-8", include_str!("page.html")),
+    ("/dashboard.css", "text/css; charset=utf-8", include_str!("page.css")),
+    ("/dashboard.js", "text/javascript; charset=utf-8", include_str!("page.js")),
 ];
 
 pub(super) fn routes() -> Router<Arc<Node>> {

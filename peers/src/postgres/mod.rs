@@ -80,7 +80,7 @@ impl Peer for Postgres {
 
     async fn load(port: u16, rows: &[(Key, i64)]) -> Result<(), PeerError> {
         let client = open(port).await?;
-        client.batch_execute(include_str!("postgres/schema.sql")).await?;
+        client.batch_execute(include_str!("schema.sql")).await?;
         checkpoint(&client, port).await?;
         for (table, name) in [(Table::Fares, "fares"), (Table::Wallets, "wallets"), (Table::Points, "points")]
         {
