@@ -13,23 +13,22 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use cpu_time::ThreadTime;
 use futures_util::future::join_all;
 use skein_client::{Client, Error as ClientError, Map};
 use tokio::task::{LocalSet, spawn_local};
-use tokio::time::{sleep, sleep_until, timeout_at};
+use tokio::time::{sleep, timeout_at};
 
-use crate::audit::Violation;
-use crate::keys::Name;
-use crate::plan::{Micros, SECOND};
-use crate::railway::{Railway, TRAINS_PER_SHARD};
-use crate::record::{End, FareChange, Record, TrainRecord};
-use crate::report::count;
-use crate::threads::{Tell, cores, on_threads, runtime, ticking};
-use crate::traffic::Arrivals;
+use crate::clock::{Clock, Micros, SECOND};
+use crate::progress::{Tell, ticking};
+use crate::record::{End, FareChange, Record, TrainRecord, Violation};
+use crate::threads::{cores, on_threads, runtime};
+use crate::words::count;
+use crate::workload::{Arrivals, Name, Railway, TRAINS_PER_SHARD};
 use crate::{Error, Style, Traffic, Worker};
 use booking::Rider;
 pub(crate) use peer::drive_peer;
@@ -39,30 +38,6 @@ use pool::Pool;
 const DRAIN: Duration = Duration::from_secs(if cfg!(test) { 10 } else { 60 });
 /// Requests a second that keep one lane less than half busy, so that it soon catches up after a hiccup.
 const LANE_REQUESTS_PER_S: usize = 40_000;
-
-/// The run's clock.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Clock {
-    pub start: Instant,
-}
-
-impl Clock {
-    pub fn now(self) -> Micros {
-        self.start.elapsed().as_micros() as Micros
-    }
-
-    pub fn instant(self, at: Micros) -> Instant {
-        self.start + Duration::from_micros(at.into())
-    }
-
-    pub fn block_until(self, at: Micros) {
-        std::thread::sleep(self.instant(at).saturating_duration_since(Instant::now()));
-    }
-
-    pub async fn reach(self, at: Micros) {
-        sleep_until(self.instant(at).into()).await;
-    }
-}
 
 /// What this process's lanes have done so far.
 #[derive(Debug, Default)]

@@ -2,44 +2,38 @@
 //!
 //! [`bench`] does a whole run, in these steps:
 //!
-//! 1. `railway` works out the trains and riders from the [`Plan`], and `load` puts them in the database.
-//! 2. `drive` offers the bookings that `traffic` draws, and keeps a `record` of every answer. Meanwhile
-//!    `faults` breaks what the plan says, and `monitor` notes what the nodes use.
-//! 3. `audit` checks the record against itself and against the database.
-//! 4. `numbers` turns it into a [`Report`], which `report` writes as text or as a web page.
+//! 1. `workload` works out the trains, the riders and their arrivals from the [`Plan`].
+//! 2. `run` loads them into the database, and later breaks and watches the nodes.
+//! 3. `drive` offers the bookings, and keeps a `record` of every answer.
+//! 4. `audit` checks the record against itself and against the database.
+//! 5. `numbers` turns it into a [`Report`], which `report` writes as text or as a web page.
 //!
 //! [`bench_peer`] does the same to another database.
 //!
 //! `docs/benchmark.md` defines the workload and the number.
 
 mod audit;
+mod clock;
 mod drive;
-mod faults;
-mod keys;
-mod load;
-mod monitor;
 mod numbers;
 mod peer;
-mod plan;
-mod railway;
+mod progress;
 mod record;
 mod report;
 mod run;
 #[cfg(test)]
 mod tests;
 mod threads;
-mod traffic;
-mod workers;
+mod words;
+mod workload;
 
-pub use audit::{Cases, Findings, Violation};
-pub use monitor::Setup;
-pub use numbers::{Bucket, EventReport, Report, Waits};
+pub use numbers::{Bucket, EventReport, Report, Setup, Waits, wait};
 pub use peer::{Key, Order, Peer, PeerError, Sight, Table, Verdict, bench_peer};
-pub use plan::{Fault, Plan, Style, Traffic};
-pub use report::{count, wait};
-pub use run::{Target, bench};
-pub use threads::{Progress, Tell};
-pub use workers::{Team, Worker};
+pub use progress::{Progress, Tell};
+pub use record::{Cases, Findings, Violation};
+pub use run::{Target, Team, Worker, bench};
+pub use words::count;
+pub use workload::{Fault, Plan, Style, Traffic};
 
 /// Why a run could not be made. A run that was made and went badly is a [`Report`].
 #[derive(Debug, thiserror::Error)]

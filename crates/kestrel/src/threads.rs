@@ -1,6 +1,5 @@
-//! Running work on several threads that share nothing, and telling the user how it goes.
+//! Running work on several threads that share nothing.
 
-use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
@@ -13,18 +12,6 @@ use crate::Error;
 /// Loading and auditing wait out a restart or a rebuild rather than fail.
 pub(crate) const BULK_PATIENCE: Duration = Duration::from_secs(120);
 const MOST_BULK_THREADS: usize = 8;
-
-/// A line for the user while a run goes on.
-#[derive(Clone, Debug)]
-pub enum Progress {
-    /// How far the present step has come. It comes once a second and replaces the last.
-    Tick(String),
-    /// Something that happened.
-    Note(String),
-}
-
-/// Where progress goes.
-pub type Tell<'a> = &'a (dyn Fn(Progress) + Sync);
 
 pub(crate) fn runtime() -> tokio::runtime::Builder {
     let mut builder = tokio::runtime::Builder::new_current_thread();
@@ -69,20 +56,6 @@ pub(crate) fn on_shards<T: Send>(
         block_on(try_join_all(mine.map(|&shard| work(&client, shard))))
     })?;
     Ok(results.into_iter().flatten().collect())
-}
-
-/// Runs `work`, and meanwhile tells `line()` once a second.
-pub(crate) fn ticking<T>(tell: Tell, mut line: impl FnMut() -> String + Send, work: impl FnOnce() -> T) -> T {
-    let (working, done) = mpsc::sync_channel::<()>(0);
-    thread::scope(|scope| {
-        scope.spawn(move || {
-            while done.recv_timeout(Duration::from_secs(1)) == Err(mpsc::RecvTimeoutError::Timeout) {
-                tell(Progress::Tick(line()));
-            }
-        });
-        let _working = working;
-        work()
-    })
 }
 
 /// Cuts `items` into batches of at most `size`, as they are asked for.

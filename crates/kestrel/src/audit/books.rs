@@ -2,19 +2,19 @@
 
 use std::borrow::Cow;
 use std::cell::RefCell;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use skein_data::ShardId;
 
+use super::Source;
 use super::history::seats;
-use super::{Findings, Source, Violation};
 use crate::Error;
-use crate::keys::{Name, SEATS_PER_DEPARTURE, parse};
-use crate::railway::{Railway, STOCK};
-use crate::record::{Attempt, End, TrainRecord};
+use crate::record::{Attempt, End, Findings, TrainRecord, Violation};
 use crate::threads::batches;
+use crate::workload::{Name, Railway, SEATS_PER_DEPARTURE, STOCK, parse};
 
 const ITEMS_PER_BATCH: usize = 400;
 /// For each shard.

@@ -10,10 +10,10 @@ use std::borrow::Cow;
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use skein_data::ShardId;
 
-use super::{Findings, Source, Violation};
+use super::Source;
 use crate::Error;
-use crate::railway::Railway;
-use crate::record::{Attempt, End, NEVER, Record, TrainRecord};
+use crate::record::{Attempt, End, Findings, NEVER, Record, TrainRecord, Violation};
+use crate::workload::Railway;
 
 /// For each shard. Few, as a cluster that left bookings unanswered is likely to be overloaded still.
 const IN_FLIGHT: usize = 32;

@@ -4,10 +4,9 @@
 //! to sold, and a fare goes through known values in a known order, so for every answer it can be said exactly
 //! whether such a moment exists.
 
-use super::{Findings, Violation};
-use crate::plan::Micros;
-use crate::railway::Railway;
-use crate::record::{Attempt, End, FareChange, NEVER, TrainRecord};
+use crate::clock::Micros;
+use crate::record::{Attempt, End, FareChange, Findings, NEVER, TrainRecord, Violation};
+use crate::workload::Railway;
 
 /// A train's attempts, with those for one seat next to each other.
 pub(super) fn by_seat(train: &TrainRecord) -> Vec<&Attempt> {
@@ -88,7 +87,7 @@ fn current_between(fares: &[FareChange], from_us: Micros, to_us: Micros) -> &[Fa
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::Booking;
+    use crate::workload::Booking;
 
     fn attempt(id: u32, fare: u8, [began_us, read_us, ended_us]: [Micros; 3], end: End) -> Attempt {
         let booking = Booking { id, seat: 0, wallet: 0, points: 0, due_us: 0 };

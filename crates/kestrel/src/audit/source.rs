@@ -7,8 +7,8 @@ use bytes::Bytes;
 use skein_client::{Client, Token};
 
 use crate::Error;
-use crate::keys::Name;
 use crate::threads::BULK_PATIENCE;
+use crate::workload::Name;
 
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(200);
 

@@ -8,10 +8,8 @@ use skein_client::{Client, Command, Error, Outcome, Token, Transaction};
 use tokio::time::timeout;
 
 use super::{Database, Lane};
-use crate::audit::Violation;
-use crate::keys::{Name, SEATS_PER_DEPARTURE, parse};
-use crate::plan::BOUND;
-use crate::record::{Attempt, Booking, End, NEVER};
+use crate::record::{Attempt, End, NEVER, Violation};
+use crate::workload::{BOUND, Booking, Name, SEATS_PER_DEPARTURE, parse};
 use crate::{Style, Traffic};
 
 /// How long a plain connection may stay silent before the rider gives it up and settles the token.

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use skein_client::Error as ClientError;
 use tokio::sync::Semaphore;
 
-use super::{Clock, Database, Rider, drive_lanes};
-use crate::keys::SEATS_PER_DEPARTURE;
-use crate::plan::{Micros, SECOND};
-use crate::railway::Railway;
+use super::{Database, Rider, drive_lanes};
+use crate::clock::{Clock, Micros, SECOND};
+use crate::progress::Tell;
 use crate::record::{End, Record};
-use crate::threads::{Tell, cores};
+use crate::threads::cores;
+use crate::workload::{Railway, SEATS_PER_DEPARTURE};
 use crate::{Error, Order, Peer, PeerError, Verdict};
 
 /// Enough that no peer's client comes near to filling a core.

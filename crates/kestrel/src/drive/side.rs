@@ -8,12 +8,9 @@ use futures_util::future::try_join_all;
 use skein_client::Error;
 
 use super::{Database, Lane};
-use crate::audit::Violation;
-use crate::keys::{Keys, Name, parse};
-use crate::plan::{Micros, SECOND};
-use crate::railway::{Purpose, Railway, STOCK, TRAINS_PER_SHARD};
-use crate::record::{End, FareChange, NEVER};
-use crate::traffic::poisson_gap_us;
+use crate::clock::{Micros, SECOND};
+use crate::record::{End, FareChange, NEVER, Violation};
+use crate::workload::{Keys, Name, Purpose, Railway, STOCK, TRAINS_PER_SHARD, parse, poisson_gap_us};
 
 const READS_PER_BOOKING: usize = 9;
 const COUNTER_READS_PER_S: f64 = 1_000.0;

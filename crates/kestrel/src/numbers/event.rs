@@ -7,8 +7,9 @@ use skein_data::ShardId;
 
 use super::series::BUCKET;
 use super::{Bookings, Bucket, Row, Waits, ms};
-use crate::plan::{AFTERMATH, BOUND, Micros, SECOND};
+use crate::clock::{Micros, SECOND};
 use crate::record::End;
+use crate::workload::{AFTERMATH, BOUND};
 
 /// The wait allowed to bookings that touch a shard which is changing its leader.
 const FAILOVER_BOUND: Micros = 2 * SECOND;

@@ -1,19 +1,22 @@
 //! From the record to the numbers, and the verdict on whether the rate held.
 
 mod event;
+mod observed;
 mod series;
+mod waits;
 
 use serde::Serialize;
 
-use crate::audit::Findings;
-use crate::monitor::{Observed, Setup};
-use crate::plan::{BOUND, Micros};
-use crate::railway::Railway;
-use crate::record::{Attempt, End, Record};
+use crate::record::{Attempt, End, Findings, Record};
+use crate::workload::{BOUND, Railway};
 use crate::{Fault, Style, Traffic};
 pub use event::EventReport;
 pub(crate) use event::{Demand, Event};
+pub(crate) use observed::Observed;
+pub use observed::Setup;
 pub use series::Bucket;
+use waits::ms;
+pub use waits::{Waits, wait};
 
 /// Everything that a run found. It serializes to what `skein bench --json` writes.
 #[derive(Clone, Debug, Serialize)]
@@ -82,45 +85,6 @@ pub struct Report {
     pub series_shard: u16,
     /// The run in steps of 100 ms.
     pub series: Vec<Bucket>,
-}
-
-/// A summary of some waits, from every one of them. A request with no answer counts as having waited
-/// [`NO_ANSWER_MS`](Self::NO_ANSWER_MS), a number so that no comparison can mistake it for a short wait.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Waits {
-    /// How many there are. With none, the rest is 0.
-    pub count: u64,
-    /// The median.
-    pub p50_ms: f64,
-    /// The least wait that 99% of them do not exceed.
-    pub p99_ms: f64,
-    /// The longest.
-    pub max_ms: f64,
-}
-
-impl Waits {
-    /// Longer than any run.
-    pub const NO_ANSWER_MS: f64 = crate::record::NEVER as f64 / 1e3;
-
-    fn of(waits_us: impl IntoIterator<Item = Micros>) -> Self {
-        let mut waits_us: Vec<_> = waits_us.into_iter().collect();
-        let count = waits_us.len();
-        let mut percentile = |percent: usize| match count {
-            0 => 0.0,
-            _ => ms(*waits_us.select_nth_unstable((count * percent).div_ceil(100) - 1).1),
-        };
-        Self { count: count as u64, p50_ms: percentile(50), p99_ms: percentile(99), max_ms: percentile(100) }
-    }
-
-    /// Says so if more than 1% are over `bound_us`.
-    fn shortfall(&self, whose: &str, bound_us: Micros) -> Option<String> {
-        let (p99, bound) = (crate::report::wait(self.p99_ms), crate::report::wait(ms(bound_us)));
-        (self.p99_ms > ms(bound_us)).then(|| format!("p99 of {whose} is {p99}, against a bound of {bound}"))
-    }
-}
-
-fn ms(micros: Micros) -> f64 {
-    f64::from(micros) / 1e3
 }
 
 /// A record, with the railway that gives it meaning.
@@ -242,19 +206,5 @@ impl Report {
             event.shortfalls.iter().map(|shortfall| format!("{}: {shortfall}", event.what))
         });
         general.into_iter().flatten().chain(under_events).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::record::NEVER;
-
-    #[test]
-    fn one_booking_in_a_hundred_may_go_unanswered_and_no_more() {
-        let waits = |unanswered| Waits::of((0..1_000).map(|n| if n < unanswered { NEVER } else { BOUND }));
-        assert_eq!(waits(10).shortfall("all", BOUND), None);
-        assert!(waits(11).shortfall("all", BOUND).is_some());
-        assert_eq!(waits(11).p99_ms, Waits::NO_ANSWER_MS);
     }
 }

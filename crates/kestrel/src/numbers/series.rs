@@ -4,7 +4,7 @@ use serde::Serialize;
 use skein_data::ShardId;
 
 use super::{Bookings, Waits};
-use crate::plan::Micros;
+use crate::clock::Micros;
 use crate::record::NEVER;
 
 pub(super) const BUCKET: Micros = 100_000;

@@ -8,17 +8,17 @@ mod tests;
 
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::audit::audit_copy;
-use crate::drive::{Clock, drive_peer};
-use crate::keys::{Keys, Name};
-use crate::monitor::Observed;
-use crate::railway::Railway;
-use crate::run::RUN_UP;
-use crate::threads::{Tell, block_on, join};
+use crate::clock::Clock;
+use crate::drive::drive_peer;
+use crate::numbers::Observed;
+use crate::progress::Tell;
+use crate::threads::{block_on, join};
+use crate::workload::{Keys, Name, Railway};
 use crate::{Error, Plan, Report};
 
 /// Whatever a peer's client fails with.
@@ -164,7 +164,7 @@ pub fn bench_peer<P: Peer>(
     let railway = Arc::new(Railway::new(plan, shards, 0)?);
     block_on(async { Ok(P::load(port, &opening_rows(&railway)).await?) })?;
 
-    let clock = Clock { start: Instant::now() + RUN_UP };
+    let clock = Clock::starting_soon();
     let (record, cpu) = thread::scope(|scope| {
         // It stops just short of the end, when processes that served a connection would exit mid-count.
         let cpu = scope.spawn(|| {

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 
 use super::*;
 use crate::Violation;
-use crate::keys::parse;
+use crate::workload::parse;
 
 const CORRECT: u16 = 1;
 const FREE_OF_CHARGE: u16 = 2;

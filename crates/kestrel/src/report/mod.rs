@@ -8,29 +8,9 @@ use std::fmt;
 use clap::ValueEnum;
 use skein_cluster::Delivery;
 
+use crate::numbers::wait;
+use crate::words::{bytes, count};
 use crate::{EventReport, Report, Waits};
-
-/// A whole number, with its thousands marked.
-pub fn count(number: u64) -> String {
-    match number {
-        0..1_000 => number.to_string(),
-        _ => format!("{},{:03}", count(number / 1_000), number % 1_000),
-    }
-}
-
-pub(crate) fn bytes(bytes: u64) -> String {
-    bytesize::ByteSize(bytes).to_string()
-}
-
-/// A wait, to the precision that matters.
-pub fn wait(ms: f64) -> String {
-    match ms {
-        Waits::NO_ANSWER_MS.. => "no answer".into(),
-        1_000.0.. => format!("{:.2} s", ms / 1e3),
-        100.0.. => format!("{ms:.0} ms"),
-        _ => format!("{ms:.1} ms"),
-    }
-}
 
 fn p99(waits: &Waits) -> String {
     if waits.count == 0 { "–".into() } else { wait(waits.p99_ms) }

@@ -1,24 +1,32 @@
-//! One run, from loading to the report.
+//! One run against a Skein cluster, from loading to the report.
+//!
+//! After [`load`] has filled the database, three things go on at once: the lanes offer the traffic, [`faults`] breaks
+//! what the plan says, and [`monitor`] notes what the nodes use. Several machines share a run as [`workers`].
+
+mod faults;
+mod load;
+mod monitor;
+mod workers;
 
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use skein_client::Map;
 use skein_cluster::{Config, Credentials, LocalCluster};
 
+use self::faults::Saboteur;
+use self::load::{load, mark_archive};
+use self::workers::Crew;
+pub use self::workers::{Team, Worker};
 use crate::audit::audit;
-use crate::drive::{Clock, drive};
-use crate::faults::Saboteur;
-use crate::load::{load, mark_archive};
-use crate::railway::Railway;
-use crate::report::count;
-use crate::threads::{Progress, Tell, block_on, join};
-use crate::workers::Crew;
-use crate::{Error, Fault, Plan, Report, Team, monitor};
-
-/// From "all loaded" to the first booking: time for the lanes to start and find their leaders.
-pub(crate) const RUN_UP: Duration = Duration::from_secs(1);
+use crate::clock::Clock;
+use crate::drive::drive;
+use crate::progress::{Progress, Tell};
+use crate::threads::{block_on, join};
+use crate::words::count;
+use crate::workload::Railway;
+use crate::{Error, Fault, Plan, Report};
 
 /// The cluster to run against.
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +84,7 @@ pub fn bench(target: Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> Re
     tell(Progress::Note(format!("Loaded {riders} riders in {took_s:.1} s. The sale opens.")));
     crew.start_together()?;
 
-    let clock = Clock { start: Instant::now() + RUN_UP };
+    let clock = Clock::starting_soon();
     let (record, observed, events) = thread::scope(|scope| {
         let observed = leads.then(|| scope.spawn(|| monitor::watch(config, credentials, plan, clock)));
         let saboteur = saboteur.filter(|_| leads);

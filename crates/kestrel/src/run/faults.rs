@@ -7,11 +7,11 @@ use skein_cluster::Fault::{Cut, Heal, Kill, Pause, Restart, Resume, Stop, Wipe};
 use skein_cluster::{ClusterStatus, Config, LocalCluster, Role};
 use skein_data::ShardId;
 
-use crate::drive::Clock;
+use crate::clock::{Clock, Micros, SECOND};
 use crate::numbers::{Demand, Event};
-use crate::plan::{AFTERMATH, Micros, SECOND};
-use crate::railway::Railway;
-use crate::threads::{Progress, Tell, on_threads};
+use crate::progress::{Progress, Tell};
+use crate::threads::on_threads;
+use crate::workload::{AFTERMATH, Railway};
 use crate::{Error, Fault};
 
 const STUTTER: Micros = 200_000;

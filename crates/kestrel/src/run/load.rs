@@ -1,16 +1,17 @@
 //! Filling the database before a run, with `MSET`s that each stay on one shard.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use skein_client::{Client, Command, Map};
 use skein_data::ShardId;
 
 use crate::Error;
-use crate::keys::{ARCHIVE_MARK, Keys, Name, PAGES_PER_RIDER, parse};
-use crate::railway::{PAGE_BYTES, Railway, STOCK};
-use crate::report::{bytes, count};
-use crate::threads::{Tell, batches, block_on, on_shards, ticking};
+use crate::progress::{Tell, ticking};
+use crate::threads::{batches, block_on, on_shards};
+use crate::words::{bytes, count};
+use crate::workload::{ARCHIVE_MARK, Keys, Name, PAGE_BYTES, PAGES_PER_RIDER, Railway, STOCK, parse};
 
 const RIDERS_PER_BATCH: usize = 500;
 const PAGES_PER_BATCH: usize = 64;

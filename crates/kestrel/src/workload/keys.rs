@@ -48,6 +48,7 @@ impl std::fmt::Display for Name {
 }
 
 pub(crate) const SEATS_PER_DEPARTURE: u32 = 1_000;
+pub(crate) const PAGE_BYTES: usize = 4 << 10;
 pub(crate) const PAGES_PER_RIDER: u64 = 16;
 /// Holds how many archive pages earlier runs have loaded.
 pub(crate) const ARCHIVE_MARK: &str = "past:pages";

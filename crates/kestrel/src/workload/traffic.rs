@@ -11,11 +11,10 @@ use std::ops::Range;
 use fastrand::Rng;
 use skein_data::ShardId;
 
-use crate::Traffic;
-use crate::keys::SEATS_PER_DEPARTURE;
-use crate::plan::{Micros, SECOND};
-use crate::railway::{Purpose, Railway};
-use crate::record::Booking;
+use super::Traffic;
+use super::keys::SEATS_PER_DEPARTURE;
+use super::railway::{Booking, Purpose, Railway};
+use crate::clock::{Micros, SECOND};
 
 const RACERS_PERCENT: u32 = 3;
 

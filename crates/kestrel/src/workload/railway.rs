@@ -5,11 +5,13 @@
 use std::ops::Range;
 
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 use skein_data::{ShardId, SlotMap};
 
-use crate::keys::{Keys, Name};
-use crate::record::Booking;
-use crate::{Error, Plan, Traffic};
+use super::keys::{Keys, Name, PAGE_BYTES};
+use super::{Plan, Traffic};
+use crate::Error;
+use crate::clock::Micros;
 
 pub(crate) const TRAINS_PER_SHARD: usize = 100;
 const ZIPF_EXPONENT: f64 = 1.2;
@@ -19,7 +21,6 @@ const FULL_WALLET: i64 = 1_000_000;
 const LOWEST_FARE: u64 = 20;
 /// The fares from 20 to 200. It is a prime, which [`Railway::fare`] relies on.
 const FARES: u64 = 181;
-pub(crate) const PAGE_BYTES: usize = 4 << 10;
 const RECEIPT_BYTES: usize = 200;
 /// What the hot counter that is drawn on starts with: more than any run can use up.
 pub(crate) const STOCK: i64 = 1_000_000_000_000;
@@ -46,6 +47,20 @@ pub(crate) struct Train {
     pub shard: ShardId,
     /// Its part of all bookings.
     pub share: f64,
+}
+
+/// What one rider wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Booking {
+    /// Its number among its train's bookings.
+    pub id: u32,
+    pub seat: u32,
+    /// The rider whose wallet pays.
+    pub wallet: u32,
+    /// The rider who gets the points.
+    pub points: u32,
+    /// The intended start, from which the wait runs.
+    pub due_us: Micros,
 }
 
 #[derive(Debug)]

@@ -3,27 +3,16 @@
 //! It is kept by train. One thread runs all of a train's riders and its fare changes, so the times within a
 //! train's record come from one clock, and the audit never compares the clocks of two machines.
 
+mod findings;
+
 use serde::{Deserialize, Serialize};
 
-use crate::audit::Findings;
-use crate::plan::Micros;
+pub use self::findings::{Cases, Findings, Violation};
+use crate::clock::Micros;
+use crate::workload::Booking;
 
 /// The wait of a request that got no definite answer, and the time of something that never happened.
 pub(crate) const NEVER: Micros = Micros::MAX;
-
-/// What one rider wants.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Booking {
-    /// Its number among its train's bookings.
-    pub id: u32,
-    pub seat: u32,
-    /// The rider whose wallet pays.
-    pub wallet: u32,
-    /// The rider who gets the points.
-    pub points: u32,
-    /// The intended start, from which the wait runs.
-    pub due_us: Micros,
-}
 
 /// One go at a booking, under one token: a read, and perhaps a transaction.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

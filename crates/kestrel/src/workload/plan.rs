@@ -6,12 +6,10 @@ use std::time::Duration;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
+use super::keys::PAGE_BYTES;
 use crate::Error;
+use crate::clock::{Micros, SECOND};
 
-/// Microseconds since the run's start. 32 bits keep the record small and last for 71 minutes.
-pub type Micros = u32;
-
-pub(crate) const SECOND: Micros = 1_000_000;
 /// The wait within which 99% of bookings must have their answer.
 pub(crate) const BOUND: Micros = 50_000;
 /// How long after an event the bookings are judged as being under it.
@@ -169,6 +167,6 @@ impl Plan {
     }
 
     pub(crate) fn archive_pages(&self) -> u64 {
-        self.archive_bytes / crate::railway::PAGE_BYTES as u64
+        self.archive_bytes / PAGE_BYTES as u64
     }
 }

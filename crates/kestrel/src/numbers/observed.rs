@@ -1,0 +1,41 @@
+//! What was seen of the servers during a run, as against what the riders saw.
+
+use serde::Serialize;
+use skein_cluster::Delivery;
+
+use super::Event;
+
+/// What a result was measured on.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Setup {
+    /// How many shards.
+    pub shards: usize,
+    /// How many replicas each has.
+    pub replicas: usize,
+    /// The distinct hosts among the nodes' addresses.
+    pub machines: usize,
+    /// The cores of all those machines.
+    pub cores: u64,
+    /// The memory of all those machines.
+    pub memory_bytes: u64,
+    /// The most that all nodes together had resident.
+    pub peak_rss_bytes: u64,
+    /// The median time of a sync of the log during the run.
+    pub sync_ms: f64,
+    /// The delay injected one way on every link.
+    pub delay_ms: f64,
+    /// Which transactions wait for one another.
+    pub delivery: Delivery,
+    /// The riders that were loaded.
+    pub riders: u32,
+    /// The archive that the database held.
+    pub archive_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Observed {
+    pub setup: Setup,
+    pub cpu_us: u64,
+    pub elections: u64,
+    pub events: Vec<Event>,
+}
