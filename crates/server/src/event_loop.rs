@@ -7,7 +7,6 @@ use std::sync::{Arc, mpsc};
 use skein_protocol::{Effect, Event, Replica};
 
 use crate::disk::{Disk, Warmer};
-use crate::door::DoorMail;
 use crate::mailbox::Mail;
 use crate::metrics::Readings;
 use crate::net::{Peers, Token};
@@ -99,7 +98,7 @@ impl EventLoop {
         }
         if surveyed {
             self.survey_us = u64::MAX;
-            self.node.door.post(DoorMail::Surveyed);
+            self.node.hall.on_surveyed();
         }
     }
 
@@ -149,7 +148,7 @@ impl EventLoop {
             }
         }
         if !replies.is_empty() {
-            self.node.door.post(DoorMail::Replies(replies));
+            self.node.hall.answer(replies);
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use crate::door::{Closing, DoorMail};
+use crate::door::Closing;
 use crate::mailbox::Mail;
 use crate::node::Node;
 
@@ -29,9 +29,9 @@ pub(crate) async fn say(node: &Node) {
     if leads && node.config.replicas() > 1 {
         sleep(HANDOVER + 8 * node.config.delay).await;
     }
-    let connections = || node.client_traffic.lock().connections;
+    let connections = || node.hall.connections();
     for (closing, patience) in [(Closing::WhenIdle, GRACE), (Closing::WhenAnswered, LAST_ANSWERS)] {
-        node.door.post(DoorMail::Close(closing));
+        node.hall.close(closing);
         let deadline = Instant::now() + patience;
         while connections() > 0 && Instant::now() < deadline {
             sleep(Duration::from_millis(5)).await;

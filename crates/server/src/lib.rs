@@ -1,7 +1,7 @@
 //! One Skein node: the protocol's [`Replica`](skein_protocol::Replica), given sockets, disks and clocks.
 //!
 //! ```text
-//!  clients ◀──▶ door ◀──┐                       ┌─▶ disk::saver    the log: one durable write at a time
+//!  clients ◀──▶ doors ◀─┐                       ┌─▶ disk::saver    the log: one durable write at a time
 //!                       ├──▶ event_loop ────────┤
 //!  peers ◀───▶ net ◀────┘    (owns the replica) └─▶ disk::applier  the store: deliveries and checkpoints
 //!

@@ -51,7 +51,7 @@ impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let node = &self.0;
         let Readings { status, marks, peers, .. } = node.readings.lock().clone();
-        let (clients, findings) = (node.client_traffic.lock().clone(), node.findings.lock().clone());
+        let (clients, findings) = (node.hall.traffic(), node.findings.lock().clone());
         let Some(status) = status else { return Ok(()) };
         for (name, help, value) in gauges(node, &status, &findings, &clients, &peers) {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
@@ -131,6 +131,7 @@ fn gauges(
         ("skein_remembered_transactions", "Ended and not forgotten.", status.remembered_transactions as u64),
         ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
         ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
+        ("skein_doors", "The threads that serve those connections.", node.hall.doors_in_use() as u64),
         ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
     ]
 }
@@ -142,6 +143,7 @@ fn counters(node: &Node, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sa
         ("skein_requests_refused", "Requests that got TRYAGAIN.", clients.refused),
         ("skein_transactions_applied", "The shard's transactions, as this replica applies them.", applied),
         ("skein_clients_dropped", "Clients that did not log in, stalled or held too much.", clients.dropped),
+        ("skein_clients_moved", "Connections handed from one thread to another.", clients.moved),
         (
             "skein_cross_shard_messages_received",
             "Messages from other shards' nodes.",

@@ -6,11 +6,12 @@ use parking_lot::Mutex;
 use skein_commands::{Member, NodeInfo};
 use skein_data::{Rights, ShardId, SlotMap};
 use skein_protocol::{Limits, NodeId, Order, Settings, Waiting};
+use skein_storage::DataDir;
 use skein_trust::Keys;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::clock::Clock;
-use crate::door::{Admission, ClientTraffic, DoorMail};
+use crate::door::{Admission, Hall};
 use crate::http::overview::Overview;
 use crate::insight::hot_keys::Samples;
 use crate::insight::watchman::Findings;
@@ -32,7 +33,7 @@ pub(crate) struct Node {
     pub clock: Clock,
     /// The event loop's.
     pub mailbox: Mailbox<Mail>,
-    pub door: Mailbox<DoorMail>,
+    pub hall: Hall,
     pub admission: Admission,
     pub leads: AtomicBool,
     /// Runs the tasks that listen and dial.
@@ -43,7 +44,6 @@ pub(crate) struct Node {
     pub save_us: AtomicU64,
     pub nap: Nap,
     pub readings: Mutex<Readings>,
-    pub client_traffic: Mutex<ClientTraffic>,
     pub stopping: AtomicBool,
     pub overview: Overview,
     pub transactions_applied: AtomicU64,
@@ -54,6 +54,39 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// Must be called on the runtime that will listen and dial.
+    pub fn new(
+        config: Config,
+        place: Place,
+        dir: &DataDir,
+        keys: Option<Keys>,
+        mailbox: Mailbox<Mail>,
+        ending: UnboundedSender<Result<(), Error>>,
+    ) -> Self {
+        Self {
+            me: place.into(),
+            roster: Roster::load(config.clone(), dir.clone()),
+            config,
+            keys,
+            clock: Clock::new(),
+            mailbox,
+            hall: Hall::default(),
+            admission: Default::default(),
+            leads: false.into(),
+            runtime: tokio::runtime::Handle::current(),
+            cut: false.into(),
+            save_us: 0.into(),
+            nap: Default::default(),
+            readings: Default::default(),
+            stopping: false.into(),
+            overview: Default::default(),
+            transactions_applied: 0.into(),
+            key_samples: Default::default(),
+            findings: Default::default(),
+            ending,
+        }
+    }
+
     pub fn own(&self) -> &NodeConfig {
         self.config.node(Place { shard: self.me.shard, replica: self.me.replica })
     }

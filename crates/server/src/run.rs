@@ -11,16 +11,13 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc::unbounded_channel;
 use tokio::task::JoinHandle;
 
-use crate::clock::Clock;
 use crate::disk::Disk;
-use crate::door::Door;
 use crate::event_loop::EventLoop;
 use crate::insight::watchman;
 use crate::mailbox::{Mail, Mailbox};
 use crate::net::handshake;
 use crate::node::Node;
-use crate::roster::{self, Roster};
-use crate::{Address, Config, Error, Security, farewell, http};
+use crate::{Address, Config, Error, Security, farewell, http, roster};
 
 /// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
 const BLOCKING_THREADS: usize = 32;
@@ -46,31 +43,8 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
     let (mailbox, poll, mail) = Mailbox::new()?;
-    let (door, door_poll, door_mail) = Mailbox::new()?;
     let (ending, mut ended) = unbounded_channel();
-    let node = Arc::new(Node {
-        me: place.into(),
-        roster: Roster::load(config.clone(), dir.clone()),
-        config,
-        keys,
-        clock: Clock::new(),
-        mailbox,
-        door,
-        admission: Default::default(),
-        leads: false.into(),
-        client_traffic: Default::default(),
-        runtime: tokio::runtime::Handle::current(),
-        cut: false.into(),
-        save_us: 0.into(),
-        nap: Default::default(),
-        readings: Default::default(),
-        stopping: false.into(),
-        overview: Default::default(),
-        transactions_applied: 0.into(),
-        key_samples: Default::default(),
-        findings: Default::default(),
-        ending,
-    });
+    let node = Arc::new(Node::new(config, place, &dir, keys, mailbox, ending));
 
     roster::check_own_place(&node)?;
 
@@ -80,8 +54,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
     let replica = Replica::new(node.me, node.settings(), stored, checkpoint, nonce, node.clock.now());
     let disk = Disk::start(&node, log, reader.clone(), writer)?;
-    let door = Door::new(node.clone(), disk.warmer(), door_poll.registry(), door_mail)?;
-    thread::Builder::new().name("door".into()).spawn(move || door.run(door_poll))?;
+    node.hall.open(0, &node, &disk.warmer())?;
     let event_loop = EventLoop::new(node.clone(), replica, disk, poll.registry(), mail)?;
     thread::Builder::new().name("event-loop".into()).spawn(move || event_loop.run(poll))?;
 

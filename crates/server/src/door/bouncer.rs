@@ -45,6 +45,8 @@ pub(super) enum Offence {
 }
 
 pub(super) struct Bouncer {
+    /// For the clients of all doors, and for this door's.
+    whole_budget_bytes: usize,
     budget_bytes: usize,
     /// These two may still count connections that have closed. Each round counts afresh.
     held_bytes: usize,
@@ -55,8 +57,23 @@ pub(super) struct Bouncer {
 impl Bouncer {
     /// Clients may hold a quarter as much as the node's caches.
     pub fn new(memory_bytes: u64) -> Self {
-        let budget_bytes = LEAST_BUDGET_BYTES.max(memory_bytes as usize / 4);
-        Self { budget_bytes, held_bytes: 0, strangers: 0, round_us: 0 }
+        let whole_budget_bytes = memory_bytes as usize / 4;
+        let budget_bytes = LEAST_BUDGET_BYTES.max(whole_budget_bytes);
+        Self { whole_budget_bytes, budget_bytes, held_bytes: 0, strangers: 0, round_us: 0 }
+    }
+
+    /// Notes how many doors divide the budget.
+    pub fn share_with(&mut self, doors: usize) {
+        self.budget_bytes = LEAST_BUDGET_BYTES.max(self.whole_budget_bytes / doors);
+    }
+
+    /// A connection that has logged in goes to another door's bouncer.
+    pub fn part_with(&mut self, conduct: &Conduct) {
+        self.held_bytes -= conduct.held_bytes;
+    }
+
+    pub fn take_over(&mut self, conduct: &Conduct) {
+        self.held_bytes += conduct.held_bytes;
     }
 
     pub fn greet(&mut self, awaits_login: bool, now_us: u64) -> Conduct {

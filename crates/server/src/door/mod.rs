@@ -1,32 +1,48 @@
-//! The thread that talks to clients.
+//! The threads that talk to clients.
 //!
 //! A busy shard's limit is its leader's event loop, so all that can be done before a request reaches the replica is
 //! done here: the system calls, the parsing, fetching its keys into memory, and refusing it if there is no room.
+//!
+//! A node begins with one door. One that gets busy opens another and hands it some of its connections ([`balance`]).
 
 mod admission;
+mod balance;
 mod bouncer;
 mod clients;
+mod hall;
+mod traffic;
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
-use skein_data::Answer;
+use rustix::time::{ClockId, clock_gettime};
+use skein_data::{Answer, Transaction};
 use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
 
 pub(crate) use self::admission::Admission;
-pub(crate) use self::clients::ClientTraffic;
-use self::clients::Clients;
+use self::clients::{Clients, Forwarded, Mover};
+pub(crate) use self::hall::Hall;
+pub(crate) use self::traffic::ClientTraffic;
 use crate::disk::Warmer;
 use crate::insight::hot_keys::Sampler;
 use crate::net::Token;
 use crate::node::Node;
 use crate::turns;
 
-/// News for the door.
-pub(crate) enum DoorMail {
+/// How long a door's load is measured before it is acted on.
+const WEIGHING_US: u64 = 200_000;
+
+type Reply = Result<Answer, Refusal>;
+
+/// News for a door.
+enum DoorMail {
     Accepted(Channel),
-    Replies(Vec<(Ticket, Result<Answer, Refusal>)>),
+    Replies(Vec<(Ticket, Reply)>),
+    /// Connections from another door, and the replies that follow them.
+    Moved(Vec<Mover>),
+    Forwarded(Vec<Forwarded>),
     /// The node's readings now show what the shards said about their leaders.
     Surveyed,
     /// The node is stopping.
@@ -42,27 +58,42 @@ pub(crate) enum Closing {
     WhenAnswered,
 }
 
-pub(crate) struct Door {
+struct Door {
+    number: usize,
     node: Arc<Node>,
     clients: Clients,
     sampler: Sampler,
     warmer: Warmer,
     mail: mpsc::Receiver<DoorMail>,
+    /// When its load was last weighed, the processor time that it had used by then, and what came out.
+    weighed_us: u64,
+    weighed_cpu_us: u64,
+    load_percent: u64,
 }
 
 impl Door {
-    pub fn new(
+    fn new(
+        number: usize,
         node: Arc<Node>,
         warmer: Warmer,
         registry: &mio::Registry,
         mail: mpsc::Receiver<DoorMail>,
     ) -> io::Result<Self> {
-        let clients = Clients::new(node.clone(), registry.try_clone()?);
-        Ok(Self { node, clients, sampler: Sampler::default(), warmer, mail })
+        Ok(Self {
+            number,
+            clients: Clients::new(number, node.clone(), registry.try_clone()?),
+            sampler: Sampler::default(),
+            warmer,
+            mail,
+            weighed_us: node.clock.monotonic_us(),
+            weighed_cpu_us: 0,
+            load_percent: 0,
+            node,
+        })
     }
 
-    pub fn run(mut self, poll: mio::Poll) {
-        turns::take(&self.node.clone(), "a turn of the door", poll, |events| self.turn(events));
+    fn run(mut self, poll: mio::Poll) {
+        turns::take(&self.node.clone(), "a turn of a door", poll, |events| self.turn(events));
     }
 
     /// Takes all input and gives out all output. Returns when to do so again.
@@ -74,37 +105,76 @@ impl Door {
         }
         let now_us = self.node.clock.monotonic_us();
         while let Ok(mail) = self.mail.try_recv() {
-            match mail {
-                DoorMail::Accepted(stream) => self.clients.adopt(stream),
-                DoorMail::Replies(replies) => {
-                    replies
-                        .into_iter()
-                        .for_each(|(ticket, answer)| self.clients.reply(ticket, answer, now_us));
-                }
-                DoorMail::Close(closing) => self.clients.close(closing),
-                DoorMail::Surveyed => self.clients.on_surveyed(),
-            }
+            self.open(mail, now_us);
+        }
+        for (door, replies) in self.clients.take_forwarded() {
+            self.node.hall.post(door, DoorMail::Forwarded(replies));
         }
         let now_us = self.node.clock.monotonic_us();
-        let mut requests = self.clients.receive(now_us);
+        let requests = self.clients.receive(now_us);
         if !requests.is_empty() {
-            for (_, transaction) in requests.iter().filter(|_| self.sampler.picks()) {
-                self.node.key_samples.note(transaction, self.node.config.slot_map(), now_us);
-            }
-            let room = self.node.admission.room(now_us);
-            for (ticket, _) in requests.extract_if(.., |(_, transaction)| !room.admits(transaction)) {
-                self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);
-            }
-            let slots = self.node.config.slot_map();
-            let prepare = |(ticket, transaction)| {
-                let prepared = Prepared::new(transaction, &slots);
-                self.clients.keep(ticket, prepared.clone());
-                (ticket, prepared)
-            };
-            self.warmer.pass_requests(requests.into_iter().map(prepare).collect());
+            self.pass_on(requests, now_us);
         }
         let wake_us = self.clients.flush(self.node.clock.monotonic_us());
-        *self.node.client_traffic.lock() = self.clients.traffic();
+        if now_us >= self.weighed_us + WEIGHING_US {
+            self.weigh(now_us);
+        }
+        self.node.hall.report(self.number, self.clients.report(self.load_percent));
+        let (requests, usual_wait_us) = self.node.hall.busiest();
+        self.node.nap.fit(requests, usual_wait_us);
         wake_us
+    }
+
+    fn open(&mut self, mail: DoorMail, now_us: u64) {
+        let clients = &mut self.clients;
+        match mail {
+            DoorMail::Accepted(stream) => clients.adopt(stream),
+            DoorMail::Replies(replies) => {
+                replies.into_iter().for_each(|(ticket, reply)| clients.reply(ticket, reply, now_us));
+            }
+            DoorMail::Moved(movers) => movers.into_iter().for_each(|mover| clients.take_in(mover, now_us)),
+            DoorMail::Forwarded(replies) => replies.into_iter().for_each(|reply| clients.on_forwarded(reply)),
+            DoorMail::Close(closing) => clients.close(closing),
+            DoorMail::Surveyed => clients.on_surveyed(),
+        }
+    }
+
+    fn pass_on(&mut self, mut requests: Vec<(Ticket, Transaction)>, now_us: u64) {
+        for (_, transaction) in requests.iter().filter(|_| self.sampler.picks()) {
+            self.node.key_samples.note(transaction, self.node.config.slot_map(), now_us);
+        }
+        let room = self.node.admission.room(now_us);
+        for (ticket, _) in requests.extract_if(.., |(_, transaction)| !room.admits(transaction)) {
+            self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);
+        }
+        let slots = self.node.config.slot_map();
+        let prepare = |(ticket, transaction)| {
+            let prepared = Prepared::new(transaction, &slots);
+            self.clients.keep(ticket, prepared.clone());
+            (ticket, prepared)
+        };
+        self.warmer.pass_requests(requests.into_iter().map(prepare).collect());
+    }
+
+    /// Measures its load, and hands connections to another door if that would be better.
+    fn weigh(&mut self, now_us: u64) {
+        let cpu = clock_gettime(ClockId::ThreadCPUTime);
+        let cpu_us = cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000;
+        self.load_percent = 100 * (cpu_us - self.weighed_cpu_us) / (now_us - self.weighed_us);
+        (self.weighed_us, self.weighed_cpu_us) = (now_us, cpu_us);
+
+        let hall = &self.node.hall;
+        let mut loads_percent = hall.loads_percent();
+        loads_percent[self.number] = self.load_percent;
+        let wanted = balance::plan(self.number, &loads_percent).filter(|_| !self.node.stopping.load(Relaxed));
+        if let Some(balance::Move { to, percent }) = wanted
+            && let keys @ [_, ..] = &self.clients.pick(percent)[..]
+        {
+            match hall.open(to, &self.node, &self.warmer) {
+                Ok(()) => hall.post(to, DoorMail::Moved(self.clients.hand_over(keys, to))),
+                Err(error) => tracing::debug!(%error, "cannot start another thread for clients"),
+            }
+        }
+        self.clients.forget_recent_requests();
     }
 }

@@ -19,7 +19,6 @@ use tokio::time::timeout;
 
 use super::lobby;
 use crate::disk::snapshot;
-use crate::door::DoorMail;
 use crate::http::overview;
 use crate::mailbox::Mail;
 use crate::node::Node;
@@ -114,7 +113,7 @@ async fn admit_client(node: Arc<Node>, tcp: TcpStream) -> io::Result<()> {
     const NOT_TLS: &[u8] = b"-ERR this node is locked; connect with TLS and a user's credentials\r\n";
     let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
     let stream = lobby::secure(&node, Port::Users, tcp, NOT_TLS).await?;
-    node.door.post(DoorMail::Accepted(Channel::detach(stream)?));
+    node.hall.admit(Channel::detach(stream)?);
     Ok(())
 }
 

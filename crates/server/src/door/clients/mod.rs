@@ -1,17 +1,23 @@
 //! Clients' connections: bytes to and from their [`Session`]s, and the requests and answers in them.
 
+mod moving;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
 use skein_commands::{Request, Session};
-use skein_data::{Answer, Transaction};
-use skein_protocol::{Prepared, Refusal, Ticket};
+use skein_data::Transaction;
+use skein_protocol::{Prepared, Ticket};
 use skein_trust::Channel;
 use slab::Slab;
 
-use super::Closing;
+pub(super) use self::moving::{Forwarded, Mover};
 use super::bouncer::{Bouncer, Conduct, Sighting};
-use crate::Waits;
+use super::hall::{self, Report};
+use super::{ClientTraffic, Closing, Reply};
 use crate::mailbox::Mail;
 use crate::net::Token;
 use crate::net::delay::DelayLine;
@@ -28,6 +34,7 @@ const IN_TRANSIT_BYTES: usize = 1 << 20;
 type Address = (usize, u64);
 
 pub(super) struct Clients {
+    door: usize,
     node: Arc<Node>,
     registry: mio::Registry,
     clients: Slab<Client>,
@@ -42,6 +49,10 @@ pub(super) struct Clients {
     delayed_output: DelayLine<(Address, Vec<u8>)>,
     /// Requests for the map. They share the survey that is under way.
     surveys: Vec<(Address, skein_commands::Ticket)>,
+    /// Replies for connections that have moved, by door.
+    forwarded: HashMap<usize, Vec<Forwarded>>,
+    /// Connections that their last door still owes replies, by serial number: their key, and how many.
+    newcomers: HashMap<u64, (usize, usize)>,
     bouncer: Bouncer,
     closing: Option<Closing>,
     buffer: Box<[u8]>,
@@ -49,11 +60,17 @@ pub(super) struct Clients {
 }
 
 struct Pending {
-    address: Address,
+    destination: Destination,
     ticket: skein_commands::Ticket,
     came_us: u64,
     /// Kept so that its memory is freed by the thread that took it, and not by the event loop.
     _transaction: Option<Prepared>,
+}
+
+#[derive(Clone, Copy)]
+enum Destination {
+    Here(Address),
+    Moved { door: usize, serial: u64 },
 }
 
 struct Client {
@@ -65,18 +82,10 @@ struct Client {
     /// Whether it stands in `to_poll`, and in `to_flush`.
     polling: bool,
     flushing: bool,
-}
-
-/// Counts since the start.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct ClientTraffic {
-    pub connections_opened: u64,
-    pub connections: usize,
-    pub answered: u64,
-    pub refused: u64,
-    /// Connections that did not log in, stopped reading, or held too much.
-    pub dropped: u64,
-    pub waits: Waits,
+    recent_requests: u64,
+    /// By the door that it came from.
+    owed_replies: usize,
+    _seat: Arc<()>,
 }
 
 impl Client {
@@ -93,17 +102,23 @@ impl Client {
             && self.session.output().len() + self.socket.backlog_bytes() == 0
     }
 
+    fn end_input(&mut self) {
+        self.input_ended = true;
+        self.session.end_input();
+    }
+
     fn take_input(&mut self, bytes: &[u8]) {
         if bytes.is_empty() { self.session.end_input() } else { self.session.receive(bytes) }
     }
 }
 
 impl Clients {
-    pub fn new(node: Arc<Node>, registry: mio::Registry) -> Self {
+    pub fn new(door: usize, node: Arc<Node>, registry: mio::Registry) -> Self {
         Self {
             delayed_input: DelayLine::new(node.delay_us()),
             delayed_output: DelayLine::new(node.delay_us()),
             bouncer: Bouncer::new(node.config.memory.as_u64()),
+            door,
             node,
             registry,
             clients: Slab::new(),
@@ -112,14 +127,17 @@ impl Clients {
             to_poll: Vec::new(),
             to_flush: Vec::new(),
             surveys: Vec::new(),
+            forwarded: HashMap::new(),
+            newcomers: HashMap::new(),
             closing: None,
             buffer: vec![0; READ_BYTES].into(),
             traffic: ClientTraffic::default(),
         }
     }
 
-    pub fn traffic(&self) -> ClientTraffic {
-        ClientTraffic { connections: self.clients.len(), ..self.traffic }
+    pub fn report(&self, load_percent: u64) -> Report {
+        let traffic = ClientTraffic { connections: self.clients.len(), ..self.traffic };
+        Report { traffic, load_percent, requests: self.tickets.len(), usual_wait_us: self.usual_wait_us }
     }
 
     pub fn adopt(&mut self, stream: Channel) {
@@ -127,7 +145,7 @@ impl Clients {
         self.traffic.connections_opened += 1;
         let serial = self.traffic.connections_opened;
         let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Socket(key), serial) else { return };
-        if self.clients.len() >= MAX_CLIENTS {
+        if self.node.hall.connections() >= MAX_CLIENTS {
             return drop(socket.write(b"-ERR max number of clients reached\r\n"));
         }
         let session = if self.node.keys.is_some() { Session::locked(serial) } else { Session::new(serial) };
@@ -141,6 +159,9 @@ impl Clients {
             input_ended,
             polling,
             flushing,
+            recent_requests: 0,
+            owed_replies: 0,
+            _seat: self.node.hall.seat(),
         });
         self.poll_soon(key);
     }
@@ -149,8 +170,7 @@ impl Clients {
         self.closing = Some(closing);
         for key in self.clients.iter().map(|(key, _)| key).collect::<Vec<_>>() {
             if closing == Closing::WhenAnswered {
-                self.clients[key].input_ended = true;
-                self.clients[key].session.end_input();
+                self.clients[key].end_input();
             }
             self.poll_soon(key);
         }
@@ -234,15 +254,16 @@ impl Clients {
     }
 
     fn poll(&mut self, key: usize, now_us: u64, requests: &mut Vec<(Ticket, Transaction)>) {
-        let Client { socket, session, .. } = &mut self.clients[key];
+        let Client { socket, session, recent_requests, .. } = &mut self.clients[key];
         let address = (key, socket.serial);
         while let Some((ticket, request)) = session.poll_request(&*self.node) {
             match request {
-                Request::Run(transaction) => requests.push((
-                    self.tickets.insert(Pending { address, ticket, came_us: now_us, _transaction: None })
-                        as Ticket,
-                    transaction,
-                )),
+                Request::Run(transaction) => {
+                    *recent_requests += 1;
+                    let destination = Destination::Here(address);
+                    let pending = Pending { destination, ticket, came_us: now_us, _transaction: None };
+                    requests.push((hall::ticket(self.door, self.tickets.insert(pending)), transaction));
+                }
                 Request::FindLeaders => {
                     if self.surveys.is_empty() {
                         self.node.mailbox.post(Mail::Survey);
@@ -254,17 +275,26 @@ impl Clients {
     }
 
     pub fn keep(&mut self, ticket: Ticket, transaction: Prepared) {
-        self.tickets[ticket as usize]._transaction = Some(transaction);
+        self.tickets[hall::in_ticket(ticket).1]._transaction = Some(transaction);
     }
 
-    pub fn reply(&mut self, ticket: Ticket, answer: Result<Answer, Refusal>, now_us: u64) {
-        *if answer.is_ok() { &mut self.traffic.answered } else { &mut self.traffic.refused } += 1;
-        let Pending { address, ticket, came_us, .. } = self.tickets.remove(ticket as usize);
+    pub fn reply(&mut self, ticket: Ticket, reply: Reply, now_us: u64) {
+        *if reply.is_ok() { &mut self.traffic.answered } else { &mut self.traffic.refused } += 1;
+        let Pending { destination, ticket, came_us, .. } = self.tickets.remove(hall::in_ticket(ticket).1);
         let wait_us = now_us.saturating_sub(came_us);
         self.traffic.waits.record(wait_us);
         self.usual_wait_us = (63 * self.usual_wait_us + wait_us) / 64;
+        match destination {
+            Destination::Here(address) => self.complete(address, ticket, reply),
+            Destination::Moved { door, serial } => {
+                self.forwarded.entry(door).or_default().push(Forwarded { serial, ticket, reply });
+            }
+        }
+    }
+
+    fn complete(&mut self, address: Address, ticket: skein_commands::Ticket, reply: Reply) {
         if let Some(client) = self.find(address) {
-            client.session.complete(ticket, answer);
+            client.session.complete(ticket, reply);
             self.poll_soon(address.0);
             self.flush_soon(address.0);
         }
@@ -272,7 +302,6 @@ impl Clients {
 
     /// Writes what has gathered, and returns when there is next something to do.
     pub fn flush(&mut self, now_us: u64) -> u64 {
-        self.node.nap.fit(self.tickets.len(), self.usual_wait_us);
         while let Some((address, bytes)) = self.delayed_output.pop(now_us) {
             let Some(client) = self.find(address) else { continue };
             client.socket.delayed_bytes -= bytes.len();
@@ -311,6 +340,7 @@ impl Clients {
 
     fn bounce(&mut self, now_us: u64) {
         if now_us >= self.bouncer.due_us() {
+            self.bouncer.share_with(self.node.hall.doors_in_use());
             let all = self.clients.iter().map(|(key, client)| (key, client.conduct)).collect();
             for (key, offence) in self.bouncer.round(all, now_us) {
                 offence.log();

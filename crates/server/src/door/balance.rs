@@ -1,0 +1,74 @@
+//! When a door hands connections to another, and which.
+//!
+//! Every door in use costs its own wake-ups, so clients stay at the first for as long as it copes. A busy door gives
+//! half of the difference to the first door that has clearly less to do, and two doors that could be one become one.
+//! Loads are processor time, not time on the clock: on a machine that has no core to spare, more threads do not help.
+
+use std::cmp::Reverse;
+
+/// Above this load a door's requests begin to queue at every hiccup.
+const BUSY_PERCENT: u64 = 50;
+/// A smaller difference is not worth a move.
+const UNEVEN_PERCENT: u64 = 20;
+/// Far enough below [`BUSY_PERCENT`] that a steady load does not part and join doors by turns.
+const JOIN_PERCENT: u64 = 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Move {
+    pub to: usize,
+    /// How much of its work the door gives away.
+    pub percent: u64,
+}
+
+/// What door `me` should do, given the share of a core that each has used of late.
+pub(super) fn plan(me: usize, loads_percent: &[u64]) -> Option<Move> {
+    let own = loads_percent[me];
+    let mut doors = loads_percent.iter().copied().enumerate();
+    if own > BUSY_PERCENT {
+        let (to, load) = doors.find(|&(_, load)| load + UNEVEN_PERCENT < own && load < BUSY_PERCENT)?;
+        return Some(Move { to, percent: 50 * (own - load) / own });
+    }
+    doors.take(me).find(|&(_, load)| own + load < JOIN_PERCENT).map(|(to, _)| Move { to, percent: 100 })
+}
+
+/// The connections, each given with its recent requests, that come closest to `percent` of all `requests`.
+pub(super) fn pick(mut connections: Vec<(usize, u64)>, requests: u64, percent: u64) -> Vec<usize> {
+    if percent < 100 {
+        // A little too much will do, or one of two like connections would never go.
+        let mut left = requests * percent / 100;
+        let slack = left / 4;
+        connections.sort_unstable_by_key(|&(_, requests)| Reverse(requests));
+        connections.retain(|&(_, requests)| {
+            let goes = requests > 0 && left > 0 && requests <= left + slack;
+            left = left.saturating_sub(if goes { requests } else { 0 });
+            goes
+        });
+    }
+    connections.into_iter().map(|(key, _)| key).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn doors_part_only_when_busy_and_join_when_quiet() {
+        assert_eq!(plan(0, &[50, 0, 0]), None);
+        assert_eq!(plan(0, &[80, 0, 0]), Some(Move { to: 1, percent: 50 }));
+        assert_eq!(plan(0, &[80, 40, 0]), Some(Move { to: 1, percent: 25 }));
+        assert_eq!(plan(0, &[80, 55, 0]), Some(Move { to: 2, percent: 50 }));
+        assert_eq!(plan(0, &[100]), None);
+        assert_eq!(plan(1, &[20, 20, 0]), None);
+        assert_eq!(plan(2, &[40, 10, 10]), Some(Move { to: 1, percent: 100 }));
+        assert_eq!(plan(0, &[1, 1, 1]), None);
+    }
+
+    #[test]
+    fn a_connection_that_is_nearly_all_of_the_load_stays() {
+        assert_eq!(pick(vec![(0, 100)], 100, 50), [0; 0]);
+        assert_eq!(pick(vec![(0, 90), (1, 10), (2, 0)], 100, 50), [1]);
+        assert_eq!(pick(vec![(0, 51), (1, 49)], 100, 50), [0]);
+        assert_eq!(pick((0..100).map(|key| (key, 1)).collect(), 100, 25).len(), 25);
+        assert_eq!(pick(vec![(0, 100), (1, 0)], 100, 100), [0, 1]);
+    }
+}

@@ -1,0 +1,109 @@
+//! Handing a connection to another door, while it has requests under way.
+//!
+//! The connection goes at once, with its socket, its session and whatever the injected delay holds for it. The replica
+//! still answers its earlier requests to the old door, which forwards the replies. They follow the connection through
+//! the same mailbox, so they cannot arrive before it. It does not move again until it has them all.
+
+use std::collections::{HashMap, HashSet};
+
+use super::{Address, Client, Clients, Destination};
+use crate::door::{Closing, Reply, balance};
+use crate::net::Token;
+
+/// A connection between two doors.
+pub(in crate::door) struct Mover {
+    client: Client,
+    delayed_input: Vec<Vec<u8>>,
+    delayed_output: Vec<Vec<u8>>,
+}
+
+/// A reply that follows its connection.
+pub(in crate::door) struct Forwarded {
+    pub(super) serial: u64,
+    pub(super) ticket: skein_commands::Ticket,
+    pub(super) reply: Reply,
+}
+
+impl Clients {
+    /// The connections that have made about `percent` of the recent requests, among those that are free to go.
+    pub fn pick(&self, percent: u64) -> Vec<usize> {
+        let surveying: HashSet<_> = self.surveys.iter().map(|((key, _), _)| *key).collect();
+        let free = self.clients.iter().filter(|(key, client)| {
+            client.owed_replies == 0 && !client.session.awaits_login() && !surveying.contains(key)
+        });
+        let all = self.clients.iter().map(|(_, client)| client.recent_requests).sum();
+        balance::pick(free.map(|(key, client)| (key, client.recent_requests)).collect(), all, percent)
+    }
+
+    pub fn forget_recent_requests(&mut self) {
+        self.clients.iter_mut().for_each(|(_, client)| client.recent_requests = 0);
+    }
+
+    /// Lets go of connections, which door `to` must then [`take_in`](Self::take_in).
+    pub fn hand_over(&mut self, keys: &[usize], to: usize) -> Vec<Mover> {
+        let mut movers = HashMap::<Address, Mover>::new();
+        for &key in keys {
+            let mut client = self.clients.remove(key);
+            self.bouncer.part_with(&client.conduct);
+            if client.socket.leave(&self.registry).is_ok() {
+                let address = (key, client.socket.serial);
+                movers.insert(address, Mover { client, delayed_input: vec![], delayed_output: vec![] });
+            }
+        }
+        self.delayed_input.retain(|(address, bytes)| {
+            movers.get_mut(address).map(|mover| mover.delayed_input.push(std::mem::take(bytes))).is_none()
+        });
+        self.delayed_output.retain(|(address, bytes)| {
+            movers.get_mut(address).map(|mover| mover.delayed_output.push(std::mem::take(bytes))).is_none()
+        });
+        for (_, pending) in &mut self.tickets {
+            if let Destination::Here(address) = pending.destination
+                && let Some(mover) = movers.get_mut(&address)
+            {
+                pending.destination = Destination::Moved { door: to, serial: address.1 };
+                mover.client.owed_replies += 1;
+            }
+        }
+        self.traffic.moved += movers.len() as u64;
+        movers.into_values().collect()
+    }
+
+    pub fn take_in(&mut self, Mover { mut client, delayed_input, delayed_output }: Mover, now_us: u64) {
+        let (key, serial) = (self.clients.vacant_key(), client.socket.serial);
+        if client.socket.join(&self.registry, Token::Socket(key)).is_err() {
+            return;
+        }
+        if client.owed_replies > 0 {
+            self.newcomers.insert(serial, (key, client.owed_replies));
+        }
+        for (line, items) in
+            [(&mut self.delayed_input, delayed_input), (&mut self.delayed_output, delayed_output)]
+        {
+            items.into_iter().for_each(|bytes| line.push(((key, serial), bytes), now_us));
+        }
+        if self.closing == Some(Closing::WhenAnswered) {
+            client.end_input();
+        }
+        self.bouncer.take_over(&client.conduct);
+        self.clients.insert(Client { polling: false, flushing: false, ..client });
+        self.poll_soon(key);
+    }
+
+    /// The replies that have come for connections that have moved, by door.
+    pub fn take_forwarded(&mut self) -> impl Iterator<Item = (usize, Vec<Forwarded>)> {
+        self.forwarded.drain()
+    }
+
+    pub fn on_forwarded(&mut self, Forwarded { serial, ticket, reply }: Forwarded) {
+        let Some((key, owed)) = self.newcomers.get_mut(&serial) else { return };
+        *owed -= 1;
+        let address = (*key, serial);
+        if *owed == 0 {
+            self.newcomers.remove(&serial);
+        }
+        if let Some(client) = self.find(address) {
+            client.owed_replies -= 1;
+        }
+        self.complete(address, ticket, reply);
+    }
+}

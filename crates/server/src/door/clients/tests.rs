@@ -1,0 +1,81 @@
+//! Two doors' clients on real sockets, with the test in the place of the replica and of the clock.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
+
+use skein_data::{Answer, Output};
+use skein_storage::DataDir;
+
+use super::*;
+use crate::Config;
+use crate::mailbox::Mailbox;
+
+/// One is sent in each turn. The socket has room for all of their replies.
+const COMMANDS: usize = 500;
+
+fn node(folder: &std::path::Path, delay: &str) -> Arc<Node> {
+    let nodes = "nodes = [{ id = 'a', client = 'a:1', peer = 'a:2', http = 'a:3' }]";
+    let path = folder.join("cluster.toml");
+    std::fs::write(&path, format!("cluster = '9f2c41d07be35a68'\ndelay = '{delay}'\n[[shards]]\n{nodes}"))
+        .unwrap();
+    let config = Config::load(&path).unwrap();
+    let dir = DataDir::open(&folder.join("data"), "c", "a").unwrap();
+    let (place, mailbox) = (config.find("a").unwrap().0, Mailbox::new().unwrap().0);
+    Arc::new(Node::new(config, place, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0))
+}
+
+#[tokio::test]
+async fn a_connection_that_keeps_moving_gets_each_reply_once() {
+    for delay in ["0ms", "1ms"] {
+        let folder = tempfile::tempdir().unwrap();
+        let node = node(folder.path(), delay);
+        let mut polls = [(); 2].map(|()| mio::Poll::new().unwrap());
+        let mut doors =
+            [0, 1].map(|at| Clients::new(at, node.clone(), polls[at].registry().try_clone().unwrap()));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let tcp = listener.accept().unwrap().0;
+        tcp.set_nonblocking(true).unwrap();
+        doors[0].adopt(Channel { tcp, cipher: None });
+        stream.set_nodelay(true).unwrap();
+
+        let (mut under_way, mut events, mut forwarded) = (Vec::new(), mio::Events::with_capacity(8), 0);
+        for turn in 0.. {
+            let (at, now_us) = (turn % 2, turn as u64 * 100);
+            if turn < COMMANDS {
+                stream.write_all(format!("ASYNC {turn}\r\nINCRBY key {turn}\r\n").as_bytes()).unwrap();
+            } else if turn == COMMANDS {
+                stream.shutdown(std::net::Shutdown::Write).unwrap();
+            }
+            polls[at].poll(&mut events, Some(Duration::ZERO)).unwrap();
+            events.iter().for_each(|event| doors[at].on_ready(event.token().0 - 1, event));
+            under_way.extend(doors[at].receive(now_us).into_iter().map(|request| (turn, request)));
+            for (_, (ticket, transaction)) in under_way.extract_if(.., |(came, _)| *came + 6 == turn) {
+                let skein_data::Op::Increment(amount) = transaction.steps[0].op else {
+                    panic!("{transaction:?}")
+                };
+                doors[at].reply(ticket, Ok(Answer::Committed(vec![(0, Output::Integer(amount))])), now_us);
+            }
+            for (to, replies) in doors[at].take_forwarded().collect::<Vec<_>>() {
+                forwarded += replies.len();
+                replies.into_iter().for_each(|reply| doors[to].on_forwarded(reply));
+            }
+            doors[at].flush(now_us);
+            if turn % 17 == 0 {
+                let movers = doors[at].hand_over(&doors[at].pick(100), 1 - at);
+                movers.into_iter().for_each(|mover| doors[1 - at].take_in(mover, now_us));
+            }
+            if node.hall.connections() == 0 {
+                break;
+            }
+        }
+        let mut replies = String::new();
+        stream.read_to_string(&mut replies).unwrap();
+        let mut replies: Vec<_> = replies.split("*2\r\n").skip(1).collect();
+        replies.sort_by_key(|reply| (reply.len(), *reply));
+        assert!(replies.into_iter().eq((0..COMMANDS).map(|n| format!(":{n}\r\n:{n}\r\n"))));
+        assert!(forwarded > 0);
+        assert!(doors.iter().all(|door| door.newcomers.is_empty() && door.tickets.is_empty()));
+    }
+}

@@ -1,0 +1,139 @@
+//! A node's doors together, as its other threads see them.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::thread;
+
+use parking_lot::Mutex;
+use skein_protocol::Ticket;
+use skein_trust::Channel;
+
+use super::{ClientTraffic, Closing, Door, DoorMail, Reply};
+use crate::disk::Warmer;
+use crate::mailbox::Mailbox;
+use crate::node::Node;
+
+/// More could not be fed by one event loop.
+const MOST_DOORS: usize = 8;
+/// The event loop, the applier and the store's threads need cores too.
+const CORES_PER_DOOR: usize = 3;
+
+/// The replica's ticket for a door's own numbered request.
+pub(super) fn ticket(door: usize, number: usize) -> Ticket {
+    (number * MOST_DOORS + door) as Ticket
+}
+
+/// The door, and its number for the request.
+pub(super) fn in_ticket(ticket: Ticket) -> (usize, usize) {
+    (ticket as usize % MOST_DOORS, ticket as usize / MOST_DOORS)
+}
+
+pub(crate) struct Hall {
+    /// One for each door that the node may have. A door is opened when it is first needed, and then stays.
+    places: Box<[Place]>,
+    opening: Mutex<()>,
+    /// Each connection holds a clone, so that it is counted even while it is between two doors.
+    seats: Arc<()>,
+}
+
+#[derive(Default)]
+struct Place {
+    mailbox: OnceLock<Mailbox<DoorMail>>,
+    report: Mutex<Report>,
+}
+
+/// What a door says of itself after each turn.
+#[derive(Clone, Default)]
+pub(super) struct Report {
+    pub traffic: ClientTraffic,
+    pub load_percent: u64,
+    /// The requests under way, and how long one has taken lately.
+    pub requests: usize,
+    pub usual_wait_us: u64,
+}
+
+impl Default for Hall {
+    fn default() -> Self {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let places = (0..(cores / CORES_PER_DOOR).clamp(1, MOST_DOORS)).map(|_| Place::default()).collect();
+        Self { places, opening: Mutex::default(), seats: Arc::default() }
+    }
+}
+
+impl Hall {
+    /// Starts the door with this number, unless it runs already. The first must be, before anything else is called.
+    pub fn open(&self, number: usize, node: &Arc<Node>, warmer: &Warmer) -> io::Result<()> {
+        let _alone = self.opening.lock();
+        if self.places[number].mailbox.get().is_none() {
+            let (mailbox, poll, mail) = Mailbox::new()?;
+            let door = Door::new(number, node.clone(), warmer.clone(), poll.registry(), mail)?;
+            let name = if number == 0 { "door".into() } else { format!("door-{number}") };
+            thread::Builder::new().name(name).spawn(move || door.run(poll))?;
+            self.places[number].mailbox.get_or_init(|| mailbox);
+        }
+        Ok(())
+    }
+
+    /// Every client comes in by the first door, and stays there at least until it has logged in.
+    pub fn admit(&self, stream: Channel) {
+        self.post(0, DoorMail::Accepted(stream));
+    }
+
+    /// Passes each reply to the door that its request came through.
+    pub fn answer(&self, mut replies: Vec<(Ticket, Reply)>) {
+        while let Some(&(first, _)) = replies.first() {
+            let door = in_ticket(first).0;
+            let others = replies.extract_if(.., |(ticket, _)| in_ticket(*ticket).0 != door).collect();
+            self.post(door, DoorMail::Replies(std::mem::replace(&mut replies, others)));
+        }
+    }
+
+    /// The node's readings now show what the shards said about their leaders.
+    pub fn on_surveyed(&self) {
+        self.mailboxes().for_each(|mailbox| mailbox.post(DoorMail::Surveyed));
+    }
+
+    /// The node is stopping.
+    pub fn close(&self, closing: Closing) {
+        self.mailboxes().for_each(|mailbox| mailbox.post(DoorMail::Close(closing)));
+    }
+
+    pub fn connections(&self) -> usize {
+        Arc::strong_count(&self.seats) - 1
+    }
+
+    pub fn traffic(&self) -> ClientTraffic {
+        self.places.iter().map(|place| place.report.lock().traffic.clone()).sum()
+    }
+
+    /// How many doors have clients, or one if none has.
+    pub fn doors_in_use(&self) -> usize {
+        self.places.iter().filter(|place| place.report.lock().traffic.connections > 0).count().max(1)
+    }
+
+    pub(super) fn seat(&self) -> Arc<()> {
+        self.seats.clone()
+    }
+
+    pub(super) fn post(&self, door: usize, mail: DoorMail) {
+        self.places[door].mailbox.get().expect("mail is only for open doors").post(mail);
+    }
+
+    pub(super) fn loads_percent(&self) -> Vec<u64> {
+        self.places.iter().map(|place| place.report.lock().load_percent).collect()
+    }
+
+    pub(super) fn report(&self, door: usize, report: Report) {
+        *self.places[door].report.lock() = report;
+    }
+
+    /// The requests under way at the door that has the most, and their usual wait.
+    pub(super) fn busiest(&self) -> (usize, u64) {
+        let reports = self.places.iter().map(|place| place.report.lock());
+        reports.map(|report| (report.requests, report.usual_wait_us)).max().unwrap_or_default()
+    }
+
+    fn mailboxes(&self) -> impl Iterator<Item = &Mailbox<DoorMail>> {
+        self.places.iter().filter_map(|place| place.mailbox.get())
+    }
+}

@@ -1,0 +1,31 @@
+//! What the doors count.
+
+use crate::Waits;
+
+/// Counts since the start.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ClientTraffic {
+    pub connections_opened: u64,
+    pub connections: usize,
+    pub answered: u64,
+    pub refused: u64,
+    /// Connections that did not log in, stopped reading, or held too much.
+    pub dropped: u64,
+    /// Connections handed from one door to another.
+    pub moved: u64,
+    pub waits: Waits,
+}
+
+impl std::iter::Sum for ClientTraffic {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, more| Self {
+            connections_opened: sum.connections_opened + more.connections_opened,
+            connections: sum.connections + more.connections,
+            answered: sum.answered + more.answered,
+            refused: sum.refused + more.refused,
+            dropped: sum.dropped + more.dropped,
+            moved: sum.moved + more.moved,
+            waits: [sum.waits, more.waits].into_iter().sum(),
+        })
+    }
+}
