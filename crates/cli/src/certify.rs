@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use skein_cluster::{Authority, Config, certify};
+use skein_cluster::{Authority, CONFIG_FILE, Config, certify};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -14,7 +14,7 @@ pub struct Args {
 }
 
 pub fn run(Args { dir, node }: Args) -> anyhow::Result<()> {
-    let config = Config::load(dir.join("cluster.toml"))?;
+    let config = Config::load(dir.join(CONFIG_FILE))?;
     let path = certify(&Authority::at(dir), &config, &node)?;
     say!("Wrote {}. Copy it to {node}'s folder of keys, and restart {node}.", path.display());
     Ok(())

@@ -6,8 +6,10 @@
 //!
 //! Every call here blocks, none for long, and all may be made from any thread.
 
+mod addresses;
 mod deploy;
 mod error;
+mod folder;
 mod http;
 mod inquiry;
 mod local;
@@ -16,8 +18,9 @@ pub mod resp;
 mod status;
 mod succession;
 
-pub use deploy::{Deployment, Host, certify};
+pub use deploy::{Deployment, Host};
 pub use error::Error;
+pub use folder::{CONFIG_FILE, certify};
 pub use inquiry::{Inquiry, Stuck, hot_keys, stuck};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{discover, metrics, vouch};

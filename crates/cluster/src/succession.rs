@@ -4,15 +4,13 @@
 //! then it tells the others itself.
 
 use std::fs;
-use std::io::Write;
 use std::path::Path;
 use std::time::SystemTime;
 
-use skein_server::{Address, Config, NodeConfig};
+use skein_server::{Config, NodeConfig};
 
 use crate::error::Context;
-use crate::local::{CONFIG_FILE, PORTS_PER_NODE};
-use crate::{Authority, Error, certify};
+use crate::{Authority, CONFIG_FILE, Error, addresses, certify, folder};
 
 /// Rewrites the cluster.toml in `dir` with a successor for node `id`, and makes its key if the cluster is locked.
 /// The successor gets three ports of `host` from `port` up, by default the first that follow those in use there.
@@ -22,17 +20,13 @@ pub fn appoint(dir: &Path, id: &str, host: &str, port: Option<u16>) -> Result<No
     if config.replicas() == 1 {
         return Err(Error::NoPeers(id.to_owned()));
     }
-    let addresses = config.nodes().flat_map(|(_, node)| [&node.client, &node.peer, &node.http]);
-    let last_used = addresses.filter(|address| address.host == host).map(|address| address.port).max();
+    let in_use = config.nodes().flat_map(|(_, node)| [&node.client, &node.peer, &node.http]);
+    let last_used = in_use.filter(|address| address.host == host).map(|address| address.port).max();
     let first = port.or(last_used.map(|last| last.saturating_add(1))).unwrap_or(old.client.port);
-    if first == 0 || usize::from(first) + PORTS_PER_NODE > 65_536 {
-        return Err(Error::PortRange { first, count: PORTS_PER_NODE });
-    }
-    let [client, peer, http] = [0, 1, 2].map(|at| Address { host: host.to_owned(), port: first + at });
     // The time sets apart two successors that were appointed from two copies of the config.
     let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() as u32);
-    let successor =
-        NodeConfig { id: next_id(old), client, peer, http, generation: now_s.max(old.generation + 1) };
+    let generation = now_s.max(old.generation + 1);
+    let successor = NodeConfig { generation, ..addresses::node(next_id(old), host, first, 0)? };
     config.shards[usize::from(place.shard)].nodes[usize::from(place.replica)] = successor.clone();
     config.validate()?;
 
@@ -40,7 +34,7 @@ pub fn appoint(dir: &Path, id: &str, host: &str, port: Option<u16>) -> Result<No
     if authority.keys_dir().exists() {
         certify(&authority, &config, &successor.id)?;
     }
-    save(&config, &dir.join(CONFIG_FILE), dir)?;
+    folder::save(&config, &dir.join(CONFIG_FILE), dir)?;
     let list = dir.join("nodes.txt");
     if let Ok(text) = fs::read_to_string(&list) {
         let others = text.lines().filter(|line| line.split(' ').nth(1) != Some(id));
@@ -58,14 +52,4 @@ fn next_id(old: &NodeConfig) -> String {
         Some((stem, count)) => format!("{stem}-{}", count + 1),
         None => format!("{}-2", old.id),
     }
-}
-
-/// Writes a config by way of a draft in `scratch`, so that a crash leaves the old file or the new.
-pub(crate) fn save(config: &Config, path: &Path, scratch: &Path) -> Result<(), Error> {
-    let (draft, text) = (scratch.join("cluster.toml.draft"), toml::to_string(config));
-    let text = text.expect("a config can be written as TOML");
-    fs::File::create(&draft)
-        .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
-        .and_then(|()| fs::rename(&draft, path))
-        .while_trying_to("write", path)
 }

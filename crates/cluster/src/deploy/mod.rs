@@ -5,25 +5,13 @@ mod placement;
 
 use std::fmt::Write;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use skein_data::Rights;
-use skein_server::{Address, ClusterId, Config, ConfigError, NodeConfig, ShardConfig};
+use skein_server::{ClusterId, Config, ConfigError, ShardConfig};
 
 pub use self::hosts::Host;
 use crate::error::Context;
-use crate::local::PORTS_PER_NODE;
-use crate::{Authority, Error};
-
-pub(crate) const ADMIN: &str = "admin";
-
-/// One for each role, so that nobody needs to start out with more rights than they use.
-const FIRST_USERS: [(&str, Rights); 4] = [
-    (ADMIN, Rights::Admin),
-    ("app", Rights::ReadWrite),
-    ("reader", Rights::ReadOnly),
-    ("monitor", Rights::Monitor),
-];
+use crate::{CONFIG_FILE, Error, addresses, folder};
 
 const UNIT: &str = include_str!("skein@.service");
 
@@ -41,19 +29,14 @@ impl Deployment {
         if ![1, 3, 5].contains(&replicas) {
             return Err(ConfigError::ReplicaCount { shard: 0, found: replicas }.into());
         }
-        let mut ports_taken = vec![0; hosts.len()];
+        let mut nodes_on = vec![0; hosts.len()];
         let mut laid_out = Vec::new();
         for (shard, members) in placement::place(&hosts, shards, replicas)?.into_iter().enumerate() {
             let mut nodes = Vec::new();
-            for (host, letter) in members.into_iter().zip('a'..) {
-                let first = usize::from(port) + ports_taken[host];
-                ports_taken[host] += PORTS_PER_NODE;
-                if port == 0 || first + PORTS_PER_NODE > 65_536 {
-                    return Err(Error::PortRange { first: port, count: ports_taken[host] });
-                }
-                let address = |at| Address { host: hosts[host].name.clone(), port: (first + at) as u16 };
-                let [client, peer, http] = [0, 1, 2].map(address);
-                nodes.push(NodeConfig { id: format!("s{shard}{letter}"), client, peer, http, generation: 0 });
+            for (replica, host) in members.into_iter().enumerate() {
+                let id = addresses::name(shard, replica);
+                nodes.push(addresses::node(id, &hosts[host].name, port, nodes_on[host])?);
+                nodes_on[host] += 1;
             }
             laid_out.push(ShardConfig { nodes });
         }
@@ -63,7 +46,7 @@ impl Deployment {
     }
 
     /// Fills a new or empty folder: `cluster.toml`, `nodes.txt` with a line `HOST NODE` for each node, a systemd
-    /// unit, and if the cluster is to be `locked`, all that an [`Authority`] keeps.
+    /// unit, and if the cluster is to be `locked`, all that an [`Authority`](crate::Authority) keeps.
     pub fn write(&self, dir: &Path, locked: bool) -> Result<(), Error> {
         self.config.validate()?;
         fs::create_dir_all(dir).while_trying_to("create", dir)?;
@@ -78,29 +61,15 @@ impl Deployment {
             }
         }
         let unit = if locked { UNIT.to_owned() } else { unlocked(UNIT) };
-        for (name, text) in [("cluster.toml", config), ("nodes.txt", nodes), ("skein@.service", unit)] {
+        for (name, text) in [(CONFIG_FILE, config), ("nodes.txt", nodes), ("skein@.service", unit)] {
             let path = dir.join(name);
             fs::write(&path, text).while_trying_to("write", &path)?;
         }
-        if locked { lock(dir, &self.config) } else { Ok(()) }
+        if locked { folder::lock(dir, &self.config) } else { Ok(()) }
     }
 }
 
 fn unlocked(unit: &str) -> String {
     let lines = unit.lines().filter(|line| !line.starts_with("LoadCredential="));
     lines.map(|line| line.replace("--keys ${CREDENTIALS_DIRECTORY}", "--insecure") + "\n").collect()
-}
-
-/// Makes an authority in `dir`, keys for every node, and the first users.
-pub(crate) fn lock(dir: &Path, config: &Config) -> Result<(), Error> {
-    let authority = Authority::at(dir);
-    authority.create()?;
-    config.nodes().try_for_each(|(_, node)| certify(&authority, config, &node.id).map(drop))?;
-    Ok(FIRST_USERS.into_iter().try_for_each(|(user, role)| authority.enrol(user, role).map(drop))?)
-}
-
-/// Gives node `id` a new key, good for the place and the addresses that it has in `config`. Returns its file.
-pub fn certify(authority: &Authority, config: &Config, id: &str) -> Result<PathBuf, Error> {
-    let (place, node) = config.find(id)?;
-    Ok(authority.certify(id, node.seat(place), &node.hosts())?)
 }

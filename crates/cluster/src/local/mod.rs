@@ -27,16 +27,13 @@ use skein_server::Config;
 
 use crate::error::Context;
 use crate::status::NO_ANSWER;
-use crate::succession;
-use crate::{Authority, ClusterStatus, Credentials, Error, deploy};
+use crate::{CONFIG_FILE, ClusterStatus, Credentials, Error, folder, succession};
 pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
-pub(crate) use ports::PORTS_PER_NODE;
 pub use ports::Ports;
 use process::{Lock, Process};
 pub use spec::Spec;
 
-pub(crate) const CONFIG_FILE: &str = "cluster.toml";
 const LOGS: &str = "logs";
 const RUN: &str = "run";
 
@@ -63,7 +60,7 @@ impl LocalCluster {
         let config = match fresh {
             Some(config) if !path.exists() => {
                 if spec.locked {
-                    deploy::lock(dir, &config)?;
+                    folder::lock(dir, &config)?;
                 }
                 config
             }
@@ -81,7 +78,7 @@ impl LocalCluster {
                 config
             }
         };
-        succession::save(&config, &path, &dir.join(RUN))?;
+        folder::save(&config, &path, &dir.join(RUN))?;
         Self::open(dir)
     }
 
@@ -91,10 +88,8 @@ impl LocalCluster {
         if !dir.join(CONFIG_FILE).exists() {
             return Err(Error::NoCluster(dir.to_owned()));
         }
-        let authority = Authority::at(dir);
-        let admin = authority.keys_dir().exists().then(|| authority.credentials_path(deploy::ADMIN));
         Ok(Self {
-            credentials: admin.map(Credentials::load).transpose()?,
+            credentials: folder::admin(dir)?,
             config: Config::load(dir.join(CONFIG_FILE))?,
             dir: std::path::absolute(dir).while_trying_to("find", dir)?,
             program: std::env::current_exe().while_trying_to("find", Path::new("the skein program"))?,
@@ -112,7 +107,7 @@ impl LocalCluster {
         let _lock = Lock::take(&self.dir.join(RUN).join("cluster.toml.lock"))?;
         let before = Config::load(self.config_path())?;
         let successor = succession::appoint(&self.dir, id, &before.find(id)?.1.client.host, port)?;
-        succession::save(&before, &self.run_file(id, "toml"), &self.dir.join(RUN))?;
+        folder::save(&before, &self.run_file(id, "toml"), &self.dir.join(RUN))?;
         let cluster = Self { config: Config::load(self.config_path())?, ..self.clone() };
         cluster.fault(Fault::Restart, &successor.id)?;
         Ok(cluster)

@@ -11,13 +11,11 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use tokio::net::TcpSocket;
 
 use crate::Error;
+use crate::addresses::PORTS_PER_NODE;
 
 const FIRST_CLAIM: u16 = 16_000;
 const BLOCKS: u16 = 250;
 const BLOCK_PORTS: u16 = 64;
-
-/// Each node has a client, a peer and an HTTP port, in that order.
-pub(crate) const PORTS_PER_NODE: usize = 3;
 
 /// A run of free ports that no other `Ports` on this machine overlaps, for as long as this is kept.
 #[derive(Debug)]

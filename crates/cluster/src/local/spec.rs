@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use skein_server::{Address, ClusterId, Config, ConfigError, Delivery, NodeConfig, ShardConfig};
+use skein_server::{ClusterId, Config, ConfigError, Delivery, ShardConfig};
 
-use super::ports::PORTS_PER_NODE;
-use crate::Error;
+use crate::{Error, addresses};
 
 const MAX_NODES: usize = 1000;
 
@@ -85,17 +84,14 @@ fn lay_out(shards: usize, replicas: usize, first: u16) -> Result<Vec<ShardConfig
     if nodes > MAX_NODES {
         return Err(Error::TooManyNodes { nodes, most: MAX_NODES });
     }
-    let count = nodes * PORTS_PER_NODE;
-    if first == 0 || usize::from(first) + count > 65_536 {
-        return Err(Error::PortRange { first, count });
-    }
-    let node = |shard, (replica, letter)| {
-        let port = first + ((shard * replicas + replica) * PORTS_PER_NODE) as u16;
-        let [client, peer, http] = [port, port + 1, port + 2].map(Address::loopback);
-        NodeConfig { id: format!("s{shard}{letter}"), client, peer, http, generation: 0 }
+    addresses::check_range(first, nodes)?;
+    let shard = |shard| {
+        let node = |replica| {
+            addresses::node(addresses::name(shard, replica), "127.0.0.1", first, shard * replicas + replica)
+        };
+        Ok(ShardConfig { nodes: (0..replicas).map(node).collect::<Result<_, Error>>()? })
     };
-    let shard = |shard| ShardConfig { nodes: (0..replicas).zip('a'..).map(|at| node(shard, at)).collect() };
-    Ok((0..shards).map(shard).collect())
+    (0..shards).map(shard).collect()
 }
 
 #[cfg(test)]

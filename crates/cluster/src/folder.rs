@@ -1,0 +1,57 @@
+//! What every cluster's folder holds, whether its nodes run here or elsewhere: the config, and if the cluster is
+//! locked, all that an [`Authority`] keeps.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use skein_data::Rights;
+use skein_server::Config;
+use skein_trust::{Authority, Credentials};
+
+use crate::Error;
+use crate::error::Context;
+
+/// The config's name in a cluster's folder.
+pub const CONFIG_FILE: &str = "cluster.toml";
+
+const ADMIN: &str = "admin";
+
+/// One for each role, so that nobody needs to start out with more rights than they use.
+const FIRST_USERS: [(&str, Rights); 4] = [
+    (ADMIN, Rights::Admin),
+    ("app", Rights::ReadWrite),
+    ("reader", Rights::ReadOnly),
+    ("monitor", Rights::Monitor),
+];
+
+/// Writes a config by way of a draft in `scratch`, so that a crash leaves the old file or the new.
+pub(crate) fn save(config: &Config, path: &Path, scratch: &Path) -> Result<(), Error> {
+    let (draft, text) = (scratch.join("cluster.toml.draft"), toml::to_string(config));
+    let text = text.expect("a config can be written as TOML");
+    fs::File::create(&draft)
+        .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+        .and_then(|()| fs::rename(&draft, path))
+        .while_trying_to("write", path)
+}
+
+/// Makes an authority in `dir`, keys for every node, and the first users.
+pub(crate) fn lock(dir: &Path, config: &Config) -> Result<(), Error> {
+    let authority = Authority::at(dir);
+    authority.create()?;
+    config.nodes().try_for_each(|(_, node)| certify(&authority, config, &node.id).map(drop))?;
+    Ok(FIRST_USERS.into_iter().try_for_each(|(user, role)| authority.enrol(user, role).map(drop))?)
+}
+
+/// Gives node `id` a new key, good for the place and the addresses that it has in `config`. Returns its file.
+pub fn certify(authority: &Authority, config: &Config, id: &str) -> Result<PathBuf, Error> {
+    let (place, node) = config.find(id)?;
+    Ok(authority.certify(id, node.seat(place), &node.hosts())?)
+}
+
+/// The admin's credentials, if the cluster in `dir` is locked.
+pub(crate) fn admin(dir: &Path) -> Result<Option<Credentials>, Error> {
+    let authority = Authority::at(dir);
+    let path = authority.keys_dir().exists().then(|| authority.credentials_path(ADMIN));
+    Ok(path.map(Credentials::load).transpose()?)
+}
