@@ -17,8 +17,8 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use clap::Parser;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use skein_cluster::{LocalCluster, Spec};
-use skein_kestrel::{Peer, Plan, Report, Target, bench, bench_peer};
+use skein_cluster::{LocalCluster, Spec, Target};
+use skein_kestrel::{Peer, Plan, Report, bench, bench_peer};
 use tempfile::TempDir;
 
 use etcd::Etcd;
@@ -129,7 +129,7 @@ impl Comparison {
             cluster.start_unless(|| self.interrupted.load(Relaxed))?;
             let plan = Plan::new(rate, duration);
             self.unless_interrupted(move || {
-                bench(Target::Local(&cluster), &plan, None, &|_| ())?.context("the run left no report")
+                bench(&Target::Local(cluster), &plan, None, &|_| ())?.context("the run left no report")
             })
         })
     }

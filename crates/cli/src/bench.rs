@@ -10,12 +10,12 @@ use bytesize::ByteSize;
 use humantime::parse_duration;
 use skein_kestrel::{Fault, Plan, Progress, Report, Style, Team, Traffic, Worker};
 
-use crate::target::{Cluster, Target};
+use crate::target::TargetArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    target: Target,
+    target: TargetArgs,
     /// Bookings to offer each second, by all workers together
     #[arg(long, value_name = "N")]
     rate: u32,
@@ -62,12 +62,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let archive_bytes = args.archive.map_or(0, |size| size.as_u64());
     let plan = Plan { rate, duration, seed, riders, archive_bytes, archive_reads, traffic, style, fault };
     let team = args.worker.zip(args.gather).map(|(worker, gather)| Team { worker, gather });
-    let cluster = args.target.find(Duration::from_secs(10))?;
-    let target = match &cluster {
-        Cluster::Local(cluster) => skein_kestrel::Target::Local(cluster),
-        Cluster::Remote(config, credentials) => skein_kestrel::Target::Remote(config, credentials.as_ref()),
-    };
-    match skein_kestrel::bench(target, &plan, team.as_ref(), &show)? {
+    let target = args.target.find(Duration::from_secs(10))?;
+    match skein_kestrel::bench(&target, &plan, team.as_ref(), &show)? {
         Some(report) => publish(&report, args.json.as_deref(), args.report.as_deref()),
         None => {
             show(Progress::Note("Worker 0 has this worker's record, and will report.".into()));

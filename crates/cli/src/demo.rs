@@ -5,8 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use skein_cluster::{LocalCluster, Ports, Spec};
-use skein_kestrel::{Fault, Plan, Progress, Report, Target};
+use skein_cluster::{LocalCluster, Ports, Spec, Target};
+use skein_kestrel::{Fault, Plan, Progress, Report};
 
 use crate::bench::{publish, show};
 use crate::interrupt::Interrupt;
@@ -57,7 +57,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// The sale has a thread of its own, so that Ctrl-C need not wait for it.
 fn sell_tickets(cluster: LocalCluster, plan: Plan, interrupt: &Interrupt) -> anyhow::Result<Report> {
-    let sale = thread::spawn(move || skein_kestrel::bench(Target::Local(&cluster), &plan, None, &show));
+    let sale = thread::spawn(move || skein_kestrel::bench(&Target::Local(cluster), &plan, None, &show));
     while !sale.is_finished() {
         if interrupt.happened() {
             bail!("interrupted; the cluster has been stopped and its folder removed");

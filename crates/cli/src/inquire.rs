@@ -6,7 +6,7 @@ use serde::Serialize;
 use skein_cluster::{Inquiry, Stuck};
 
 use crate::table::{print, table};
-use crate::target::Target;
+use crate::target::TargetArgs;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const ROWS_SHOWN: usize = 25;
@@ -14,15 +14,14 @@ const ROWS_SHOWN: usize = 25;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    target: Target,
+    target: TargetArgs,
     /// Print everything, as JSON
     #[arg(long)]
     json: bool,
 }
 
 pub fn stuck(args: Args) -> anyhow::Result<()> {
-    let cluster = args.target.find(PATIENCE)?;
-    let inquiry = skein_cluster::stuck(cluster.config(), cluster.credentials())?;
+    let inquiry = args.target.find(PATIENCE)?.remote().stuck()?;
     let headings = ["WAITED", "AT", "TRANSACTION", "SHARDS", "NO ANSWER FROM", "A KEY", "WAITS FOR"];
     let list = |shards: &[u16]| shards.iter().map(u16::to_string).collect::<Vec<_>>().join(",");
     args.show(
@@ -44,8 +43,7 @@ pub fn stuck(args: Args) -> anyhow::Result<()> {
 }
 
 pub fn hot(args: Args) -> anyhow::Result<()> {
-    let cluster = args.target.find(PATIENCE)?;
-    let inquiry = skein_cluster::hot_keys(cluster.config(), cluster.credentials())?;
+    let inquiry = args.target.find(PATIENCE)?.remote().hot_keys()?;
     args.show(&inquiry, "No key stands out.", ["READS/S", "WRITES/S", "SHARD", "KEY"], |hot| {
         [
             format!("{:.0}", hot.reads_per_s),

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use skein_cluster::{ClusterStatus, Host, LocalCluster, NodeConfig, Place, appoint};
+use skein_cluster::{Host, LocalCluster, NodeConfig, Place, RemoteCluster, appoint};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -27,14 +27,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let cluster = LocalCluster::open(&args.dir)?;
-    let (place, _) = cluster.config().find(&args.node)?;
-    if !args.force && cluster.config().replicas() > 1 {
+    let cluster = RemoteCluster::load(&args.dir)?;
+    let (place, _) = cluster.config.find(&args.node)?;
+    if !args.force && cluster.config.replicas() > 1 {
         check_peers(&cluster, place)?;
     }
     if LocalCluster::is_in(&args.dir) {
         ensure!(args.host.is_none(), "this cluster runs on this machine alone; leave out --host");
-        let cluster = cluster.replace(&args.node, args.port)?;
+        let cluster = LocalCluster::open(&args.dir)?.replace(&args.node, args.port)?;
         let NodeConfig { id, client, .. } = cluster.config().node(place);
         say!(
             "{id} has started at {client}, in {}'s place. `skein status` shows when it has caught up.",
@@ -45,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let hosts =
         Host::parse_list(args.host.as_deref().unwrap_or_default()).ok().filter(|hosts| hosts.len() == 1);
     let host = &hosts.context("give the new server's name or IP address as --host, without a port")?[0].name;
-    let mut peers = cluster.config().nodes().filter(|(at, _)| at.shard == place.shard && *at != place);
+    let mut peers = cluster.config.nodes().filter(|(at, _)| at.shard == place.shard && *at != place);
     if let Some((_, peer)) = peers.find(|(_, peer)| peer.client.host == *host && !args.force) {
         bail!("{host} has {} of the same shard, and one failure would take both; choose another", peer.id);
     }
@@ -59,8 +59,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// The successor starts empty, so the other disks must have everything.
-fn check_peers(cluster: &LocalCluster, place: Place) -> anyhow::Result<()> {
-    let status = ClusterStatus::fetch_as(cluster.config(), cluster.credentials(), PATIENCE)?;
+fn check_peers(cluster: &RemoteCluster, place: Place) -> anyhow::Result<()> {
+    let status = cluster.status(PATIENCE)?;
     let (old, replicas) = (status.node(place), &status.shards[usize::from(place.shard)].nodes);
     let silent = replicas.iter().filter(|peer| peer.id != old.id && peer.role.is_none());
     let silent: Vec<_> = silent.map(|peer| peer.id.as_str()).collect();

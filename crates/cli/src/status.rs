@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use skein_cluster::{ClusterStatus, NodeReport, ShardStatus};
+use skein_cluster::{ClusterStatus, NodeReport, ShardStatus, Target};
 
 use crate::table::{millis, print, table};
-use crate::target::{Cluster, Target};
+use crate::target::TargetArgs;
 
 /// With `--connect`, finding the cluster and asking its nodes share one second.
 const REMOTE_PATIENCE: Duration = Duration::from_millis(750);
@@ -19,7 +19,7 @@ const HEADINGS: [&str; 13] = [
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    target: Target,
+    target: TargetArgs,
     /// Print everything, as JSON
     #[arg(long)]
     json: bool,
@@ -28,12 +28,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let started = Instant::now();
     let status = match args.target.find(ClusterStatus::PATIENCE)? {
-        Cluster::Local(cluster) => cluster.status()?,
-        Cluster::Remote(config, credentials) => ClusterStatus::fetch_as(
-            &config,
-            credentials.as_ref(),
-            REMOTE_PATIENCE.saturating_sub(started.elapsed()),
-        )?,
+        Target::Local(cluster) => cluster.status()?,
+        Target::Remote(cluster) => cluster.status(REMOTE_PATIENCE.saturating_sub(started.elapsed()))?,
     };
     if args.json {
         return print(&serde_json::to_string_pretty(&status)?);

@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use skein_cluster::{Address, Config, Credentials, LocalCluster, discover};
+use skein_cluster::{Address, Credentials, LocalCluster, RemoteCluster, Target};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("cluster").required(true).args(["dir", "connect"])))]
-pub struct Target {
+pub struct TargetArgs {
     /// The folder of a cluster on this machine
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -19,38 +19,16 @@ pub struct Target {
     credentials: Option<PathBuf>,
 }
 
-/// A cluster that has been found.
-pub enum Cluster {
-    Local(LocalCluster),
-    Remote(Config, Option<Credentials>),
-}
-
-impl Target {
+impl TargetArgs {
     /// `patience` bounds the wait for the node named by `--connect`.
-    pub fn find(&self, patience: Duration) -> anyhow::Result<Cluster> {
+    pub fn find(&self, patience: Duration) -> anyhow::Result<Target> {
         Ok(match (&self.dir, &self.connect) {
-            (Some(dir), _) => Cluster::Local(LocalCluster::open(dir)?),
+            (Some(dir), _) => Target::Local(LocalCluster::open(dir)?),
             (None, Some(address)) => {
                 let credentials = self.credentials.as_ref().map(Credentials::load).transpose()?;
-                Cluster::Remote(discover(address, credentials.as_ref(), patience)?, credentials)
+                Target::Remote(RemoteCluster::discover(address, credentials, patience)?)
             }
             (None, None) => anyhow::bail!("give --dir or --connect"),
         })
-    }
-}
-
-impl Cluster {
-    pub fn config(&self) -> &Config {
-        match self {
-            Self::Local(cluster) => cluster.config(),
-            Self::Remote(config, _) => config,
-        }
-    }
-
-    pub fn credentials(&self) -> Option<&Credentials> {
-        match self {
-            Self::Local(cluster) => cluster.credentials(),
-            Self::Remote(_, credentials) => credentials.as_ref(),
-        }
     }
 }

@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use skein_cluster::{ClusterStatus, Role};
+use skein_cluster::Role;
 
-use crate::target::Target;
+use crate::target::TargetArgs;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    target: Target,
+    target: TargetArgs,
     /// The id of the replica that is waiting
     node: String,
     /// Do it. Without this, the command only says what is at stake
@@ -21,10 +21,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let cluster = args.target.find(PATIENCE)?;
-    let (place, node) = cluster.config().find(&args.node)?;
+    let target = args.target.find(PATIENCE)?;
+    let cluster = target.remote();
+    let (place, node) = cluster.config.find(&args.node)?;
     let (id, shard) = (&node.id, place.shard);
-    let status = ClusterStatus::fetch_as(cluster.config(), cluster.credentials(), PATIENCE)?;
+    let status = cluster.status(PATIENCE)?;
     match status.node(place).role {
         Some(Role::Recovering) => {}
         Some(role) => bail!("{id} is a {role} already, so there is nothing to vouch for"),
@@ -44,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
          If you can bring back {silent}, even for a minute, do that instead.\n\n"
     );
     ensure!(args.accept_data_loss, "nothing was done; add --accept-data-loss to go ahead");
-    skein_cluster::vouch(node, cluster.credentials())?;
+    cluster.vouch(node)?;
     say!("Vouched for {id}. `skein status` shows when it has recovered.");
     Ok(())
 }

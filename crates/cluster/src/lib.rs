@@ -1,8 +1,8 @@
 //! A cluster seen from outside.
 //!
-//! [`ClusterStatus`] asks every node of any cluster how it is, and [`discover`] finds the nodes from the
-//! address of one. A [`LocalCluster`] runs a whole cluster on this machine, one process for each node, and
-//! inflicts [`Fault`]s on it. A [`Deployment`] lays one out over many machines.
+//! - A [`RemoteCluster`] asks the nodes of any cluster how they are.
+//! - A [`LocalCluster`] runs a whole cluster on this machine, one process for each node, and inflicts [`Fault`]s on it.
+//! - A [`Deployment`] lays one out over many machines, and [`appoint`] gives a node's place to a new server.
 //!
 //! Every call here blocks, none for long, and all may be made from any thread.
 
@@ -10,21 +10,17 @@ mod addresses;
 mod deploy;
 mod error;
 mod folder;
-mod http;
-mod inquiry;
 mod local;
 mod remote;
-pub mod resp;
-mod status;
 mod succession;
+mod target;
 
 pub use deploy::{Deployment, Host};
 pub use error::Error;
 pub use folder::{CONFIG_FILE, certify};
-pub use inquiry::{Inquiry, Stuck, hot_keys, stuck};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
-pub use remote::{discover, metrics, vouch};
-pub use skein_server::{Address, Config, Delivery, NodeConfig, NodeStatus, Place, Role};
+pub use remote::{ClusterStatus, Inquiry, NodeReport, RemoteCluster, ShardStatus, Stuck, resp};
+pub use skein_server::{Address, Config, Delivery, NodeConfig, NodeStatus, Place, Role, ShardConfig};
 pub use skein_trust::{Authority, Credentials};
-pub use status::{ClusterStatus, NodeReport, ShardStatus};
 pub use succession::appoint;
+pub use target::Target;

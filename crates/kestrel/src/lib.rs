@@ -31,7 +31,7 @@ pub use numbers::{Bucket, EventReport, Report, Setup, Waits, wait};
 pub use peer::{Key, Order, Peer, PeerError, Sight, Table, Verdict, bench_peer};
 pub use progress::{Progress, Tell};
 pub use record::{Cases, Findings, Violation};
-pub use run::{Target, Team, Worker, bench};
+pub use run::{Team, Worker, bench};
 pub use words::count;
 pub use workload::{Fault, Plan, Style, Traffic};
 

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use skein_client::stand_in::{REPLICAS, Response, StandIn, Store};
-use skein_cluster::{Address, Config, NodeConfig};
+use skein_cluster::{Address, Config, NodeConfig, RemoteCluster, Target};
 use skein_data::{Answer, Condition, Op, Output, Rejection, Step, Transaction};
 use skein_server::{ClusterId, ShardConfig};
 
@@ -16,7 +16,7 @@ fn plan() -> Plan {
 }
 
 /// Nothing answers on the HTTP ports, so the report has no figures from the nodes.
-fn config(cluster: &StandIn, shards: usize) -> Config {
+fn target(cluster: &StandIn, shards: usize) -> Target {
     let node = |node: usize| NodeConfig {
         id: node.to_string(),
         client: cluster.address(node).parse().unwrap(),
@@ -25,7 +25,8 @@ fn config(cluster: &StandIn, shards: usize) -> Config {
         generation: 0,
     };
     let shard = |shard| ShardConfig { nodes: (0..REPLICAS).map(|at| node(shard * REPLICAS + at)).collect() };
-    Config::new(ClusterId(0), (0..shards).map(shard).collect())
+    let config = Config::new(ClusterId(0), (0..shards).map(shard).collect());
+    Target::Remote(RemoteCluster { config, credentials: None })
 }
 
 fn run(
@@ -34,7 +35,7 @@ fn run(
     mut hook: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static,
 ) -> Report {
     let cluster = StandIn::start(shards, move |_, store, transaction| hook(store, transaction)).unwrap();
-    bench(Target::Remote(&config(&cluster, shards), None), &plan, None, &|_| ()).unwrap().unwrap()
+    bench(&target(&cluster, shards), &plan, None, &|_| ()).unwrap().unwrap()
 }
 
 fn correct(store: &mut Store, transaction: Transaction) -> Response {
@@ -132,12 +133,12 @@ fn refused_bookings_count_against_the_bound() {
 #[test]
 fn workers_share_the_traffic_of_one_run_and_one_audits_it_all() {
     let cluster = StandIn::start(4, |_, store, transaction| correct(store, transaction)).unwrap();
-    let config = config(&cluster, 4);
-    let alone = bench(Target::Remote(&config, None), &plan(), None, &|_| ()).unwrap().unwrap();
+    let target = target(&cluster, 4);
+    let alone = bench(&target, &plan(), None, &|_| ()).unwrap().unwrap();
     let gather = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
     each(0..3, |index| {
         let team = Team { worker: format!("{index}/3").parse().unwrap(), gather: gather.clone() };
-        let report = bench(Target::Remote(&config, None), &plan(), Some(&team), &|_| ()).unwrap();
+        let report = bench(&target, &plan(), Some(&team), &|_| ()).unwrap();
         let expected = (index == 0).then(|| ("clean".to_owned(), alone.offered));
         assert_eq!(report.map(|report| (report.audit, report.offered)), expected);
     });

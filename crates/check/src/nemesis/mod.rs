@@ -168,7 +168,7 @@ impl<'a> Nemesis<'a> {
         if self.rng.u8(..40) == 0 {
             return self.blackout();
         }
-        let status = ClusterStatus::fetch(self.cluster.config(), STATUS_PATIENCE)?;
+        let status = self.cluster.remote().status(STATUS_PATIENCE)?;
         let shard = self.rng.u16(..status.shards.len() as u16);
         let leads = |id: &str| status.leader(shard).is_some_and(|leader| leader.id == id);
         let well = self.cluster.config().nodes().filter(|(at, _)| at.shard == shard && !self.is_hurt(*at));

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use skein_cluster::{ClusterStatus, Fault, LocalCluster, Place};
+use skein_cluster::{Fault, LocalCluster, Place};
 
 use super::{BadDisk, Harm, INJURY_US, Injury, Nemesis, STATUS_PATIENCE};
 use crate::Error;
@@ -46,7 +46,7 @@ impl Nemesis<'_> {
         }
         self.upkeep.turns += 1;
         let config = self.cluster.config();
-        let status = ClusterStatus::fetch(config, STATUS_PATIENCE)?;
+        let status = self.cluster.remote().status(STATUS_PATIENCE)?;
         let may_replace = self.upkeep.turns.is_multiple_of(2)
             && config.replicas() > 1
             && self.upkeep.predecessors.len() < MOST_REPLACEMENTS;

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use skein_cluster::ClusterStatus;
+use skein_cluster::{ClusterStatus, RemoteCluster};
 use tempfile::TempDir;
 
 use crate::harness::{Cluster, SKEIN, skein, succeeds};
@@ -61,12 +61,12 @@ fn an_interrupted_demo_leaves_nothing_behind() {
     let mut lines = BufReader::new(demo.stderr.take().unwrap()).lines().map(Result::unwrap);
     lines.find(|line| line.contains("redis-cli")).unwrap();
     let dir = fs::read_dir(&scratch).unwrap().next().unwrap().unwrap().path();
-    let nodes = skein_cluster::LocalCluster::open(dir).unwrap().config().clone();
+    let nodes = RemoteCluster::load(&dir).unwrap();
 
     kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
     assert!(lines.any(|line| line.contains("interrupted")));
     assert!(!demo.wait().unwrap().success());
     assert_eq!(fs::read_dir(&scratch).unwrap().count(), 0);
-    let status = ClusterStatus::fetch(&nodes, ClusterStatus::PATIENCE).unwrap();
+    let status = nodes.status(ClusterStatus::PATIENCE).unwrap();
     assert!(status.nodes().all(|node| node.role.is_none()));
 }

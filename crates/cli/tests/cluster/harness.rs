@@ -140,7 +140,7 @@ impl Cluster {
 
     /// The sum of node `id`'s samples of metric `name` whose labels pass `filter`.
     pub fn metric(&self, id: &str, name: &str, filter: impl Fn(&str) -> bool) -> u64 {
-        let text = skein_cluster::metrics(self.node(id), self.local.credentials()).unwrap();
+        let text = self.local.remote().metrics(self.node(id)).unwrap();
         let samples = text.lines().filter_map(|line| line.strip_prefix(name)?.rsplit_once(' '));
         samples.filter(|(labels, _)| filter(labels)).map(|(_, value)| value.parse::<u64>().unwrap()).sum()
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use skein_client::Client;
-use skein_cluster::{ClusterStatus, Config, Fault, LocalCluster, Spec, discover};
+use skein_cluster::{ClusterStatus, Config, Fault, LocalCluster, RemoteCluster, Spec};
 use tempfile::TempDir;
 
 use crate::harness::{
@@ -19,8 +19,9 @@ fn replace(cluster: &mut Cluster, id: &str) -> LocalCluster {
 }
 
 fn knows(cluster: &Cluster, id: &str, successor: &str) -> bool {
-    let config = discover(&cluster.node(id).client, cluster.local.credentials(), PATIENCE);
-    config.is_ok_and(|config| config.find(successor).is_ok())
+    let found =
+        RemoteCluster::discover(&cluster.node(id).client, cluster.local.credentials().cloned(), PATIENCE);
+    found.is_ok_and(|found| found.config.find(successor).is_ok())
 }
 
 #[test]
@@ -154,7 +155,7 @@ fn the_alerts_use_only_metrics_that_exist() {
         .filter(|word| word.starts_with("skein_"));
     for name in names {
         eventually(name, || {
-            skein_cluster::metrics(cluster.node(&leader), None).unwrap().contains(&format!("\n{name}{{"))
+            cluster.local.remote().metrics(cluster.node(&leader)).unwrap().contains(&format!("\n{name}{{"))
         });
     }
 }

@@ -12,8 +12,8 @@ use skein_server::NodeConfig;
 
 use super::LocalCluster;
 use super::lifecycle::STOP_PATIENCE;
+use crate::Error;
 use crate::error::Context;
-use crate::{Error, http};
 
 /// How long a restart looks on, so as to report a node that refuses to start.
 const RESTART_WATCH: Duration = Duration::from_millis(500);
@@ -46,7 +46,7 @@ pub enum Fault {
 impl LocalCluster {
     /// Does `fault` to node `id`, and returns without waiting for the cluster to recover.
     pub fn fault(&self, fault: Fault, id: &str) -> Result<(), Error> {
-        let (_, node) = self.config.find(id)?;
+        let (_, node) = self.config().find(id)?;
         let _lock = self.lock(id)?;
         let process = self.process(id);
         let running = process.pid().is_some();
@@ -114,7 +114,7 @@ impl LocalCluster {
         let deadline = Instant::now() + patience;
         loop {
             let left = deadline.saturating_duration_since(Instant::now());
-            match http::call(&node.http, self.credentials(), method.clone(), path, left) {
+            match self.remote.call(node, method.clone(), path, left) {
                 Err(Error::Unreachable { .. })
                     if Instant::now() < deadline && self.pid(&node.id).is_some() =>
                 {

@@ -30,7 +30,7 @@ impl LocalCluster {
 
     /// As [`start`](Self::start), but fails as soon as `interrupted` says so.
     pub fn start_unless(&self, interrupted: impl Fn() -> bool) -> Result<ClusterStatus, Error> {
-        let nodes = self.config.nodes().map(|(_, node)| node);
+        let nodes = self.config().nodes().map(|(_, node)| node);
         let missing: Vec<_> = nodes.filter(|node| self.pid(&node.id).is_none()).collect();
         missing.iter().try_for_each(|node| check_ports(node))?;
         let carry_on = || if interrupted() { Err(Error::Interrupted) } else { Ok(()) };
@@ -122,7 +122,7 @@ impl LocalCluster {
         let config = Some(self.run_file(id, "toml")).filter(|old| old.exists()).unwrap_or(self.config_path());
         let mut command = Command::new(&self.program);
         command.arg("node").arg("--config").arg(config).args(["--id", id, "--data"]).arg(data);
-        if self.credentials.is_some() {
+        if self.credentials().is_some() {
             command.arg("--keys").arg(Authority::at(&self.dir).keys_dir());
         }
         command.stdout(Stdio::null()).stderr(create_with_folder(&self.log_path(id))?);

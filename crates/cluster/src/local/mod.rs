@@ -26,8 +26,7 @@ use std::path::{Path, PathBuf};
 use skein_server::Config;
 
 use crate::error::Context;
-use crate::status::NO_ANSWER;
-use crate::{CONFIG_FILE, ClusterStatus, Credentials, Error, folder, succession};
+use crate::{CONFIG_FILE, ClusterStatus, Credentials, Error, RemoteCluster, folder, succession};
 pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
 pub use ports::Ports;
@@ -41,8 +40,7 @@ const RUN: &str = "run";
 #[derive(Clone, Debug)]
 pub struct LocalCluster {
     dir: PathBuf,
-    config: Config,
-    credentials: Option<Credentials>,
+    remote: RemoteCluster,
     program: PathBuf,
 }
 
@@ -66,11 +64,11 @@ impl LocalCluster {
             }
             _ => {
                 let existing = Self::open(dir)?;
-                if spec.locked && existing.credentials.is_none() {
+                if spec.locked && existing.credentials().is_none() {
                     return Err(Error::Fixed { option: "--locked", value: "off".to_owned() });
                 }
-                let config = spec.applied_to(existing.config.clone())?;
-                if config == existing.config {
+                let config = spec.applied_to(existing.remote.config.clone())?;
+                if config == existing.remote.config {
                     return Ok(existing);
                 } else if existing.is_running() {
                     return Err(Error::SettingsInUse(dir.to_owned()));
@@ -85,12 +83,8 @@ impl LocalCluster {
     /// Opens the cluster in `dir`, whether it runs or not.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self, Error> {
         let dir = dir.as_ref();
-        if !dir.join(CONFIG_FILE).exists() {
-            return Err(Error::NoCluster(dir.to_owned()));
-        }
         Ok(Self {
-            credentials: folder::admin(dir)?,
-            config: Config::load(dir.join(CONFIG_FILE))?,
+            remote: RemoteCluster::load(dir)?,
             dir: std::path::absolute(dir).while_trying_to("find", dir)?,
             program: std::env::current_exe().while_trying_to("find", Path::new("the skein program"))?,
         })
@@ -108,7 +102,7 @@ impl LocalCluster {
         let before = Config::load(self.config_path())?;
         let successor = succession::appoint(&self.dir, id, &before.find(id)?.1.client.host, port)?;
         folder::save(&before, &self.run_file(id, "toml"), &self.dir.join(RUN))?;
-        let cluster = Self { config: Config::load(self.config_path())?, ..self.clone() };
+        let cluster = Self { remote: RemoteCluster::load(&self.dir)?, ..self.clone() };
         cluster.fault(Fault::Restart, &successor.id)?;
         Ok(cluster)
     }
@@ -123,14 +117,19 @@ impl LocalCluster {
         &self.dir
     }
 
+    /// The cluster as any other machine would ask it.
+    pub fn remote(&self) -> &RemoteCluster {
+        &self.remote
+    }
+
     /// The cluster's config.
     pub fn config(&self) -> &Config {
-        &self.config
+        &self.remote.config
     }
 
     /// The admin's credentials, if the cluster is locked.
     pub fn credentials(&self) -> Option<&Credentials> {
-        self.credentials.as_ref()
+        self.remote.credentials.as_ref()
     }
 
     /// The file that holds the config.
@@ -160,14 +159,13 @@ impl LocalCluster {
 
     /// Asks every node how it is. Returns within a second, whatever is down or paused.
     pub fn status(&self) -> Result<ClusterStatus, Error> {
-        let mut status = ClusterStatus::fetch_as(&self.config, self.credentials(), ClusterStatus::PATIENCE)?;
+        let mut status = self.remote.status(ClusterStatus::PATIENCE)?;
         for node in status.shards.iter_mut().flat_map(|shard| &mut shard.nodes) {
             node.pid = self.pid(&node.id);
             node.data = Some(self.data_dir(&node.id));
-            let silent = node.problem.as_ref().is_some_and(|problem| problem.starts_with(NO_ANSWER));
-            if silent && node.pid.is_none() {
+            if node.is_silent && node.pid.is_none() {
                 node.problem = Some("not running; `skein fault restart` starts it".to_owned());
-            } else if silent && self.pause_note(&node.id).exists() {
+            } else if node.is_silent && self.pause_note(&node.id).exists() {
                 node.problem = Some("paused; `skein fault resume` wakes it".to_owned());
             }
         }
@@ -175,7 +173,7 @@ impl LocalCluster {
     }
 
     fn ids(&self) -> impl Iterator<Item = &str> {
-        self.config.nodes().map(|(_, node)| node.id.as_str())
+        self.config().nodes().map(|(_, node)| node.id.as_str())
     }
 
     fn run_file(&self, id: &str, extension: &str) -> PathBuf {

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use skein_cluster::Fault::{Cut, Heal, Kill, Pause, Restart, Resume, Stop, Wipe};
-use skein_cluster::{ClusterStatus, Config, LocalCluster, Role};
+use skein_cluster::{ClusterStatus, LocalCluster, RemoteCluster, Role, ShardConfig};
 use skein_data::ShardId;
 
 use crate::clock::{Clock, Micros, SECOND};
@@ -102,13 +102,11 @@ impl Scene<'_> {
     /// The busiest shard's leader, or one of its followers, as of shortly before `at_us`.
     fn aim(&self, at_leader: bool, at_us: Micros) -> Result<Victim, Error> {
         self.clock.block_until(at_us - AIMING);
-        let whole = self.cluster.config();
-        let config = Config { shards: vec![whole.shards[usize::from(self.shard)].clone()], ..whole.clone() };
+        let shard = self.only(&self.cluster.config().shards[usize::from(self.shard)..][..1]);
         let (role, demand) =
             if at_leader { (Role::Leader, Demand::Failover) } else { (Role::Follower, Demand::Unnoticed) };
         for _ in 0..50 {
-            let status =
-                ClusterStatus::fetch_as(&config, self.cluster.credentials(), ClusterStatus::PATIENCE)?;
+            let status = shard.status(ClusterStatus::PATIENCE)?;
             if let Some(node) = status.nodes().find(|node| node.role == Some(role)) {
                 let (name, nodes) = (format!("{role} {}", node.id), vec![node.id.clone()]);
                 return Ok(Victim { name, nodes, shard: Some(self.shard), demand });
@@ -116,6 +114,13 @@ impl Scene<'_> {
             thread::sleep(Duration::from_millis(20));
         }
         Err(Error::Plan(format!("shard {} has no {role} to strike; see `skein status`", self.shard)))
+    }
+
+    /// The cluster as if it had no other shards, so that asking it troubles nobody else.
+    fn only(&self, shards: &[ShardConfig]) -> RemoteCluster {
+        let mut part = self.cluster.remote().clone();
+        part.config.shards = shards.to_vec();
+        part
     }
 
     /// Every node of a shard, or of the cluster.
@@ -154,7 +159,7 @@ impl Scene<'_> {
             for shards in config.shards.chunks(config.shards.len().div_ceil(MOST_BATCHES)) {
                 let nodes: Vec<_> = shards.iter().map(|shard| shard.nodes[replica].id.clone()).collect();
                 self.apply(&nodes, &[Stop, Restart])?;
-                self.wait_until_whole(&Config { shards: shards.to_vec(), ..config.clone() })?;
+                self.wait_until_whole(&self.only(shards))?;
             }
         }
         let until_us = self.clock.now();
@@ -174,11 +179,10 @@ impl Scene<'_> {
         })
     }
 
-    fn wait_until_whole(&self, shards: &Config) -> Result<(), Error> {
+    fn wait_until_whole(&self, shards: &RemoteCluster) -> Result<(), Error> {
         let began = Instant::now();
         loop {
-            let status =
-                ClusterStatus::fetch_as(shards, self.cluster.credentials(), ClusterStatus::PATIENCE)?;
+            let status = shards.status(ClusterStatus::PATIENCE)?;
             match status.first_problem() {
                 None => return Ok(()),
                 Some(problem) if began.elapsed() > RETURN_PATIENCE => {

@@ -13,7 +13,7 @@ use std::thread;
 use std::time::Instant;
 
 use skein_client::Map;
-use skein_cluster::{Config, Credentials, LocalCluster};
+use skein_cluster::Target;
 
 use self::faults::Saboteur;
 use self::load::{load, mark_archive};
@@ -28,49 +28,12 @@ use crate::words::count;
 use crate::workload::Railway;
 use crate::{Error, Fault, Plan, Report};
 
-/// The cluster to run against.
-#[derive(Clone, Copy, Debug)]
-pub enum Target<'a> {
-    /// One on this machine, into which faults can be injected.
-    Local(&'a LocalCluster),
-    /// Any other, with a writer's credentials if it is locked.
-    Remote(&'a Config, Option<&'a Credentials>),
-}
-
-impl<'a> Target<'a> {
-    fn config(self) -> &'a Config {
-        match self {
-            Self::Local(cluster) => cluster.config(),
-            Self::Remote(config, _) => config,
-        }
-    }
-
-    fn credentials(self) -> Option<&'a Credentials> {
-        match self {
-            Self::Local(cluster) => cluster.credentials(),
-            Self::Remote(_, credentials) => credentials,
-        }
-    }
-
-    fn saboteur(self, fault: Option<Fault>) -> Result<Option<Saboteur<'a>>, Error> {
-        match (fault, self) {
-            (None | Some(Fault::Outside), _) => Ok(None),
-            (Some(fault), Self::Local(cluster)) => Saboteur::new(cluster, fault).map(Some),
-            (Some(_), Self::Remote(..)) => Err(Error::Plan(
-                "faults can be injected only with --dir; inject them yourself and give --fault outside"
-                    .into(),
-            )),
-        }
-    }
-}
-
 /// Loads fresh data, offers the traffic, and audits. In a `team`, only worker 0 gets a report.
-pub fn bench(target: Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> Result<Option<Report>, Error> {
+pub fn bench(target: &Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> Result<Option<Report>, Error> {
     plan.validate()?;
-    let (config, saboteur) = (target.config(), target.saboteur(plan.fault)?);
-    let (seeds, credentials) =
-        (config.nodes().map(|(_, node)| node.client.to_string()), target.credentials());
-    let map = block_on(async { Ok(Map::fetch_as(seeds, credentials).await?) })?;
+    let (cluster, saboteur) = (target.remote(), saboteur(target, plan.fault)?);
+    let seeds = cluster.config.nodes().map(|(_, node)| node.client.to_string());
+    let map = block_on(async { Ok(Map::fetch_as(seeds, cluster.credentials.as_ref()).await?) })?;
     let crew = Crew::meet(team, plan)?;
     let (worker, leads) = (crew.worker, crew.leads());
     let railway = Arc::new(Railway::new(plan.clone(), map.shards(), crew.run)?);
@@ -86,7 +49,7 @@ pub fn bench(target: Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> Re
 
     let clock = Clock::starting_soon();
     let (record, observed, events) = thread::scope(|scope| {
-        let observed = leads.then(|| scope.spawn(|| monitor::watch(config, credentials, plan, clock)));
+        let observed = leads.then(|| scope.spawn(|| monitor::watch(cluster, plan, clock)));
         let saboteur = saboteur.filter(|_| leads);
         let events = saboteur.map(|saboteur| scope.spawn(|| saboteur.strike(&railway, clock, tell)));
         (drive(&railway, &map, worker, clock, tell), observed.map(join), events.map(join))
@@ -103,4 +66,14 @@ pub fn bench(target: Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> Re
     let (keys, took_s) = (count(findings.keys_checked), began.elapsed().as_secs_f64());
     tell(Progress::Note(format!("Audited {keys} keys in {took_s:.1} s.")));
     Ok(Some(Report::new(&railway, &record, observed, findings)))
+}
+
+fn saboteur(target: &Target, fault: Option<Fault>) -> Result<Option<Saboteur<'_>>, Error> {
+    match (fault, target) {
+        (None | Some(Fault::Outside), _) => Ok(None),
+        (Some(fault), Target::Local(cluster)) => Saboteur::new(cluster, fault).map(Some),
+        (Some(_), Target::Remote(_)) => Err(Error::Plan(
+            "faults can be injected only with --dir; inject them yourself and give --fault outside".into(),
+        )),
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use skein_cluster::{ClusterStatus, Config, Credentials, NodeStatus, Role, ShardStatus};
+use skein_cluster::{ClusterStatus, Config, NodeStatus, RemoteCluster, Role, ShardStatus};
 
 use crate::clock::{Clock, Micros, SECOND};
 use crate::numbers::{Demand, Event, Observed, Setup};
@@ -14,12 +14,8 @@ const QUESTIONS_PER_S: usize = 250;
 
 /// Watches from the run's start to its end. A node that is killed takes with it the processor time that it
 /// used since it was last asked.
-pub(crate) fn watch(
-    config: &Config,
-    credentials: Option<&Credentials>,
-    plan: &Plan,
-    clock: Clock,
-) -> Result<Observed, Error> {
+pub(crate) fn watch(cluster: &RemoteCluster, plan: &Plan, clock: Clock) -> Result<Observed, Error> {
+    let config = &cluster.config;
     let period = SECOND as usize * config.nodes().count().div_ceil(QUESTIONS_PER_S);
     let mut observed = Observed::default();
     let mut latest = HashMap::<String, NodeStatus>::new();
@@ -28,7 +24,7 @@ pub(crate) fn watch(
     for due_us in (0..plan.duration_us()).step_by(period).chain([plan.duration_us()]) {
         clock.block_until(due_us);
         let asked_us = clock.now();
-        let status = ClusterStatus::fetch_as(config, credentials, ClusterStatus::PATIENCE)?;
+        let status = cluster.status(ClusterStatus::PATIENCE)?;
         let answers = || status.nodes().filter_map(|node| node.status.as_ref());
         for now in answers() {
             if let Some(before) = latest.insert(now.id.clone(), now.clone()) {

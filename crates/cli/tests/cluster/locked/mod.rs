@@ -10,10 +10,14 @@ use std::{fs, iter};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use skein_cluster::resp::{Connection, Reply};
-use skein_cluster::{Address, Authority, ClusterStatus, Credentials, Fault, Spec};
+use skein_cluster::{Address, Authority, ClusterStatus, Credentials, Fault, RemoteCluster, Spec};
 use skein_trust::{Channel, Keys};
 
 use crate::harness::{Cluster, PATIENCE, SKEIN, eventually, fails_saying, ok, skein, succeeds, text};
+
+fn seen_by(cluster: &Cluster, user: &Credentials) -> RemoteCluster {
+    RemoteCluster { config: cluster.local.config().clone(), credentials: Some(user.clone()) }
+}
 
 fn locked(shards: u16) -> Cluster {
     Cluster::start_like(Spec { locked: true, ..Spec::default() }, shards)
@@ -113,7 +117,7 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
         assert_eq!(code(line, Some(&admin), "Origin: https://elsewhere\r\n"), "403");
     }
     assert_eq!(code("POST /fault/heal", Some(&admin), "Origin: https://node\r\n"), "200");
-    assert!(skein_cluster::metrics(cluster.node("s0a"), Some(&theirs)).is_err());
+    assert!(seen_by(&cluster, &theirs).metrics(cluster.node("s0a")).is_err());
 }
 
 #[test]

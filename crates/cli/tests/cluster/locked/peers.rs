@@ -63,8 +63,9 @@ fn a_replaced_servers_key_opens_nothing() {
     let usurper = skein_cluster::NodeConfig { generation, ..cluster.node("s0b").clone() };
     let news = serde_json::json!([[{ "shard": 0, "replica": 1 }, usurper]]).to_string();
     assert!(answer(&cluster, Some(&old), Claim { news: &news, ..S0C }).contains("has been replaced"));
-    let known = skein_cluster::discover(&cluster.node("s0a").client, cluster.local.credentials(), PATIENCE);
-    assert_eq!(known.unwrap().shards, replaced.config().shards);
+    let known =
+        RemoteCluster::discover(&cluster.node("s0a").client, cluster.local.credentials().cloned(), PATIENCE);
+    assert_eq!(known.unwrap().config.shards, replaced.config().shards);
 }
 
 #[test]
@@ -112,7 +113,7 @@ fn a_node_with_another_clusters_keys_does_not_join_and_one_with_its_own_rebuilds
         logs.iter().all(|log| log.contains("TLS failed"))
     });
     let theirs = Credentials::load(path_of(&rival, "admin")).unwrap();
-    let seen = ClusterStatus::fetch_as(cluster.local.config(), Some(&theirs), PATIENCE).unwrap();
+    let seen = seen_by(&cluster, &theirs).status(PATIENCE).unwrap();
     assert_eq!(seen.shards[0].nodes[2].status.as_ref().unwrap().log_index, 0);
 
     drop(impostor);

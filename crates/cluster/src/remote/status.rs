@@ -3,15 +3,25 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hyper::Method;
 use serde::{Serialize, Serializer};
 use skein_data::ShardId;
 use skein_server::{Address, ClusterId, Config, NodeConfig, NodeStatus, Place, Role};
 
-use crate::{Credentials, Error, http};
+use super::RemoteCluster;
+use crate::Error;
 
-/// How the problem of a node begins when nothing at all answers at its address.
-pub(crate) const NO_ANSWER: &str = "no answer";
+/// Why there is no status of a node.
+#[derive(Debug, thiserror::Error)]
+enum NoStatus {
+    #[error("no answer: {0}")]
+    Silent(String),
+    #[error(transparent)]
+    Refused(Error),
+    #[error("something else answers on its HTTP port")]
+    Garbled,
+    #[error("its port is taken by {id} of cluster {cluster}")]
+    Stranger { id: String, cluster: ClusterId },
+}
 
 /// Every node's answer to one round of questions.
 #[derive(Clone, Debug, Serialize)]
@@ -51,6 +61,9 @@ pub struct NodeReport {
     pub data: Option<PathBuf>,
     /// What is wrong with it, if anything, in words for an operator.
     pub problem: Option<String>,
+    /// Nothing at all answers at its address.
+    #[serde(skip)]
+    pub(crate) is_silent: bool,
     /// What it said about itself.
     pub status: Option<NodeStatus>,
 }
@@ -62,36 +75,26 @@ fn role_or_down<S: Serializer>(role: &Option<Role>, serializer: S) -> Result<S::
     }
 }
 
+impl RemoteCluster {
+    /// Asks all nodes at once. Those that have not answered within `patience` count as down.
+    pub fn status(&self, patience: Duration) -> Result<ClusterStatus, Error> {
+        let answers = self.ask_all("/status", patience)?.into_iter().map(|body| match body {
+            Ok(body) => serde_json::from_slice(&body).map_err(|_| NoStatus::Garbled),
+            Err(Error::Unreachable { cause, .. }) => Err(NoStatus::Silent(cause)),
+            Err(refusal) => Err(NoStatus::Refused(refusal)),
+        });
+        Ok(ClusterStatus::from_answers(&self.config, answers))
+    }
+}
+
 impl ClusterStatus {
     /// How long to wait for nodes so that a whole command still answers within a second.
     pub const PATIENCE: Duration = Duration::from_millis(600);
 
-    /// Asks all nodes at once. Those that have not answered within `patience` count as down.
-    pub fn fetch(config: &Config, patience: Duration) -> Result<Self, Error> {
-        Self::fetch_as(config, None, patience)
-    }
-
-    /// As [`fetch`](Self::fetch), for a cluster that may be locked.
-    pub fn fetch_as(
+    fn from_answers(
         config: &Config,
-        credentials: Option<&Credentials>,
-        patience: Duration,
-    ) -> Result<Self, Error> {
-        let addresses: Vec<_> = config.nodes().map(|(_, node)| node.http.clone()).collect();
-        let answers = http::call_all(addresses, credentials, Method::GET, "/status", patience)?
-            .into_iter()
-            .map(|body| {
-                let body = body.map_err(|error| match error {
-                    Error::Unreachable { cause, .. } => format!("{NO_ANSWER}: {cause}"),
-                    other => other.to_string(),
-                })?;
-                serde_json::from_slice(&body)
-                    .map_err(|_| "something else answers on its HTTP port".to_owned())
-            });
-        Ok(Self::from_answers(config, answers))
-    }
-
-    fn from_answers(config: &Config, mut answers: impl Iterator<Item = Result<NodeStatus, String>>) -> Self {
+        mut answers: impl Iterator<Item = Result<NodeStatus, NoStatus>>,
+    ) -> Self {
         let shards = (0..).zip(&config.shards).map(|(id, shard)| {
             let slots = config.slot_map().slots(id);
             let nodes = shard.nodes.iter().zip(&mut answers);
@@ -161,18 +164,19 @@ impl ShardStatus {
 }
 
 impl NodeReport {
-    fn new(cluster: ClusterId, node: &NodeConfig, answer: Result<NodeStatus, String>) -> Self {
+    fn new(cluster: ClusterId, node: &NodeConfig, answer: Result<NodeStatus, NoStatus>) -> Self {
         let answer = answer.and_then(|status| match (status.cluster, &status.id) == (cluster, &node.id) {
             true => Ok(status),
-            false => Err(format!("its port is taken by {} of cluster {}", status.id, status.cluster)),
+            false => Err(NoStatus::Stranger { id: status.id, cluster: status.cluster }),
         });
         let problem = match &answer {
             Ok(status) if status.role == Role::Recovering => {
                 Some(status.waiting.clone().unwrap_or_else(|| "recovering".to_owned()))
             }
             Ok(status) => status.waiting.clone(),
-            Err(problem) => Some(problem.clone()),
+            Err(problem) => Some(problem.to_string()),
         };
+        let is_silent = matches!(answer, Err(NoStatus::Silent(_)));
         let status = answer.ok();
         Self {
             id: node.id.clone(),
@@ -182,6 +186,7 @@ impl NodeReport {
             pid: None,
             data: None,
             problem,
+            is_silent,
             status,
         }
     }
@@ -228,7 +233,7 @@ mod tests {
         for node in &mut config.shards[0].nodes {
             node.http = Address::loopback(silent.local_addr().unwrap().port());
         }
-        let status = ClusterStatus::fetch(&config, Duration::from_millis(50)).unwrap();
+        let status = RemoteCluster { config, credentials: None }.status(Duration::from_millis(50)).unwrap();
         assert_eq!(roles(&status), ["down"; 3]);
         assert_eq!(status.first_problem().unwrap(), "s0a: no answer: timed out");
     }

@@ -20,39 +20,30 @@ const MAX_BODY_BYTES: usize = 32 << 20;
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Sends one request, and returns the body of its successful response.
-pub(crate) fn call(
+pub(super) fn call(
     address: &Address,
     credentials: Option<&Credentials>,
     method: Method,
     path: &str,
-    wait: Duration,
+    patience: Duration,
 ) -> Result<Bytes, Error> {
-    call_all([address.clone()], credentials, method, path, wait)?.swap_remove(0)
+    call_all(vec![address.clone()], credentials, method, path, patience)?.swap_remove(0)
 }
 
-/// Sends the same request to every address, and returns their responses in order, within `wait`.
-pub(crate) fn call_all(
-    addresses: impl IntoIterator<Item = Address, IntoIter: Send>,
+/// Sends the same request to every address, and returns their responses in order, within `patience`.
+pub(super) fn call_all(
+    addresses: Vec<Address>,
     credentials: Option<&Credentials>,
     method: Method,
     path: &str,
-    wait: Duration,
+    patience: Duration,
 ) -> Result<Vec<Result<Bytes, Error>>, Error> {
-    let deadline = Instant::now() + wait;
-    let addresses = addresses.into_iter();
+    let deadline = Instant::now() + patience;
     let run = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let calls: Vec<_> = addresses
-            .map(|address| {
-                runtime.spawn(call_until(
-                    deadline,
-                    address,
-                    credentials.cloned(),
-                    method.clone(),
-                    path.to_owned(),
-                ))
-            })
-            .collect();
+        let call =
+            |address| call_until(deadline, address, credentials.cloned(), method.clone(), path.to_owned());
+        let calls: Vec<_> = addresses.into_iter().map(|address| runtime.spawn(call(address))).collect();
         let responses: std::io::Result<Vec<_>> =
             calls.into_iter().map(|call| runtime.block_on(call).map_err(Into::into)).collect();
         // Dropping the runtime would wait for name lookups, which know no deadline.

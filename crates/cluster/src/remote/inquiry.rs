@@ -1,0 +1,84 @@
+//! Questions that every node answers for its own part, and their answers put together.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use skein_data::ShardId;
+use skein_server::{HotKey, StuckTransaction};
+
+use super::RemoteCluster;
+use crate::Error;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// What the nodes said.
+#[derive(Clone, Debug, Serialize)]
+pub struct Inquiry<T> {
+    /// The most notable first.
+    pub found: Vec<T>,
+    /// The nodes that did not answer.
+    pub silent: Vec<String>,
+}
+
+/// A transaction, and a node at which it waits.
+#[derive(Clone, Debug, Serialize)]
+pub struct Stuck {
+    /// That node.
+    pub node: String,
+    /// Its shard.
+    pub shard: ShardId,
+    /// What it says.
+    #[serde(flatten)]
+    pub transaction: StuckTransaction,
+}
+
+impl RemoteCluster {
+    /// Each node's oldest transactions that have waited for long.
+    pub fn stuck(&self) -> Result<Inquiry<Stuck>, Error> {
+        let mut inquiry = self.inquire("/stuck", |node, shard, transaction| Stuck {
+            node: node.to_owned(),
+            shard,
+            transaction,
+        })?;
+        inquiry.found.sort_by_key(|stuck| std::cmp::Reverse(stuck.transaction.age_us));
+        Ok(inquiry)
+    }
+
+    /// The keys that clients have asked for most in the last seconds.
+    pub fn hot_keys(&self) -> Result<Inquiry<HotKey>, Error> {
+        let Inquiry { found, silent } = self.inquire("/hot", |_, _, key: HotKey| key)?;
+        let mut keys = BTreeMap::<_, HotKey>::new();
+        for more in found {
+            let add = |sum: &mut HotKey| {
+                sum.reads_per_s += more.reads_per_s;
+                sum.writes_per_s += more.writes_per_s;
+            };
+            keys.entry(more.key.clone()).and_modify(add).or_insert(more);
+        }
+        let mut found: Vec<_> = keys.into_values().collect();
+        found.sort_by(|a, b| (b.reads_per_s + b.writes_per_s).total_cmp(&(a.reads_per_s + a.writes_per_s)));
+        Ok(Inquiry { found, silent })
+    }
+
+    /// A node that refuses the question fails it, for the others would refuse it too.
+    fn inquire<A: DeserializeOwned, T>(
+        &self,
+        path: &str,
+        label: impl Fn(&str, ShardId, A) -> T,
+    ) -> Result<Inquiry<T>, Error> {
+        let bodies = self.ask_all(path, PATIENCE)?;
+        let mut inquiry = Inquiry { found: Vec::new(), silent: Vec::new() };
+        for ((place, node), body) in self.config.nodes().zip(bodies) {
+            match body.map(|body| serde_json::from_slice::<Vec<A>>(&body)) {
+                Ok(Ok(answers)) => {
+                    inquiry.found.extend(answers.into_iter().map(|it| label(&node.id, place.shard, it)))
+                }
+                Err(refusal @ Error::Refused { .. }) => return Err(refusal),
+                _ => inquiry.silent.push(node.id.clone()),
+            }
+        }
+        Ok(inquiry)
+    }
+}

@@ -1,0 +1,108 @@
+//! Any cluster, by what its nodes say over the network.
+//!
+//! Questions go to the nodes' HTTP ports ([`http`]). Only the very first goes to a client port ([`resp`]), for that is
+//! the address that people know.
+
+mod http;
+mod inquiry;
+pub mod resp;
+mod status;
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hyper::Method;
+use skein_server::{Address, Config, NodeConfig};
+
+pub use self::inquiry::{Inquiry, Stuck};
+use self::resp::{Connection, Reply};
+pub use self::status::{ClusterStatus, NodeReport, ShardStatus};
+use crate::{CONFIG_FILE, Credentials, Error, folder};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// All that it takes to ask a cluster's nodes, wherever they run.
+#[derive(Clone, Debug)]
+pub struct RemoteCluster {
+    /// Where the nodes are.
+    pub config: Config,
+    /// Who asks, if the cluster is locked.
+    pub credentials: Option<Credentials>,
+}
+
+impl RemoteCluster {
+    /// The cluster whose folder is `dir`, as its admin.
+    pub fn load(dir: &Path) -> Result<Self, Error> {
+        if !dir.join(CONFIG_FILE).exists() {
+            return Err(Error::NoCluster(dir.to_owned()));
+        }
+        Ok(Self { credentials: folder::admin(dir)?, config: Config::load(dir.join(CONFIG_FILE))? })
+    }
+
+    /// Finds a whole cluster from the client address of any one of its nodes.
+    pub fn discover(
+        client: &Address,
+        credentials: Option<Credentials>,
+        patience: Duration,
+    ) -> Result<Self, Error> {
+        let started = Instant::now();
+        let address = http_address(client, credentials.as_ref(), patience)?;
+        let left = patience.saturating_sub(started.elapsed());
+        let body = http::call(&address, credentials.as_ref(), Method::GET, "/config", left)?;
+        let config: Config = serde_json::from_slice(&body).map_err(|_| Error::NotSkein(client.clone()))?;
+        config.validate()?;
+        Ok(Self { config, credentials })
+    }
+
+    /// A node's metrics, in Prometheus's text format.
+    pub fn metrics(&self, node: &NodeConfig) -> Result<String, Error> {
+        let body = self.call(node, Method::GET, "/metrics", PATIENCE)?;
+        Ok(String::from_utf8_lossy(&body).into_owned())
+    }
+
+    /// Tells a recovering replica to go on without the peers that do not answer it. If its disk is older than
+    /// theirs, acknowledged commits may be lost.
+    pub fn vouch(&self, node: &NodeConfig) -> Result<(), Error> {
+        self.call(node, Method::POST, "/vouch", PATIENCE).map(drop)
+    }
+
+    pub(crate) fn call(
+        &self,
+        node: &NodeConfig,
+        method: Method,
+        path: &str,
+        patience: Duration,
+    ) -> Result<Bytes, Error> {
+        http::call(&node.http, self.credentials.as_ref(), method, path, patience)
+    }
+
+    /// Every node's answer, in the config's order.
+    fn ask_all(&self, path: &str, patience: Duration) -> Result<Vec<Result<Bytes, Error>>, Error> {
+        let addresses = self.config.nodes().map(|(_, node)| node.http.clone()).collect();
+        http::call_all(addresses, self.credentials.as_ref(), Method::GET, path, patience)
+    }
+}
+
+/// Asks a node, on its client port, where its HTTP port is.
+fn http_address(
+    client: &Address,
+    credentials: Option<&Credentials>,
+    patience: Duration,
+) -> Result<Address, Error> {
+    let address = client.clone();
+    match Connection::open_as(client, credentials, patience).and_then(|mut node| node.call("INFO")) {
+        Ok(Reply::Text(info)) => {
+            let found = info.lines().find_map(|line| line.strip_prefix("skein_http:")?.parse().ok());
+            found.ok_or(Error::NotSkein(address))
+        }
+        Ok(Reply::Error(reason)) => Err(Error::Refused { address, reason }),
+        Ok(_) => Err(Error::NotSkein(address)),
+        Err(cause) => Err(match cause.kind() {
+            ErrorKind::PermissionDenied => Error::Refused { address, reason: cause.to_string() },
+            ErrorKind::InvalidData => Error::NotSkein(address),
+            _ => Error::Unreachable { address, cause: cause.to_string() },
+        }),
+    }
+}
