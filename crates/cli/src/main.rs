@@ -1,4 +1,4 @@
-//! The `skein` command. Each subcommand has a file of its own, with its arguments and its printing.
+//! The `skein` command.
 
 #![deny(clippy::print_stdout, clippy::print_stderr, reason = "they panic on a closed pipe")]
 
@@ -6,91 +6,23 @@
 mod output;
 
 mod allocator;
-mod bench;
-mod certify;
-mod check;
-mod demo;
-mod down;
-mod fault;
-mod init;
-mod inquire;
 mod interrupt;
-mod node;
-mod replace;
-mod sim;
-mod status;
+mod options;
+mod subcommands;
 mod table;
-mod target;
-mod up;
-mod user;
-mod vouch;
 
 use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-/// A sharded, replicated, strictly serializable database that speaks the Redis protocol.
-#[derive(Parser)]
-#[command(name = "skein", version)]
-enum Command {
-    /// Start a cluster, sell tickets, kill a leader, audit, write a report, and clean up
-    Demo(demo::Args),
-    /// Run a cluster on this machine, one process for each node
-    Up(up::Args),
-    /// Stop a cluster on this machine, keeping its data
-    Down(down::Args),
-    /// Show how every node is, and what is wrong
-    Status(status::Args),
-    /// Show the transactions that have waited longest, where, and for what
-    Stuck(inquire::Args),
-    /// Show the keys that clients ask for most, estimated from a sample of the last seconds
-    Hot(inquire::Args),
-    /// Break or mend one node of a cluster on this machine
-    Fault(fault::Args),
-    /// Write the files for a real deployment, from a list of hosts
-    Init(init::Args),
-    /// Add a user to a deployment, give one a new password, or remove one
-    User(user::Args),
-    /// Make a new key and certificate for one node of a deployment
-    Certify(certify::Args),
-    /// Run one server of a real deployment
-    Node(node::Args),
-    /// Give a node's place to a new server, while the rest go on running
-    Replace(replace::Args),
-    /// Let a recovering replica go on without peers that are gone for good (can lose data)
-    Vouch(vouch::Args),
-    /// Run the booking workload against a cluster, and audit it
-    Bench(bench::Args),
-    /// Record what clients see while real nodes fail, and check it against the promises
-    Check(check::Args),
-    /// Run the protocol on a simulated network, disk and clock, under faults drawn from seeds
-    Sim(sim::Args),
-}
+use crate::subcommands::Command;
 
 fn main() -> ExitCode {
     let command = Command::parse();
     allocator::keep_freed_memory();
     raise_open_files_limit();
-    let result = match command {
-        Command::Demo(args) => demo::run(args),
-        Command::Bench(args) => bench::run(args),
-        Command::Up(args) => up::run(args),
-        Command::Down(args) => down::run(args),
-        Command::Status(args) => status::run(args),
-        Command::Stuck(args) => inquire::stuck(args),
-        Command::Hot(args) => inquire::hot(args),
-        Command::Fault(args) => fault::run(args),
-        Command::Init(args) => init::run(args),
-        Command::User(args) => user::run(args),
-        Command::Certify(args) => certify::run(args),
-        Command::Node(args) => node::run(args),
-        Command::Replace(args) => replace::run(args),
-        Command::Vouch(args) => vouch::run(args),
-        Command::Check(args) => check::run(args),
-        Command::Sim(args) => sim::run(args),
-    };
-    match result {
+    match command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             remark!("error: {error:#}\n");

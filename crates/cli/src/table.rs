@@ -1,6 +1,4 @@
-//! Printing for people, and for pipes.
-
-use std::io::{ErrorKind, Write};
+//! Tables for a terminal.
 
 /// Columns as wide as their widest cell.
 pub fn table<const N: usize>(headings: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
@@ -12,16 +10,4 @@ pub fn table<const N: usize>(headings: [&str; N], rows: impl Iterator<Item = [St
         format!("{}\n", cells.join("  ").trim_end())
     };
     rows.iter().map(line).collect()
-}
-
-pub fn millis(time_us: u64) -> String {
-    format!("{:.1} ms", time_us as f64 / 1e3)
-}
-
-/// A reader that has seen enough, such as `head`, is no error.
-pub fn print(text: &str) -> anyhow::Result<()> {
-    match writeln!(std::io::stdout(), "{}", text.trim_end()) {
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
-    }
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, bail};
 use skein_cluster::{LocalCluster, Ports, Spec, Target};
 use skein_kestrel::{Fault, Plan, Progress, Report};
 
-use crate::bench::{publish, show};
+use super::bench::{publish, show};
 use crate::interrupt::Interrupt;
 
 const SALE: Duration = Duration::from_secs(30);

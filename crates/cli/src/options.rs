@@ -1,10 +1,12 @@
-//! The two ways to say which cluster is meant.
+//! The options that several subcommands share.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use skein_cluster::{Address, Credentials, LocalCluster, RemoteCluster, Target};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use skein_cluster::{Address, Credentials, Delivery, LocalCluster, RemoteCluster, Target};
 
+// The two ways to say which cluster is meant. A doc comment here would show in `--help`.
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("cluster").required(true).args(["dir", "connect"])))]
 pub struct TargetArgs {
@@ -31,4 +33,18 @@ impl TargetArgs {
             (None, None) => anyhow::bail!("give --dir or --connect"),
         })
     }
+}
+
+#[derive(clap::Args)]
+pub struct QueryArgs {
+    #[command(flatten)]
+    pub target: TargetArgs,
+    /// Print everything, as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+pub fn delivery_parser() -> impl TypedValueParser<Value = Delivery> {
+    PossibleValuesParser::new(["conflict-aware", "total-order"])
+        .map(|name| if name == "total-order" { Delivery::TotalOrder } else { Delivery::ConflictAware })
 }

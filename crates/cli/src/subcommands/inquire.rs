@@ -5,22 +5,14 @@ use std::time::Duration;
 use serde::Serialize;
 use skein_cluster::{Inquiry, Stuck};
 
-use crate::table::{print, table};
-use crate::target::TargetArgs;
+use crate::options::QueryArgs;
+use crate::output::print;
+use crate::table::table;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const ROWS_SHOWN: usize = 25;
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    target: TargetArgs,
-    /// Print everything, as JSON
-    #[arg(long)]
-    json: bool,
-}
-
-pub fn stuck(args: Args) -> anyhow::Result<()> {
+pub fn stuck(args: QueryArgs) -> anyhow::Result<()> {
     let inquiry = args.target.find(PATIENCE)?.remote().stuck()?;
     let headings = ["WAITED", "AT", "TRANSACTION", "SHARDS", "NO ANSWER FROM", "A KEY", "WAITS FOR"];
     let list = |shards: &[u16]| shards.iter().map(u16::to_string).collect::<Vec<_>>().join(",");
@@ -42,7 +34,7 @@ pub fn stuck(args: Args) -> anyhow::Result<()> {
     )
 }
 
-pub fn hot(args: Args) -> anyhow::Result<()> {
+pub fn hot(args: QueryArgs) -> anyhow::Result<()> {
     let inquiry = args.target.find(PATIENCE)?.remote().hot_keys()?;
     args.show(&inquiry, "No key stands out.", ["READS/S", "WRITES/S", "SHARD", "KEY"], |hot| {
         [
@@ -54,7 +46,7 @@ pub fn hot(args: Args) -> anyhow::Result<()> {
     })
 }
 
-impl Args {
+impl QueryArgs {
     fn show<T: Serialize, const N: usize>(
         &self,
         inquiry: &Inquiry<T>,

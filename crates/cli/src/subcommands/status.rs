@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use skein_cluster::{ClusterStatus, NodeReport, ShardStatus, Target};
 
-use crate::table::{millis, print, table};
-use crate::target::TargetArgs;
+use crate::options::QueryArgs;
+use crate::output::print;
+use crate::table::table;
 
 /// With `--connect`, finding the cluster and asking its nodes share one second.
 const REMOTE_PATIENCE: Duration = Duration::from_millis(750);
@@ -16,16 +17,7 @@ const HEADINGS: [&str; 13] = [
     "NOTE",
 ];
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    target: TargetArgs,
-    /// Print everything, as JSON
-    #[arg(long)]
-    json: bool,
-}
-
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: QueryArgs) -> anyhow::Result<()> {
     let started = Instant::now();
     let status = match args.target.find(ClusterStatus::PATIENCE)? {
         Target::Local(cluster) => cluster.status()?,
@@ -114,4 +106,8 @@ fn summary(status: &ClusterStatus) -> String {
     } else {
         "Every shard serves, with all of its replicas.".to_owned()
     }
+}
+
+fn millis(time_us: u64) -> String {
+    format!("{:.1} ms", time_us as f64 / 1e3)
 }

@@ -11,7 +11,7 @@ use skein_check::{Findings, Round, Tally};
 use skein_cluster::{Delivery, Spec};
 
 use crate::interrupt::Interrupt;
-use crate::up::delivery_parser;
+use crate::options::delivery_parser;
 
 /// A round's record is held in memory, and takes a few hundred megabytes at this length.
 const LONGEST_ROUND: Duration = Duration::from_secs(120);

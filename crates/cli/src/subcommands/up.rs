@@ -4,11 +4,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use humantime::parse_duration;
 use skein_cluster::{Delivery, LocalCluster, Spec};
 
 use crate::interrupt::Interrupt;
+use crate::options::delivery_parser;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,11 +42,6 @@ pub struct Args {
     /// Return once every shard serves, and leave the cluster running
     #[arg(long)]
     detach: bool,
-}
-
-pub fn delivery_parser() -> impl TypedValueParser<Value = Delivery> {
-    PossibleValuesParser::new(["conflict-aware", "total-order"])
-        .map(|name| if name == "total-order" { Delivery::TotalOrder } else { Delivery::ConflictAware })
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

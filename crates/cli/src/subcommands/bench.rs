@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use humantime::parse_duration;
 use skein_kestrel::{Fault, Plan, Progress, Report, Style, Team, Traffic, Worker};
 
-use crate::target::TargetArgs;
+use crate::options::TargetArgs;
 
 #[derive(clap::Args)]
 pub struct Args {

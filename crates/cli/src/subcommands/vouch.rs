@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use skein_cluster::Role;
 
-use crate::target::TargetArgs;
+use crate::options::TargetArgs;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 

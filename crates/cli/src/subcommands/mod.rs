@@ -1,0 +1,82 @@
+//! Each subcommand has a file of its own, with its arguments and its printing.
+
+mod bench;
+mod certify;
+mod check;
+mod demo;
+mod down;
+mod fault;
+mod init;
+mod inquire;
+mod node;
+mod replace;
+mod sim;
+mod status;
+mod up;
+mod user;
+mod vouch;
+
+use clap::Parser;
+
+use crate::options::QueryArgs;
+
+/// A sharded, replicated, strictly serializable database that speaks the Redis protocol.
+#[derive(Parser)]
+#[command(name = "skein", version)]
+pub enum Command {
+    /// Start a cluster, sell tickets, kill a leader, audit, write a report, and clean up
+    Demo(demo::Args),
+    /// Run a cluster on this machine, one process for each node
+    Up(up::Args),
+    /// Stop a cluster on this machine, keeping its data
+    Down(down::Args),
+    /// Show how every node is, and what is wrong
+    Status(QueryArgs),
+    /// Show the transactions that have waited longest, where, and for what
+    Stuck(QueryArgs),
+    /// Show the keys that clients ask for most, estimated from a sample of the last seconds
+    Hot(QueryArgs),
+    /// Break or mend one node of a cluster on this machine
+    Fault(fault::Args),
+    /// Write the files for a real deployment, from a list of hosts
+    Init(init::Args),
+    /// Add a user to a deployment, give one a new password, or remove one
+    User(user::Args),
+    /// Make a new key and certificate for one node of a deployment
+    Certify(certify::Args),
+    /// Run one server of a real deployment
+    Node(node::Args),
+    /// Give a node's place to a new server, while the rest go on running
+    Replace(replace::Args),
+    /// Let a recovering replica go on without peers that are gone for good (can lose data)
+    Vouch(vouch::Args),
+    /// Run the booking workload against a cluster, and audit it
+    Bench(bench::Args),
+    /// Record what clients see while real nodes fail, and check it against the promises
+    Check(check::Args),
+    /// Run the protocol on a simulated network, disk and clock, under faults drawn from seeds
+    Sim(sim::Args),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Demo(args) => demo::run(args),
+            Self::Up(args) => up::run(args),
+            Self::Down(args) => down::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Stuck(args) => inquire::stuck(args),
+            Self::Hot(args) => inquire::hot(args),
+            Self::Fault(args) => fault::run(args),
+            Self::Init(args) => init::run(args),
+            Self::User(args) => user::run(args),
+            Self::Certify(args) => certify::run(args),
+            Self::Node(args) => node::run(args),
+            Self::Replace(args) => replace::run(args),
+            Self::Vouch(args) => vouch::run(args),
+            Self::Bench(args) => bench::run(args),
+            Self::Check(args) => check::run(args),
+            Self::Sim(args) => sim::run(args),
+        }
+    }
+}
