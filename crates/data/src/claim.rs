@@ -58,14 +58,14 @@ impl Claim {
 impl Part {
     /// One claim for each key that the part touches, its token included, sorted by key.
     pub fn claims(&self) -> Vec<(Key, Claim)> {
-        self.claims_by(Key::clone)
+        self.claims_by(|key| Some(key.clone()))
     }
 
-    /// The same, under whatever short names the caller has for the keys.
-    pub fn claims_by<N: Ord>(&self, mut name: impl FnMut(&Key) -> N) -> Vec<(N, Claim)> {
-        let steps = self.steps.iter().map(|step| (&step.key, Claim::of(&step.op)));
-        let token = self.token.iter().map(|token| (&token.key, Claim::Write));
-        let mut claims: Vec<_> = steps.chain(token).map(|(key, claim)| (name(key), claim)).collect();
+    /// The same, under whatever short names the caller has for the keys. Keys that it gives no name are left out.
+    pub fn claims_by<N: Ord>(&self, mut name: impl FnMut(&Key) -> Option<N>) -> Vec<(N, Claim)> {
+        let mut claims = Vec::with_capacity(self.steps.len() + 1);
+        claims.extend(self.steps.iter().filter_map(|step| Some((name(&step.key)?, Claim::of(&step.op)))));
+        claims.extend(self.token.iter().filter_map(|token| Some((name(&token.key)?, Claim::Write))));
         claims.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         claims.dedup_by(|(key, claim), (kept_key, kept)| {
             let same = key == kept_key;

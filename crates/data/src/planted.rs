@@ -85,6 +85,8 @@ bugs! {
     DeliverWithoutWait,
     /// A leader forgets its own deliveries before its store shows them.
     OverlayPrunedEarly,
+    /// A leader trusts records that were fetched before a write which it has since forgotten.
+    StaleFetchTrusted,
     /// A transaction that another shard has no record of counts as refused at once.
     TooOldIsAnOutcome,
     /// An abandoned transaction frees its keys before a majority holds the abandon.

@@ -46,6 +46,22 @@ impl From<Transaction> for Part {
 }
 
 impl Part {
+    /// The keys that running it looks up, each with its place for [`Part::key`]. An overwrite does not look.
+    pub fn lookups(&self) -> impl Iterator<Item = (usize, &Key)> {
+        let looks = |(_, step): &(usize, &Step)| !matches!(step.op, Op::Set(_) | Op::Flush | Op::Walk(_));
+        let steps = self.steps.iter().enumerate().filter(looks).map(|(at, step)| (at, &step.key));
+        steps.chain(self.token.iter().map(|token| (self.steps.len(), &token.key)))
+    }
+
+    /// The key of the step at this place, or the token's after the last.
+    #[inline]
+    pub fn key(&self, at: usize) -> &Key {
+        match self.steps.get(at) {
+            Some(step) => &step.key,
+            None => &self.token.as_ref().expect("only a token comes after the steps").key,
+        }
+    }
+
     /// Whether it removes all of its shard's keys, and so conflicts with everything there.
     pub fn flushes(&self) -> bool {
         self.steps.iter().any(|step| matches!(step.op, Op::Flush))

@@ -28,6 +28,7 @@ mod delegate;
 mod delivery;
 mod disk;
 mod effect;
+mod fetched;
 mod group;
 mod ids;
 mod inspection;

@@ -1,12 +1,16 @@
 //! A transaction made ready for a replica. Cutting and encoding need no replica, so a host can do them on another
 //! thread than the one that limits a busy shard.
 
+use std::hash::{Hash, Hasher};
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use skein_data::{Blob, Part, ShardId, SlotMap, Transaction};
+use skein_data::{Blob, Key, Part, Record, ShardId, SlotMap, Transaction};
 use smallvec::SmallVec;
+
+use crate::Index;
+use crate::fetched::Fetched;
 
 /// A transaction, cut into a share for each shard that it touches.
 #[derive(Clone, Debug)]
@@ -25,8 +29,8 @@ impl Prepared {
     }
 
     /// What `shard` is to do, if anything.
-    pub fn part(&self, shard: ShardId) -> Option<&Part> {
-        self.shares.iter().find(|(other, _)| *other == shard).map(|(_, share)| &share.part)
+    pub fn share(&self, shard: ShardId) -> Option<&Share> {
+        self.shares.iter().find(|(other, _)| *other == shard).map(|(_, share)| &**share)
     }
 
     /// Roughly the memory that it takes.
@@ -36,10 +40,12 @@ impl Prepared {
 }
 
 /// A part together with its encoding, which is made once, and then serves for messages and for the log.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug)]
 pub struct Share {
     part: Part,
     packed: Packed,
+    /// It means something only on this node, and is not sent.
+    fetched: OnceLock<Fetched>,
 }
 
 /// A part as the log holds it. Only whoever runs it unpacks it, which on a follower is not the thread that acks.
@@ -54,6 +60,20 @@ impl Packed {
 }
 
 impl Share {
+    /// Looks up the part's keys for this node's replica, which then need not. `look` reads the store, which must have
+    /// applied the log up to `applied` already. If it gives up on a key, so does this, and returns false.
+    pub fn fetch(&self, applied: Index, look: impl FnMut(&Key) -> Option<Option<Record>>) -> bool {
+        Fetched::new(&self.part, applied, look).map(|fetched| self.fetched.set(fetched)).is_some()
+    }
+
+    pub(crate) fn fetched(&self) -> Option<&Fetched> {
+        self.fetched.get()
+    }
+
+    fn new(part: Part, packed: Packed) -> Self {
+        Self { part, packed, fetched: OnceLock::new() }
+    }
+
     pub(crate) fn packed(&self) -> &Packed {
         &self.packed
     }
@@ -65,13 +85,27 @@ impl From<Part> for Share {
             Ok(bytes) => Blob::new(bytes),
             Err(_) => postcard::to_stdvec(&part).expect("a part can be encoded").into(),
         };
-        Self { part, packed: Packed(packed) }
+        Self::new(part, Packed(packed))
     }
 }
 
 impl From<&Packed> for Share {
     fn from(packed: &Packed) -> Self {
-        Self { part: packed.unpack(), packed: packed.clone() }
+        Self::new(packed.unpack(), packed.clone())
+    }
+}
+
+impl PartialEq for Share {
+    fn eq(&self, other: &Self) -> bool {
+        self.packed == other.packed
+    }
+}
+
+impl Eq for Share {}
+
+impl Hash for Share {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.packed.hash(state);
     }
 }
 
@@ -92,6 +126,6 @@ impl Serialize for Share {
 impl<'de> Deserialize<'de> for Share {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let packed = Packed::deserialize(deserializer)?;
-        Ok(Self { part: postcard::from_bytes(&packed.0).map_err(de::Error::custom)?, packed })
+        Ok(Self::new(postcard::from_bytes(&packed.0).map_err(de::Error::custom)?, packed))
     }
 }

@@ -203,6 +203,12 @@ impl Conflicts {
         }
     }
 
+    pub fn is_claimed(&self, row: RowId) -> bool {
+        self.queues.get(row).is_some_and(|Queue { readers, counters, writers, .. }| {
+            [readers, counters, writers].iter().any(|line| !line.0.is_empty())
+        })
+    }
+
     pub fn is_exposed(&self, id: PlaceId) -> bool {
         self.places[id].exposed
     }

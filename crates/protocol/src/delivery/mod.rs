@@ -126,7 +126,7 @@ impl Leader {
             clock: parts.group.clock().max(parts.ledger.highest),
             open: Map::default(),
             conflicts: Conflicts::new(parts.cx.settings.order),
-            overlay: Overlay::new(parts.cx.wall_us),
+            overlay: Overlay::new(start, parts.cx.wall_us),
             ending: Map::default(),
             ending_in_order: VecDeque::new(),
             chasers: Map::default(),

@@ -6,6 +6,9 @@
 //! A leader acts on a delivery at once, before a majority holds it. The rows are the only place where such writes
 //! live, so stepping down undoes them. They also let the store apply on another thread: any key that the store is
 //! about to change is still shadowed here.
+//!
+//! For the same reason, records that were [fetched](crate::fetched) earlier are as good as the store, unless a write
+//! that they may have missed has since left the rows. So that this is rare, writes stay a little longer than they must.
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
@@ -18,7 +21,8 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Key, Record, Space, View, Write};
 use slab::Slab;
 
-use crate::Index;
+use crate::fetched::Shortcut;
+use crate::{Index, Share};
 
 /// Names a row. It is used again once the row is gone.
 pub(super) type RowId = usize;
@@ -32,6 +36,10 @@ pub(super) struct Overlay {
     written: VecDeque<(Index, RowId)>,
     /// The block of a flush that the store has yet to apply. Until it has, all that is left of the data is here.
     flushed: Option<Index>,
+    /// How much of the log the store was last said to have applied.
+    applied: Index,
+    /// Every write after this block is still here.
+    complete_after: Index,
 }
 
 #[derive(Clone, Debug)]
@@ -45,10 +53,17 @@ struct Row {
 }
 
 impl Overlay {
-    /// Clients choose the keys, so they should not know the `seed`.
-    pub fn new(seed: u64) -> Self {
-        let hasher = FixedState::with_seed(seed);
-        Self { rows: Slab::new(), by_key: HashTable::new(), hasher, written: VecDeque::new(), flushed: None }
+    /// For a leader whose log begins at `start`. Clients choose the keys, so they should not know the `seed`.
+    pub fn new(start: Index, seed: u64) -> Self {
+        Self {
+            rows: Slab::new(),
+            by_key: HashTable::new(),
+            hasher: FixedState::with_seed(seed),
+            written: VecDeque::new(),
+            flushed: None,
+            applied: start,
+            complete_after: start,
+        }
     }
 
     pub fn find(&self, key: &Key) -> Option<RowId> {
@@ -119,11 +134,30 @@ impl Overlay {
         self.written.back().map_or(0, |(index, _)| *index)
     }
 
-    /// Lets go of the writes that the store has by now.
+    /// Lets go of the writes that the store already had before it got as far as `applied`.
     pub fn prune(&mut self, applied: Index) {
-        self.flushed.take_if(|index| *index <= applied);
-        while let Some((_, row)) = self.written.pop_front_if(|(index, _)| *index <= applied) {
+        if applied <= self.applied {
+            return;
+        }
+        let before = std::mem::replace(&mut self.applied, applied);
+        self.flushed.take_if(|index| *index <= before);
+        while let Some((index, row)) = self.written.pop_front_if(|(index, _)| *index <= before) {
+            self.complete_after = index;
             self.unpin(row);
+        }
+    }
+
+    /// The quickest way to what lies under the rows, for this share's keys.
+    pub fn shortcut<'a, V>(&self, share: &'a Share, store: &'a V) -> Shortcut<'a, V> {
+        let is_fresh = |applied| applied >= self.complete_after || planted(Bug::StaleFetchTrusted);
+        Shortcut { part: share, fetched: share.fetched().filter(|fetched| is_fresh(fetched.applied)), store }
+    }
+
+    /// Keeps what was fetched for a share that has claimed its rows, since it will not stay fresh.
+    pub fn keep_fetched(&self, share: &Share, store: &impl View) {
+        let shortcut = self.shortcut(share, store);
+        for key in shortcut.fetched.iter().flat_map(|fetched| fetched.keys(share)) {
+            self.record(self.find(key).expect("a claimed key has a row"), &shortcut);
         }
     }
 

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Part, ShardId, Stamp, View};
+use skein_data::{Claim, Part, ShardId, Stamp, View};
 use smallvec::SmallVec;
 
+use super::overlay::RowId;
 use super::{Ending, Entry, Holder, Leader, Open, Parts, PlaceId, Proposed};
 use crate::context::Context;
 use crate::time::Backoff;
@@ -99,14 +100,30 @@ impl Leader {
             .map_or(part, |part| Arc::new(part.into()));
         let proposed = Proposed { stamp, destinations, part: part.packed().clone(), window };
         let index = parts.log(Entry::Propose(id, proposed.clone()));
-        let place = self.take_place(id, &part, stamp);
         let is_solitary = proposed.destinations.len() == 1 && id.delegate == parts.cx.me;
-        if is_solitary && self.conflicts.may_pass(place, stamp, &self.overlay, store, parts.cx) {
-            self.run_at_once(id, &proposed, &part, store, parts);
-            self.conflicts.leave(place, &mut self.overlay);
-        } else {
-            self.propose(id, Open::new(proposed, part, index, place, parts.cx), parts);
+        if is_solitary && self.has_free_way(id, &part, stamp, store, parts.cx) {
+            return self.run_at_once(id, &proposed, &part, store, parts);
         }
+        let place = self.take_place(id, &part, stamp);
+        self.overlay.keep_fetched(&part, store);
+        self.propose(id, Open::new(proposed, part, index, place, parts.cx), parts);
+    }
+
+    /// Whether a part would wait for nobody at `stamp`. Most keys are claimed by nobody else, and need no more than a look.
+    fn has_free_way(
+        &mut self,
+        id: TxnId,
+        part: &Part,
+        stamp: Stamp,
+        store: &impl View,
+        cx: &mut Context,
+    ) -> bool {
+        let contested =
+            part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_claimed(row)));
+        let place = self.enter(id, part, contested, stamp);
+        let passes = self.conflicts.may_pass(place, stamp, &self.overlay, store, cx);
+        self.conflicts.leave(place, &mut self.overlay);
+        passes
     }
 
     /// Stands by an earlier leader's proposal: the same stamp, under this ballot.
@@ -129,7 +146,11 @@ impl Leader {
     }
 
     fn take_place(&mut self, id: TxnId, part: &Part, stamp: Stamp) -> PlaceId {
-        let claims = part.claims_by(|key| self.overlay.row(key));
+        let claims = part.claims_by(|key| Some(self.overlay.row(key)));
+        self.enter(id, part, claims, stamp)
+    }
+
+    fn enter(&mut self, id: TxnId, part: &Part, claims: Vec<(RowId, Claim)>, stamp: Stamp) -> PlaceId {
         let place = self.conflicts.enter(Holder::Transaction(id), claims, stamp, &mut self.overlay);
         if part.flushes() {
             self.conflicts.claim_everything(place);

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, Key, Map, Part, Stamp, TokenWindow, Verdict, View};
+use skein_data::{Claim, Key, Map, Stamp, TokenWindow, Verdict, View};
 
 use super::{Holder, Leader, Parts, PlaceId};
 use crate::{Index, Mark, Message, Share, TxnId};
@@ -121,13 +121,14 @@ impl Leader {
         returning.into_iter().for_each(|keys| self.place_reads(keys, parts));
     }
 
-    fn evaluate(&mut self, id: TxnId, part: &Part, store: &impl View, parts: &mut Parts) {
+    fn evaluate(&mut self, id: TxnId, part: &Share, store: &impl View, parts: &mut Parts) {
         let window = if planted(Bug::ReadIgnoresDeadlines) {
             TokenWindow::default()
         } else {
             self.forgetting.window(parts.cx)
         };
-        let verdict = skein_data::certify(part, window, &self.overlay.over(store));
+        let store = self.overlay.shortcut(part, store);
+        let verdict = skein_data::certify(part, window, &self.overlay.over(&store));
         let round = if planted(Bug::ReadUnconfirmed) { 0 } else { parts.group.hurry() };
         let index = if planted(Bug::ReadSeesUnheldWrite) { 0 } else { self.ran_ahead };
         self.reads.evaluated.push_back((round, index, id, verdict));

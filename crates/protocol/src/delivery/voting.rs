@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Applied, Part, Stamp, View, Write, apply, apply_alone, certify};
+use skein_data::{Applied, Stamp, View, Write, apply, apply_alone, certify};
 use smallvec::smallvec;
 
 use super::{Ending, Entry, Leader, Open, Parts, Proposed};
 use crate::multicast::Learned;
-use crate::{Decision, Event, Evidence, Index, Mark, Outcome, TxnId, Vote};
+use crate::{Decision, Event, Evidence, Index, Mark, Outcome, Share, TxnId, Vote};
 
 impl Leader {
     pub fn on_learned(&mut self, id: TxnId, learned: &Learned, parts: &mut Parts) {
@@ -97,12 +97,13 @@ impl Leader {
         &mut self,
         id: TxnId,
         proposed: &Proposed,
-        part: &Part,
+        part: &Share,
         store: &impl View,
         parts: &mut Parts,
     ) {
         let &Proposed { stamp, window, .. } = proposed;
-        let Applied { verdict, writes } = apply_alone(part, window, stamp, &self.overlay.over(store));
+        let store = self.overlay.shortcut(part, store);
+        let Applied { verdict, writes } = apply_alone(part, window, stamp, &self.overlay.over(&store));
         let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict] });
         if planted(Bug::SolitaryToldEarly) {
             self.announce(id, Outcome::Decided(decision.clone()), parts);

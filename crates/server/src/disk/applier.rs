@@ -1,7 +1,6 @@
 //! The thread that changes the store. It alone does, in the order in which the replica asked.
 
 use std::cell::Cell;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::mpsc;
 use std::thread;
@@ -36,18 +35,17 @@ struct Batch<'a> {
 
 impl View for Batch<'_> {
     fn get(&self, key: &Key) -> Option<Record> {
-        let Store { node, reader } = self.store;
-        if let Some(found) = reader.get_if_cached(key) {
-            return found.unwrap_or_else(|error| node.halt(error));
+        if let Some(found) = self.store.get_if_cached(key) {
+            return found;
         }
         for part in self.unread.take().iter().map(|delivery| delivery.proposed.part.unpack()) {
-            self.store.keys(&part.steps, &part.token).for_each(|key| reader.read_ahead(key));
+            part.lookups().for_each(|(_, key)| self.store.reader.read_ahead(key));
         }
         self.store.get(key)
     }
 }
 
-pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>, applied: &AtomicU64) {
+pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>) {
     let node = &store.node;
     while let Ok(first) = jobs.recv() {
         for job in std::iter::once(first).chain(jobs.try_iter()) {
@@ -62,7 +60,7 @@ pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>,
                         flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
                         writer.write(writes);
                     }
-                    applied.store(index, Release);
+                    store.applied.store(index, Release);
                     if flushed || (!was_dirty && writer.dirty_bytes() > DIRTY_BYTES) {
                         node.mailbox.post(Mail::CheckpointWanted);
                     }

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Acquire};
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use skein_data::{Key, Op, Record, Step, Token, View};
+use skein_data::{Key, Record, View};
 use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Save};
 use skein_storage::{Log, Reader, Writer};
 
@@ -29,7 +29,6 @@ pub(crate) struct Disk {
     applier: thread::Thread,
     jobs: mpsc::Sender<Job>,
     errands: mpsc::SyncSender<Errand>,
-    applied: Arc<AtomicU64>,
 }
 
 /// The store as certifying sees it. A read that fails stops the node, for it has no right answer.
@@ -37,17 +36,18 @@ pub(crate) struct Disk {
 struct Store {
     node: Arc<Node>,
     reader: Reader,
+    applied: Arc<AtomicU64>,
 }
 
 impl Store {
-    /// The keys of this shard that will be looked up. An overwrite does not look.
-    fn keys<'a>(&self, steps: &'a [Step], token: &'a Option<Token>) -> impl Iterator<Item = &'a Key> {
-        let (slots, shard) = (self.node.config.slot_map(), self.node.me.shard);
-        let keys = steps
-            .iter()
-            .filter(|step| !matches!(step.op, Op::Set(_) | Op::Flush | Op::Walk(_)))
-            .map(|step| &step.key);
-        keys.chain(token.iter().map(|token| &token.key)).filter(move |key| slots.shard_of(&key.name) == shard)
+    /// How much of the log it shows.
+    fn applied(&self) -> Index {
+        self.applied.load(Acquire)
+    }
+
+    /// `None` if the answer would have to wait for the disk.
+    fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
+        Some(self.reader.get_if_cached(key)?.unwrap_or_else(|error| self.node.halt(error)))
     }
 }
 
@@ -65,18 +65,17 @@ impl View for Disk {
 
 impl Disk {
     pub fn start(node: &Arc<Node>, log: Log, reader: Reader, writer: Writer) -> io::Result<Self> {
-        let store = Store { node: node.clone(), reader };
+        let store = Store { node: node.clone(), reader, applied: Arc::default() };
         let (node, (saves, save_queue)) = (node.clone(), mpsc::channel());
         thread::Builder::new().name("saver".into()).spawn(move || saver::run(&node, log, &save_queue))?;
         let (jobs, job_queue) = mpsc::channel();
-        let applied = Arc::new(AtomicU64::new(0));
-        let (view, progress) = (store.clone(), applied.clone());
+        let view = store.clone();
         let applier = thread::Builder::new()
             .name("applier".into())
-            .spawn(move || applier::run(&view, writer, &job_queue, &progress))?;
+            .spawn(move || applier::run(&view, writer, &job_queue))?;
         let (view, (errands, errand_queue)) = (store.clone(), mpsc::sync_channel(walker::MOST_ERRANDS));
         thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &errand_queue))?;
-        Ok(Self { store, saves, applier: applier.thread().clone(), jobs, errands, applied })
+        Ok(Self { store, saves, applier: applier.thread().clone(), jobs, errands })
     }
 
     pub fn warmer(&self) -> Warmer {
@@ -85,7 +84,7 @@ impl Disk {
 
     /// How much of the log the store shows.
     pub fn applied(&self) -> Index {
-        self.applied.load(Acquire)
+        self.store.applied()
     }
 
     pub fn save(&self, save: Save) {

@@ -17,7 +17,7 @@ pub(super) enum Errand {
 }
 
 pub(super) fn run(store: &Store, errands: &mpsc::Receiver<Errand>) {
-    let Store { node, reader } = store;
+    let Store { node, reader, .. } = store;
     for errand in errands {
         let mail = match errand {
             Errand::FindDue { now_ms, most } => reader.due(now_ms, most).map(|due| {

@@ -1,13 +1,13 @@
-//! Fetching a request's keys into memory before the event loop sees it, so that the loop never waits for a table.
+//! Fetching a request's records before the event loop sees it, so that the loop never waits for a table.
 //!
-//! To the protocol this is only a slower network. What the system has cached takes microseconds, and is fetched on
+//! What the system has cached takes microseconds, and is fetched on
 //! the spot. Requests that need the disk take a detour through a pool of threads, and the others overtake them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use skein_data::{Key, Op, Part, Step, View};
-use skein_protocol::{Message, NodeId, Prepared, Request, Ticket};
+use skein_data::{Key, Op, Step, View};
+use skein_protocol::{Message, NodeId, Prepared, Request, Share, Ticket};
 
 use super::Store;
 use crate::mailbox::Mail;
@@ -38,16 +38,17 @@ impl Warmer {
         let shard = self.store.node.me.shard;
         // Another replica's requests go to the leader, which fetches for itself.
         if self.store.node.leads.load(Relaxed) {
-            let is_cold =
-                |(_, request): &mut (_, Prepared)| request.part(shard).is_some_and(|part| self.is_cold(part));
+            let is_cold = |(_, request): &mut (_, Prepared)| {
+                request.share(shard).is_some_and(|share| !self.fetch_cached(share))
+            };
             let mut cold: Vec<_> = requests.extract_if(.., is_cold).collect();
             while !cold.is_empty() {
                 let errand = cold.split_off(cold.len().saturating_sub(ERRAND_REQUESTS));
                 self.run_errand(move |warmer| {
                     errand
                         .iter()
-                        .filter_map(|(_, request)| request.part(shard))
-                        .for_each(|part| warmer.fetch(part));
+                        .filter_map(|(_, request)| request.share(shard))
+                        .for_each(|share| warmer.fetch(share));
                     admit(&warmer.store.node, errand);
                 });
             }
@@ -60,7 +61,7 @@ impl Warmer {
         let Message::Request(Request::Part { part, .. } | Request::Read(_, part)) = &message else {
             return Some(message);
         };
-        if !self.is_cold(part) {
+        if self.fetch_cached(part) {
             return Some(message);
         }
         let part = part.clone();
@@ -92,14 +93,15 @@ impl Warmer {
         pages.flatten().take(MOST_PAGES)
     }
 
-    fn is_cold(&self, Part { steps, token, .. }: &Part) -> bool {
-        let is_cold = |key: &Key| !self.store.reader.cached(key);
-        self.store.keys(steps, token).any(is_cold) || self.pages(steps).any(|page| is_cold(&page))
+    /// Fetches what the share needs, unless some of it would have to wait for the disk.
+    fn fetch_cached(&self, share: &Share) -> bool {
+        share.fetch(self.store.applied(), |key| self.store.get_if_cached(key))
+            && self.pages(&share.steps).all(|page| self.store.reader.cached(&page))
     }
 
-    fn fetch(&self, Part { steps, token, .. }: &Part) {
-        self.store.keys(steps, token).for_each(|key| drop(self.store.get(key)));
-        self.pages(steps).for_each(|page| drop(self.store.get(&page)));
+    fn fetch(&self, share: &Share) {
+        share.fetch(self.store.applied(), |key| Some(self.store.get(key)));
+        self.pages(&share.steps).for_each(|page| drop(self.store.get(&page)));
     }
 }
 

@@ -1,7 +1,9 @@
 //! What a real node does for its replica: hand it input, let it work, and carry out its effects.
 
-use skein_data::MapStore;
-use skein_protocol::{Effect, Event, Leg, NodeId};
+use std::sync::Arc;
+
+use skein_data::{MapStore, Part};
+use skein_protocol::{Effect, Event, Leg, Message, NodeId, Prepared, Request, Share};
 
 use super::machine::{Process, StoreJob};
 use super::{Device, Input, Local, Moment, Step, Topic, World, narration};
@@ -29,13 +31,24 @@ impl World {
         }
         let process = self.process(node);
         let replica = &mut process.replica;
+        let fetch = |share: &Share| {
+            _ = share.fetch(process.applied, |key| Some(process.store.data.get(key).cloned()))
+        };
         match input {
             Input::Alarm => return self.ring(node),
-            Input::Request(ticket, transaction) => replica.handle_request(
-                ticket,
-                skein_protocol::Prepared::new(transaction, &replica.settings().slots),
-            ),
-            Input::Message(from, message) => replica.handle_message(from, message),
+            Input::Request(ticket, transaction) => {
+                let request = Prepared::new(transaction, &replica.settings().slots);
+                request.share(node.shard).into_iter().for_each(fetch);
+                replica.handle_request(ticket, request);
+            }
+            Input::Message(from, mut message) => {
+                if let Message::Request(Request::Part { part, .. } | Request::Read(_, part)) = &mut message {
+                    // Only the part itself crosses a real network.
+                    *part = Arc::new(Part::clone(part).into());
+                    fetch(part);
+                }
+                replica.handle_message(from, message);
+            }
             Input::Unsent(to, message) => replica.handle_unsent(to, message),
             Input::PeerLost(peer) => replica.handle_peer_lost(peer),
             Input::Saved(receipt) => {
@@ -226,6 +239,7 @@ impl World {
                     process.store.apply(delivery);
                     self.checkers.lifetimes.on_stored(&process.store.data);
                 }
+                process.applied = index;
                 self.narrate(node, Topic::Disk, || narration::applied(index, &deliveries));
                 // The store runs on a thread of its own, so the replica may see it further along than reported.
                 let lag_us = self.weather.work_us(self.weather.straggling_stores_percent, &mut self.dice);

@@ -44,6 +44,8 @@ pub enum Device {
 pub(crate) struct Process {
     pub replica: Replica,
     pub store: Image,
+    /// The last block that the store has applied in this life.
+    pub(super) applied: Index,
     pub(super) recovered: bool,
     /// The save under way, and whether it was asked for after the recovery.
     pub(super) save: Option<(Save, bool)>,
@@ -100,6 +102,7 @@ impl World {
         machine.process = Some(Box::new(Process {
             replica: Replica::new(node, settings, machine.disk.log.clone(), checkpoint.as_ref(), nonce, now),
             store: store.unwrap_or_default(),
+            applied: 0,
             recovered: false,
             save: None,
             awaits_receipt: false,

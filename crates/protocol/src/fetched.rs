@@ -1,0 +1,73 @@
+//! A part's records, looked up ahead of time.
+//!
+//! Looking up a key costs more than anything else that a leader does with it. A host must look anyway, on some other
+//! thread, to keep the leader from waiting for the disk; so it passes on what it found. The leader takes that in place
+//! of its store, unless a write may have slipped past in between (see `delivery::overlay`).
+
+use skein_data::{Key, Part, Record, View};
+
+use crate::Index;
+
+/// With more lookups than this, searching what was fetched would cost more than the store does.
+const MOST_KEYS: usize = 16;
+
+/// Longer values are left in the store, so that a waiting request takes little more memory than it came with.
+const MOST_VALUE_BYTES: usize = 256;
+
+/// What one replica's store showed for some keys of a part, at a time when it had applied at least `applied`.
+#[derive(Clone, Debug)]
+pub(crate) struct Fetched {
+    pub applied: Index,
+    /// Each with the place of its key in the part.
+    records: Vec<(usize, Option<Record>)>,
+}
+
+impl Fetched {
+    /// Fails as soon as `look` does.
+    pub fn new(
+        part: &Part,
+        applied: Index,
+        mut look: impl FnMut(&Key) -> Option<Option<Record>>,
+    ) -> Option<Self> {
+        let mut fetched =
+            Self { applied, records: Vec::with_capacity(part.lookups().take(MOST_KEYS).count()) };
+        for (at, key) in part.lookups() {
+            if fetched.find(part, key).is_none() {
+                let record = look(key)?;
+                if fetched.records.len() < MOST_KEYS && record.as_ref().is_none_or(is_small) {
+                    fetched.records.push((at, record));
+                }
+            }
+        }
+        Some(fetched)
+    }
+
+    pub fn keys<'a>(&self, part: &'a Part) -> impl Iterator<Item = &'a Key> {
+        self.records.iter().map(|(at, _)| part.key(*at))
+    }
+
+    fn find(&self, part: &Part, key: &Key) -> Option<&Option<Record>> {
+        self.records.iter().find(|(at, _)| part.key(*at) == key).map(|(_, record)| record)
+    }
+}
+
+fn is_small(record: &Record) -> bool {
+    record.string().is_some_and(|value| value.len() <= MOST_VALUE_BYTES)
+}
+
+/// The store, with what was fetched for a part standing in for it.
+pub(crate) struct Shortcut<'a, V> {
+    pub part: &'a Part,
+    pub fetched: Option<&'a Fetched>,
+    pub store: &'a V,
+}
+
+impl<V: View> View for Shortcut<'_, V> {
+    #[inline]
+    fn get(&self, key: &Key) -> Option<Record> {
+        match self.fetched.and_then(|fetched| fetched.find(self.part, key)) {
+            Some(record) => record.clone(),
+            None => self.store.get(key),
+        }
+    }
+}
