@@ -3,8 +3,8 @@
 use std::cell::RefCell;
 
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
-use crate::op::counter;
 use crate::planted::{Bug, planted};
+use crate::record::{counter, string};
 use crate::{Blob, Due, Fault, Key, Map, Op, Output, Part, Record, Rejection, Stamp, Step};
 use crate::{Value, Version, View, Write};
 
@@ -199,11 +199,6 @@ impl<'a, V: View> Draft<'a, V> {
         self.written.insert(key, Some(Record { value: Value::String(spell(sum)), version, deadline_ms }));
         Ok(())
     }
-}
-
-/// A key's value as a string.
-pub(crate) fn string(record: Option<&Record>) -> Result<Option<&Blob>, Fault> {
-    record.map(|record| record.string().ok_or(Fault::WrongType)).transpose()
 }
 
 pub(crate) fn spell(n: i64) -> Blob {

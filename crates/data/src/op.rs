@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::draft::string;
-use crate::{Blob, Fault, HashOp, LifetimeOp, Record, Version, Walk, parse_integer};
+use crate::record::{counter, string};
+use crate::{Blob, Fault, HashOp, LifetimeOp, Record, Version, Walk};
 
 /// A test of one key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,11 +36,6 @@ impl Condition {
             Self::Unchanged(version) => record.map(|record| record.version) == *version,
         })
     }
-}
-
-/// A key's value as a counter.
-pub(crate) fn counter(record: Option<&Record>) -> Result<i64, Fault> {
-    string(record)?.map_or(Ok(0), |text| parse_integer(text).ok_or(Fault::NotAnInteger))
 }
 
 /// One operation. This is a stored format: add variants only at the end.

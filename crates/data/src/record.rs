@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Hash, Page, ShardId, TokenRecord};
+use crate::{Blob, Fault, Hash, Page, ShardId, TokenRecord};
 
 /// A place in the one agreed order. The shard makes stamps from different shards distinct.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -96,6 +96,16 @@ impl Record {
     pub fn integer(&self) -> Option<i64> {
         parse_integer(self.string()?)
     }
+}
+
+/// A key's value as a string.
+pub(crate) fn string(record: Option<&Record>) -> Result<Option<&Blob>, Fault> {
+    record.map(|record| record.string().ok_or(Fault::WrongType)).transpose()
+}
+
+/// A key's value as a counter.
+pub(crate) fn counter(record: Option<&Record>) -> Result<i64, Fault> {
+    string(record)?.map_or(Ok(0), |text| parse_integer(text).ok_or(Fault::NotAnInteger))
 }
 
 /// Reads an integer as strictly as Redis does: no `+`, no leading zeros, no spaces.
