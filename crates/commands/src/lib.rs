@@ -15,6 +15,7 @@
 mod block;
 mod error;
 mod family;
+mod filter;
 mod glob;
 mod interpreter;
 pub mod limits;

@@ -7,7 +7,7 @@
 use skein_data::{Answer, Blob, Key, Kind, Output, Rejection, SLOTS, cursor_at};
 
 use crate::error::Error;
-use crate::family::walks::Filter;
+use crate::filter::{Filter, kind_name};
 use crate::resp::Writer;
 
 /// The outputs of some steps, with their positions.
@@ -144,13 +144,6 @@ impl Shape {
             Self::Outcome => out.status("COMMITTED"),
             Self::Written(reply) => out.raw(reply),
         };
-    }
-}
-
-pub(crate) fn kind_name(kind: Kind) -> &'static str {
-    match kind {
-        Kind::String => "string",
-        Kind::Hash => "hash",
     }
 }
 

@@ -1,31 +1,17 @@
 //! `SCAN` and `DBSIZE`, which walk over all keys.
 
-use skein_data::{Blob, Key, Kind, Op, Walk};
+use skein_data::{Key, Op, Walk};
 
 use crate::Args;
 use crate::error::Error;
-use crate::glob;
+use crate::filter::Filter;
 use crate::plan::{Plan, integer, is, value};
-use crate::reply::{Shape, kind_name};
+use crate::reply::Shape;
 
 /// A larger `COUNT` counts as this.
 const MOST_NAMES: i64 = 2_000;
 /// Matching takes up to a pattern's length times a name's, for each name, on the thread that serves all clients.
 const MAX_PATTERN_BYTES: usize = 256;
-
-/// Which of the names that a scan finds the client wants.
-#[derive(Default)]
-pub(crate) struct Filter {
-    pattern: Option<Blob>,
-    kind: Option<Blob>,
-}
-
-impl Filter {
-    pub fn passes(&self, name: &[u8], kind: Kind) -> bool {
-        self.kind.as_ref().is_none_or(|wanted| is(wanted, kind_name(kind)))
-            && self.pattern.as_ref().is_none_or(|pattern| glob::matches(pattern, name))
-    }
-}
 
 pub(super) struct ScanOptions {
     pub cursor: u64,
