@@ -95,7 +95,12 @@ impl Interpreter {
         if self.commands_before_login > MAX_COMMANDS_BEFORE_LOGIN {
             return Some(self.give_up(ProtocolError::Unauthenticated));
         }
-        let outcome = match (command, self.client.login.permits(command).err().or(frame.oversized)) {
+        let permitted = match command {
+            Some(command) => self.client.login.permits(command.name, command.needs),
+            // A stranger does not get to learn even that a name means nothing.
+            None => self.client.login.check_done(),
+        };
+        let outcome = match (command, permitted.err().or(frame.oversized)) {
             // A web page can make a browser post commands to a local port.
             (None, _) if is(name, "POST") || is(name, "Host:") => return Some(self.untagged(Work::Drop)),
             (_, Some(error)) => Err(error),

@@ -4,7 +4,7 @@
 //! them and hands back their answers; bytes come out again. On the way a command passes through:
 //!
 //! 1. `resp`, which finds it in the stream;
-//! 2. `table`, which knows its name, arity and keys, and `login`, which knows who may send it;
+//! 2. `table`, which knows its name, arity, keys and rights, and `login`, which knows who is asking;
 //! 3. `interpreter`, which knows whether it stands alone, in a `MULTI` `block` or under `ASYNC`;
 //! 4. its `family`, which answers it on the spot or turns it into a `plan`: steps, and the shape of a reply;
 //! 5. `session`, which decides when it may run, and has `reply` pour its answer into that shape.

@@ -4,7 +4,6 @@ use skein_data::Rights;
 
 use crate::NodeInfo;
 use crate::error::Error;
-use crate::table::{Action, Command, Control};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Login {
@@ -15,16 +14,19 @@ pub(crate) enum Login {
 }
 
 impl Login {
-    /// `command` is `None` for a name that means nothing; a stranger does not get to learn even that.
-    pub fn permits(self, command: Option<&Command>) -> Result<(), Error> {
-        match (self, command) {
-            (Self::Unneeded | Self::Done(Rights::Admin), _) | (Self::Done(_), None) => Ok(()),
-            (Self::Awaited, Some(command)) if needs(command).is_none() => Ok(()),
-            (Self::Awaited, _) => Err(Error::NoAuth),
-            (Self::Done(rights), Some(command)) => match needs(command) {
-                Some(needed) if needed > rights => Err(Error::NoPermission { command: command.name, needed }),
-                _ => Ok(()),
-            },
+    /// Fails if the connection has yet to log in.
+    pub fn check_done(self) -> Result<(), Error> {
+        if self == Self::Awaited { Err(Error::NoAuth) } else { Ok(()) }
+    }
+
+    /// Fails unless the connection may send `command`, which `needs` these rights.
+    pub fn permits(self, command: &'static str, needs: Option<Rights>) -> Result<(), Error> {
+        match (self, needs) {
+            (Self::Awaited, Some(_)) => Err(Error::NoAuth),
+            (Self::Done(rights), Some(needed)) if needed > rights => {
+                Err(Error::NoPermission { command, needed })
+            }
+            _ => Ok(()),
         }
     }
 
@@ -46,16 +48,3 @@ impl Login {
 
 /// Who `AUTH password` stands for.
 pub(crate) const DEFAULT_USER: &[u8] = b"default";
-
-/// Follows from the table, so that a new command cannot be left unguarded.
-fn needs(command: &Command) -> Option<Rights> {
-    match (command.name, command.action) {
-        ("auth" | "hello" | "quit" | "reset", _) => None,
-        ("flushall" | "flushdb", _) => Some(Rights::Admin),
-        _ if command.writes => Some(Rights::ReadWrite),
-        (_, Action::Local(_) | Action::Control(Control::Async | Control::Multi | Control::Discard)) => {
-            Some(Rights::Monitor)
-        }
-        _ => Some(Rights::ReadOnly),
-    }
-}

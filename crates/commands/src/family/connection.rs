@@ -61,7 +61,7 @@ pub fn hello(context: &mut Context, args: Args) -> Result<(), Error> {
     let Context { client, out, node } = context;
     match credentials {
         Some((user, password)) => client.login.attempt(*node, user, password)?,
-        None => client.login.permits(None)?,
+        None => client.login.check_done()?,
     }
     if let Some(name) = name {
         client.name = name;

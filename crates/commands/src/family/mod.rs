@@ -3,7 +3,6 @@
 pub(crate) mod cluster;
 pub(crate) mod conditions;
 pub(crate) mod connection;
-pub(crate) mod describe;
 pub(crate) mod hashes;
 pub(crate) mod keys;
 pub(crate) mod lifetimes;
@@ -41,14 +40,14 @@ pub(crate) struct Context<'a> {
 }
 
 /// A command with subcommands, each written as its full name and its arguments: `("client|id", "")`.
-struct Subcommands {
-    parent: &'static str,
-    usages: &'static [(&'static str, &'static str)],
+pub(crate) struct Subcommands {
+    pub parent: &'static str,
+    pub usages: &'static [(&'static str, &'static str)],
 }
 
 impl Subcommands {
     /// Answers what the command itself did not recognise: `HELP`, a wrong arity, or an unknown name.
-    fn fall_back(&self, word: &[u8], out: &mut Writer) -> Result<(), Error> {
+    pub fn fall_back(&self, word: &[u8], out: &mut Writer) -> Result<(), Error> {
         let short = |name: &'static str| &name[self.parent.len() + 1..];
         if word.eq_ignore_ascii_case(b"help") {
             out.array(self.usages.len());

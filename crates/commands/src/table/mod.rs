@@ -1,11 +1,15 @@
 //! The one table of commands. It drives both their execution and what `COMMAND` says of them.
 
+mod describe;
+
 use std::sync::LazyLock;
+
+use skein_data::Rights;
 
 use crate::Args;
 use crate::error::Error;
 use crate::family::{
-    Context, cluster, conditions, connection, describe, hashes, keys, lifetimes, server, strings, walks,
+    Context, cluster, conditions, connection, hashes, keys, lifetimes, server, strings, walks,
 };
 use crate::plan::{Plan, is};
 use crate::reply::Shape;
@@ -65,6 +69,8 @@ pub(crate) struct Command {
     pub arity: i8,
     pub keys: Keys,
     pub writes: bool,
+    /// The least rights that it takes. `None` if it may come before logging in.
+    pub needs: Option<Rights>,
     pub place: Place,
     pub action: Action,
     pub summary: &'static str,
@@ -72,7 +78,14 @@ pub(crate) struct Command {
 
 impl Command {
     const fn new(name: &'static str, arity: i8, action: Action, summary: &'static str) -> Self {
-        Self { name, arity, keys: Keys::None, writes: false, place: Place::Anywhere, action, summary }
+        // The rights follow from the rest of the row, so that a new command cannot be left unguarded.
+        let needs = Some(match action {
+            Action::Local(_) | Action::Control(Control::Async | Control::Multi | Control::Discard) => {
+                Rights::Monitor
+            }
+            _ => Rights::ReadOnly,
+        });
+        Self { name, arity, keys: Keys::None, writes: false, needs, place: Place::Anywhere, action, summary }
     }
 
     const fn reads(self, keys: Keys) -> Self {
@@ -80,7 +93,15 @@ impl Command {
     }
 
     const fn writes(self, keys: Keys) -> Self {
-        Self { keys, writes: true, ..self }
+        Self { keys, writes: true, needs: Some(Rights::ReadWrite), ..self }
+    }
+
+    const fn for_admins(self) -> Self {
+        Self { needs: Some(Rights::Admin), ..self }
+    }
+
+    const fn for_anybody(self) -> Self {
+        Self { needs: None, ..self }
     }
 
     const fn only(self, place: Place) -> Self {
@@ -174,10 +195,10 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
         ]),
         ("connection", &[
             control("async", 2, Async, "Lets the next command or transaction be answered out of order."),
-            control("reset", 1, Reset, "Makes the connection as new.").only(InOrder),
-            control("quit", -1, Quit, "Closes the connection.").only(InOrder),
-            local("auth", -2, connection::auth, "Logs in.").only(Alone),
-            local("hello", -1, connection::hello, "Chooses RESP2 or RESP3.").only(Alone),
+            control("reset", 1, Reset, "Makes the connection as new.").only(InOrder).for_anybody(),
+            control("quit", -1, Quit, "Closes the connection.").only(InOrder).for_anybody(),
+            local("auth", -2, connection::auth, "Logs in.").only(Alone).for_anybody(),
+            local("hello", -1, connection::hello, "Chooses RESP2 or RESP3.").only(Alone).for_anybody(),
             local("client", -2, connection::client, "Names or describes the connection.").only(Alone),
             local("ping", -1, connection::ping, "Returns PONG, or its argument."),
             local("echo", 2, connection::echo, "Returns its argument."),
@@ -185,8 +206,8 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
         ]),
         ("server", &[
             data("dbsize", 1, walks::dbsize, "Counts all keys, one by one.").only(OutsideBlock),
-            data("flushall", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None),
-            data("flushdb", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None),
+            data("flushall", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
+            data("flushdb", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
             local("info", -1, server::info, "Describes this node."),
             local("config", -2, server::config, "Returns the settings that Redis's tools ask for."),
             local("command", -1, describe::command, "Describes commands."),

@@ -1,11 +1,11 @@
 //! `COMMAND`, from which `redis-cli` builds its help and cluster clients learn where the keys are.
 
-use super::{Context, Subcommands};
+use super::{Command, Keys, Place, all};
 use crate::Args;
 use crate::error::Error;
+use crate::family::{Context, Subcommands};
 use crate::plan::is;
 use crate::resp::Writer;
-use crate::table::{self, Command, Keys, Place};
 
 const COMMAND: Subcommands = Subcommands {
     parent: "COMMAND",
@@ -23,16 +23,16 @@ pub fn command(Context { out, .. }: &mut Context, args: Args) -> Result<(), Erro
         [] => (&b"info"[..], args),
         [subcommand, names @ ..] => (*subcommand, names),
     };
-    let named = |name: &[u8]| table::all().find(|(_, command)| is(name, command.name));
+    let named = |name: &[u8]| all().find(|(_, command)| is(name, command.name));
     let chosen = || match names {
-        [] => table::all().map(Some).collect::<Vec<_>>(),
+        [] => all().map(Some).collect::<Vec<_>>(),
         _ => names.iter().map(|name| named(name)).collect(),
     };
     match (&subcommand.to_ascii_lowercase()[..], names) {
-        (b"count", []) => _ = out.integer(table::all().count()),
+        (b"count", []) => _ = out.integer(all().count()),
         (b"list", []) => {
-            out.array(table::all().count());
-            table::all().for_each(|(_, command)| _ = out.bulk(command.name));
+            out.array(all().count());
+            all().for_each(|(_, command)| _ = out.bulk(command.name));
         }
         (b"info", _) => {
             let chosen = chosen();
