@@ -1,9 +1,9 @@
 //! Faults against real processes, and what clients saw checked against the promises.
 //!
-//! One [`Round`] starts a fresh cluster. Clients append to lists, book and hold seats and fill hashes over plain connections to
-//! arbitrary nodes, and write down all that they send and get. Meanwhile a nemesis kills,
-//! pauses and cuts off nodes, and wipes, ages and damages their disks. Then comes a calm, in which the cluster
-//! must heal, every open question must get its answer, and everything is read back.
+//! One [`Round`] starts a fresh cluster. Clients append to lists, book and hold seats and fill hashes over plain
+//! connections to arbitrary nodes, and write down all that they send and get. Meanwhile a nemesis kills, pauses and
+//! cuts off nodes, and wipes, ages and damages their disks. Then comes a calm, in which the cluster must heal, every
+//! open question must get its answer, and everything is read back.
 //!
 //! The judges see only the record. They know nothing of the protocol, and the one that decides on strict
 //! serializability is not ours: it is the `adya` crate, an implementation of Jepsen's Elle.

@@ -2,7 +2,13 @@
 //!
 //! Any number of nodes may be down, paused or cut off at once, and the next blow does not wait for a node to
 //! get over the last. The one limit is the one that the promises have: each shard has at most one bad disk.
+//!
+//! This file picks and strikes the blows. [`disks`] has those that harm data, [`mending`] ends them all, and [`upkeep`] is
+//! what an operator does meanwhile.
 
+mod disks;
+mod injury;
+mod mending;
 mod upkeep;
 
 use std::path::PathBuf;
@@ -11,95 +17,19 @@ use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
-use serde::Serialize;
 use skein_cluster::{ClusterStatus, Fault, LocalCluster, Place};
 
+use self::disks::BadDisk;
+pub use self::injury::{Harm, Injury};
 pub use self::upkeep::MOST_REPLACEMENTS;
 use self::upkeep::Upkeep;
 use crate::record::Clock;
-use crate::{Error, Violation, disk};
+use crate::{Error, Violation};
 
 /// The mean time between two blows to one shard.
 const MEAN_GAP_US: u64 = 2_000_000;
 const INJURY_US: std::ops::Range<u64> = 50_000..2_000_000;
 const STATUS_PATIENCE: Duration = Duration::from_millis(100);
-
-/// What was done to a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Harm {
-    /// SIGKILL, and a restart.
-    Kill,
-    /// SIGSTOP, and SIGCONT.
-    Pause,
-    /// Cut off from other nodes, but not from clients.
-    Cut,
-    /// Killed, and restarted with an empty disk.
-    Wipe,
-    /// Killed, and restarted with the disk that it had at some earlier kill.
-    OldDisk,
-    /// Killed, and restarted with a bit flipped in some file.
-    Corrupt,
-    /// Killed together with every other node.
-    Blackout,
-    /// SIGTERM, and a restart.
-    Stop,
-    /// Killed, paused or cut off, and replaced by a new server. Then it comes back.
-    Replace,
-}
-
-impl Harm {
-    pub(crate) const ALL: [Self; 9] = [
-        Self::Kill,
-        Self::Pause,
-        Self::Cut,
-        Self::Wipe,
-        Self::OldDisk,
-        Self::Corrupt,
-        Self::Blackout,
-        Self::Stop,
-        Self::Replace,
-    ];
-
-    /// Its name for people.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Kill => "kill",
-            Self::Pause => "pause",
-            Self::Cut => "cut",
-            Self::Wipe => "wipe",
-            Self::OldDisk => "old disk",
-            Self::Corrupt => "corrupt file",
-            Self::Blackout => "kill of all",
-            Self::Stop => "stop",
-            Self::Replace => "replacement",
-        }
-    }
-}
-
-/// One harm to one node.
-#[derive(Clone, Debug, Serialize)]
-pub struct Injury {
-    /// The node.
-    pub node: String,
-    /// What was done to it.
-    pub harm: Harm,
-    /// Whether it led, and which file was damaged where.
-    pub detail: String,
-    /// When it began. The injuries of one blackout share this.
-    pub from_us: u64,
-    /// When it was mended, or is due to be.
-    pub until_us: u64,
-}
-
-/// A shard's one bad disk.
-#[derive(Clone, Copy, PartialEq)]
-enum BadDisk {
-    /// Wiped or old. It is good again once the replica has recovered.
-    Behind(Place),
-    /// Damage can lie unread, and strike at any later time. So it counts as bad until we wipe it.
-    Damaged(Place),
-}
 
 pub struct Nemesis<'a> {
     /// With every successor so far.
@@ -146,12 +76,6 @@ impl<'a> Nemesis<'a> {
                 self.clock.now_us() + self.rng.u64(..2 * MEAN_GAP_US) / self.bad_disks.len() as u64;
         }
         Ok(())
-    }
-
-    /// Mends everything, as an operator would.
-    pub fn calm(&mut self) -> Result<(), Error> {
-        self.wake_predecessors(u64::MAX);
-        self.mend_until(u64::MAX)
     }
 
     /// Kills every leader, to stay down until the next [`calm`](Self::calm).
@@ -218,34 +142,6 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// Does a killed node's disk its harm, or else perhaps keeps a copy for later.
-    fn treat_disk(&mut self, place: Place, harm: Harm) -> Result<String, Error> {
-        let id = &self.id(place);
-        let (data, old) = (self.cluster.data_dir(id), self.old_disks.join(id));
-        let bad_disk = &mut self.bad_disks[usize::from(place.shard)];
-        match harm {
-            Harm::Wipe => self.cluster.fault(Fault::Wipe, id)?,
-            Harm::OldDisk => disk::copy(&old, &data)?,
-            Harm::Corrupt => {
-                let Some(file) = self.rng.choice(disk::files(&data)?) else { return Ok(String::new()) };
-                *bad_disk = Some(BadDisk::Damaged(place));
-                let offset = disk::flip_bit(&file, &mut self.rng)?;
-                return Ok(format!(
-                    ", byte {offset} of {}",
-                    file.strip_prefix(&data).unwrap_or(&file).display()
-                ));
-            }
-            _ => {
-                if *bad_disk != Some(BadDisk::Damaged(place)) && (!old.exists() || self.rng.bool()) {
-                    disk::copy(&data, &old)?;
-                }
-                return Ok(String::new());
-            }
-        }
-        *bad_disk = Some(BadDisk::Behind(place));
-        Ok(String::new())
-    }
-
     fn blackout(&mut self) -> Result<(), Error> {
         let (cluster, from_us) = (self.cluster.clone(), self.clock.now_us());
         thread::scope(|scope| {
@@ -268,45 +164,6 @@ impl<'a> Nemesis<'a> {
     fn note(&mut self, place: Place, injury: Injury) {
         self.hurt.push((place, self.injuries.len()));
         self.injuries.push(Injury { until_us: injury.from_us + self.rng.u64(INJURY_US), ..injury });
-    }
-
-    fn mend_until(&mut self, due_us: u64) -> Result<(), Error> {
-        while let Some(at) =
-            self.hurt.iter().position(|(_, injury)| self.injuries[*injury].until_us <= due_us)
-        {
-            let (place, injury) = self.hurt.swap_remove(at);
-            self.injuries[injury].until_us = self.clock.now_us();
-            let remedy = match self.injuries[injury].harm {
-                Harm::Pause => Fault::Resume,
-                Harm::Cut => Fault::Heal,
-                _ => Fault::Restart,
-            };
-            self.apply(remedy, place)?;
-        }
-        self.revive()
-    }
-
-    /// Restarts nodes that have stopped by themselves. The one good reason is damage to the file that says
-    /// whose data it is: a node may not discard what could be another's, so it asks an operator to.
-    pub fn revive(&mut self) -> Result<(), Error> {
-        for (place, node) in self.cluster.clone().config().nodes() {
-            if self.is_hurt(place) || self.cluster.pid(&node.id).is_some() {
-                continue;
-            }
-            let last_words = self.cluster.last_words(&node.id);
-            let damaged = self.bad_disks[usize::from(place.shard)] == Some(BadDisk::Damaged(place));
-            if damaged
-                && last_words.lines().last().is_some_and(|line| line.contains("cannot use the data folder"))
-            {
-                self.treat_disk(place, Harm::Wipe)?;
-            } else {
-                let at_s = self.clock.now_us() as f64 / 1e6;
-                let evidence = format!("{} stopped by itself at {at_s:.1} s, saying:\n{last_words}", node.id);
-                self.crashes.push(Violation::new("crash", evidence));
-            }
-            self.apply(Fault::Restart, place)?;
-        }
-        Ok(())
     }
 
     /// Returns false if the node has stopped by itself, which is for [`revive`](Self::revive) to judge.

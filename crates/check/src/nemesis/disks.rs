@@ -1,0 +1,45 @@
+//! Wiping, ageing and damaging the disks of killed nodes.
+
+use skein_cluster::{Fault, Place};
+
+use super::{Harm, Nemesis};
+use crate::{Error, disk};
+
+/// A shard's one bad disk.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum BadDisk {
+    /// Wiped or old. It is good again once the replica has recovered.
+    Behind(Place),
+    /// Damage can lie unread, and strike at any later time. So it counts as bad until we wipe it.
+    Damaged(Place),
+}
+
+impl Nemesis<'_> {
+    /// Does a killed node's disk its harm, or else perhaps keeps a copy for later.
+    pub(super) fn treat_disk(&mut self, place: Place, harm: Harm) -> Result<String, Error> {
+        let id = &self.id(place);
+        let (data, old) = (self.cluster.data_dir(id), self.old_disks.join(id));
+        let bad_disk = &mut self.bad_disks[usize::from(place.shard)];
+        match harm {
+            Harm::Wipe => self.cluster.fault(Fault::Wipe, id)?,
+            Harm::OldDisk => disk::copy(&old, &data)?,
+            Harm::Corrupt => {
+                let Some(file) = self.rng.choice(disk::files(&data)?) else { return Ok(String::new()) };
+                *bad_disk = Some(BadDisk::Damaged(place));
+                let offset = disk::flip_bit(&file, &mut self.rng)?;
+                return Ok(format!(
+                    ", byte {offset} of {}",
+                    file.strip_prefix(&data).unwrap_or(&file).display()
+                ));
+            }
+            _ => {
+                if *bad_disk != Some(BadDisk::Damaged(place)) && (!old.exists() || self.rng.bool()) {
+                    disk::copy(&data, &old)?;
+                }
+                return Ok(String::new());
+            }
+        }
+        *bad_disk = Some(BadDisk::Behind(place));
+        Ok(String::new())
+    }
+}

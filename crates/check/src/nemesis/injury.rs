@@ -1,0 +1,71 @@
+//! The record of what the nemesis has done.
+
+use serde::Serialize;
+
+/// What was done to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Harm {
+    /// SIGKILL, and a restart.
+    Kill,
+    /// SIGSTOP, and SIGCONT.
+    Pause,
+    /// Cut off from other nodes, but not from clients.
+    Cut,
+    /// Killed, and restarted with an empty disk.
+    Wipe,
+    /// Killed, and restarted with the disk that it had at some earlier kill.
+    OldDisk,
+    /// Killed, and restarted with a bit flipped in some file.
+    Corrupt,
+    /// Killed together with every other node.
+    Blackout,
+    /// SIGTERM, and a restart.
+    Stop,
+    /// Killed, paused or cut off, and replaced by a new server. Then it comes back.
+    Replace,
+}
+
+impl Harm {
+    pub(crate) const ALL: [Self; 9] = [
+        Self::Kill,
+        Self::Pause,
+        Self::Cut,
+        Self::Wipe,
+        Self::OldDisk,
+        Self::Corrupt,
+        Self::Blackout,
+        Self::Stop,
+        Self::Replace,
+    ];
+
+    /// Its name for people.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Kill => "kill",
+            Self::Pause => "pause",
+            Self::Cut => "cut",
+            Self::Wipe => "wipe",
+            Self::OldDisk => "old disk",
+            Self::Corrupt => "corrupt file",
+            Self::Blackout => "kill of all",
+            Self::Stop => "stop",
+            Self::Replace => "replacement",
+        }
+    }
+}
+
+/// One harm to one node.
+#[derive(Clone, Debug, Serialize)]
+pub struct Injury {
+    /// The node.
+    pub node: String,
+    /// What was done to it.
+    pub harm: Harm,
+    /// Whether it led, and which file was damaged where.
+    pub detail: String,
+    /// When it began. The injuries of one blackout share this.
+    pub from_us: u64,
+    /// When it was mended, or is due to be.
+    pub until_us: u64,
+}

@@ -1,0 +1,53 @@
+//! Bringing nodes back: those that were hurt, and those that stopped by themselves.
+
+use skein_cluster::Fault;
+
+use super::{BadDisk, Harm, Nemesis};
+use crate::{Error, Violation};
+
+impl Nemesis<'_> {
+    /// Mends everything, as an operator would.
+    pub fn calm(&mut self) -> Result<(), Error> {
+        self.wake_predecessors(u64::MAX);
+        self.mend_until(u64::MAX)
+    }
+
+    pub(super) fn mend_until(&mut self, due_us: u64) -> Result<(), Error> {
+        while let Some(at) =
+            self.hurt.iter().position(|(_, injury)| self.injuries[*injury].until_us <= due_us)
+        {
+            let (place, injury) = self.hurt.swap_remove(at);
+            self.injuries[injury].until_us = self.clock.now_us();
+            let remedy = match self.injuries[injury].harm {
+                Harm::Pause => Fault::Resume,
+                Harm::Cut => Fault::Heal,
+                _ => Fault::Restart,
+            };
+            self.apply(remedy, place)?;
+        }
+        self.revive()
+    }
+
+    /// Restarts nodes that have stopped by themselves. The one good reason is damage to the file that says
+    /// whose data it is: a node may not discard what could be another's, so it asks an operator to.
+    pub fn revive(&mut self) -> Result<(), Error> {
+        for (place, node) in self.cluster.clone().config().nodes() {
+            if self.is_hurt(place) || self.cluster.pid(&node.id).is_some() {
+                continue;
+            }
+            let last_words = self.cluster.last_words(&node.id);
+            let damaged = self.bad_disks[usize::from(place.shard)] == Some(BadDisk::Damaged(place));
+            if damaged
+                && last_words.lines().last().is_some_and(|line| line.contains("cannot use the data folder"))
+            {
+                self.treat_disk(place, Harm::Wipe)?;
+            } else {
+                let at_s = self.clock.now_us() as f64 / 1e6;
+                let evidence = format!("{} stopped by itself at {at_s:.1} s, saying:\n{last_words}", node.id);
+                self.crashes.push(Violation::new("crash", evidence));
+            }
+            self.apply(Fault::Restart, place)?;
+        }
+        Ok(())
+    }
+}
