@@ -1,7 +1,7 @@
 # Convoys
 
 **Problem.** Under total order, a paused leader at 8 × 3 stopped everybody: the cluster committed 6 bookings in the first 100 ms instead of
-410, and bystanders waited over 50 ms for 1.7 s (`baseline.md`). One hot counter brought it to 76 bookings a second.
+410, and bystanders waited over 50 ms for 1.7 s ([baseline.md](baseline.md)). One hot counter brought it to 76 bookings a second.
 
 ## Who waits for whom
 
@@ -38,7 +38,7 @@ the connection was refused, also counts as refused; that is what makes the very 
 
 With both counters read 1,000 times a second, the reads' barriers came back to back. At 12,000 bookings a second on 8 × 3, one run each of 6 s:
 
-| Rest between two parties of reads | Bookings' p99 | Reads' p99 |
+| Rest between two batches of reads | Bookings' p99 | Reads' p99 |
 | --- | --- | --- |
 | none | 43 ms | 27 ms |
 | 8 ms (chosen) | 24 ms | 26 ms |

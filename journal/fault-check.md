@@ -35,7 +35,7 @@ check that ourselves.
 
 Then the simulator's planted bugs, 21 at the time, were switched on one by one in real nodes (in a scratch build
 that read the bug from the environment). Each got two runs of 60 s on 3 × 3, on a machine that others kept at a
-load average of 50 to 100. The second run had a nemesis that also struck a shard just as a replica returned.
+load average of 50 to 100. The second run had a nemesis (the part that injects faults) that also struck a shard just as a replica returned.
 
 | Planted bug | First run | Second run | Seen as |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Forgetting, without trusting a clock
 
-**Problem.** A shard must remember how each transaction ended, or a late duplicate runs twice and a late chase refuses
-something that committed. At 50,000 a second it cannot remember for long. And clocks may jump by an hour.
+**Problem.** A shard must remember how each transaction ended, or a late duplicate runs twice and another shard that
+asks about it late (*chases* it) is told that something which committed was refused. At 50,000 a second it cannot remember for long. And clocks may jump by an hour.
 
 ## Transactions
 
@@ -9,7 +9,7 @@ something that committed. At 50,000 a second it cannot remember for long. And cl
 | --- | --- |
 | Forget after a fixed time, and answer "too old" below a time horizon | A delegate that was paused for longer can only tell its client "maybe". One whose clock is behind has everything turned away. |
 | Each delegate sends a low-water mark | One transaction stuck on a dead shard holds the mark, and memory grows for as long as the shard is down. |
-| **Each delegate sends its next id, and the few below it that it still awaits** | Chosen. No clock, and no "maybe": a delegate is never told "too old" about something that it awaits. |
+| **Each delegate sends its next id, and the few below it that it still awaits** | Chosen, and called its *horizon*. No clock, and no "maybe": a delegate is never told "too old" about something that it awaits. |
 
 Other destinations may still chase a decided transaction, so the shard also asks them whether their majority holds its
 end. Lists of ids cost about ten bytes each. A cumulative form would need every shard's log index in every outcome,

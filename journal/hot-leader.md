@@ -22,10 +22,10 @@ number of separate moments at which they are touched.
 | One row for each key in use, shared by the conflict table and the unapplied writes: 16 hash lookups for a booking instead of 90 | 6fdf439 | 2 × 3 at 30,000 a second: from saturated to 84% |
 | A thread of its own for clients, which also fetches keys | e530ca6 | 84% to 64%; total CPU up from 127 to 137 µs |
 | A lone transaction is run as it is proposed, while its keys are in the cache | 18c24f4 | **None that could be measured** at 2 × 3 (57.5% and 59%). Kept: it replaced two other special cases, and such a transaction no longer holds its keys for a round trip |
-| The door cuts and encodes the transaction | "Cut and encode a transaction in the door" | About 7 points of the profile moved to the door |
+| The door cuts and encodes the transaction | b77c1e4 | About 7 points of the profile moved to the door |
 | The leader keeps its own entries instead of decoding them again | ec85f79 | 9.6% of the profile to 6.0% |
 | The door frees what it allocated | e5b0c76 | About 3 points moved to the door |
-| Whole-program optimisation, and one code unit | 4897cc8, removed in the next commit | No gain above the noise (p99 at 125,000 a second: 53, 335 and 76 ms against 143 and 44), and a build of 175 s instead of 30 |
+| Whole-program optimisation, and one code unit | 4897cc8, removed in d82abc3 | No gain above the noise (p99 at 125,000 a second: 53, 335 and 76 ms against 143 and 44), and a build of 175 s instead of 30 |
 
 The simulator failed 20 seeds of the first 3,872 after the fourth change. The protocol was right and the checker was not: it had
 assumed that some node *learns* an outcome before any replica *applies* it. The mended checker was reviewed independently.

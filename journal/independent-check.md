@@ -82,7 +82,7 @@ has only three clients for each node, and it notes a bystander's refusal without
 | Transactions that waited for a failed shard went on counting in the delegate's *windows* of their sound shards. With more than 32 of them, and 100 ms in which nothing else ended, such a window shut, and nothing could get through to open it. With a shard's two followers paused, 40 `MSET`s across two shards made their node refuse every `GET` on the sound shard; 20 did not. No answer was wrong. | They cease to count after 350 ms, once the failed shard is doubted. A test stages it. |
 | `skein up --detach \| head -1` could panic on the closed pipe, and take its cluster down. | Printing no longer panics in any subcommand, nor does a node's log (2ba65d7). |
 
-Reading found no way to a wrong answer in transactions that run at once, in reads, in the leader's reuse of its own entries,
+Reading found no way to a wrong answer in transactions that a leader runs in one step, in reads, in the leader's reuse of its own entries,
 in followers that stand by, or in relayed acks.
 
 ## Were the doubled bookings real?

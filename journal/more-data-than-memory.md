@@ -18,7 +18,7 @@ skein bench --dir /tmp/one --rate 6000 --duration 600s --riders 667000 --archive
 | A follower wiped at 200 s | 14 to 15 GB | 6 to 62 | 15.9 ms, 45.5 ms | 25.8 ms | 380 to 800 MiB |
 
 Both held, with clean audits. Memory rises and falls with merges and with the log that is kept for the rebuild; in the second run
-the leader had 523 MiB after one minute and 566 MiB after nine. The locators do grow with the keys, up to the `memory` budget.
+the leader had 523 MiB after one minute and 566 MiB after nine. The tables' indexes (*locators*, see [the storage engine](storage-engine.md)) do grow with the keys, up to the `memory` budget.
 
 The wiped follower was back after 77 s. From the wipe to the end the p99 was 48.6 ms, which is close. The worst seconds were
 those of the wipe itself, while the file system discarded 14 GB on the disk that the other two were saving to. Two runs
@@ -39,7 +39,7 @@ Now a thread of our own does that first. In the next run, of 92 s, I saw no such
 The first wiped replica copied 5 GB in 27 s, and then began again. By then it had chosen another peer to fetch the log from, and
 only the one that lent the snapshot had kept it. Reading on, I found two more ways to the same end. It counted as
 recovered at the tail that the lender had *before* the copy, and then turned to the leader. And the lender kept the log for only 4 s
-after the copy, however much had gathered. Now the replica follows the lender to its present tail, and the loan lasts while it
+after the copy, however much had gathered. Now the replica follows the lender to its present tail, and the lender keeps its log (the *loan*) while the replica
 fetches (`caa9be4`).
 
 The simulator had missed all three, because its snapshots were taken at the *end* of the copy. They are now taken at the start,
@@ -67,7 +67,7 @@ The second shard's leader stayed at 79 MiB of log and 16 MiB of memory.
 
 ## Smaller decisions
 
-- **Cold keys take the detour whatever the store's size.** Asking whether a block is cached costs no more than reading
+- **Keys that are not cached are fetched by a pool of threads, whatever the store's size.** Asking whether a block is cached costs no more than reading
   it, and after a reboot a small store is cold too.
 - **A follower reads ahead.** Its first read that must wait has the disk start on the keys of the whole batch. I did not measure this alone.
 - **Replicas' checkpoints are staggered**, by periods that differ by up to a quarter either way. Nor this.

@@ -22,7 +22,7 @@ built first, and did not prevent the collapse, because it sees only a bottleneck
 | The number of overdue attempts | Those stuck on a dead shard would close the window of the healthy shards that they also touch. |
 | **Whether any attempt at that shard has ended quickly of late** | Chosen. A healthy shard always has some. |
 
-**In the failure detector.** A follower whose own process keeps stalling waits longer before it canvasses. And the timers run on the time
+**In the failure detector.** A follower whose own process keeps stalling waits longer before it calls for an election. And the timers run on the time
 that a replica was *awake*, so a machine that stood still does not blame its peers.
 
 The same test afterwards, on a machine at a load average of 160: 13,400 commits a second, the rest refused, a clean audit, and nothing

@@ -1,7 +1,7 @@
 # Packets, wake-ups and syncs
 
 **Problem.** With 180 nodes on one machine, a booking cost 3,490 µs at the baseline, of which its own work is about 120. The rest
-is what a *round* costs, however little it carries: a dozen wake-ups of 20 to 80 µs each, four packets, three syncs. And each
+is what a *round* costs (one batch from a leader to its followers, with their acks), however little it carries: a dozen wake-ups of 20 to 80 µs each, four packets, three syncs. And each
 transaction across shards adds packets between pairs of nodes that have nothing else to batch with.
 
 Two 32-core virtual machines were used. On the first (AMD) the host at times took up to ten of the cores, which swamped most
@@ -9,7 +9,7 @@ differences at 60 shards; the second (Intel) was steadier. Waits are in millisec
 
 ## Proposals to every replica, or clocks reserved ahead
 
-In the paper, a follower must hear the other shards' proposals in order to raise its clock. With reservation it saves its own
+In white-box multicast (the paper that [the design](../docs/design.md) starts from), a follower must hear the other shards' proposals in order to raise its clock. With reservation it saves its own
 leader's proposal plus 100 ms instead, which nearly always covers them. Both were built, and switched by a setting.
 
 | 60 × 3 at 42,000 a second, 7 s, Intel | median | p99 | CPU, µs | disk operations a second |
@@ -23,6 +23,7 @@ where clocks differ by more than 100 ms, a commit takes one more delay.
 
 ## Acks to every leader, or a summary from one
 
+A *listener* is a node outside the shard that waits for its acks: another shard's leader, or the delegate.
 Direct acks give 3δ, for three packets to each listener. A summary from the leader takes one packet and 4δ. A leader now does the
 first when a round has fewer than three waiting for it, and the second otherwise. 141eae9 against the change (0e183c8), in turn,
 12 s each, AMD:
@@ -66,7 +67,7 @@ a shared disk. It deserves another try on steadier hosts.
 
 ## Naps
 
-A thread that is woken all the time can sleep a moment, deaf, and serve what gathers (ca6e25d). At 8 × 3 near 105,000 a second:
+A thread that is woken all the time can sleep a moment, ignoring its sockets, and then serve what has gathered (ca6e25d). At 8 × 3 near 105,000 a second:
 
 | Longest nap | CPU, µs | median |
 | --- | --- | --- |

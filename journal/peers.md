@@ -1,5 +1,7 @@
 # Setting up the peers
 
+In this entry a *peer* is a database that Skein is compared with, and not another replica.
+
 A comparison is worth something only if the other side's experts would sign it. So etcd 3.4.23 and PostgreSQL 15.18,
 from Debian 12, get the booking written the way that suits each best, and wherever there was doubt it went their way.
 
@@ -8,7 +10,7 @@ The figures here are from single runs of 5 or 6 s on a 32-core machine that was 
 
 ## One driver
 
-The lanes of `skein-kestrel` are generic over a three-method trait, so a peer has the same arrivals, record, audit and
+The load threads of `skein-kestrel` are generic over a three-method trait, so a peer has the same arrivals, record, audit and
 verdict as Skein, and Skein's own path has no dynamic dispatch added. A peer supplies a read, a booking, a load and a
 dump; the audit reads the dump in place of a cluster. A RESP proxy in front of each peer would have left the driver
 untouched, but charged the peers for a hop, and was not built.

@@ -8,7 +8,7 @@ thousand such reads a second stop the writers altogether.
 
 - **A rule of its own**: a waiting read holds back writers whose current stamp is above that of everything it waits
   for. It must be reconsidered whenever any stamp changes, and each simpler form of it deadlocks.
-- **Put every read in the log.** Simple, but a sync and an entry for each read, and the main job reads as often as it
+- **Put every read in the log.** Simple, but a sync and an entry for each read, and the booking workload reads as often as it
   writes.
 - **A place in the order, but not in the log** (chosen). The read takes the leader's next stamp and stands in the same
   queues as a transaction. All votes cast so far are below that stamp, and later writers wait for it by the ordinary rule.
@@ -18,7 +18,7 @@ Each such place is a barrier: the writers behind it cannot vote until those befo
 a message delay. So reads of the same keys *share* a place. However many come, a key sees one barrier at a time.
 
 If the writer ahead is stuck on a dead shard, the reads must wait, but the writers behind them need not. The reads then
-give up their place and take a new one a little later (`convoys.md`).
+give up their place and take a new one a little later ([convoys.md](convoys.md)).
 
 ## Confirming
 

@@ -12,7 +12,7 @@ few hundred bytes. A failure's trace can be read in a minute. One run in a hundr
 of delays run on the same code, under the same checkers, as the seeds.
 
 **Faults are aimed.** The first adversary struck at random times, and by chance at moments such as a vote. That was not
-enough. Plots, which set the stage and chain faults on cues, and a checker of durability, which does not wait for the
+enough. *Plots*, which are scripted chains of faults that each wait for a given step of the protocol, and a checker of durability, which does not wait for the
 one more unlucky election that would turn a lost clock into a wrong answer, came together in 646e553:
 
 | Planted bug | Seeds for one catch, before | After | Caught by |
@@ -69,7 +69,7 @@ of its own to show it. Seed 276058 was the only one of its million that failed.
   two empty disks. New disks now count as bad until their first recovery.
 - It told nodes of broken connections that had never existed, and called their search for the leader a breach of
   genuineness. Hints now come only for links in use, and that search may reach a delegate's peers.
-- Its calm sent a request over all shards from every delegate at once, to leaders that admit two transactions. They
+- Its *calm*, the last phase of a run, in which the faults stop and everything must finish, sent a request over all shards from every delegate at once, to leaders that admit two transactions. They
   refused each other's for good (seed 15439 at 75aded7). Every client was answered, but none committed: admission at each
   shard alone has no fairness across shards. The calm now sends one request at a time. The weakness remains, for leaders
   that are all at their limit, which is 32,768 outside the simulator.
@@ -124,7 +124,7 @@ time. ReadSeesUnheldWrite and WritersPassWaitingReads give wrong answers, but ta
 ## Results
 
 Seeds 0..1000000 pass at 4b7314e, in 326 s: 18 million requests, 3 billion events and 5.3 million faults, with every
-mark reached. The rarest, a read that gives up its place, was reached 10,295 times. Each of the three earlier runs of a
+counted branch of the protocol reached. The rarest, a read that gives up its place, was reached 10,295 times. Each of the three earlier runs of a
 million had one or two failures, which are above.
 
 The fuzzer of peer messages, at b009064, ran 11 million inputs in ten minutes on one core and found nothing.

@@ -32,4 +32,4 @@ and answer. Since the votes cost no extra delay, there was nothing to gain from 
 ## What it costs
 
 A shard can be committed to a transaction before it knows the outcome. So reads must wait for writers that have a vote
-out (`reads.md`), and a transaction that has been voted on cannot be abandoned (`convoys.md`).
+out ([reads.md](reads.md)), and a transaction that has been voted on cannot be abandoned ([convoys.md](convoys.md)).

@@ -29,7 +29,7 @@ keep that leak to two notions, a replicated clock and a list of *listeners*. The
 
 ## Measured
 
-The simulator's transcripts count exactly 3δ, and at most 5δ for two that conflict. `baseline.md` has the same on
+The simulator's transcripts count exactly 3δ, and at most 5δ for two that conflict. [baseline.md](baseline.md) has the same on
 real processes.
 
 ## Choices inside the group

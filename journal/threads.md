@@ -1,0 +1,30 @@
+# Which threads a node has
+
+**Problem.** The protocol is one state machine for each replica, so one thread must own it, and at the busiest leader that thread
+is the limit. It must never wait for a disk. And the 1 ms of delay that stands in for a network on one machine has to be honest, while
+tokio's timers tick in whole milliseconds.
+
+## Options
+
+Only the last was built (e944458), so this table is reasoning.
+
+| Design | Why not |
+| --- | --- |
+| A tokio task for each connection, and a channel to the replica | A wake-up and a queue for each message, and a write for each unless the batching is built on top. Its timers would make 1 ms of delay anything up to 2. |
+| One poller for everything | Handshakes, TLS, name lookups and HTTP would have to be written by hand as state machines, on the thread that can least afford them. |
+| **Pollers (mio) where the traffic is, and tokio for the rest** | Chosen. The price is two ways of doing I/O in one crate. |
+
+The event loop takes all the input there is, lets the replica work once, and writes once to each socket. So batches grow with the load
+and no timer is needed for them. Whatever is rare, slow or has many steps runs on one tokio thread, which hands over a connection only
+when it is ready for use. The log and the store each have a thread that may block.
+
+## Measured
+
+With `--delay 1ms` a client's link got 1.055 ms and a link between nodes 0.914 ms ([the baseline](baseline.md)). That takes more than
+mio: `epoll` rounds its timeout up to milliseconds too, so a short wait polls the poller itself, with a finer clock.
+
+## What was wrong at first
+
+Clients were served on the event loop. Giving them a thread of their own took the busiest leader's loop from 84% to 64% busy, for 8% more
+CPU in all ([the busiest leader's one thread](hot-leader.md)). The opposite move, having followers save on the event loop to spare two
+wake-ups, gained nothing and was undone ([packets, wake-ups and syncs](packets.md)).
