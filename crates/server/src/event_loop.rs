@@ -1,17 +1,18 @@
-//! The thread that owns the replica.
+//! The thread that owns the replica, and the first [door](crate::door).
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
 
 use skein_protocol::{Effect, Event, Replica};
 
 use crate::disk::{Disk, Warmer};
-use crate::mailbox::Mail;
+use crate::door::Door;
+use crate::mailbox::{Inbox, Mail};
 use crate::metrics::Readings;
 use crate::net::{Peers, Token};
 use crate::node::Node;
-use crate::turns;
+use crate::turns::{Poller, Worker};
 
 /// How stale `/status` and `/metrics` may be on a busy node.
 const PUBLISH_US: u64 = 5_000;
@@ -35,37 +36,53 @@ pub(crate) struct EventLoop {
     disk: Disk,
     warmer: Warmer,
     peers: Peers,
-    mail: mpsc::Receiver<Mail>,
+    door: Door,
+    inbox: Inbox<Mail>,
     /// When the shards will have said who leads them, if they have been asked.
     survey_us: u64,
     publish_us: u64,
 }
 
+impl Worker for EventLoop {
+    fn turn(&mut self, events: &mio::Events) -> u64 {
+        let mut door_us = self.door.turn(events);
+        let replica_us = self.drive_replica(events);
+        if self.door.has_news() {
+            door_us = self.door.serve();
+        }
+        door_us.min(replica_us)
+    }
+
+    fn has_news(&self) -> bool {
+        self.inbox.has_news() || self.door.has_news()
+    }
+}
+
 impl EventLoop {
-    pub fn new(
-        node: Arc<Node>,
+    pub fn start(
+        node: &Arc<Node>,
         replica: Replica,
         disk: Disk,
-        registry: &mio::Registry,
-        mail: mpsc::Receiver<Mail>,
-    ) -> io::Result<Self> {
-        let (peers, warmer) = (Peers::new(node.clone(), registry.try_clone()?), disk.warmer());
-        Ok(Self { node, replica, disk, warmer, peers, mail, survey_us: u64::MAX, publish_us: 0 })
+        poller: Poller,
+        inbox: Inbox<Mail>,
+    ) -> io::Result<()> {
+        let (peers, warmer) = (Peers::new(node.clone(), poller.registry()?), disk.warmer());
+        let door = node.hall.first_door(node, &warmer, &poller)?;
+        let (survey_us, publish_us) = (u64::MAX, 0);
+        let event_loop =
+            Self { node: node.clone(), replica, disk, warmer, peers, door, inbox, survey_us, publish_us };
+        poller.spawn("event-loop".into(), node.clone(), event_loop)
     }
 
-    pub fn run(mut self, poll: mio::Poll) {
-        turns::take(&self.node.clone(), "a turn of the event loop", poll, |events| self.turn(events));
-    }
-
-    /// Takes all input, lets the replica work, and gives out all output. Returns when to do so again.
-    fn turn(&mut self, events: &mio::Events) -> u64 {
+    /// Gives the replica its input, lets it work, and carries out its effects. Returns when to do so again.
+    fn drive_replica(&mut self, events: &mio::Events) -> u64 {
         let now_us = self.node.clock.monotonic_us();
         for event in events {
-            if let Token::Socket(key) = event.token().into() {
+            if let Token::Peer(key) = event.token().into() {
                 self.peers.on_ready(key, event);
             }
         }
-        while let Ok(mail) = self.mail.try_recv() {
+        for mail in self.inbox.take() {
             self.open(mail, now_us);
         }
         self.replica.handle_applied(self.disk.applied());

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::thread;
 
 use skein_protocol::Replica;
 use skein_storage::{DataDir, Loaded};
@@ -14,9 +13,10 @@ use tokio::task::JoinHandle;
 use crate::disk::Disk;
 use crate::event_loop::EventLoop;
 use crate::insight::watchman;
-use crate::mailbox::{Mail, Mailbox};
+use crate::mailbox::Mail;
 use crate::net::handshake;
 use crate::node::Node;
+use crate::turns::Poller;
 use crate::{Address, Config, Error, Security, farewell, http, roster};
 
 /// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
@@ -42,7 +42,8 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let http = listen("http", &own.http)?;
     let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
-    let (mailbox, poll, mail) = Mailbox::new()?;
+    let poller = Poller::new()?;
+    let (mailbox, inbox) = poller.mailbox();
     let (ending, mut ended) = unbounded_channel();
     let node = Arc::new(Node::new(config, place, &dir, keys, mailbox, ending));
 
@@ -54,9 +55,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
     let replica = Replica::new(node.me, node.settings(), stored, checkpoint, nonce, node.clock.now());
     let disk = Disk::start(&node, log, reader.clone(), writer)?;
-    node.hall.open(0, &node, &disk.warmer())?;
-    let event_loop = EventLoop::new(node.clone(), replica, disk, poll.registry(), mail)?;
-    thread::Builder::new().name("event-loop".into()).spawn(move || event_loop.run(poll))?;
+    EventLoop::start(&node, replica, disk, poller, inbox)?;
 
     let welcoming = tokio::spawn(handshake::accept_clients(node.clone(), clients));
     tokio::spawn(watchman::run(node.clone(), reader.clone(), data.to_owned()));

@@ -5,9 +5,12 @@
 //! share of what requests wait anyway, so a lone client, or a fast network, gets none.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread;
 use std::time::Duration;
 
+use crate::mailbox::{Inbox, Mailbox, Sleeper};
 use crate::node::Node;
 
 /// With fewer requests under way than this, too little would gather in a nap.
@@ -34,26 +37,63 @@ impl Nap {
     }
 }
 
-/// Calls `turn` for ever. It is given what is ready, and says when it wants its next turn at the latest.
-pub(crate) fn take(
-    node: &Node,
-    what: &str,
-    mut poll: mio::Poll,
-    mut turn: impl FnMut(&mio::Events) -> u64,
-) -> ! {
-    sharpen_timers();
-    let mut events = mio::Events::with_capacity(1024);
-    loop {
-        let began_us = node.clock.monotonic_us();
-        let wake_us = turn(&events);
-        let took_us = node.note_if_slow(what, began_us);
-        if let Some(left_us) = node.nap.0.load(Relaxed).checked_sub(took_us + 1)
-            && wake_us > began_us + took_us
-        {
-            std::thread::sleep(Duration::from_micros(left_us));
+/// The work of one thread.
+pub(crate) trait Worker {
+    /// Takes all input and gives out all output. Returns when it wants its next turn at the latest.
+    fn turn(&mut self, events: &mio::Events) -> u64;
+
+    /// Whether any of its mailboxes has news.
+    fn has_news(&self) -> bool;
+}
+
+/// Where a thread waits for its sockets and its mail.
+pub(crate) struct Poller {
+    poll: mio::Poll,
+    sleeper: Arc<Sleeper>,
+}
+
+impl Poller {
+    pub fn new() -> io::Result<Self> {
+        let poll = mio::Poll::new()?;
+        Ok(Self { sleeper: Sleeper::new(&poll)?, poll })
+    }
+
+    pub fn registry(&self) -> io::Result<mio::Registry> {
+        self.poll.registry().try_clone()
+    }
+
+    pub fn mailbox<M>(&self) -> (Mailbox<M>, Inbox<M>) {
+        Mailbox::new(&self.sleeper)
+    }
+
+    /// Starts a thread that gives the worker one turn after another, for ever.
+    pub fn spawn(
+        self,
+        name: String,
+        node: Arc<Node>,
+        worker: impl Worker + Send + 'static,
+    ) -> io::Result<()> {
+        let what = format!("a turn of the {name}");
+        thread::Builder::new().name(name).spawn(move || self.run(&node, &what, worker)).map(drop)
+    }
+
+    fn run(mut self, node: &Node, what: &str, mut worker: impl Worker) {
+        sharpen_timers();
+        let mut events = mio::Events::with_capacity(1024);
+        loop {
+            let began_us = node.clock.monotonic_us();
+            let wake_us = worker.turn(&events);
+            let took_us = node.note_if_slow(what, began_us);
+            if let Some(left_us) = node.nap.0.load(Relaxed).checked_sub(took_us + 1)
+                && wake_us > began_us + took_us
+            {
+                thread::sleep(Duration::from_micros(left_us));
+            }
+            let timeout = Duration::from_micros(wake_us.saturating_sub(node.clock.monotonic_us()));
+            let sleep =
+                |has_news| wait(&mut self.poll, &mut events, if has_news { Duration::ZERO } else { timeout });
+            self.sleeper.sleep(|| worker.has_news(), sleep).unwrap_or_else(|error| node.halt(error));
         }
-        let timeout = Duration::from_micros(wake_us.saturating_sub(node.clock.monotonic_us()));
-        wait(&mut poll, &mut events, timeout).unwrap_or_else(|error| node.halt(error));
     }
 }
 

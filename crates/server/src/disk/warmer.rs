@@ -108,6 +108,6 @@ impl Warmer {
 fn admit(node: &Node, requests: Vec<(Ticket, Prepared)>) {
     if !requests.is_empty() {
         node.admission.push(requests, node.clock.monotonic_us());
-        node.mailbox.wake();
+        node.mailbox.ring();
     }
 }

@@ -1,7 +1,8 @@
 //! When a door hands connections to another, and which.
 //!
-//! Every door in use costs its own wake-ups, so clients stay at the first for as long as it copes. A busy door gives
-//! half of the difference to the first door that has clearly less to do, and two doors that could be one become one.
+//! Every door in use costs its own wake-ups, so clients stay at the first for as long as it copes. That door's thread is
+//! also the event loop's, so when it is busy they all leave. Any other busy door gives half of the difference to one that
+//! has clearly less to do, and two doors that could be one become one.
 //! Loads are processor time, not time on the clock: on a machine that has no core to spare, more threads do not help.
 
 use std::cmp::Reverse;
@@ -23,9 +24,13 @@ pub(super) struct Move {
 /// What door `me` should do, given the share of a core that each has used of late.
 pub(super) fn plan(me: usize, loads_percent: &[u64]) -> Option<Move> {
     let own = loads_percent[me];
-    let mut doors = loads_percent.iter().copied().enumerate();
+    let doors = loads_percent.iter().copied().enumerate();
     if own > BUSY_PERCENT {
-        let (to, load) = doors.find(|&(_, load)| load + UNEVEN_PERCENT < own && load < BUSY_PERCENT)?;
+        if me == 0 {
+            return Some(Move { to: 1, percent: 100 });
+        }
+        let (to, load) =
+            doors.skip(1).find(|&(_, load)| load + UNEVEN_PERCENT < own && load < BUSY_PERCENT)?;
         return Some(Move { to, percent: 50 * (own - load) / own });
     }
     doors.take(me).find(|&(_, load)| own + load < JOIN_PERCENT).map(|(to, _)| Move { to, percent: 100 })
@@ -54,10 +59,11 @@ mod tests {
     #[test]
     fn doors_part_only_when_busy_and_join_when_quiet() {
         assert_eq!(plan(0, &[50, 0, 0]), None);
-        assert_eq!(plan(0, &[80, 0, 0]), Some(Move { to: 1, percent: 50 }));
-        assert_eq!(plan(0, &[80, 40, 0]), Some(Move { to: 1, percent: 25 }));
-        assert_eq!(plan(0, &[80, 55, 0]), Some(Move { to: 2, percent: 50 }));
-        assert_eq!(plan(0, &[100]), None);
+        assert_eq!(plan(0, &[80, 0, 0]), Some(Move { to: 1, percent: 100 }));
+        assert_eq!(plan(1, &[0, 80, 0, 0]), Some(Move { to: 2, percent: 50 }));
+        assert_eq!(plan(1, &[0, 80, 40, 0]), Some(Move { to: 2, percent: 25 }));
+        assert_eq!(plan(1, &[0, 80, 55, 0]), Some(Move { to: 3, percent: 50 }));
+        assert_eq!(plan(1, &[0, 100]), None);
         assert_eq!(plan(1, &[20, 20, 0]), None);
         assert_eq!(plan(2, &[40, 10, 10]), Some(Move { to: 1, percent: 100 }));
         assert_eq!(plan(0, &[1, 1, 1]), None);

@@ -12,6 +12,7 @@ use super::{ClientTraffic, Closing, Door, DoorMail, Reply};
 use crate::disk::Warmer;
 use crate::mailbox::Mailbox;
 use crate::node::Node;
+use crate::turns::Poller;
 
 /// More could not be fed by one event loop.
 const MOST_DOORS: usize = 8;
@@ -55,20 +56,28 @@ pub(super) struct Report {
 impl Default for Hall {
     fn default() -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let places = (0..(cores / CORES_PER_DOOR).clamp(1, MOST_DOORS)).map(|_| Place::default()).collect();
+        let places =
+            (0..(1 + cores / CORES_PER_DOOR).clamp(2, MOST_DOORS)).map(|_| Place::default()).collect();
         Self { places, opening: Mutex::default(), seats: Arc::default() }
     }
 }
 
 impl Hall {
-    /// Starts the door with this number, unless it runs already. The first must be, before anything else is called.
-    pub fn open(&self, number: usize, node: &Arc<Node>, warmer: &Warmer) -> io::Result<()> {
+    /// Makes the door that shares the event loop's thread. It must be made before anything else is called.
+    pub fn first_door(&self, node: &Arc<Node>, warmer: &Warmer, poller: &Poller) -> io::Result<Door> {
+        let (mailbox, inbox) = poller.mailbox();
+        self.places[0].mailbox.get_or_init(|| mailbox);
+        Ok(Door::new(0, node.clone(), warmer.clone(), poller.registry()?, inbox))
+    }
+
+    /// Starts a thread for the door with this number, unless it runs already.
+    pub(super) fn open(&self, number: usize, node: &Arc<Node>, warmer: &Warmer) -> io::Result<()> {
         let _alone = self.opening.lock();
         if self.places[number].mailbox.get().is_none() {
-            let (mailbox, poll, mail) = Mailbox::new()?;
-            let door = Door::new(number, node.clone(), warmer.clone(), poll.registry(), mail)?;
-            let name = if number == 0 { "door".into() } else { format!("door-{number}") };
-            thread::Builder::new().name(name).spawn(move || door.run(poll))?;
+            let poller = Poller::new()?;
+            let (mailbox, inbox) = poller.mailbox();
+            let door = Door::new(number, node.clone(), warmer.clone(), poller.registry()?, inbox);
+            poller.spawn(format!("door-{number}"), node.clone(), door)?;
             self.places[number].mailbox.get_or_init(|| mailbox);
         }
         Ok(())

@@ -3,7 +3,9 @@
 //! A busy shard's limit is its leader's event loop, so all that can be done before a request reaches the replica is
 //! done here: the system calls, the parsing, fetching its keys into memory, and refusing it if there is no room.
 //!
-//! A node begins with one door. One that gets busy opens another and hands it some of its connections ([`balance`]).
+//! Passing a request between threads costs two wake-ups, which on a quiet node is more than all the rest. So the first
+//! door shares the event loop's thread. When that gets busy its connections move to a door with a thread of its own, and
+//! a door that gets busy opens yet another ([`balance`]).
 
 mod admission;
 mod balance;
@@ -12,9 +14,8 @@ mod clients;
 mod hall;
 mod traffic;
 
-use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
 
 use rustix::time::{ClockId, clock_gettime};
 use skein_data::{Answer, Transaction};
@@ -27,12 +28,13 @@ pub(crate) use self::hall::Hall;
 pub(crate) use self::traffic::ClientTraffic;
 use crate::disk::Warmer;
 use crate::insight::hot_keys::Sampler;
+use crate::mailbox::Inbox;
 use crate::net::Token;
 use crate::node::Node;
-use crate::turns;
+use crate::turns::Worker;
 
 /// How long a door's load is measured before it is acted on.
-const WEIGHING_US: u64 = 200_000;
+const WEIGHING_US: u64 = 100_000;
 
 type Reply = Result<Answer, Refusal>;
 
@@ -58,17 +60,32 @@ pub(crate) enum Closing {
     WhenAnswered,
 }
 
-struct Door {
+pub(crate) struct Door {
     number: usize,
     node: Arc<Node>,
     clients: Clients,
     sampler: Sampler,
     warmer: Warmer,
-    mail: mpsc::Receiver<DoorMail>,
+    inbox: Inbox<DoorMail>,
     /// When its load was last weighed, the processor time that it had used by then, and what came out.
     weighed_us: u64,
     weighed_cpu_us: u64,
     load_percent: u64,
+}
+
+impl Worker for Door {
+    fn turn(&mut self, events: &mio::Events) -> u64 {
+        for event in events {
+            if let Token::Client(key) = event.token().into() {
+                self.clients.on_ready(key, event);
+            }
+        }
+        self.serve()
+    }
+
+    fn has_news(&self) -> bool {
+        self.inbox.has_news()
+    }
 }
 
 impl Door {
@@ -76,35 +93,26 @@ impl Door {
         number: usize,
         node: Arc<Node>,
         warmer: Warmer,
-        registry: &mio::Registry,
-        mail: mpsc::Receiver<DoorMail>,
-    ) -> io::Result<Self> {
-        Ok(Self {
+        registry: mio::Registry,
+        inbox: Inbox<DoorMail>,
+    ) -> Self {
+        Self {
             number,
-            clients: Clients::new(number, node.clone(), registry.try_clone()?),
+            clients: Clients::new(number, node.clone(), registry),
             sampler: Sampler::default(),
             warmer,
-            mail,
+            inbox,
             weighed_us: node.clock.monotonic_us(),
             weighed_cpu_us: 0,
             load_percent: 0,
             node,
-        })
-    }
-
-    fn run(mut self, poll: mio::Poll) {
-        turns::take(&self.node.clone(), "a turn of a door", poll, |events| self.turn(events));
-    }
-
-    /// Takes all input and gives out all output. Returns when to do so again.
-    fn turn(&mut self, events: &mio::Events) -> u64 {
-        for event in events {
-            if let Token::Socket(key) = event.token().into() {
-                self.clients.on_ready(key, event);
-            }
         }
+    }
+
+    /// Reads its mail and the sockets that are ready, and writes what is due. Returns when to do so again.
+    pub fn serve(&mut self) -> u64 {
         let now_us = self.node.clock.monotonic_us();
-        while let Ok(mail) = self.mail.try_recv() {
+        for mail in self.inbox.take() {
             self.open(mail, now_us);
         }
         for (door, replies) in self.clients.take_forwarded() {

@@ -13,20 +13,26 @@ pub(crate) use peers::{PeerTraffic, Peers};
 #[derive(Clone, Copy)]
 pub(crate) enum Token {
     Mailbox,
-    Socket(usize),
+    Peer(usize),
+    Client(usize),
 }
 
 impl From<Token> for mio::Token {
     fn from(token: Token) -> Self {
         Self(match token {
             Token::Mailbox => 0,
-            Token::Socket(key) => key + 1,
+            Token::Peer(key) => 2 * key + 1,
+            Token::Client(key) => 2 * key + 2,
         })
     }
 }
 
 impl From<mio::Token> for Token {
     fn from(mio::Token(number): mio::Token) -> Self {
-        number.checked_sub(1).map_or(Self::Mailbox, Self::Socket)
+        match number {
+            0 => Self::Mailbox,
+            _ if number % 2 == 1 => Self::Peer(number / 2),
+            _ => Self::Client(number / 2 - 1),
+        }
     }
 }

@@ -128,7 +128,7 @@ impl Peers {
         let key = self.connections.vacant_key();
         self.traffic.connections_opened += 1;
         let socket =
-            match Socket::new(stream, &self.registry, Token::Socket(key), self.traffic.connections_opened) {
+            match Socket::new(stream, &self.registry, Token::Peer(key), self.traffic.connections_opened) {
                 Ok(socket) => socket,
                 Err(error) => return tracing::warn!("cannot use a peer's connection: {error}"),
             };

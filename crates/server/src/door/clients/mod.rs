@@ -4,7 +4,7 @@ mod moving;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -30,6 +30,9 @@ const MAX_CLIENTS: usize = 10_000;
 /// take over, and stop the reading.
 const IN_TRANSIT_BYTES: usize = 1 << 20;
 
+/// Once this much has been read, the other connections wait for the next turn: the event loop may share the thread.
+const TURN_BYTES: usize = 512 << 10;
+
 /// A connection's key, and its socket's serial number.
 type Address = (usize, u64);
 
@@ -42,7 +45,7 @@ pub(super) struct Clients {
     tickets: Slab<Pending>,
     usual_wait_us: u64,
     /// Those that may have input to read or requests to make, and those that may have output.
-    to_poll: Vec<usize>,
+    to_poll: VecDeque<usize>,
     to_flush: Vec<usize>,
     /// Empty input is the end of the stream.
     delayed_input: DelayLine<(Address, Vec<u8>)>,
@@ -124,7 +127,7 @@ impl Clients {
             clients: Slab::new(),
             tickets: Slab::new(),
             usual_wait_us: 0,
-            to_poll: Vec::new(),
+            to_poll: VecDeque::new(),
             to_flush: Vec::new(),
             surveys: Vec::new(),
             forwarded: HashMap::new(),
@@ -144,7 +147,7 @@ impl Clients {
         let key = self.clients.vacant_key();
         self.traffic.connections_opened += 1;
         let serial = self.traffic.connections_opened;
-        let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Socket(key), serial) else { return };
+        let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Client(key), serial) else { return };
         if self.node.hall.connections() >= MAX_CLIENTS {
             return drop(socket.write(b"-ERR max number of clients reached\r\n"));
         }
@@ -189,7 +192,7 @@ impl Clients {
 
     fn poll_soon(&mut self, key: usize) {
         if !std::mem::replace(&mut self.clients[key].polling, true) {
-            self.to_poll.push(key);
+            self.to_poll.push_back(key);
         }
     }
 
@@ -219,14 +222,17 @@ impl Clients {
                 self.poll_soon(address.0);
             }
         }
-        for key in std::mem::take(&mut self.to_poll) {
+        let mut read_bytes = 0;
+        for _ in 0..self.to_poll.len() {
+            let Some(key) = self.to_poll.pop_front_if(|_| read_bytes < TURN_BYTES) else { break };
             if !self.clients.get_mut(key).is_some_and(|client| std::mem::take(&mut client.polling)) {
                 continue;
             }
-            if self.read(key, now_us).is_err() {
+            let Ok(count) = self.read(key, now_us) else {
                 self.clients.remove(key);
                 continue;
-            }
+            };
+            read_bytes += count;
             self.poll(key, now_us, &mut requests);
             self.flush_soon(key);
             self.observe(key, now_us);
@@ -235,14 +241,15 @@ impl Clients {
         requests
     }
 
-    fn read(&mut self, key: usize, now_us: u64) -> io::Result<()> {
+    fn read(&mut self, key: usize, now_us: u64) -> io::Result<usize> {
         let client = &mut self.clients[key];
         if !client.wants_to_read() {
-            return Ok(());
+            return Ok(0);
         }
         let bytes = client.socket.read(&mut self.buffer)?;
         client.input_ended = bytes.is_none();
-        match bytes.unwrap_or_default() {
+        let bytes = bytes.unwrap_or_default();
+        match bytes {
             [] if !client.input_ended => {}
             bytes if self.delayed_input.is_off() => client.take_input(bytes),
             bytes => {
@@ -250,7 +257,7 @@ impl Clients {
                 self.delayed_input.push(((key, client.socket.serial), bytes.to_vec()), now_us);
             }
         }
-        Ok(())
+        Ok(bytes.len())
     }
 
     fn poll(&mut self, key: usize, now_us: u64, requests: &mut Vec<(Ticket, Transaction)>) {

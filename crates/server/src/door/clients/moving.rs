@@ -70,7 +70,7 @@ impl Clients {
 
     pub fn take_in(&mut self, Mover { mut client, delayed_input, delayed_output }: Mover, now_us: u64) {
         let (key, serial) = (self.clients.vacant_key(), client.socket.serial);
-        if client.socket.join(&self.registry, Token::Socket(key)).is_err() {
+        if client.socket.join(&self.registry, Token::Client(key)).is_err() {
             return;
         }
         if client.owed_replies > 0 {

@@ -9,7 +9,7 @@ use skein_storage::DataDir;
 
 use super::*;
 use crate::Config;
-use crate::mailbox::Mailbox;
+use crate::turns::Poller;
 
 /// One is sent in each turn. The socket has room for all of their replies.
 const COMMANDS: usize = 500;
@@ -21,7 +21,7 @@ fn node(folder: &std::path::Path, delay: &str) -> Arc<Node> {
         .unwrap();
     let config = Config::load(&path).unwrap();
     let dir = DataDir::open(&folder.join("data"), "c", "a").unwrap();
-    let (place, mailbox) = (config.find("a").unwrap().0, Mailbox::new().unwrap().0);
+    let (place, mailbox) = (config.find("a").unwrap().0, Poller::new().unwrap().mailbox().0);
     Arc::new(Node::new(config, place, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0))
 }
 
@@ -49,7 +49,10 @@ async fn a_connection_that_keeps_moving_gets_each_reply_once() {
                 stream.shutdown(std::net::Shutdown::Write).unwrap();
             }
             polls[at].poll(&mut events, Some(Duration::ZERO)).unwrap();
-            events.iter().for_each(|event| doors[at].on_ready(event.token().0 - 1, event));
+            for event in &events {
+                let Token::Client(key) = event.token().into() else { panic!("{event:?}") };
+                doors[at].on_ready(key, event);
+            }
             under_way.extend(doors[at].receive(now_us).into_iter().map(|request| (turn, request)));
             for (_, (ticket, transaction)) in under_way.extract_if(.., |(came, _)| *came + 6 == turn) {
                 let skein_data::Op::Increment(amount) = transaction.steps[0].op else {
