@@ -75,10 +75,6 @@ impl Catalog {
         self.layout.read().clone()
     }
 
-    pub fn has_room(&self) -> bool {
-        self.work.lock().has_room()
-    }
-
     /// Whether the last checkpoint is not durable yet, or runs are piling up.
     pub fn is_behind(&self) -> bool {
         let flushing = !self.work.lock().pending.is_empty();

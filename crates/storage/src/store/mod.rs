@@ -185,11 +185,6 @@ impl Writer {
         self.dirty_bytes = 0;
     }
 
-    /// Whether [`checkpoint`](Self::checkpoint) would return at once.
-    pub fn can_checkpoint(&self) -> bool {
-        self.store.catalog.has_room()
-    }
-
     /// Replaces everything with a snapshot, durably. Checkpoints that were still being saved are dropped,
     /// and not reported. Until this returns, readers may see the old store for some keys and the new for
     /// others. After [`Error::DiskFull`] nothing has changed.
