@@ -57,7 +57,7 @@ pub(super) struct Miss<'a> {
 }
 
 /// The written rows of one space, as each stripe had them at some moment.
-pub(super) struct Copy<'a> {
+pub(super) struct WrittenRows<'a> {
     memory: &'a Memory,
     space: Space,
     buffer: Vec<u8>,
@@ -65,13 +65,13 @@ pub(super) struct Copy<'a> {
     hiding: Vec<&'a Stripe>,
 }
 
-impl Copy<'_> {
+impl WrittenRows<'_> {
     /// Of one key's rows, the newest comes last.
     pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
         Row::all_in(&self.buffer).map(|(row, _)| row)
     }
 
-    /// Whether what the disk has under this name has been flushed.
+    /// Whether what the disk has under this name has been removed by a `FLUSHALL`.
     pub fn hides(&self, name: &[u8]) -> bool {
         !self.hiding.is_empty() && {
             let key = Key { space: self.space, name: name.into() };
@@ -137,19 +137,19 @@ impl Memory {
         layers.active.bytes() - before
     }
 
-    /// Removes all keys but the tokens.
-    pub fn flush(&self) {
+    /// Removes all keys but the tokens, for `FLUSHALL`.
+    pub fn remove_all(&self) {
         for stripe in &self.stripes {
             let layers = &mut *stripe.0.lock();
-            layers.active.flush();
+            layers.active.remove_all();
             layers.young.clear();
             layers.old.clear();
         }
     }
 
-    /// Copies the written rows of a space that a flush empties.
-    pub fn copy(&self, space: Space) -> Copy<'_> {
-        let mut copy = Copy { memory: self, space, buffer: Vec::new(), hiding: Vec::new() };
+    /// Copies the written rows of a space that `FLUSHALL` empties.
+    pub fn copy(&self, space: Space) -> WrittenRows<'_> {
+        let mut copy = WrittenRows { memory: self, space, buffer: Vec::new(), hiding: Vec::new() };
         let mut active = Vec::new();
         for stripe in &self.stripes {
             let layers = stripe.0.lock();

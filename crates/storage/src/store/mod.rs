@@ -155,7 +155,7 @@ impl Writer {
         }
         for (key, record) in &writes {
             if key.space == Space::All {
-                self.store.memory.flush();
+                self.store.memory.remove_all();
                 continue;
             }
             self.dirty_bytes += self.store.memory.put(key, record.as_ref()) as u64;

@@ -91,7 +91,7 @@ impl Rows {
     }
 
     /// Removes all rows but the tokens, and hides older ones.
-    pub fn flush(&mut self) {
+    pub fn remove_all(&mut self) {
         let old = std::mem::replace(self, Self { hides_older: true, ..Self::default() });
         for (entry, row) in old.index.iter().map(|entry| (entry, entry.row(&old.buffer))) {
             if !row.space.is_flushed() {
