@@ -77,9 +77,13 @@ impl Delivery {
     ///
     /// If the verdict is not the one that the shard voted. The replica's data must then be wrong.
     pub fn apply(&self, store: &impl View) -> Vec<Write> {
+        self.apply_unpacked(&self.proposed.part.unpack(), store)
+    }
+
+    /// As [`apply`](Self::apply), for a host that has unpacked the part already.
+    pub fn apply_unpacked(&self, part: &skein_data::Part, store: &impl View) -> Vec<Write> {
         let Self { id, proposed, decision } = self;
-        let part = proposed.part.unpack();
-        let applied = skein_data::apply(&part, proposed.window, decision.stamp, &decision.verdicts, store);
+        let applied = skein_data::apply(part, proposed.window, decision.stamp, &decision.verdicts, store);
         let own = proposed.destinations.iter().position(|&shard| shard == proposed.stamp.shard);
         let voted = own.map(|own| &decision.verdicts[own]);
         assert_eq!(

@@ -6,11 +6,11 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use skein_data::{Key, Record, Space, View};
+use skein_data::{Key, Op, Part, Record, Space, View};
 use skein_protocol::{Checkpoint, Delivery, Index};
 use skein_storage::{Error, Staged, Writer};
 
-use super::Store;
+use super::{PREFETCHED_PARTS, Store};
 use crate::mailbox::Mail;
 
 /// No client waits for this thread, so it lets work gather instead of being woken for every block. A replica
@@ -45,6 +45,23 @@ impl View for Batch<'_> {
     }
 }
 
+/// Returns whether one of the deliveries removed all keys.
+fn apply(store: &Store, writer: &mut Writer, deliveries: &[Delivery]) -> bool {
+    let (batch, mut flushed) = (Batch { store, unread: Cell::new(deliveries) }, false);
+    for some in deliveries.chunks(PREFETCHED_PARTS) {
+        let parts: Vec<_> = some.iter().map(|delivery| delivery.proposed.part.unpack()).collect();
+        let read = parts.iter().flat_map(Part::lookups).map(|(_, key)| key);
+        let set = parts.iter().flat_map(|part| &part.steps).filter(|step| matches!(step.op, Op::Set(_)));
+        store.reader.prefetch(read, set.map(|step| &step.key));
+        for (delivery, part) in some.iter().zip(&parts) {
+            let writes = delivery.apply_unpacked(part, &batch);
+            flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
+            writer.write(writes);
+        }
+    }
+    flushed
+}
+
 pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>) {
     let node = &store.node;
     while let Ok(first) = jobs.recv() {
@@ -54,12 +71,7 @@ pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>)
                     let was_dirty = writer.dirty_bytes() > DIRTY_BYTES;
                     node.transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
                     // The disk gives up flushed keys at the next checkpoint.
-                    let mut flushed = false;
-                    let batch = Batch { store, unread: Cell::new(&deliveries) };
-                    for writes in deliveries.iter().map(|delivery| delivery.apply(&batch)) {
-                        flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
-                        writer.write(writes);
-                    }
+                    let flushed = apply(store, &mut writer, &deliveries);
                     store.applied.store(index, Release);
                     if flushed || (!was_dirty && writer.dirty_bytes() > DIRTY_BYTES) {
                         node.mailbox.post(Mail::CheckpointWanted);

@@ -23,6 +23,10 @@ pub(crate) use self::warmer::Warmer;
 use crate::mailbox::Mail;
 use crate::node::Node;
 
+/// How many parts' keys are brought into the processor's cache together: enough to overlap the misses, and few enough
+/// to stay there until they are used.
+const PREFETCHED_PARTS: usize = 12;
+
 pub(crate) struct Disk {
     store: Store,
     saves: mpsc::Sender<Save>,

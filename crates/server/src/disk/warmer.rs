@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use skein_data::{Key, Op, Step, View};
 use skein_protocol::{Message, NodeId, Prepared, Request, Share, Ticket};
 
-use super::Store;
+use super::{PREFETCHED_PARTS, Store};
 use crate::mailbox::Mail;
 use crate::node::Node;
 
@@ -38,10 +38,15 @@ impl Warmer {
         let shard = self.store.node.me.shard;
         // Another replica's requests go to the leader, which fetches for itself.
         if self.store.node.leads.load(Relaxed) {
-            let is_cold = |(_, request): &mut (_, Prepared)| {
-                request.share(shard).is_some_and(|share| !self.fetch_cached(share))
-            };
-            let mut cold: Vec<_> = requests.extract_if(.., is_cold).collect();
+            let mut are_cold = Vec::with_capacity(requests.len());
+            for some in requests.chunks(PREFETCHED_PARTS) {
+                let shares = || some.iter().map(|(_, request)| request.share(shard));
+                let keys = shares().flatten().flat_map(|share| share.lookups()).map(|(_, key)| key);
+                self.store.reader.prefetch(keys, std::iter::empty());
+                are_cold.extend(shares().map(|share| share.is_some_and(|share| !self.fetch_cached(share))));
+            }
+            let mut are_cold = are_cold.into_iter();
+            let mut cold: Vec<_> = requests.extract_if(.., |_| are_cold.next() == Some(true)).collect();
             while !cold.is_empty() {
                 let errand = cold.split_off(cold.len().saturating_sub(ERRAND_REQUESTS));
                 self.run_errand(move |warmer| {

@@ -28,6 +28,7 @@ type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 const BOOKING_BYTES: u64 = 550;
 const CHECKPOINT_BYTES: u64 = 32 << 20;
 const BATCH: u64 = 50;
+const PREFETCHED: u64 = 10;
 
 #[derive(Parser)]
 struct Args {
@@ -157,7 +158,7 @@ fn book(args: &Args, shard: &mut Shard, end: Instant) -> Outcome<Times> {
         thread::sleep(due.saturating_duration_since(Instant::now()));
         let (start, period) = (Instant::now(), BATCH as f64 / args.rate as f64);
         due += Duration::from_secs_f64(period);
-        (0..BATCH).try_for_each(|_| shard.book())?;
+        (0..BATCH / PREFETCHED).try_for_each(|_| shard.book(PREFETCHED))?;
         logged_bytes += BATCH * BOOKING_BYTES;
         if logged_bytes >= CHECKPOINT_BYTES {
             shard.checkpoint();

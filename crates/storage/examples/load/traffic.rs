@@ -21,6 +21,13 @@ pub struct Shard {
     start: Instant,
 }
 
+struct Booking {
+    id: u64,
+    /// Those that it reads.
+    keys: [Key; 6],
+    receipt: Key,
+}
+
 impl Shard {
     pub fn load(reader: Reader, writer: Writer, riders: u64, archive_bytes: u64) -> Outcome<Self> {
         let (archived, random) = (archive_bytes / ARCHIVE_RECORD_BYTES, fastrand::Rng::with_seed(1));
@@ -45,11 +52,19 @@ impl Shard {
         Ok(shard)
     }
 
-    pub fn book(&mut self) -> Outcome<()> {
+    /// Applies a few bookings, as a follower does.
+    pub fn book(&mut self, count: u64) -> Outcome<()> {
+        let bookings: Vec<_> = (0..count).map(|_| self.draw()).collect();
+        let written = bookings.iter().map(|booking| &booking.receipt);
+        self.reader.prefetch(bookings.iter().flat_map(|booking| &booking.keys), written);
+        bookings.into_iter().try_for_each(|booking| self.apply(booking))
+    }
+
+    fn draw(&mut self) -> Booking {
         let train = (self.random.f64().powi(4) * TRAINS as f64) as usize;
         self.sold[train] += 1;
         let (departure, seat) = (self.sold[train] / 1000, self.sold[train] * 617 % 1000);
-        let (id, now_ms) = (self.random.u64(..), self.start.elapsed().as_millis() as u64);
+        let id = self.random.u64(..);
         let keys = [
             Key::data(format!("seat:{{t{train}}}:{departure}:{seat}")),
             Key::data(format!("sold:{{t{train}}}:{departure}")),
@@ -58,6 +73,11 @@ impl Shard {
             Key::token(format!("{{t{train}}}:{id:x}")),
             Key::data(format!("fare:{{t{train}}}")),
         ];
+        Booking { id, keys, receipt: Key::data(format!("booking:{{t{train}}}:{id:x}")) }
+    }
+
+    fn apply(&mut self, Booking { id, keys, receipt }: Booking) -> Outcome<()> {
+        let now_ms = self.start.elapsed().as_millis() as u64;
         for (key, present) in
             keys.iter().zip([Some(false), None, Some(true), Some(true), Some(false), Some(true)])
         {
@@ -76,7 +96,7 @@ impl Shard {
             set(sold, "500", now_ms),
             set(wallet, "999880", now_ms),
             set(points, "12", now_ms),
-            set(Key::data(format!("booking:{{t{train}}}:{id:x}")), self.noise(200), now_ms),
+            set(receipt, self.noise(200), now_ms),
             (token, Some(answer)),
         ];
         self.writer.write(writes);

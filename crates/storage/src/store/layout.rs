@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
-use std::hint::black_box;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -114,6 +113,18 @@ impl Layout {
         )?
     }
 
+    /// Has the processor start on the lines at which a lookup of `key` begins.
+    pub fn prefetch(&self, key: &Key) {
+        let hash = encoding::locator_hash(&key.name, self.seed);
+        self.tables_for(key).for_each(|table| table.prefetch(hash));
+    }
+
+    /// The tables that may hold `key`, from the newest to the oldest.
+    fn tables_for(&self, key: &Key) -> impl Iterator<Item = &Table> {
+        let place = Place::of(key.space, &key.name);
+        self.runs(key.space).iter().filter_map(move |run| run.table_for(place))
+    }
+
     /// Shows `read` the newest thing that any run says about `key`.
     pub fn get<T>(
         &self,
@@ -121,11 +132,9 @@ impl Layout {
         patience: Patience,
         mut read: impl FnMut(&[u8]) -> T,
     ) -> Result<T, Unanswered> {
-        let (place, hash) = (Place::of(key.space, &key.name), encoding::locator_hash(&key.name, self.seed));
-        let tables: SmallVec<[_; 32]> =
-            self.runs(key.space).iter().filter_map(|run| run.table_for(place)).collect();
-        // These loads do not depend on each other, so the processor waits for all their cache misses at once.
-        black_box(tables.iter().fold(0, |sum, table| sum ^ table.touch(hash)));
+        let hash = encoding::locator_hash(&key.name, self.seed);
+        // The processor waits for all these cache misses at once.
+        let tables: SmallVec<[_; 32]> = self.tables_for(key).inspect(|table| table.prefetch(hash)).collect();
         for table in tables {
             if let Some(found) = table.get(&key.name, hash, patience, &mut read)? {
                 return Ok(found);

@@ -56,6 +56,20 @@ pub(super) struct Miss<'a> {
     departures: u64,
 }
 
+/// Where in memory a key would be.
+pub(super) struct Spot<'a> {
+    key: Hashed<'a>,
+    stripe: &'a Stripe,
+}
+
+impl<'a> Spot<'a> {
+    /// Has the processor start on the key's row. Gives the key back if it has none.
+    pub fn prefetch_row(self) -> Option<&'a Key> {
+        let found = self.stripe.0.lock().all().any(|rows| rows.prefetch_row(self.key.hash));
+        (!found).then_some(self.key.key)
+    }
+}
+
 /// The written rows of one space, as each stripe had them at some moment.
 pub(super) struct WrittenRows<'a> {
     memory: &'a Memory,
@@ -104,6 +118,13 @@ impl Memory {
             layers.young.put(key, |buffer| buffer.extend_from_slice(value));
         }
         Ok(read(value))
+    }
+
+    /// Has the processor start on all that reading or writing `key` will look at first.
+    pub fn prefetch_indexes<'a>(&'a self, key: &'a Key) -> Spot<'a> {
+        let (key, stripe) = self.locate(key);
+        stripe.0.lock().all().for_each(|rows| rows.prefetch_index(key.hash));
+        Spot { key, stripe }
     }
 
     /// Caches what the disk held for a key, unless the key may have been written since it was missed.
@@ -204,6 +225,10 @@ impl Layers {
     fn written(&self, key: Hashed<'_>) -> Option<&[u8]> {
         let is_hidden = |rows: &Rows| rows.hides_older && key.key.space.is_flushed();
         self.newest_first().find_map(|rows| rows.get(key).or_else(|| is_hidden(rows).then_some(ABSENT)))
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Rows> {
+        std::iter::once(&self.young).chain(self.newest_first()).chain([&self.old])
     }
 
     fn newest_first(&self) -> impl Iterator<Item = &Rows> {

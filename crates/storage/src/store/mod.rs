@@ -14,6 +14,7 @@ mod catalog;
 mod cursors;
 mod encoding;
 mod flush;
+mod index;
 mod layout;
 mod memory;
 mod merge;
@@ -35,10 +36,11 @@ use std::time::Instant;
 
 use skein_data::{Due, Key, Record, Space, Write};
 use skein_protocol::Checkpoint;
+use smallvec::SmallVec;
 
 use self::catalog::{Catalog, Listener};
 use self::layout::Layout;
-use self::memory::Memory;
+use self::memory::{Memory, Spot};
 pub use self::snapshot::Staged;
 use self::table::{Patience, Shelf, Unanswered};
 use crate::error::{At, Error};
@@ -46,6 +48,9 @@ use crate::error::{At, Error};
 /// The part of the memory budget, as a divisor, that goes to cached rows. The rest is for the
 /// tables' locators. Their blocks are cached by the operating system.
 const ROW_CACHE_SHARE: u64 = 16;
+
+/// The lines of more keys than this would push one another out of the processor's cache.
+const MOST_PREFETCHED: usize = 128;
 
 /// What the readers, the writer and the background threads share.
 struct Store {
@@ -115,6 +120,23 @@ impl Reader {
     pub fn get_if_cached(&self, key: &Key) -> Option<Result<Option<Record>, Error>> {
         let decode = |value: &[u8]| encoding::decode_record(value, self.store.shelf.folder());
         self.look(key, Patience::GiveUp, decode).ok()
+    }
+
+    /// Brings what it takes to look up the keys `read`, and to write the keys `written`, into the processor's cache.
+    ///
+    /// A lookup spends most of its time on cache misses, each of which shows where the next will be. Here some dozens
+    /// of keys take each of those steps together. It changes nothing, and never waits for the disk.
+    pub fn prefetch<'a>(
+        &'a self,
+        read: impl Iterator<Item = &'a Key>,
+        written: impl Iterator<Item = &'a Key>,
+    ) {
+        let Store { memory, catalog, .. } = &*self.store;
+        let spots: SmallVec<[_; MOST_PREFETCHED]> =
+            read.take(MOST_PREFETCHED).map(|key| memory.prefetch_indexes(key)).collect();
+        written.take(MOST_PREFETCHED).for_each(|key| _ = memory.prefetch_indexes(key));
+        let layout = catalog.layout();
+        spots.into_iter().filter_map(Spot::prefetch_row).for_each(|key| layout.prefetch(key));
     }
 
     /// Has the disk start on `key`, without waiting for it. So one thread can keep many reads under way.

@@ -5,13 +5,18 @@
 
 use std::hint::black_box;
 
-use hashbrown::HashTable;
+use prefetch_index::prefetch_index;
 use skein_data::{Key, Space};
 
+use super::index::Index;
 use super::layout::SPACES;
 
 /// A row begins with its space, its name's length and its value's length.
 const HEAD_BYTES: usize = 1 + 4 + 4;
+
+const LINE_BYTES: usize = 64;
+/// How far beyond its last row a buffer is kept in the processor's cache.
+const AHEAD_BYTES: usize = 6 * LINE_BYTES;
 
 /// A key with its hash.
 #[derive(Clone, Copy)]
@@ -27,15 +32,9 @@ pub(super) struct Row<'a> {
     pub value: &'a [u8],
 }
 
-#[derive(Clone, Copy)]
-struct Entry {
-    hash: u32,
-    offset: u32,
-}
-
 #[derive(Default)]
 pub(super) struct Rows {
-    index: HashTable<Entry>,
+    index: Index,
     /// Rows are only appended. One that is replaced or removed stays, unindexed.
     buffer: Vec<u8>,
     /// All keys were removed before these rows were written, so of anything older only the tokens count.
@@ -49,13 +48,29 @@ impl Rows {
     }
 
     pub fn bytes(&self) -> usize {
-        // The index is, on average, two thirds full.
-        self.buffer.len() + self.index.len() * (size_of::<Entry>() + 1) * 3 / 2
+        self.buffer.len() + self.index.bytes()
     }
 
     pub fn get(&self, key: Hashed<'_>) -> Option<&[u8]> {
-        let entry = self.index.find(widen(key.hash), |entry| entry.is(key, &self.buffer))?;
-        Some(entry.row(&self.buffer).value)
+        let offset = self.index.find(key.hash, |offset| key.is_at(offset, &self.buffer))?;
+        Some(self.row(offset).value)
+    }
+
+    /// Has the processor start on the line at which a search for `hash` begins.
+    pub fn prefetch_index(&self, hash: u32) {
+        self.index.prefetch(hash);
+    }
+
+    /// Has the processor start on the row with this hash, and says whether there is one.
+    pub fn prefetch_row(&self, hash: u32) -> bool {
+        let Some(offset) = self.index.find(hash, |_| true) else { return false };
+        prefetch_index(&self.buffer, offset as usize);
+        prefetch_index(&self.buffer, (offset as usize + LINE_BYTES).min(self.buffer.len() - 1));
+        true
+    }
+
+    fn row(&self, offset: u32) -> Row<'_> {
+        Row::first_in(&self.buffer[offset as usize..])
     }
 
     /// Sets `key` to whatever `encode` appends to the buffer that it is given.
@@ -72,15 +87,16 @@ impl Rows {
         buffer[start + 5..start + HEAD_BYTES].copy_from_slice(&value_bytes.to_le_bytes());
 
         let offset = u32::try_from(start).expect("a checkpoint comes long before 4 GiB of rows");
-        index
-            .entry(widen(key.hash), |entry| entry.is(key, buffer), |entry| widen(entry.hash))
-            .insert(Entry { hash: key.hash, offset });
+        index.insert(key.hash, offset, |offset| key.is_at(offset, buffer));
+
+        // Releasing the stripe's lock waits for these writes, and the processor cannot follow so many buffers by itself.
+        let (bytes, spare) = (buffer.len() - start, buffer.spare_capacity_mut());
+        let ahead = AHEAD_BYTES.saturating_sub(bytes)..AHEAD_BYTES.min(spare.len());
+        ahead.step_by(LINE_BYTES).for_each(|at| prefetch_index(&*spare, at));
     }
 
     pub fn remove(&mut self, key: Hashed<'_>) {
-        if let Ok(entry) = self.index.find_entry(widen(key.hash), |entry| entry.is(key, &self.buffer)) {
-            entry.remove();
-        }
+        self.index.remove(key.hash, |offset| key.is_at(offset, &self.buffer));
     }
 
     /// Forgets every row, and keeps the memory.
@@ -93,12 +109,10 @@ impl Rows {
     /// Removes all rows but the tokens, and hides older ones.
     pub fn remove_all(&mut self) {
         let old = std::mem::replace(self, Self { hides_older: true, ..Self::default() });
-        for (entry, row) in old.index.iter().map(|entry| (entry, entry.row(&old.buffer))) {
+        for (hash, row) in old.index.iter().map(|(hash, offset)| (hash, old.row(offset))) {
             if !row.space.is_flushed() {
                 let key = Key { space: row.space, name: row.name.into() };
-                self.put(Hashed { key: &key, hash: entry.hash }, |buffer| {
-                    buffer.extend_from_slice(row.value)
-                });
+                self.put(Hashed { key: &key, hash }, |buffer| buffer.extend_from_slice(row.value));
             }
         }
     }
@@ -112,8 +126,8 @@ impl Rows {
     /// The rows, in no order.
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
         // One pass in order brings the buffer into the processor's cache far faster than jumping about in it would.
-        black_box(self.buffer.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
-        self.index.iter().map(|entry| entry.row(&self.buffer))
+        black_box(self.buffer.iter().step_by(LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
+        self.index.iter().map(|(_, offset)| self.row(offset))
     }
 }
 
@@ -137,20 +151,9 @@ impl<'a> Row<'a> {
     }
 }
 
-impl Entry {
-    fn row(self, buffer: &[u8]) -> Row<'_> {
-        Row::first_in(&buffer[self.offset as usize..])
+impl Hashed<'_> {
+    fn is_at(self, offset: u32, buffer: &[u8]) -> bool {
+        let row = Row::first_in(&buffer[offset as usize..]);
+        row.space == self.key.space && *row.name == *self.key.name
     }
-
-    fn is(self, key: Hashed<'_>, buffer: &[u8]) -> bool {
-        self.hash == key.hash && {
-            let row = self.row(buffer);
-            row.space == key.key.space && *row.name == *key.key.name
-        }
-    }
-}
-
-/// The table takes its bucket from a hash's lowest bits and its tag from the highest.
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }

@@ -12,8 +12,9 @@ use crate::error::{At, Error};
 use crate::files::BURST_BYTES;
 use crate::store::encoding::{self, Place};
 
-/// A block ends with the row that takes it past this.
+/// A block ends with the row that takes it past this size, or to this many rows: a lookup copies and checks all of it.
 const BLOCK_BYTES: usize = 1 << 10;
+const BLOCK_ROWS: usize = 10;
 /// The locator numbers blocks with 16 bits.
 const MAX_BLOCKS: usize = 1 << 16;
 /// Bounds the memory that building takes.
@@ -31,6 +32,7 @@ pub(in crate::store) struct Builder {
     hasher: Xxh3Default,
     /// Where in `buffer` the current block begins.
     block_start: usize,
+    block_rows: usize,
     ends: Vec<u32>,
     /// Each row's locator hash and block.
     keys: Vec<(u64, u16)>,
@@ -48,6 +50,7 @@ impl Builder {
             written_at: Instant::now(),
             hasher: Xxh3Default::new(),
             block_start: 0,
+            block_rows: 0,
             ends: Vec::new(),
             keys: Vec::new(),
             deaths_ms: Vec::new(),
@@ -67,7 +70,9 @@ impl Builder {
         self.last = place;
         self.keys.push((hash, self.ends.len() as u16));
         encoding::put_row(name, value, &mut self.buffer);
-        if self.buffer.len() - self.block_start >= BLOCK_BYTES && self.ends.len() + 1 < MAX_BLOCKS {
+        self.block_rows += 1;
+        let is_long = self.buffer.len() - self.block_start >= BLOCK_BYTES || self.block_rows >= BLOCK_ROWS;
+        if is_long && self.ends.len() + 1 < MAX_BLOCKS {
             self.end_block();
             self.write_if_due()?;
         }
@@ -112,7 +117,7 @@ impl Builder {
     fn end_block(&mut self) {
         let checksum = block_checksum(self.ends.len(), &self.buffer[self.block_start..]);
         self.buffer.extend_from_slice(&checksum);
-        self.block_start = self.buffer.len();
+        (self.block_start, self.block_rows) = (self.buffer.len(), 0);
         self.ends.push(u32::try_from(self.written_bytes + self.block_start).expect("a table is below 4 GiB"));
     }
 

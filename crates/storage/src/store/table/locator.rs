@@ -31,8 +31,10 @@ impl Bucket {
     /// The blocks that may hold the key with this hash.
     pub fn blocks_for(&self, hash: u64) -> impl Iterator<Item = u16> {
         let (tag, pairs) = (tag(hash), self.pairs());
-        // Without a branch for each entry, since nearly always none matches.
-        let any = pairs[..ENTRIES].iter().fold(false, |any, pair| any | (*pair == tag));
+        // Nearly always none matches. Sixteen numbers are compared all at once, and the one too many does no harm.
+        let number = u16::from_le_bytes;
+        let any =
+            pairs[..=ENTRIES].iter().fold(0, |any, pair| any | u16::from(number(*pair) == number(tag))) != 0;
         (0..if any { ENTRIES } else { 0 })
             .filter(move |&at| pairs[at] == tag)
             .map(|at| u16::from_le_bytes(pairs[ENTRIES + at]))

@@ -19,6 +19,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -117,9 +118,14 @@ impl Table {
         self.facts.bytes
     }
 
-    /// Loads the cache line at which a lookup of `hash` will begin.
-    pub fn touch(&self, hash: u64) -> u8 {
-        self.buckets.get(locator::home(hash, self.facts.buckets) as usize).map_or(0, |bucket| bucket.0[0])
+    /// Has the processor start on the cache line at which a lookup of `hash` will begin, and on the next. One lookup in
+    /// six goes on to that, which with a dozen tables to ask would be two misses in a row.
+    pub fn prefetch(&self, hash: u64) {
+        if let Some(last) = self.buckets.len().checked_sub(1) {
+            let home = locator::home(hash, self.facts.buckets) as usize;
+            prefetch_index(&self.buckets, home);
+            prefetch_index(&self.buckets, last.min(home + 1));
+        }
     }
 
     /// Shows `read` the value under `name`, whose locator hash is `hash`, if the table has one.

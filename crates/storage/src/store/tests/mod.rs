@@ -130,6 +130,7 @@ impl Rig {
         for key in (0..KEYS).map(key) {
             let alive =
                 |record: &Record| key.space == Space::Data || record.deadline_ms >= Some(self.floor_ms());
+            self.reader.prefetch([&key].into_iter(), [&key].into_iter());
             self.reader.cached(&key);
             self.reader.read_ahead(&key);
             assert_eq!(
