@@ -2,7 +2,7 @@
 
 use std::io;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use skein_trust::{Credentials, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -10,6 +10,7 @@ use tokio::net::TcpStream;
 use crate::{Command, Error, Outcome, Reply, Token, Transaction};
 
 const READ_BYTES: usize = 4 << 10;
+const QUEUED: &[u8] = b"+QUEUED\r\n";
 
 /// One connection to one node, with one exchange at a time and no failover. `WATCH` needs one, because the
 /// server keeps its state by connection.
@@ -58,36 +59,45 @@ impl Connection {
     pub async fn call(&mut self, commands: &[Command]) -> Result<Reply, Error> {
         let mut output = Vec::new();
         commands.iter().for_each(|command| command.encode(&mut output));
-        let mut last = Reply::Nil;
-        for reply in self.exchange(&output, commands.len()).await? {
-            if matches!(reply, Reply::Error(_)) {
-                return Err(Error::of(reply));
-            }
-            last = reply;
+        let first_error = |earlier, later| if matches!(earlier, Reply::Error(_)) { earlier } else { later };
+        match self.exchange(&output, commands.len(), first_error).await? {
+            error @ Reply::Error(_) => Err(Error::of(error)),
+            last => Ok(last),
         }
-        Ok(last)
     }
 
     /// Sends `transaction` once, guarded by whatever this connection watches.
     pub async fn commit(&mut self, transaction: &Transaction, token: &Token) -> Result<Outcome, Error> {
         let mut output = Vec::new();
         transaction.encode(token, &mut output);
-        let mut replies = self.exchange(&output, transaction.replies()).await?;
-        Outcome::of(replies.pop().expect("a block has at least three replies"))
+        // Whatever is wrong with a queued command, `EXEC` says so too.
+        Outcome::of(self.exchange(&output, transaction.replies(), |_, later| later).await?)
     }
 
     pub(crate) fn into_stream(self) -> Stream {
         self.stream
     }
 
-    async fn exchange(&mut self, output: &[u8], count: usize) -> Result<Vec<Reply>, Error> {
+    /// Sends `output`, reads `count` replies, and returns the one that `choose` is left with.
+    async fn exchange(
+        &mut self,
+        output: &[u8],
+        mut count: usize,
+        choose: impl Fn(Reply, Reply) -> Reply,
+    ) -> Result<Reply, Error> {
         let exchange = async {
             self.stream.write_all(output).await?;
             self.stream.flush().await?;
-            let mut replies = Vec::with_capacity(count);
-            while replies.len() < count {
+            let mut chosen = Reply::Nil;
+            while count > 0 {
+                // Most of a block's replies are this one, and it is never the one wanted.
+                if count > 1 && self.input.starts_with(QUEUED) {
+                    self.input.advance(QUEUED.len());
+                    count -= 1;
+                    continue;
+                }
                 if let Some(reply) = Reply::take(&mut self.input)? {
-                    replies.push(reply);
+                    (chosen, count) = (choose(chosen, reply), count - 1);
                     continue;
                 }
                 self.input.reserve(READ_BYTES);
@@ -95,7 +105,7 @@ impl Connection {
                     return Err(io::ErrorKind::UnexpectedEof.into());
                 }
             }
-            Ok(replies)
+            Ok(chosen)
         };
         exchange.await.map_err(|source| Error::Connection { address: self.address.clone(), source })
     }
