@@ -38,6 +38,8 @@ use pool::Pool;
 const DRAIN: Duration = Duration::from_secs(if cfg!(test) { 10 } else { 60 });
 /// Requests a second that keep one lane less than half busy, so that it soon catches up after a hiccup.
 const LANE_REQUESTS_PER_S: usize = 40_000;
+/// A pool begins with a connection for each booking that comes in this time.
+const POOLED_S: f64 = 0.04;
 
 /// What this process's lanes have done so far.
 #[derive(Debug, Default)]
@@ -141,11 +143,20 @@ struct Lane<C = Client> {
 
 impl<C: Database> Lane<C> {
     fn new(railway: Arc<Railway>, client: C, clock: Clock, tally: Arc<Tally>, trains: Range<usize>) -> Self {
+        // A list that had to grow would stop the lane while it was copied, late in a long run for tenths of a second.
+        let bookings = f64::from(railway.plan.rate) * railway.plan.duration.as_secs_f64();
+        let room = |trains| (2.0 * bookings * railway.share_of(trains)) as usize;
         let blank = |train: usize| {
             let loaded = FareChange { fare: railway.fare(train, 0), sent_us: 0, acknowledged_us: 0 };
-            TrainRecord { train, attempts: Vec::new(), fares: vec![loaded] }
+            TrainRecord { train, attempts: Vec::with_capacity(room(train..train + 1)), fares: vec![loaded] }
         };
-        let record = Record { trains: trains.clone().map(blank).collect(), lanes: 1, ..Record::default() };
+        let lateness_us = Vec::with_capacity(room(trains.clone()));
+        let record = Record {
+            trains: trains.clone().map(blank).collect(),
+            lateness_us,
+            lanes: 1,
+            ..Record::default()
+        };
         let pool = Pool::new(railway.shards());
         Self { railway, client, pool, clock, tally, trains, record: record.into(), open_tasks: 0.into() }
     }
@@ -197,12 +208,20 @@ impl<C: Database> Lane<C> {
 }
 
 impl Lane {
-    /// Finds this lane's leaders before the start, so that the first bookings do not pay for that.
+    /// Finds this lane's leaders and fills its pools before the start, so that the first bookings do not pay for that.
     async fn warm_up(&self) {
         let one_per_shard =
             self.trains.clone().filter(|&t| t == self.trains.start || t % TRAINS_PER_SHARD == 0);
         let fare = |train: usize| self.railway.keys.fare(self.railway.trains[train].tag);
-        let reads = join_all(one_per_shard.map(|train| self.client.get(fare(train))));
-        let _ = timeout_at(self.clock.start.into(), reads).await;
+        let warm_up = async |train: usize| {
+            let _ = self.client.get(fare(train)).await;
+            if self.railway.plan.style != Style::Skein {
+                let shard = self.railway.trains[train].shard;
+                let own = train..self.railway.trains_of(shard).end.min(self.trains.end);
+                let per_s = f64::from(self.railway.plan.rate) * self.railway.share_of(own);
+                self.pool.fill(&self.client, shard, (per_s * POOLED_S) as usize).await;
+            }
+        };
+        let _ = timeout_at(self.clock.start.into(), join_all(one_per_shard.map(warm_up))).await;
     }
 }

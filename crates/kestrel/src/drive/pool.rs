@@ -2,13 +2,14 @@
 
 use std::cell::RefCell;
 
+use futures_util::future::join_all;
 use skein_client::{Client, Connection, DEFAULT_PATIENCE, Error};
 use skein_data::ShardId;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-/// The most that one lane keeps open to one shard.
-const MOST_CONNECTIONS: usize = 256;
+/// The most that one lane keeps open to one shard: enough for all of its bookings to take three times the bound.
+const MOST_CONNECTIONS: usize = 1024;
 
 pub(super) struct Pool {
     shards: Vec<ShardPool>,
@@ -30,6 +31,13 @@ impl Pool {
     pub fn new(shards: u16) -> Self {
         let empty = |_| ShardPool { vacancies: Semaphore::new(MOST_CONNECTIONS), idle: RefCell::default() };
         Self { shards: (0..shards).map(empty).collect() }
+    }
+
+    /// Opens connections ahead of need. Those that fail are left for the bookings to try again.
+    pub async fn fill(&self, client: &Client, shard: ShardId, connections: usize) {
+        let leases =
+            join_all((0..connections.min(MOST_CONNECTIONS)).map(|_| self.lease(client, shard))).await;
+        leases.into_iter().flatten().for_each(Lease::give_back);
     }
 
     /// A connection to whoever `client` believes to lead `shard`.
