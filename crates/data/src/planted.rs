@@ -73,6 +73,12 @@ bugs! {
     RestartTrustsEmptyDisks,
     /// A restarted replica keeps its own clock, whatever its peers' are.
     RestartIgnoresClocks,
+    /// A restarted replica of five goes on after any three answers, even from peers that are recovering.
+    RestartTrustsRecoveringPeers,
+    /// A restarted replica of five asks only once for its fence.
+    FenceUnconfirmed,
+    /// A candidate among five asks only once for its promises.
+    PromisesUnconfirmed,
     /// A server that has been replaced heeds messages that are meant for its successor.
     PredecessorListens,
     /// A follower that misses its leader campaigns without asking whether the others do.

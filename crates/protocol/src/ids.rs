@@ -27,6 +27,9 @@ fn letter(replica: u8) -> char {
 /// Tells apart the servers that have held one replica's place. The first has 0, and each successor a higher one.
 pub type Generation = u32;
 
+/// Tells apart the processes that have been one replica. Each start draws one at random.
+pub type Life = u64;
+
 /// The latest known generation of each replica of a shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Generations([Generation; crate::MAX_REPLICAS]);

@@ -34,6 +34,8 @@ marks! {
     GapFetched,
     /// A recovering replica copied blocks from a peer.
     RecoveryCopied,
+    /// A replica of five recovered without the answer of one peer.
+    PeerOverlooked,
     /// A replica installed a snapshot.
     SnapshotInstalled,
     /// A new leader inherited a transaction of several shards.

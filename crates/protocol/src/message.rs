@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use skein_data::{ShardId, Stamp, Verdict};
 use smallvec::SmallVec;
 
-use crate::{Ballot, Block, Generations, HardState, Index, NodeId, Position, Share, TxnId};
+use crate::{Ballot, Block, Generations, HardState, Index, Life, NodeId, Position, Share, TxnId};
 
 /// The shards that a transaction touches, in ascending order.
 pub type Destinations = SmallVec<[ShardId; 4]>;
@@ -77,16 +77,11 @@ pub enum GroupMessage {
         ballot: Ballot,
         /// The end of its log.
         tail: Position,
+        /// Ties the answer to this asking.
+        call: u64,
     },
-    /// The sender will take part in no ballot below this one.
-    Promise {
-        /// The candidate's ballot.
-        ballot: Ballot,
-        /// The sender's clock.
-        clock: u64,
-        /// The end of the sender's log.
-        tail: Position,
-    },
+    /// The answer to `Prepare`.
+    Promise(Promise),
     /// The receiver's ballot is superseded by this one.
     Stale(Ballot),
     /// The leader of this ballot asks the receiver to succeed it.
@@ -102,11 +97,37 @@ pub enum GroupMessage {
     Standing {
         /// That of the question.
         nonce: u64,
-        /// The sender's hard state.
-        hard: HardState,
-        /// The end of the sender's log.
-        tail: Position,
+        /// How the sender stands.
+        standing: Standing,
     },
+}
+
+/// Its sender will take part in no lower ballot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promise {
+    /// The candidate's ballot.
+    pub ballot: Ballot,
+    /// The sender's clock.
+    pub clock: u64,
+    /// The end of the sender's log.
+    pub tail: Position,
+    /// That of the `Prepare`.
+    pub call: u64,
+    /// The sender's process.
+    pub life: Life,
+}
+
+/// What a replica tells a peer that is recovering.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Standing {
+    /// Its hard state.
+    pub hard: HardState,
+    /// The end of its log.
+    pub tail: Position,
+    /// Its process.
+    pub life: Life,
+    /// It is not recovering itself, so it has forgotten nothing that counts, whatever disk it started from.
+    pub recovered: bool,
 }
 
 /// The Paxos accept, which is also the heartbeat and the round that confirms reads.

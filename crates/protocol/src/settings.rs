@@ -62,6 +62,11 @@ impl Settings {
     pub(crate) fn majority(&self) -> usize {
         usize::from(self.replicas) / 2 + 1
     }
+
+    /// Whether a majority is left without a replica and one of its peers.
+    pub(crate) fn can_overlook_a_peer(&self) -> bool {
+        usize::from(self.replicas) >= self.majority() + 2
+    }
 }
 
 /// The timers. Wrong values cost time, never a right answer.

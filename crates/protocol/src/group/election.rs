@@ -10,16 +10,16 @@
 
 use skein_data::planted::{Bug, planted};
 
+use super::roll_call::RollCall;
 use super::{Group, Role};
 use crate::context::Context;
-use crate::{Ballot, GroupMessage, Mark, NodeId, Position};
+use crate::{Ballot, GroupMessage, Mark, NodeId, Position, Promise};
 
 #[derive(Clone, Debug)]
 pub(super) struct Candidate {
     since_us: u64,
     prepare_us: u64,
-    /// The peers that have promised, one bit each.
-    promisers: u8,
+    roll: RollCall,
 }
 
 /// Whether these peers and the replica itself are a majority.
@@ -91,31 +91,41 @@ impl Group {
     pub(super) fn campaign(&mut self, cx: &mut Context) {
         cx.mark(Mark::Campaigned);
         self.hard.promised = self.hard.promised.next_for(cx.me.replica);
-        self.role = Role::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, promisers: 0 });
+        let roll = RollCall::new(self.life);
+        self.role = Role::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, roll });
         self.tick_candidate(cx);
     }
 
     pub(super) fn tick_candidate(&mut self, cx: &mut Context) {
         let Role::Candidate(candidate) = &mut self.role else { return };
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
-        if is_majority(candidate.promisers, cx) && self.saving.promised() >= self.hard.promised {
+        if candidate.roll.is_complete(cx) && self.saving.promised() >= self.hard.promised {
             self.lead(cx);
         } else if cx.now_us - candidate.since_us > cx.settings.timing.quorum_us {
             self.step_down(cx);
         } else if cx.now_us >= candidate.prepare_us {
             candidate.prepare_us = cx.now_us + cx.settings.timing.heartbeat_us;
-            let prepare = GroupMessage::Prepare { ballot: self.hard.promised, tail: self.log.tail() };
+            let call = candidate.roll.call();
+            let prepare = GroupMessage::Prepare { ballot: self.hard.promised, tail: self.log.tail(), call };
             cx.peers().for_each(|peer| self.saving.send_after(peer, prepare.clone()));
         }
     }
 
-    pub(super) fn on_prepare(&mut self, from: NodeId, ballot: Ballot, tail: Position, cx: &mut Context) {
+    pub(super) fn on_prepare(
+        &mut self,
+        from: NodeId,
+        ballot: Ballot,
+        tail: Position,
+        call: u64,
+        cx: &mut Context,
+    ) {
         if ballot < self.hard.promised {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
         self.observe(ballot, cx);
-        let promise = GroupMessage::Promise { ballot, clock: self.hard.clock, tail: self.log.tail() };
-        self.saving.send_after(from, promise);
+        let promise =
+            Promise { ballot, clock: self.hard.clock, tail: self.log.tail(), call, life: self.life };
+        self.saving.send_after(from, GroupMessage::Promise(promise));
         let Role::Follower(follower) = &mut self.role else { unreachable!("two candidates share a ballot") };
         if tail >= self.log.tail() {
             follower.stay_loyal(cx);
@@ -125,17 +135,13 @@ impl Group {
         }
     }
 
-    pub(super) fn on_promise(
-        &mut self,
-        from: NodeId,
-        ballot: Ballot,
-        clock: u64,
-        tail: Position,
-        cx: &mut Context,
-    ) {
+    pub(super) fn on_promise(&mut self, from: NodeId, promise: Promise, cx: &mut Context) {
+        let Promise { ballot, clock, tail, call, life } = promise;
         let Role::Candidate(candidate) = &mut self.role else { return };
         if ballot == self.hard.promised && (tail <= self.log.tail() || planted(Bug::IgnorePromisedLogs)) {
-            candidate.promisers |= 1 << from.replica;
+            if candidate.roll.note(from, life, call, cx) {
+                candidate.prepare_us = 0;
+            }
             if !planted(Bug::IgnorePromisedClocks) {
                 self.hard.clock = self.hard.clock.max(clock);
             }

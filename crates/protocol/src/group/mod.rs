@@ -20,6 +20,7 @@ mod homing;
 mod lead;
 mod log;
 mod recovery;
+mod roll_call;
 mod saving;
 mod succession;
 
@@ -33,7 +34,7 @@ pub(crate) use self::log::Log;
 use self::recovery::Recovery;
 use self::saving::Saving;
 use crate::context::Context;
-use crate::{Ballot, Event, GroupMessage, HardState, Index, NodeId, Position, Stored};
+use crate::{Ballot, Event, GroupMessage, HardState, Index, Life, NodeId, Position, Stored};
 
 /// One replica's share in its shard's agreement.
 #[derive(Clone, Debug)]
@@ -57,6 +58,7 @@ pub(crate) struct Group {
     awaiting_snapshot: bool,
     /// Until then a peer is thought to be copying a snapshot, and will need the log that follows it.
     lending_until_us: u64,
+    life: Life,
     /// The round of the fence with which this replica recovered.
     incarnation: Option<u32>,
     /// When a leader last asked it to take over.
@@ -83,7 +85,7 @@ impl Group {
             hard: HardState { generations: cx.generations, ..stored.hard },
             saving: Saving::new(&log, stored.hard),
             log,
-            role: Role::Recovering(Recovery::new(nonce, cx)),
+            role: Role::Recovering(Recovery::new(nonce)),
             save_us: 0,
             commit: 0,
             everyone_holds: 0,
@@ -91,6 +93,7 @@ impl Group {
             checkpoints: VecDeque::new(),
             awaiting_snapshot: false,
             lending_until_us: 0,
+            life: nonce,
             incarnation: None,
             took_over_us: None,
             homing: Homing::default(),
@@ -142,7 +145,7 @@ impl Group {
     pub fn receive(&mut self, from: NodeId, message: GroupMessage, cx: &mut Context) {
         match message {
             GroupMessage::Recover { nonce, fence } => self.on_recover(from, nonce, fence, cx),
-            GroupMessage::Standing { nonce, hard, tail } => self.on_standing(from, nonce, hard, tail, cx),
+            GroupMessage::Standing { nonce, standing } => self.on_standing(from, nonce, standing, cx),
             GroupMessage::Fetch { after, nonce } => self.on_fetch(from, after, nonce, cx),
             GroupMessage::Blocks { nonce, after, blocks, tail, commit } => {
                 self.on_blocks((from, nonce), after, blocks, tail, commit, cx);
@@ -152,8 +155,8 @@ impl Group {
             GroupMessage::Append(append) => self.on_append(from, append, cx),
             GroupMessage::Canvass { tail } => self.on_canvass(from, tail, cx),
             GroupMessage::Support { promised } => self.on_support(from, promised, cx),
-            GroupMessage::Prepare { ballot, tail } => self.on_prepare(from, ballot, tail, cx),
-            GroupMessage::Promise { ballot, clock, tail } => self.on_promise(from, ballot, clock, tail, cx),
+            GroupMessage::Prepare { ballot, tail, call } => self.on_prepare(from, ballot, tail, call, cx),
+            GroupMessage::Promise(promise) => self.on_promise(from, promise, cx),
             GroupMessage::Stale(ballot) => self.observe(ballot, cx),
             GroupMessage::TakeOver(ballot) => self.on_take_over(ballot, cx),
         }

@@ -3,20 +3,26 @@
 //! A replica cannot tell from its disk whether that is old or was wiped, so it may have forgotten acks and
 //! promises that others still count on. It therefore takes no part until it has done three things:
 //!
-//! 1. Asked every peer for its ballot, and picked a **fence** above them all.
-//! 2. Had every peer promise the fence. Every ballot under which it may have acked is now dead, so a
+//! 1. Asked its peers for their ballots, and picked a **fence** above them all.
+//! 2. Had the same peers promise the fence. Every ballot under which it may have acked is now dead, so a
 //!    forgotten ack can no longer pair up with a later one.
 //! 3. Taken the largest ballot and clock among their answers, and copied a log at least as recent as theirs.
 //!
 //! The peers elect a leader above the fence and carry on while it copies. They answer even when they are
-//! recovering themselves, so a shard survives a power cut of all its replicas, with one bad disk among them.
+//! recovering themselves, so a shard survives a power cut of all its replicas, with a minority of bad disks.
+//!
+//! It needs the answers of all its peers, or else of a majority of the shard who are not recovering themselves. Either
+//! way, any majority that it was part of has a sound member among them. Only with five replicas do the two differ.
+//! There a peer that restarts may in turn do without this replica's answer, and so forget what it has just been told.
+//! So every round must be answered in the same [lives](crate::Life), and the fence is asked for twice: as in an
+//! election's [roll call](super::roll_call), that shows that a majority has held it all at once.
 
 use skein_data::planted::{Bug, planted};
 
 use super::{Follower, Group, Role};
 use crate::context::Context;
 use crate::{
-    Ballot, Block, Event, GroupMessage, HardState, Index, MAX_REPLICAS, Mark, NodeId, Position, Waiting,
+    Ballot, Block, Event, GroupMessage, Index, Life, MAX_REPLICAS, Mark, NodeId, Position, Standing, Waiting,
 };
 
 #[derive(Clone, Debug)]
@@ -25,7 +31,11 @@ pub(super) struct Recovery {
     nonce: u64,
     /// `None` in the first round.
     fence: Option<Ballot>,
-    answers: [Option<(HardState, Position)>; MAX_REPLICAS],
+    answers: [Option<Standing>; MAX_REPLICAS],
+    /// Of five replicas, those that answered the first round. Nobody else's later answers count.
+    witnesses: Option<[Option<Life>; MAX_REPLICAS]>,
+    /// An earlier round has had the fence promised.
+    confirming: bool,
     /// When the next question or fetch is due.
     ask_us: u64,
     /// When this round began, or the copying last made progress.
@@ -37,33 +47,34 @@ pub(super) struct Recovery {
     lender: Option<NodeId>,
     /// An operator has said to go on without the peers that do not answer.
     vouched: bool,
-    /// Every peer has been told of this server's generation, or needs no telling.
-    introduced: bool,
 }
 
 impl Recovery {
-    pub fn new(nonce: u64, cx: &Context) -> Self {
-        let (answers, introduced) = ([None; MAX_REPLICAS], cx.settings.generation == 0);
+    pub fn new(nonce: u64) -> Self {
         Self {
             nonce,
             fence: None,
-            answers,
+            answers: [None; MAX_REPLICAS],
+            witnesses: None,
+            confirming: false,
             ask_us: 0,
             progress_us: 0,
             matched: 0,
             lender: None,
             vouched: false,
-            introduced,
         }
     }
 
     pub fn next_round(&mut self, fence: Option<Ballot>, cx: &Context) {
-        let fresh = Self::new(self.nonce.wrapping_add(1), cx);
+        let fresh = Self::new(self.nonce.wrapping_add(1));
+        let answerers = self.answers.map(|answer| answer.map(|standing| standing.life));
+        let witnesses = self.witnesses.unwrap_or(answerers);
         *self = Self {
             fence,
             progress_us: cx.now_us,
             vouched: self.vouched,
-            introduced: self.introduced,
+            witnesses: (fence.is_some() && cx.settings.can_overlook_a_peer()).then_some(witnesses),
+            confirming: self.confirming && fence.is_some(),
             ..fresh
         };
     }
@@ -77,19 +88,29 @@ impl Recovery {
         cx.peers().filter(|peer| self.answers[usize::from(peer.replica)].is_none()).collect()
     }
 
+    /// One that was recovering when it answered may have finished since, and then stands in for a silent one.
+    fn peers_to_ask(&self, cx: &Context) -> Vec<NodeId> {
+        let will_do = |standing: Standing| standing.recovered || !cx.settings.can_overlook_a_peer();
+        cx.peers().filter(|peer| !self.answers[usize::from(peer.replica)].is_some_and(will_do)).collect()
+    }
+
     fn has_heard_enough(&self, cx: &Context) -> bool {
         let silent = self.silent_peers(cx).len();
         let waited = cx.now_us - self.progress_us > cx.settings.timing.quorum_us;
-        silent == 0 || (self.vouched && waited) || (silent == 1 && planted(Bug::RestartAsksOnePeer))
+        let sound = self.states().filter(|peer| peer.recovered || planted(Bug::RestartTrustsRecoveringPeers));
+        silent == 0
+            || sound.count() >= cx.settings.majority()
+            || (self.vouched && waited)
+            || (silent == 1 && planted(Bug::RestartAsksOnePeer))
     }
 
-    fn states(&self) -> impl Iterator<Item = (HardState, Position)> {
+    fn states(&self) -> impl Iterator<Item = Standing> {
         self.answers.iter().flatten().copied()
     }
 
     /// The peer whose log must be copied, if any is more recent than `tail`.
     fn source(&self, tail: Position, cx: &Context) -> Option<NodeId> {
-        let tail_of = |peer: &NodeId| self.answers[usize::from(peer.replica)].map(|(_, tail)| tail);
+        let tail_of = |peer: &NodeId| self.answers[usize::from(peer.replica)].map(|peer| peer.tail);
         cx.peers().max_by_key(tail_of).filter(|peer| tail_of(peer) > Some(tail))
     }
 
@@ -124,7 +145,7 @@ impl Group {
 
     /// Whether the disks that answered must, between them, have every block that a majority ever held.
     fn is_trustworthy(&self, recovery: &Recovery, cx: &Context) -> bool {
-        let whole = recovery.states().filter(|(hard, _)| hard.whole).count() + usize::from(self.hard.whole);
+        let whole = recovery.states().filter(|peer| peer.hard.whole).count() + usize::from(self.hard.whole);
         whole >= cx.settings.majority()
             || planted(Bug::RestartTrustsEmptyDisks)
             || self.is_newborn(recovery)
@@ -132,7 +153,7 @@ impl Group {
     }
 
     fn is_newborn(&self, recovery: &Recovery) -> bool {
-        self.log.tail().index == 0 && recovery.states().all(|(_, tail)| tail.index == 0)
+        self.log.tail().index == 0 && recovery.states().all(|peer| peer.tail.index == 0)
     }
 
     pub(super) fn tick_recovery(&mut self, cx: &mut Context) {
@@ -147,15 +168,23 @@ impl Group {
         let stuck = cx.now_us - recovery.progress_us > 2 * timing.quorum_us && !self.awaiting_snapshot;
 
         if !recovery.has_heard_enough(cx) {
+            if recovery.witnesses.is_some() && cx.now_us - recovery.progress_us > timing.quorum_us {
+                // A witness has gone, and the peer that was overlooked may be back.
+                recovery.next_round(None, cx);
+            }
             if recovery.is_due(timing.heartbeat_us, cx) {
                 let question = GroupMessage::Recover { nonce: recovery.nonce, fence: recovery.fence };
-                recovery.silent_peers(cx).into_iter().for_each(|peer| cx.send(peer, question.clone()));
+                recovery.peers_to_ask(cx).into_iter().for_each(|peer| cx.send(peer, question.clone()));
             }
         } else if !trustworthy {
             // Most likely a peer of a new shard was only about to become whole when it answered.
             if cx.now_us - recovery.progress_us > timing.retry_us {
                 recovery.next_round(recovery.fence, cx);
             }
+        } else if recovery.witnesses.is_some() && !recovery.confirming && !planted(Bug::FenceUnconfirmed) {
+            recovery.confirming = true;
+            recovery.next_round(recovery.fence, cx);
+            self.tick_recovery(cx);
         } else if let Some(fence) = recovery.fence {
             match recovery.source(self.log.tail(), cx) {
                 // Where no peer has saved the fence, only this disk keeps the next incarnation above this one.
@@ -173,14 +202,9 @@ impl Group {
                 }
                 _ => {}
             }
-        } else if !recovery.introduced {
-            // Of five replicas, one may have answered, lost its disk, and recovered from peers that had not heard of
-            // this server yet. From now on that cannot happen, so only the next round's ballots settle the fence.
-            recovery.introduced = true;
-            recovery.next_round(None, cx);
         } else {
             let highest =
-                recovery.states().map(|(hard, _)| hard.promised).fold(self.hard.promised, Ballot::max);
+                recovery.states().map(|peer| peer.hard.promised).fold(self.hard.promised, Ballot::max);
             // Where the disks may know nothing of earlier rounds, the wall clock keeps this incarnation apart
             // from those that other shards remember.
             let floor = if newborn || recovery.vouched { (cx.wall_us / 1_000_000) as u32 } else { 0 };
@@ -192,7 +216,10 @@ impl Group {
 
     fn finish_recovery(&mut self, incarnation: u32, cx: &mut Context) {
         let Role::Recovering(recovery) = &self.role else { return };
-        for (hard, _) in recovery.states() {
+        if !recovery.vouched && !recovery.silent_peers(cx).is_empty() {
+            cx.mark(Mark::PeerOverlooked);
+        }
+        for Standing { hard, .. } in recovery.states() {
             self.hard.promised = self.hard.promised.max(hard.promised);
             if !planted(Bug::RestartIgnoresClocks) {
                 self.hard.clock = self.hard.clock.max(hard.clock);
@@ -212,26 +239,26 @@ impl Group {
 
     pub(super) fn on_recover(&mut self, from: NodeId, nonce: u64, fence: Option<Ballot>, cx: &mut Context) {
         self.observe(fence.filter(|_| !planted(Bug::RestartWithoutFence)).unwrap_or_default(), cx);
-        self.saving
-            .send_after(from, GroupMessage::Standing { nonce, hard: self.hard, tail: self.log.tail() });
+        let recovered = !matches!(self.role, Role::Recovering(_));
+        let standing = Standing { hard: self.hard, tail: self.log.tail(), life: self.life, recovered };
+        self.saving.send_after(from, GroupMessage::Standing { nonce, standing });
     }
 
-    pub(super) fn on_standing(
-        &mut self,
-        from: NodeId,
-        nonce: u64,
-        hard: HardState,
-        tail: Position,
-        cx: &Context,
-    ) {
-        if let Role::Recovering(recovery) = &mut self.role
-            && recovery.nonce == nonce
-            && recovery.answers[usize::from(from.replica)].is_none()
+    pub(super) fn on_standing(&mut self, from: NodeId, nonce: u64, standing: Standing, cx: &Context) {
+        let Role::Recovering(recovery) = &mut self.role else { return };
+        let at = usize::from(from.replica);
+        if recovery.nonce != nonce
+            || recovery.answers[at].is_some_and(|first| first.recovered >= standing.recovered)
         {
-            recovery.answers[usize::from(from.replica)] = Some((hard, tail));
-            if recovery.has_heard_enough(cx) {
-                recovery.ask_us = 0;
-            }
+            return;
+        }
+        match recovery.witnesses.map(|witnesses| witnesses[at]) {
+            Some(None) => return,
+            Some(Some(life)) if life != standing.life => return recovery.next_round(None, cx),
+            _ => recovery.answers[at] = Some(standing),
+        }
+        if recovery.has_heard_enough(cx) {
+            recovery.ask_us = 0;
         }
     }
 
@@ -253,7 +280,7 @@ impl Group {
         self.commit = self.commit.max(commit.min(matched));
         if let Role::Recovering(recovery) = &mut self.role
             && recovery.lender == Some(from)
-            && let Some((_, goal)) = &mut recovery.answers[usize::from(from.replica)]
+            && let Some(Standing { tail: goal, .. }) = &mut recovery.answers[usize::from(from.replica)]
         {
             *goal = tail.max(*goal);
         }

@@ -8,8 +8,9 @@
 //! - Generations are saved with the hard state, and so before any answer to a successor's questions.
 //! - A replica that learns of a successor while it recovers starts over, for an answer may be the predecessor's.
 //!
-//! Once all peers have answered, the predecessor can get neither a promise nor a block from any of them. It can
-//! then ack only under ballots that they had promised by that time, and the successor's fence lies above those. Its
+//! Once a peer has answered, the predecessor gets neither a promise nor a block from it, and whoever that peer helps
+//! to elect hears of the successor too. Every majority includes a peer that has answered. So the predecessor can
+//! ack only under ballots that those had promised by that time, and the successor's fence lies above them. Its
 //! acks, like its ids as a delegate, are thus worth what a dead process's late messages are, so nobody outside the
 //! shard needs to know of generations.
 

@@ -103,6 +103,11 @@ fn roomy(settings: &mut Settings, _: &mut Weather, tick_us: u64) {
     (timing.quorum_us, timing.refuse_us) = (timing.election_us + 150 * tick_us, 200 * tick_us);
 }
 
+fn five(settings: &mut Settings, weather: &mut Weather, tick_us: u64) {
+    roomy(settings, weather, tick_us);
+    settings.replicas = 5;
+}
+
 fn slow_votes(settings: &mut Settings, weather: &mut Weather, tick_us: u64) {
     roomy(settings, weather, tick_us);
     weather.starved = vec![("vote", 50)];
@@ -133,6 +138,17 @@ const CLASSICS: &[fn() -> Plot] = &[
         (0..6).fold(Plot::new(&[]).strike(Step::Proposed, Replace), |plot, _| {
             plot.ask(Step::Recovered, Write).strike(Step::SavedBlocks, Replace)
         })
+    },
+    // Of five replicas one is out of reach, while two others in turn forget what they have acked or promised.
+    || {
+        let plot =
+            Plot::new(&[]).staged(five).strike(Step::Proposed, Isolate).strike(Step::SavedBlocks, Wipe);
+        plot.strike(Step::Recovered, Wipe).strike(Step::Recovered, Depose)
+    },
+    || {
+        let plot =
+            Plot::new(&[]).staged(five).strike(Step::Proposed, FalseAlarm).strike(Mark::Campaigned, Flap);
+        plot.strike(Step::Multicast, Wipe).strike(Mark::PeerOverlooked, Replace).ask(Step::Recovered, Write)
     },
     // An ack is forgotten with a clock.
     || {

@@ -141,6 +141,17 @@ impl World {
         self.narrate(node, Topic::Fault, || "crashes".into());
     }
 
+    /// Cuts the node's power, and leaves it only the first blocks of its log. With none, its disk is as new.
+    pub fn spoil(&mut self, node: NodeId, kept_blocks: usize) {
+        self.crash(node, 0);
+        let machine = self.machine_mut(node);
+        machine.suspect = true;
+        match kept_blocks {
+            0 => machine.disk = Disk::default(),
+            _ => machine.disk.log.blocks.truncate(kept_blocks),
+        }
+    }
+
     /// Freezes the node's process. What comes for it meanwhile waits.
     pub fn pause(&mut self, node: NodeId, for_us: u64) {
         let until_us = self.now_us + for_us;

@@ -1,7 +1,9 @@
 //! Telling what happens, in words that a person can follow. It costs nothing unless it is turned on.
 
 use skein_data::{Answer, Condition, Deadline, LifetimeOp, Op, Output, Step, TokenUse, Transaction, Verdict};
-use skein_protocol::{Append, Block, Delivery, Entry, Event, Evidence, GroupMessage, Index, Message};
+use skein_protocol::{
+    Append, Block, Delivery, Entry, Event, Evidence, GroupMessage, Index, Message, Promise, Standing,
+};
 use skein_protocol::{NodeId, Outcome, Refusal, Request, Save, Ticket};
 
 use super::{Moment, World};
@@ -193,9 +195,15 @@ pub(super) fn message(message: &Message) -> String {
         Message::Group(_, GroupMessage::Recover { fence: Some(fence), .. }) => {
             format!("promise {fence:?}; how do you stand?")
         }
-        Message::Group(_, GroupMessage::Standing { hard, tail, .. }) => {
+        Message::Group(_, GroupMessage::Standing { standing: Standing { hard, tail, .. }, .. }) => {
             let whole = if hard.whole { "" } else { ", not whole" };
             format!("promised {:?}, clock {}, log up to {tail:?}{whole}", hard.promised, hard.clock)
+        }
+        Message::Group(_, GroupMessage::Prepare { ballot, tail, .. }) => {
+            format!("prepare {ballot:?}, log up to {tail:?}")
+        }
+        Message::Group(_, GroupMessage::Promise(Promise { ballot, clock, tail, .. })) => {
+            format!("promise {ballot:?}, clock {clock}, log up to {tail:?}")
         }
         Message::Group(_, other) => format!("{other:?}"),
         Message::Ack(ack) => format!("ack {:?} up to {}, clock {}", ack.ballot, ack.index, ack.clock),

@@ -28,6 +28,11 @@ impl World {
         self.links[link].cut_until_us = self.links[link].cut_until_us.max(self.now_us + for_us);
     }
 
+    /// Ends every cut.
+    pub fn mend(&mut self) {
+        self.links.iter_mut().for_each(|link| link.cut_until_us = 0);
+    }
+
     /// Holds back all that `from` sends to `to` for a while, and then delivers it.
     pub fn hold(&mut self, from: NodeId, to: NodeId, for_us: u64) {
         let link = self.link_number(from, to);

@@ -3,6 +3,7 @@
 
 mod delays;
 mod failover;
+mod five;
 mod homing;
 mod laggards;
 mod planted;

@@ -4,7 +4,9 @@ use std::sync::Mutex;
 
 use skein_data::planted::{Bug, plant};
 
+use crate::five;
 use crate::script::Script;
+use crate::stage::Outcome;
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
 /// lose it.
@@ -24,6 +26,16 @@ fn script_for(bug: Bug) -> Option<&'static str> {
     }
 }
 
+/// The play for a bug that takes more faults in a row, each at the right moment, than a plot can arrange.
+fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
+    match bug {
+        Bug::RestartTrustsRecoveringPeers => Some(five::two_lose_their_disks_while_the_last_witness_is_away),
+        Bug::PromisesUnconfirmed => Some(five::a_promise_is_forgotten_on_its_way),
+        Bug::FenceUnconfirmed => Some(five::a_fence_is_forgotten_by_one_peer_after_another),
+        _ => None,
+    }
+}
+
 /// Says what caught the bug, if anything.
 fn hunt(bug: Bug) -> Option<String> {
     plant(Some(bug));
@@ -31,6 +43,9 @@ fn hunt(bug: Bug) -> Option<String> {
         return goldenscript::generate(&mut Script::default(), script)
             .err()
             .map(|error| format!("script: {error}"));
+    }
+    if let Some(play) = play_for(bug) {
+        return play().err().map(|error| format!("play: {error}"));
     }
     let (seed, violation) = (0..MOST_SEEDS).find_map(|seed| Some((seed, skein_sim::run(seed).violation?)))?;
     plant(None);

@@ -1,0 +1,65 @@
+//! Counting a candidate's promises.
+//!
+//! Among three replicas a promise is good for ever: one that forgets it has restarted, and hears of the ballot again
+//! from the candidate. Among five, a restarted replica may [do without](super::recovery) the candidate's answer, and
+//! nobody else need know the ballot yet. So there the candidate calls the roll again, and counts those that answer
+//! both times in the same life. At the instant of the second call they all held the ballot together, and what a
+//! majority has once held together no recovery can miss.
+
+use skein_data::planted::{Bug, planted};
+
+use crate::context::Context;
+use crate::{Life, MAX_REPLICAS, NodeId};
+
+#[derive(Clone, Debug)]
+pub(super) struct RollCall {
+    /// Calls are numbered from here, so that answers to a former process are not mistaken.
+    origin: u64,
+    calls: u64,
+    promisers: [Option<Promiser>; MAX_REPLICAS],
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Promiser {
+    life: Life,
+    /// It held the ballot when each call after `heard` was made, up to `answered`.
+    heard: u64,
+    answered: u64,
+}
+
+impl RollCall {
+    pub fn new(own: Life) -> Self {
+        Self { origin: own, calls: 0, promisers: [None; MAX_REPLICAS] }
+    }
+
+    /// The number of a new call.
+    pub fn call(&mut self) -> u64 {
+        self.calls += 1;
+        self.origin.wrapping_add(self.calls)
+    }
+
+    /// Takes note of a promise, and returns whether it is the one that makes it worth calling again.
+    pub fn note(&mut self, from: NodeId, life: Life, call: u64, cx: &Context) -> bool {
+        let (answered, was_enough) = (call.wrapping_sub(self.origin), self.is_majority(|_| true, cx));
+        match &mut self.promisers[usize::from(from.replica)] {
+            _ if answered > self.calls => {}
+            Some(known) if known.life == life => known.answered = known.answered.max(answered),
+            place => *place = Some(Promiser { life, heard: self.calls, answered }),
+        }
+        !was_enough && self.is_majority(|_| true, cx)
+    }
+
+    /// Whether a majority's promises can be relied on.
+    pub fn is_complete(&self, cx: &Context) -> bool {
+        if !cx.settings.can_overlook_a_peer() || planted(Bug::PromisesUnconfirmed) {
+            return self.is_majority(|_| true, cx);
+        }
+        let mut calls = self.promisers.iter().flatten().map(|promiser| promiser.answered);
+        calls.any(|call| self.is_majority(|promiser| promiser.heard < call && call <= promiser.answered, cx))
+    }
+
+    fn is_majority(&self, counts: impl Fn(&Promiser) -> bool, cx: &Context) -> bool {
+        1 + self.promisers.iter().flatten().filter(|promiser| counts(promiser)).count()
+            >= cx.settings.majority()
+    }
+}
