@@ -83,6 +83,16 @@ bugs! {
     PredecessorListens,
     /// A follower that misses its leader campaigns without asking whether the others do.
     CampaignWithoutCanvass,
+    /// A follower ignores those who cannot reach its leader.
+    ComplaintsGoUnheard,
+    /// A node that misses most leaders complains of them all.
+    ComplainerNeverBlamesItself,
+    /// A node that was cut off from a whole shard complains as soon as a follower answers.
+    ComplainsRightAfterACut,
+    /// A leader gives way to a complaint that it has heard only once.
+    FirstComplaintOusts,
+    /// A leader that has given way to a complaint offers itself to the next complainer.
+    OustedLeaderIsNotShunned,
     /// A vote counts whatever ballot it was cast under.
     VoteCountsForAnyBallot,
     /// A leader goes on proposing below a stamp that it has voted for.

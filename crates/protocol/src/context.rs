@@ -19,6 +19,8 @@ pub(crate) struct Context {
     pub generations: Generations,
     /// The node is about to stop, and should not lead.
     pub leaving: bool,
+    /// Until then it should not be offered the lead, because other shards could not reach it when it led.
+    pub shunned_until_us: u64,
     pub effects: VecDeque<Effect>,
     /// Messages to itself. A delegate that happens to lead a destination takes no short cut but this.
     pub loopback: VecDeque<Message>,
@@ -36,10 +38,15 @@ impl Context {
             stalls: Stalls::default(),
             generations,
             leaving,
+            shunned_until_us: 0,
             effects,
             loopback,
             marks: [0; _],
         }
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        self.now_us < self.shunned_until_us
     }
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {

@@ -49,7 +49,9 @@ pub use ids::{Ballot, Generation, Generations, Index, Life, NodeId, Position, Tx
 use inspection::Pending;
 pub use inspection::{Hindrance, Inspection, Lag, Stuck};
 pub use mark::Mark;
-pub use message::{Ack, Append, Decision, Destinations, Evidence, GroupMessage, Held, Horizon, Message};
+pub use message::{
+    Ack, Append, Complaint, Decision, Destinations, Evidence, GroupMessage, Held, Horizon, Message,
+};
 pub use message::{Outcome, Promise, Proposal, Request, Standing, Vote};
 pub use prepared::{Packed, Prepared, Share};
 pub use replica::Replica;

@@ -24,6 +24,8 @@ marks! {
     HandedOver,
     /// A leader gave the lead back to its shard's first replica.
     ReturnedLead,
+    /// A leader gave way to a follower, because another shard could reach only that.
+    GaveWayToComplaint,
     /// A replica learned that a peer's server has been replaced.
     SuccessorMet,
     /// A replica ignored a message that was from, or for, another generation.

@@ -32,6 +32,23 @@ pub enum Message {
     NotLeader(Option<Ballot>),
     /// Asks a delegate for a [`Request::Release`].
     AskRelease,
+    /// A [`Message::WhoLeads`] from a node that has long missed the leader, and which followers answer too.
+    Missing(Option<Complaint>),
+    /// That answer: the sender hears the leader of this ballot, and could succeed it.
+    Following(Ballot),
+    /// From a follower to its leader: a complaint, and the end of the follower's log.
+    PassedOn(Complaint, Position),
+}
+
+/// A node gets answers from a follower, and none from its leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Complaint {
+    /// The leader's ballot.
+    pub ballot: Ballot,
+    /// The node.
+    pub by: NodeId,
+    /// Since when, by the node's own clock. It only tells one complaint from the next.
+    pub since_us: u64,
 }
 
 /// Replication, election and recovery.
@@ -315,6 +332,7 @@ impl Message {
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
             | Self::AskRelease => "forget",
             Self::WhoLeads | Self::Leading(_) | Self::NotLeader(_) => "directory",
+            Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",
         }
     }
 }

@@ -40,6 +40,8 @@ pub(crate) struct Node {
     pub runtime: tokio::runtime::Handle,
     /// Its traffic with other nodes is being dropped, as an injected fault.
     pub cut: AtomicBool,
+    /// So is that with other shards only.
+    pub secluded: AtomicBool,
     /// How long a save has taken lately.
     pub save_us: AtomicU64,
     pub nap: Nap,
@@ -75,6 +77,7 @@ impl Node {
             leads: false.into(),
             runtime: tokio::runtime::Handle::current(),
             cut: false.into(),
+            secluded: false.into(),
             save_us: 0.into(),
             nap: Default::default(),
             readings: Default::default(),
@@ -108,6 +111,10 @@ impl Node {
 
     pub fn is_cut(&self) -> bool {
         self.cut.load(Relaxed)
+    }
+
+    pub fn is_cut_from(&self, peer: NodeId) -> bool {
+        self.is_cut() || (peer.shard != self.me.shard && self.secluded.load(Relaxed))
     }
 
     pub fn delay_us(&self) -> u64 {

@@ -39,7 +39,9 @@ pub enum Fault {
     Wipe,
     /// Silently drops its traffic with other nodes. Clients still reach it.
     Cut,
-    /// Ends a cut.
+    /// Silently drops its traffic with other shards. Its own shard and clients still reach it.
+    Seclude,
+    /// Ends a cut or a seclusion.
     Heal,
 }
 
@@ -68,7 +70,7 @@ impl LocalCluster {
                 let data = self.data_dir(id);
                 empty(&data).while_trying_to("empty", &data)
             }
-            Fault::Pause | Fault::Cut if !running => Err(Error::NotRunning(id.to_owned())),
+            Fault::Pause | Fault::Cut | Fault::Seclude if !running => Err(Error::NotRunning(id.to_owned())),
             Fault::Resume | Fault::Heal if !running => Ok(()),
             Fault::Pause => {
                 process.signal(Signal::STOP)?;
@@ -79,6 +81,7 @@ impl LocalCluster {
                 self.take_pause_note(id).map_or(Ok(()), |path| self.post(node, &path))
             }
             Fault::Cut => self.post(node, "/fault/cut"),
+            Fault::Seclude => self.post(node, "/fault/seclude"),
             Fault::Heal => self.post(node, "/fault/heal"),
         }
     }

@@ -37,7 +37,7 @@ impl Group {
         }
     }
 
-    fn is_fit_to_lead(&self, cx: &Context) -> bool {
+    pub(super) fn is_fit_to_lead(&self, cx: &Context) -> bool {
         !self.awaiting_snapshot && !self.saving.hangs(cx) && !cx.leaving
     }
 

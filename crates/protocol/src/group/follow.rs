@@ -73,7 +73,7 @@ impl Follower {
             index: self.matched,
             clock: hard.clock,
             round: self.round,
-            brisk: cx.stalls.is_brisk() && !cx.leaving,
+            brisk: cx.stalls.is_brisk() && !cx.leaving && !cx.is_shunned(),
         };
         out.extend(
             [NodeId { replica, ..cx.me }].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))),

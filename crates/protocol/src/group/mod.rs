@@ -11,9 +11,11 @@
 //! - A replica does not trust its disk after a start. It **recovers** from its peers first.
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
-//! [`succession`] replaces a server, and [`homing`] keeps leaders where the config wants them.
+//! [`succession`] replaces a server. [`homing`] keeps leaders where the config wants them, and [`complaints`] where
+//! other shards can reach them.
 
 mod catch_up;
+mod complaints;
 mod election;
 mod follow;
 mod homing;
@@ -26,6 +28,7 @@ mod succession;
 
 use std::collections::VecDeque;
 
+use self::complaints::Complaints;
 use self::election::Candidate;
 use self::follow::Follower;
 use self::homing::Homing;
@@ -64,6 +67,7 @@ pub(crate) struct Group {
     /// When a leader last asked it to take over.
     took_over_us: Option<u64>,
     homing: Homing,
+    complaints: Complaints,
 }
 
 #[derive(Clone, Debug)]
@@ -97,6 +101,7 @@ impl Group {
             incarnation: None,
             took_over_us: None,
             homing: Homing::default(),
+            complaints: Complaints::default(),
         };
         group.adopt_checkpoint(checkpoint);
         group

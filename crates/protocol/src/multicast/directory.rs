@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use skein_data::ShardId;
 
+use super::grievances::Grievances;
 use crate::context::Context;
 use crate::{Ballot, Mark, Message, NodeId};
 
@@ -20,6 +21,7 @@ pub(crate) struct Directory {
     watched: BTreeSet<ShardId>,
     /// The shards to which messages should be sent again, for they may have gone to the wrong replica.
     found: Vec<ShardId>,
+    grievances: Grievances,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,9 +41,16 @@ enum State {
     Doubted { since_us: u64, probe_us: u64, lost: bool },
 }
 
+impl Listing {
+    fn doubted_since_us(&self) -> Option<u64> {
+        if let State::Doubted { since_us, .. } = self.state { Some(since_us) } else { None }
+    }
+}
+
 impl Directory {
     pub fn new(shards: u16) -> Self {
-        Self { shards: vec![Listing::default(); shards.into()], watched: BTreeSet::new(), found: Vec::new() }
+        let (watched, found, grievances) = Default::default();
+        Self { shards: vec![Listing::default(); shards.into()], watched, found, grievances }
     }
 
     /// The best guess at a shard's leader.
@@ -66,10 +75,7 @@ impl Directory {
 
     /// For how long the shard has been without a leader that answers, if it is.
     pub fn doubted_us(&self, shard: ShardId, cx: &Context) -> Option<u64> {
-        match self.shards[usize::from(shard)].state {
-            State::Doubted { since_us, .. } => Some(cx.now_us - since_us),
-            _ => None,
-        }
+        self.shards[usize::from(shard)].doubted_since_us().map(|since_us| cx.now_us - since_us)
     }
 
     /// Whether the shard's leader is known to be gone, and no new one has been found.
@@ -103,6 +109,24 @@ impl Directory {
         let listing = &mut self.shards[usize::from(from.shard)];
         if is_leader && matches!(listing.state, State::Awaited { .. }) {
             listing.state = State::Trusted;
+        }
+    }
+
+    /// Takes note that a replica follows the leader of `ballot`, and hears it.
+    pub fn hear_follower(&mut self, from: NodeId, ballot: Ballot, cx: &Context) {
+        let is_same_leader = ballot.owner == Some(self.leader(from.shard).replica);
+        // A new ballot of the replica that is in doubt is no reason to trust it. It may have dropped what it was sent.
+        if let Listing { ballot: known, state: State::Doubted { lost, .. } } =
+            &mut self.shards[usize::from(from.shard)]
+            && is_same_leader
+            && ballot > *known
+        {
+            (*known, *lost) = (ballot, true);
+        }
+        self.learn(from.shard, ballot);
+        let listing = self.shards[usize::from(from.shard)];
+        if let Some(since_us) = listing.doubted_since_us().filter(|_| ballot == listing.ballot) {
+            self.grievances.hear(from, since_us, cx);
         }
     }
 
@@ -143,6 +167,7 @@ impl Directory {
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
+        self.grievances.retain(|shard| self.shards[usize::from(shard)].doubted_since_us());
         // When many shards fall silent at once the cause is most likely overload, which probes would only add to.
         let doubted =
             self.watched.iter().filter(|&&shard| self.doubted_us(shard, cx).is_some()).count() as u64;
@@ -153,7 +178,8 @@ impl Directory {
             {
                 self.doubt(shard, false, cx);
             }
-            match &mut self.shards[usize::from(shard)].state {
+            let Listing { ballot, state } = &mut self.shards[usize::from(shard)];
+            match state {
                 State::Trusted => continue,
                 State::Doubted { since_us, probe_us, .. } if cx.now_us >= *probe_us => {
                     // Often while a failover is to be expected, then ever more rarely.
@@ -161,7 +187,9 @@ impl Directory {
                         .min(cx.settings.timing.election_us)
                         .max(least_interval_us);
                     *probe_us = cx.now_us + interval_us;
-                    cx.replicas_of(shard).for_each(|node| cx.send(node, Message::WhoLeads));
+                    for node in cx.replicas_of(shard) {
+                        cx.send(node, self.grievances.probe(node, *ballot, *since_us, cx));
+                    }
                 }
                 State::Awaited { .. } | State::Doubted { .. } => {}
             }

@@ -12,6 +12,7 @@
 //! outcome is known at the same moment as the final stamp.
 
 mod directory;
+mod grievances;
 mod learner;
 mod quorum;
 

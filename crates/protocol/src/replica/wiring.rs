@@ -74,12 +74,19 @@ impl Replica {
                 self.delegate.on_read_reply(id, verdict, cx);
             }
             Message::AskRelease => self.delegate.on_ask_release(from.shard),
-            Message::WhoLeads if self.leader.is_none() && !self.group.follows() => {
+            Message::Missing(complaint) if self.group.follows() => self.group.on_missing(from, complaint, cx),
+            Message::Following(ballot) => self.directory.hear_follower(from, ballot, cx),
+            Message::PassedOn(complaint, tail) => {
+                if is_peer && self.leader.is_some() {
+                    self.group.on_complaint(from, complaint, tail, cx);
+                }
+            }
+            Message::WhoLeads | Message::Missing(_) if self.leader.is_none() && !self.group.follows() => {
                 if !self.seekers.contains(&from) {
                     self.seekers.push(from);
                 }
             }
-            Message::WhoLeads => {
+            Message::WhoLeads | Message::Missing(_) => {
                 if let Some(leader) = self.leader.as_ref().filter(|_| !self.group.is_swamped(cx)) {
                     cx.send(from, Message::Leading(leader.ballot()));
                 }

@@ -125,8 +125,11 @@ async fn fault(State(node): Shared, Path(fault): Path<String>) -> impl IntoRespo
         return (StatusCode::FORBIDDEN, "fault injection is off in this cluster's config\n");
     }
     match fault.as_str() {
-        "cut" | "heal" => node.cut.store(fault == "cut", Relaxed),
-        _ => return (StatusCode::NOT_FOUND, "the faults are `cut` and `heal`\n"),
+        "cut" | "seclude" | "heal" => {
+            node.cut.store(fault == "cut", Relaxed);
+            node.secluded.store(fault == "seclude", Relaxed);
+        }
+        _ => return (StatusCode::NOT_FOUND, "the faults are `cut`, `seclude` and `heal`\n"),
     }
     (StatusCode::OK, "ok\n")
 }

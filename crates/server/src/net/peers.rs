@@ -149,7 +149,7 @@ impl Peers {
     }
 
     pub fn send(&mut self, to: NodeId, message: Message, now_us: u64) {
-        if self.node.is_cut() || !self.node.knows(to) {
+        if self.node.is_cut_from(to) || !self.node.knows(to) {
             return;
         }
         match self.links.get_mut(&to) {
@@ -176,11 +176,11 @@ impl Peers {
 
     /// Gives the replica what has come in.
     pub fn receive(&mut self, replica: &mut Replica, warmer: &Warmer) {
-        let cut = self.node.is_cut();
         for key in std::mem::take(&mut self.readable) {
             let Some(Connection { peer, socket, deframer, .. }) = self.connections.get_mut(key) else {
                 continue;
             };
+            let cut = self.node.is_cut_from(*peer);
             let result = socket.read(&mut self.buffer).and_then(|bytes| {
                 deframer.receive(bytes.ok_or(io::ErrorKind::UnexpectedEof)?, |message| {
                     if !cut {
@@ -200,7 +200,10 @@ impl Peers {
             }
         }
         self.unsent.drain(..).for_each(|(to, message)| replica.handle_unsent(to, message));
-        self.lost.drain(..).filter(|_| !cut).for_each(|peer| replica.handle_peer_lost(peer));
+        self.lost
+            .drain(..)
+            .filter(|&peer| !self.node.is_cut_from(peer))
+            .for_each(|peer| replica.handle_peer_lost(peer));
     }
 
     /// Writes what has gathered, and returns when there is next something to do.

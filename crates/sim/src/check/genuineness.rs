@@ -72,15 +72,17 @@ impl Genuineness {
         let named = named_in(message);
         let allowed = match named {
             [] if from.shard == to.shard => true,
-            [] if matches!(message, Message::WhoLeads | Message::Leading(_)) => {
-                self.requests.iter().any(|circle| circle.widened().holds([from, to]))
-            }
+            [] if is_search(message) => self.requests.iter().any(|circle| circle.widened().holds([from, to])),
             [] => self.requests.iter().any(|circle| circle.holds([from, to])),
             ids => ids.iter().all(|id| self.attempts.get(id).is_some_and(|circle| circle.holds([from, to]))),
         };
         ensure!(allowed, Invariant::Genuineness, "{from:?} has no business sending {to:?} {message:?}");
         Ok(())
     }
+}
+
+fn is_search(message: &Message) -> bool {
+    matches!(message, Message::WhoLeads | Message::Leading(_) | Message::Missing(_) | Message::Following(_))
 }
 
 fn named_in(message: &Message) -> &[TxnId] {

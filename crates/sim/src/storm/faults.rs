@@ -45,6 +45,8 @@ listed! {
         Partition,
         /// Most nodes outside the shard stop hearing it.
         Muffle,
+        /// The leader is cut off from other shards for long, but not from its own.
+        Seclude,
         Flap,
         /// Some nodes are told that their connection with the leader broke, though it did not.
         FalseAlarm,
@@ -99,6 +101,7 @@ impl Storm {
                 self.alarm_followers(leader, 70, world);
             }
             Fault::Exile => self.exile(leader, for_us, world),
+            Fault::Seclude => self.seclude(leader, for_us + 4 * world.settings.timing.election_us, world),
             Fault::Maroon => self.maroon(node, leader, for_us, world),
             Fault::FalseAlarm => self.alarm_everybody(leader, world),
             Fault::HandOver => world.hand_over(leader),
@@ -167,6 +170,14 @@ impl Storm {
         }
         self.over_us = self.over_us.max(world.now_us() + 3 * for_us);
         self.alarm_everybody(leader, world);
+    }
+
+    fn seclude(&mut self, leader: NodeId, for_us: u64, world: &mut World) {
+        for other in world.nodes().filter(|other| other.shard != leader.shard) {
+            world.cut(leader, other, for_us);
+            world.cut(other, leader, for_us);
+        }
+        self.over_us = self.over_us.max(world.now_us() + for_us);
     }
 
     fn peer(&mut self, node: NodeId, world: &World) -> NodeId {

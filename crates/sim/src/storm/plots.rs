@@ -187,6 +187,8 @@ const CLASSICS: &[fn() -> Plot] = &[
     // An abandon comes to nothing.
     || Plot::new(&[]).strike(Step::Proposed, Muffle).strike(Mark::AbandonedInTheWay, Depose),
     || Plot::new(&[]).strike(Mark::AbandonedUnknown, Depose),
+    // A leader that has voted gives way to another shard's complaint, and its heir comes to grief.
+    || Plot::new(&[]).strike(Step::Voted, Seclude).strike(Mark::GaveWayToComplaint, Isolate),
     // A deposed leader goes on serving.
     || {
         let plot = Plot::new(&[Write, Read]).strike(Step::Delivered, Depose).ask(Mark::Elected, Write);

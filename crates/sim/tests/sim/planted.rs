@@ -4,9 +4,9 @@ use std::sync::Mutex;
 
 use skein_data::planted::{Bug, plant};
 
-use crate::five;
 use crate::script::Script;
 use crate::stage::Outcome;
+use crate::{complaints, five};
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
 /// lose it.
@@ -26,12 +26,19 @@ fn script_for(bug: Bug) -> Option<&'static str> {
     }
 }
 
-/// The play for a bug that takes more faults in a row, each at the right moment, than a plot can arrange.
+/// The play for a bug that shows only over minutes, or after more well-timed faults than a plot can arrange.
 fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
     match bug {
         Bug::RestartTrustsRecoveringPeers => Some(five::two_lose_their_disks_while_the_last_witness_is_away),
         Bug::PromisesUnconfirmed => Some(five::a_promise_is_forgotten_on_its_way),
         Bug::FenceUnconfirmed => Some(five::a_fence_is_forgotten_by_one_peer_after_another),
+        Bug::ComplaintsGoUnheard => Some(complaints::a_leader_is_cut_off_from_other_shards),
+        Bug::ComplainerNeverBlamesItself => Some(complaints::a_delegate_is_cut_off_from_every_leader),
+        Bug::ComplainsRightAfterACut => {
+            Some(complaints::a_delegate_gets_through_to_the_followers_first_after_a_partition)
+        }
+        Bug::FirstComplaintOusts => Some(complaints::a_busy_machine_stalls_them_all_in_turn),
+        Bug::OustedLeaderIsNotShunned => Some(complaints::every_replica_is_out_of_somebodys_reach),
         _ => None,
     }
 }

@@ -1,0 +1,91 @@
+//! Moving the lead away from a replica that its own shard hears, but that others cannot reach.
+//!
+//! A node that gets answers from a follower and none from the leader complains to that follower, which passes the
+//! complaint on. The leader judges it. If it was only stalled, it answers the complainer's waiting probes as it wakes,
+//! and that ends the matter. So it gives way only to a complaint that keeps coming while it is awake, and gives way to
+//! the follower that brought it, which the complainer is known to reach.
+//!
+//! That follower may be out of somebody else's reach. So that the lead does not go round and round, a replica that has
+//! given way is **shunned** for a good while, twice as long each time: it takes no complaints, and is not offered the
+//! lead back. It can still be elected when a leader fails.
+
+use skein_data::planted::{Bug, planted};
+
+use super::Group;
+use crate::context::Context;
+use crate::{Complaint, GroupMessage, Mark, Message, NodeId, Position};
+
+/// How long a replica is shunned the first time, in `quorum_us`.
+const SHUNNED_QUORUMS: u64 = 60;
+const MOST_DOUBLINGS: u32 = 6;
+
+/// One that has gone this many times as long without giving way starts afresh.
+const SPELLS_TO_FORGIVE: u64 = 20;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Complaints {
+    /// The one that the leader is hearing. Any one will do, however many nodes complain.
+    hearing: Option<Hearing>,
+    doublings: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Hearing {
+    complaint: Complaint,
+    first_us: u64,
+    last_us: u64,
+}
+
+impl Complaints {
+    /// Whether the complaint has been coming for long enough.
+    fn is_upheld(&mut self, complaint: Complaint, cx: &Context) -> bool {
+        let election_us = cx.settings.timing.election_us;
+        self.hearing.take_if(|old| old.complaint != complaint && cx.now_us - old.last_us > 2 * election_us);
+        let hearing = self.hearing.get_or_insert(Hearing { complaint, first_us: cx.now_us, last_us: 0 });
+        if hearing.complaint != complaint {
+            return false;
+        }
+        hearing.last_us = cx.now_us;
+        cx.now_us - hearing.first_us >= election_us || planted(Bug::FirstComplaintOusts)
+    }
+
+    fn shun(&mut self, cx: &mut Context) {
+        let spell_us = |doublings| (SHUNNED_QUORUMS * cx.settings.timing.quorum_us) << doublings;
+        if cx.now_us > cx.shunned_until_us + SPELLS_TO_FORGIVE * spell_us(self.doublings) {
+            self.doublings = 0;
+        }
+        let until_us = cx.now_us + spell_us(self.doublings);
+        *self = Self { hearing: None, doublings: MOST_DOUBLINGS.min(self.doublings + 1) };
+        cx.shunned_until_us = if planted(Bug::OustedLeaderIsNotShunned) { 0 } else { until_us };
+    }
+}
+
+impl Group {
+    /// A node misses the leader that this replica follows. It answers only if it would make a good successor.
+    pub fn on_missing(&self, from: NodeId, complaint: Option<Complaint>, cx: &mut Context) {
+        let (ballot, tail) = (self.hard.promised, self.log.tail());
+        let is_willing = tail.ballot == ballot && self.is_fit_to_lead(cx) && !cx.is_shunned();
+        let Some(replica) = ballot.owner.filter(|_| is_willing && !planted(Bug::ComplaintsGoUnheard)) else {
+            return;
+        };
+        cx.send(from, Message::Following(ballot));
+        if let Some(complaint) = complaint.filter(|complaint| complaint.ballot == ballot) {
+            cx.send(NodeId { replica, ..cx.me }, Message::PassedOn(complaint, tail));
+        }
+    }
+
+    /// A follower, whose log ends at `tail`, has passed on a complaint.
+    pub fn on_complaint(&mut self, from: NodeId, complaint: Complaint, tail: Position, cx: &mut Context) {
+        // A leader that is backlogged is silent on purpose, or because of a load that its successor would get too.
+        let is_answering = self.start().is_some() && !self.is_backlogged(cx);
+        if is_answering && complaint.ballot == self.hard.promised && self.complaints.is_upheld(complaint, cx)
+        {
+            self.complaints.shun(cx);
+            // The heir needs all that any follower has been sent, or it cannot be elected.
+            self.on_fetch(from, [tail; 2], None, cx);
+            cx.send(from, GroupMessage::TakeOver(self.hard.promised));
+            cx.mark(Mark::GaveWayToComplaint);
+            self.step_down(cx);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Complaining of another shard's leader that cannot be reached, although its followers can.
+//!
+//! A node that doubts a leader is probing that shard anyway. After a while it asks the followers to answer too. If one
+//! keeps answering while the leader never does, then it is neither this node nor the whole shard that is slow or cut
+//! off, and the probes to that follower become complaints. What comes of them is [the shard's
+//! business](crate::group).
+
+use std::collections::BTreeMap;
+
+use skein_data::ShardId;
+use skein_data::planted::{Bug, planted};
+
+use crate::context::Context;
+use crate::{Ballot, Complaint, MAX_REPLICAS, Message, NodeId};
+
+/// A follower that leaves this many probes in a row unanswered has to prove itself anew.
+const MOST_UNANSWERED: u8 = 4;
+
+/// The longest that a connection may lag behind the end of a partition, in `quorum_us`. TCP backs off, and a host drops
+/// a connection that is silent for two seconds.
+const MENDING_QUORUMS: u64 = 3;
+
+/// Only for shards that are in doubt, and of which some follower has answered.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Grievances(BTreeMap<ShardId, Grievance>);
+
+#[derive(Clone, Debug)]
+struct Grievance {
+    /// When the doubt began.
+    since_us: u64,
+    followers: [Option<Streak>; MAX_REPLICAS],
+}
+
+/// A follower's answers, without a long gap.
+#[derive(Clone, Copy, Debug)]
+struct Streak {
+    first_us: u64,
+    last_us: u64,
+    unanswered: u8,
+}
+
+impl Grievances {
+    /// Takes note of an answer from a follower of the leader that has been in doubt since `since_us`.
+    pub fn hear(&mut self, from: NodeId, since_us: u64, cx: &Context) {
+        let grievance =
+            self.0.entry(from.shard).or_insert(Grievance { since_us, followers: [None; MAX_REPLICAS] });
+        let streak = &mut grievance.followers[usize::from(from.replica)];
+        let first_us = streak.map_or(cx.now_us, |streak| streak.first_us);
+        *streak = Some(Streak { first_us, last_us: cx.now_us, unanswered: 0 });
+    }
+
+    /// Drops those whose doubt has ended, or whose followers have fallen silent too.
+    pub fn retain(&mut self, doubted_since_us: impl Fn(ShardId) -> Option<u64>) {
+        self.0.retain(|&shard, grievance| {
+            doubted_since_us(shard) == Some(grievance.since_us)
+                && grievance.followers.iter().any(Option::is_some)
+        });
+    }
+
+    /// The probe for a replica whose leader, that of `ballot`, has been in doubt since `since_us`.
+    pub fn probe(&mut self, to: NodeId, ballot: Ballot, since_us: u64, cx: &Context) -> Message {
+        let timing = &cx.settings.timing;
+        if to.shard == cx.me.shard || cx.now_us - since_us < timing.retry_us {
+            return Message::WhoLeads;
+        }
+        let grievances = self.0.len() as u64;
+        let Some(grievance) = self.0.get_mut(&to.shard) else { return Message::Missing(None) };
+        let place = &mut grievance.followers[usize::from(to.replica)];
+        *place = place.filter(|streak| streak.unanswered < MOST_UNANSWERED);
+        let Some(streak) = place else { return Message::Missing(None) };
+        streak.unanswered += 1;
+
+        // After a partition, one connection may mend well before another.
+        let unheard_us = (streak.first_us - grievance.since_us).min(MENDING_QUORUMS * timing.quorum_us);
+        let mending_us = if planted(Bug::ComplainsRightAfterACut) { 0 } else { unheard_us };
+        // The more leaders a node misses, the likelier the fault is its own. If it leads, their complaints come first.
+        let is_to_blame =
+            2 * grievances > cx.settings.slots.shards().into() && !planted(Bug::ComplainerNeverBlamesItself);
+        let is_proven = streak.last_us - streak.first_us >= mending_us.max(grievances * timing.election_us);
+        Message::Missing((is_proven && !is_to_blame).then_some(Complaint { ballot, by: cx.me, since_us }))
+    }
+}
