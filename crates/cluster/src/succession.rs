@@ -2,19 +2,28 @@
 //!
 //! That is all there is to a replacement. Nothing changes in the running cluster until the new server starts, and
 //! then it tells the others itself.
+//!
+//! Two operators may appoint a successor at once. In one folder they take turns, and the second finds the node gone.
+//! From two copies of it they make **rivals**, which is safe as long as those differ in generation: to the protocol the
+//! lower is then one more predecessor of the higher.
 
 use std::fs;
+use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::time::SystemTime;
 
-use skein_server::{Config, NodeConfig};
+use skein_server::{Config, Generation, NodeConfig};
 
 use crate::error::Context;
 use crate::{Authority, CONFIG_FILE, Error, addresses, certify, folder};
 
+/// Two rivals that are appointed in the same second get the same generation once in 268 million times.
+const LOT_BITS: u32 = 28;
+
 /// Rewrites the cluster.toml in `dir` with a successor for node `id`, and makes its key if the cluster is locked.
 /// The successor gets three ports of `host` from `port` up, by default the first that follow those in use there.
 pub fn appoint(dir: &Path, id: &str, host: &str, port: Option<u16>) -> Result<NodeConfig, Error> {
+    let _turn = fs::File::open(dir).and_then(|dir| dir.lock().map(|()| dir)).while_trying_to("lock", dir)?;
     let mut config = Config::load(dir.join(CONFIG_FILE))?;
     let (place, old) = config.find(id)?;
     if config.replicas() == 1 {
@@ -23,10 +32,8 @@ pub fn appoint(dir: &Path, id: &str, host: &str, port: Option<u16>) -> Result<No
     let in_use = config.nodes().flat_map(|(_, node)| [&node.client, &node.peer, &node.http]);
     let last_used = in_use.filter(|address| address.host == host).map(|address| address.port).max();
     let first = port.or(last_used.map(|last| last.saturating_add(1))).unwrap_or(old.client.port);
-    // The time sets apart two successors that were appointed from two copies of the config.
-    let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() as u32);
-    let generation = now_s.max(old.generation + 1);
-    let successor = NodeConfig { generation, ..addresses::node(next_id(old), host, first, 0)? };
+    let generation = next_generation(old.generation);
+    let successor = NodeConfig { generation, ..addresses::node(next_id(old, generation), host, first, 0)? };
     config.shards[usize::from(place.shard)].nodes[usize::from(place.replica)] = successor.clone();
     config.validate()?;
 
@@ -45,11 +52,29 @@ pub fn appoint(dir: &Path, id: &str, host: &str, port: Option<u16>) -> Result<No
     Ok(successor)
 }
 
-/// A successor has a name of its own, so that the old machine cannot pass for it by being given the new config.
-fn next_id(old: &NodeConfig) -> String {
-    let counted = old.id.rsplit_once('-').filter(|_| old.generation > 0);
-    match counted.and_then(|(stem, count)| Some((stem, count.parse::<u32>().ok()?))) {
-        Some((stem, count)) => format!("{stem}-{}", count + 1),
-        None => format!("{}-2", old.id),
+/// The time, so that the later of two successors wins, and then bits that are drawn by lot.
+fn next_generation(old: Generation) -> Generation {
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
+    let lot = RandomState::new().hash_one(old) % (1 << LOT_BITS);
+    now_s.max((old >> LOT_BITS) + 1) << LOT_BITS | lot
+}
+
+/// A successor has a name of its own, so that neither the old machine nor a rival can pass for it by being given its
+/// config.
+fn next_id(old: &NodeConfig, generation: Generation) -> String {
+    let stem = old.id.rsplit_once('-').filter(|_| old.generation > 0).map_or(&*old.id, |(stem, _)| stem);
+    format!("{stem}-{:07x}", generation % (1 << LOT_BITS))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rivals_differ_and_follow_their_predecessor_whatever_the_clock_says() {
+        for old in [0, next_generation(0), next_generation(0) * 2] {
+            let [one, other] = [next_generation(old), next_generation(old)];
+            assert!(one != other && one.min(other) > old, "{old} is followed by {one} and {other}");
+        }
     }
 }

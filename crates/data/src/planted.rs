@@ -81,6 +81,8 @@ bugs! {
     PromisesUnconfirmed,
     /// A server that has been replaced heeds messages that are meant for its successor.
     PredecessorListens,
+    /// Two servers that are appointed to one place get the same generation.
+    RivalsShareAGeneration,
     /// A follower that misses its leader campaigns without asking whether the others do.
     CampaignWithoutCanvass,
     /// A follower ignores those who cannot reach its leader.

@@ -25,7 +25,7 @@ fn letter(replica: u8) -> char {
 }
 
 /// Tells apart the servers that have held one replica's place. The first has 0, and each successor a higher one.
-pub type Generation = u32;
+pub type Generation = u64;
 
 /// Tells apart the processes that have been one replica. Each start draws one at random.
 pub type Life = u64;

@@ -39,4 +39,5 @@ pub use insight::stuck::StuckTransaction;
 pub use insight::waits::Waits;
 pub use run::run;
 pub use security::Security;
+pub use skein_protocol::Generation;
 pub use status::{Follower, NodeStatus, Recent, Role};

@@ -27,7 +27,7 @@ pub struct Seat {
     /// Its position among that shard's nodes.
     pub replica: u8,
     /// Which of the servers that have held that position in turn.
-    pub generation: u32,
+    pub generation: u64,
 }
 
 impl Seat {

@@ -21,7 +21,7 @@ pub struct Args {
     /// Its client port; it takes the next two as well [default: the next free on that host, or the old node's]
     #[arg(long)]
     port: Option<u16>,
-    /// Go ahead although too few of the node's peers answer from here, or one of them is on that host
+    /// Go ahead although too few of the node's peers answer from here, one is on that host, or they know newer servers
     #[arg(long)]
     force: bool,
 }
@@ -31,6 +31,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (place, _) = cluster.config.find(&args.node)?;
     if !args.force && cluster.config.replicas() > 1 {
         check_peers(&cluster, place)?;
+        check_folder(&cluster, place)?;
     }
     if LocalCluster::is_in(&args.dir) {
         ensure!(args.host.is_none(), "this cluster runs on this machine alone; leave out --host");
@@ -55,6 +56,25 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     say!("Install {id} on {host} as any other node, from this folder, and start it with no data:");
     say!("  systemctl enable --now skein@{id}");
     say!("It then tells the other nodes, which need no restart, and {} is turned away for good.", args.node);
+    Ok(())
+}
+
+/// Somebody else may have replaced a node of this shard, from another copy of the folder.
+fn check_folder(cluster: &RemoteCluster, place: Place) -> anyhow::Result<()> {
+    let shard = || cluster.config.nodes().filter(|(at, _)| at.shard == place.shard);
+    let ask =
+        |peer: &NodeConfig| RemoteCluster::discover(&peer.client, cluster.credentials.clone(), PATIENCE).ok();
+    let told = shard().filter(|(at, _)| *at != place).find_map(|(_, peer)| ask(peer));
+    let Some(told) = told.filter(|told| told.config.cluster == cluster.config.cluster) else { return Ok(()) };
+    for (at, listed) in shard() {
+        let NodeConfig { id, client, generation, .. } = told.config.node(at);
+        ensure!(
+            *generation <= listed.generation,
+            "{} has already been replaced by {id} at {client}, which this folder does not know; \
+             get the folder from whoever did that",
+            listed.id,
+        );
+    }
     Ok(())
 }
 

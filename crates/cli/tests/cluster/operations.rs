@@ -1,10 +1,10 @@
 //! Replacing and stopping servers, and asking what is wrong.
 
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use skein_client::Client;
-use skein_cluster::{ClusterStatus, Config, Fault, LocalCluster, RemoteCluster, Spec};
+use skein_cluster::{ClusterStatus, Config, Fault, LocalCluster, NodeConfig, RemoteCluster, Spec};
 use tempfile::TempDir;
 
 use crate::harness::{
@@ -38,24 +38,31 @@ fn a_dead_server_is_replaced_under_load_and_turned_away_when_it_returns() {
     cluster.wait_until(|status| status.shards[0].nodes.iter().all(|node| node.takes_part()));
 
     // These two miss the news, and nobody gives them the new file.
-    assert!(!knows(&cluster, "s1c", "s0a-2"));
+    let successor = &cluster.ids()[0].to_owned();
+    assert!(!knows(&cluster, "s1c", successor));
     let config = fs::read(cluster.local.config_path()).unwrap();
     fs::write(cluster.local.config_path(), &stale_config).unwrap();
     cluster.fault(Fault::Restart, "s1b");
     cluster.fault(Fault::Heal, "s1c");
-    eventually("the news to spread", || ["s1a", "s1b", "s1c"].iter().all(|id| knows(&cluster, id, "s0a-2")));
+    eventually("the news to spread", || {
+        ["s1a", "s1b", "s1c"].iter().all(|id| knows(&cluster, id, successor))
+    });
     commit_on(&load);
 
     before.fault(Fault::Restart, "s0a").ok();
     eventually("the old server to end", || before.pid("s0a").is_none());
-    assert!(before.last_words("s0a").contains("has been replaced by s0a-2"), "{}", before.last_words("s0a"));
+    assert!(
+        before.last_words("s0a").contains(&format!("has been replaced by {successor}")),
+        "{}",
+        before.last_words("s0a")
+    );
 
     cluster.local.stop().unwrap();
     cluster.fault(Fault::Restart, "s1b");
-    eventually("a lone node to remember", || knows(&cluster, "s1b", "s0a-2"));
+    eventually("a lone node to remember", || knows(&cluster, "s1b", successor));
     fs::write(cluster.local.config_path(), config).unwrap();
     cluster.local.start().unwrap();
-    cluster.make_leader("s0a-2");
+    cluster.make_leader(successor);
     cluster.audit(load);
 }
 
@@ -66,7 +73,8 @@ fn a_client_keeps_a_locked_shard_whose_living_servers_are_all_replaced_in_turn()
     let (seed, credentials) = (cluster.node("s0a").client.to_string(), cluster.local.credentials().unwrap());
     let client = runtime.block_on(Client::connect_as([seed], credentials)).unwrap().with_patience(PATIENCE);
     runtime.block_on(client.set("seat", "ada")).unwrap();
-    for id in ["s0a", "s0b", "s0c", "s0a-2"] {
+    for replica in [0, 1, 2, 0] {
+        let id = &cluster.ids()[replica].to_owned();
         let before = replace(&mut cluster, id);
         cluster.wait_until(ClusterStatus::is_whole);
         eventually("the old server to end", || before.pid(id).is_none());
@@ -76,7 +84,8 @@ fn a_client_keeps_a_locked_shard_whose_living_servers_are_all_replaced_in_turn()
             std::thread::sleep(std::time::Duration::from_millis(20));
         }
     }
-    assert_eq!(cluster.ids(), ["s0a-3", "s0b-2", "s0c-2"]);
+    let stems: Vec<_> = cluster.ids().into_iter().filter_map(|id| Some(id.rsplit_once('-')?.0)).collect();
+    assert_eq!(stems, ["s0a", "s0b", "s0c"]);
 }
 
 #[test]
@@ -87,12 +96,60 @@ fn a_deployment_gets_a_successor_with_a_key_of_its_own() {
     succeeds(Command::new(SKEIN).args(["init", "--port", "1", "--hosts"]).arg(hosts).arg("--out").arg(&dir));
     fails_saying(&mut skein(&dir, "replace s0b --host 127.0.0.5"), "--force");
     fails_saying(&mut skein(&dir, "replace s0b --force"), "--host");
-    assert!(succeeds(&mut skein(&dir, "replace s0b --host 127.0.0.5 --force")).contains("skein@s0b-2"));
+
+    // Of several operators who do it at once, one succeeds, and the others are told.
+    let replace = || {
+        skein(&dir, "replace s0b --host 127.0.0.5 --force")
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap()
+    };
+    let outputs = [(); 6].map(|()| replace()).map(|command| command.wait_with_output().unwrap());
+    let [done] = &Vec::from_iter(outputs.iter().filter(|output| output.status.success()))[..] else {
+        panic!("{outputs:?}");
+    };
     let config = Config::load(dir.join("cluster.toml")).unwrap();
-    assert_eq!(config.find("s0b-2").unwrap().1.peer.to_string(), "127.0.0.5:2");
-    assert!(dir.join("keys/node-s0b-2.pem").exists());
+    let NodeConfig { id, peer, .. } = &config.shards[0].nodes[1];
+    assert!(String::from_utf8_lossy(&done.stdout).contains(&format!("skein@{id}")));
+    assert_eq!(peer.to_string(), "127.0.0.5:2");
+    assert!(dir.join(format!("keys/node-{id}.pem")).exists());
     let nodes = fs::read_to_string(dir.join("nodes.txt")).unwrap();
-    assert!(nodes.contains("127.0.0.5 s0b-2\n") && !nodes.contains("s0b\n"), "{nodes}");
+    assert!(nodes.contains(&format!("127.0.0.5 {id}\n")) && !nodes.contains("s0b\n"), "{nodes}");
+}
+
+#[test]
+fn of_two_successors_from_two_copies_of_the_config_one_ends() {
+    let mut cluster = Cluster::start(1);
+    let (load, path) = (cluster.load(), cluster.local.config_path());
+    let stale_config = fs::read(&path).unwrap();
+    let first = cluster.local.replace("s0a", None).unwrap();
+    let first_config = fs::read(&path).unwrap();
+    fs::write(&path, &stale_config).unwrap();
+    let port = first.config().shards[0].nodes[0].http.port + 1;
+    // If it is the loser, it may have ended before this returns.
+    cluster.local.replace("s0a", Some(port)).ok();
+    let second = LocalCluster::open(cluster.local.dir()).unwrap().with_program(SKEIN);
+
+    let mut rivals = [(first, first_config), (second, fs::read(&path).unwrap())];
+    rivals.sort_by_key(|(rival, _)| rival.config().shards[0].nodes[0].generation);
+    let [loser, winner] = rivals.each_ref().map(|(rival, _)| rival.config().shards[0].nodes[0].id.clone());
+    eventually("the loser to end", || cluster.local.pid(&loser).is_none());
+    assert!(cluster.log(&loser).contains(&format!("has been replaced by {winner}")));
+
+    eventually("the news to spread", || ["s0b", "s0c"].iter().all(|id| knows(&cluster, id, &winner)));
+    fs::write(&path, &stale_config).unwrap();
+    fails_saying(
+        &mut skein(cluster.local.dir(), "replace s0a"),
+        &format!("already been replaced by {winner}"),
+    );
+    let [_, (local, config)] = rivals;
+    fs::write(&path, config).unwrap();
+    cluster.local = local;
+    load.follow(cluster.local.config());
+    cluster.wait_until(ClusterStatus::is_whole);
+    commit_on(&load);
+    cluster.audit(load);
 }
 
 #[test]

@@ -21,6 +21,8 @@ listed! {
         OldDisk,
         /// The node is replaced by a server with an empty disk, but runs on, and many go on talking to it.
         Replace,
+        /// The node's place goes to two new servers at once, and both run.
+        ReplaceTwice,
         /// The node is asked to stop, and does a little later.
         Stop,
         /// The leader crashes, just as a follower loses its disk.
@@ -84,6 +86,11 @@ impl Storm {
                 self.swap_disk(node, self.backups.get(&node).cloned().unwrap_or_default(), world)
             }
             Fault::Replace => self.replace(node, leader, for_us, world),
+            Fault::ReplaceTwice => {
+                self.replace(node, node, for_us, world);
+                world.start(node);
+                self.replace(node, node, for_us, world);
+            }
             Fault::Stop => {
                 world.leave(node);
                 self.plan(world, for_us, Deed::Strike(Fault::Crash, node));

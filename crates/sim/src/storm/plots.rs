@@ -133,6 +133,11 @@ const CLASSICS: &[fn() -> Plot] = &[
         let plot = Plot::new(&[]).strike(Step::Proposed, Replace).ask(Step::Recovered, Write);
         plot.strike(Step::Multicast, CutFollower).strike(Step::Final, Depose)
     },
+    // Two operators replace the same server, and each successor finds a peer that believes it.
+    || {
+        let plot = Plot::new(&[]).strike(Step::Proposed, ReplaceTwice).ask(Step::Recovered, Write);
+        plot.strike(Step::Multicast, CutFollower).strike(Step::Final, Depose)
+    },
     // Server after server is replaced, until a successor knows none of its peers, nor they it.
     || {
         (0..6).fold(Plot::new(&[]).strike(Step::Proposed, Replace), |plot, _| {

@@ -5,6 +5,7 @@
 //! one server or the other at random, for as long as both live.
 
 use skein_data::ShardId;
+use skein_data::planted::{Bug, planted};
 use skein_protocol::NodeId;
 
 use super::{Machine, Topic, World};
@@ -28,7 +29,8 @@ impl World {
         self.narrate(node, Topic::Fault, || format!("is replaced, and lives on as {:?}", spare(node.shard)));
         let Machine { generation, wall_offset_us, .. } = *self.machine(node);
         let life = self.new_life();
-        let successor = Machine { generation: generation + 1, life, wall_offset_us, ..Machine::new() };
+        let generation = if planted(Bug::RivalsShareAGeneration) { 1 } else { generation + 1 };
+        let successor = Machine { generation, life, wall_offset_us, ..Machine::new() };
         let old = std::mem::replace(self.machine_mut(node), successor);
         let predecessor = old.process.is_some().then_some(Predecessor { replica: node, percents });
         *self.machine_mut(spare(node.shard)) = Machine { predecessor, ..old };
