@@ -146,6 +146,32 @@ mod tests {
         assert_eq!(admission.room(BURST_US + BURST_WAIT_US), Room::Everything);
     }
 
+    /// Keeps the line long but moving, so that nobody in it has waited for more than 30 ms. Returns the room at the end.
+    fn keep_busy(admission: &Admission, from_us: u64, to_us: u64) -> Room {
+        for now_us in (from_us..to_us).step_by(30_000) {
+            let old = admission.0.lock().waiting.len();
+            admission.push(burst(2 * SHORT_REQUESTS), now_us);
+            (0..old / TURN_REQUESTS).for_each(|_| assert!(admission.take(|_, _| ())));
+        }
+        admission.room(to_us)
+    }
+
+    #[test]
+    fn a_line_that_moves_but_never_clears_is_shed_after_four_seconds() {
+        assert_eq!(keep_busy(&Admission::default(), 0, 3_990_000), Room::Everything);
+        assert_eq!(keep_busy(&Admission::default(), 0, 4_020_000), Room::Nothing);
+    }
+
+    #[test]
+    fn a_line_that_was_emptied_by_refusing_has_cleared_only_after_a_fifth_of_a_second() {
+        for (calm_us, room) in [(199_000, Room::Nothing), (200_000, Room::Everything)] {
+            let (admission, refused_us) = (Admission::default(), 4_020_000);
+            assert_eq!(keep_busy(&admission, 0, refused_us), Room::Nothing);
+            while admission.take(|_, _| ()) {}
+            assert_eq!(keep_busy(&admission, refused_us + calm_us, refused_us + calm_us + 30_000), room);
+        }
+    }
+
     #[test]
     fn a_short_line_is_never_shed() {
         let admission = Admission::default();
