@@ -39,7 +39,18 @@ it would on one shard. A decision now holds at most 8 MiB of outputs, and as muc
 
 ## `MSETNX` inside `MULTI`
 
-Not done. With several keys it makes writes on one shard depend on a key on another while the transaction commits
-either way, and shards exchange only verdicts. The delegate could guess the answer, have the shards check the guess, and
-try again with the other; but it would have to rewrite steps that it otherwise never looks into, and could guess wrong for
-ever under contention. `REQUIRE key ABSENT` with `MSET` does what such a block is for.
+With several keys it makes writes on one shard depend on a key on another while the transaction commits either way, and
+shards exchange only verdicts. At first it was an error. Now the steps carry a guess, and a wrong one postpones the attempt,
+as a due key does.
+
+| The guess | Verdict |
+| --- | --- |
+| Read the keys first, and guard on what was found | Not built. It always costs a round more, and the reads would have to run the block's earlier commands too. |
+| Only the answer, 1 or 0, checked against all shards' outputs | Not built. A shard whose step fails gives no outputs, and the failure may be the guess's fault: `MSETNX a x b x`, then `INCR a`. |
+| **"None exists", or "this one does"** | Chosen. Each shard can check either alone, and say what it found instead. |
+
+A block on one shard needs no guess, and one whose keys are all absent needs one attempt. Otherwise it usually takes two, and
+without rivals never more than two for each `MSETNX`, because the first wrong guess is put right by then and stays so. Rivals
+that create and delete the keys can make it wrong again and again; the request is then refused after 0.7 s, like any other
+that is blocked. A property test compares guessing on three shards with knowing on one, and the comparison with Redis now has
+such blocks.

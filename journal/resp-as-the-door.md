@@ -68,4 +68,4 @@ to one.
   a stale `WATCH` would have passed. A version now holds the sum of its adds as well.
 - **`MSETNX` does not fit inside a block.** There its writes on one shard would depend on keys on another while
   the transaction commits either way, and shards exchange only yes or no. Alone it is a guarded transaction
-  whose conflict reads as 0. Inside `MULTI` it is an error that points to `REQUIRE`.
+  whose conflict reads as 0. Inside `MULTI` it was an error, until [guesses](all-keys.md) came.

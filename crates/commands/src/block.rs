@@ -26,7 +26,7 @@ pub(crate) struct Block {
 
 impl Block {
     pub fn new() -> Self {
-        let (plan, queued) = (Plan::with_capacity(USUAL_COMMANDS), Vec::with_capacity(USUAL_COMMANDS));
+        let (plan, queued) = (Plan::for_block(USUAL_COMMANDS), Vec::with_capacity(USUAL_COMMANDS));
         Self { plan, queued, fingerprint: 0, doom: None }
     }
 

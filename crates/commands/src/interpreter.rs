@@ -140,13 +140,7 @@ impl Interpreter {
     fn run(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Option<Work>, Error> {
         Ok(Some(match (command.action, &mut self.block) {
             (Action::Data(planner), Some(block)) => {
-                block.queue(command.name, args, |plan| match planner(plan, args)? {
-                    // One shard cannot make its writes depend on another's keys and still commit.
-                    Shape::AllOrNone => Err(Error::Invalid(
-                        "MSETNX of several keys can not be used inside MULTI; use REQUIRE key ABSENT and MSET",
-                    )),
-                    shape => Ok(shape),
-                });
+                block.queue(command.name, args, |plan| planner(plan, args));
                 Work::Say(QUEUED)
             }
             (Action::Data(planner), None) => {

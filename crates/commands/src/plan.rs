@@ -10,12 +10,15 @@ use crate::error::Error;
 #[derive(Default)]
 pub(crate) struct Plan {
     pub transaction: Transaction,
+    /// It is a `MULTI` block's, so no command may have the whole transaction rejected in order to say no.
+    pub is_block: bool,
     payload_bytes: usize,
 }
 
 impl Plan {
-    pub fn with_capacity(steps: usize) -> Self {
-        Self { transaction: Transaction { steps: Vec::with_capacity(steps), token: None }, payload_bytes: 0 }
+    pub fn for_block(steps: usize) -> Self {
+        let transaction = Transaction { steps: Vec::with_capacity(steps), token: None };
+        Self { transaction, is_block: true, payload_bytes: 0 }
     }
 
     pub fn steps(&self) -> &[Step] {

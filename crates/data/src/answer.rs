@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES};
-use crate::{Blob, Due, Kind, Page, Version, Walked};
+use crate::{Blob, Due, Guess, Kind, Page, Version, Walked};
 
 /// What a step found.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -99,6 +99,8 @@ pub enum Hitch {
     Due(Vec<Due>),
     /// The outputs fit the limit, but not the parts' rations. These, one for each part, would do.
     Rations(Vec<u32>),
+    /// Some guesses were wrong, and these are better. They are sorted, and no two are for one command.
+    Guesses(Vec<Guess>),
 }
 
 /// One shard's judgement of its part.
@@ -114,6 +116,8 @@ pub enum Verdict {
     Due(Box<[Due]>),
     /// The part could commit, but its outputs pass its ration. These are their positions and sizes.
     Bulky(Box<[(u32, u32)]>),
+    /// The part has found guesses to be wrong, and these are better.
+    Mistaken(Box<[Guess]>),
 }
 
 impl Verdict {
@@ -137,7 +141,7 @@ impl Answer {
     /// Combines the verdicts of all of a transaction's shards.
     pub fn of(verdicts: &[Verdict]) -> Self {
         let (mut outputs, mut due, mut is_bulky) = (Vec::new(), Vec::new(), false);
-        let mut rejection = None;
+        let (mut rejection, mut guesses) = (None, Vec::new());
         for verdict in verdicts {
             match verdict {
                 Verdict::Overruled(answer) => return (**answer).clone(),
@@ -147,11 +151,17 @@ impl Answer {
                 Verdict::Yes(found) => outputs.extend_from_slice(found),
                 Verdict::Due(keys) => due.extend_from_slice(keys),
                 Verdict::Bulky(_) => is_bulky = true,
+                Verdict::Mistaken(better) => guesses.extend_from_slice(better),
             }
         }
         // A part without a verdict might have had a lesser rejection than the others have.
         if !due.is_empty() {
             return Self::Postponed(Box::new(Hitch::Due(due)));
+        }
+        if !guesses.is_empty() {
+            guesses.sort_unstable();
+            guesses.dedup_by_key(|guess| guess.command);
+            return Self::Postponed(Box::new(Hitch::Guesses(guesses)));
         }
         if let Some(rejection) = rejection {
             return Self::Rejected(rejection);

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 
+use crate::joint::Findings;
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
 use crate::planted::{Bug, planted};
 use crate::record::{counter, string};
@@ -17,6 +18,7 @@ pub(crate) struct Draft<'a, V> {
     flushed: bool,
     /// The keys that were found past their deadlines. If there are any, nothing else that was found counts.
     pub due: RefCell<Vec<Due>>,
+    pub findings: Findings,
     pub output_bytes: usize,
 }
 
@@ -58,13 +60,14 @@ impl Written {
 
 impl<'a, V: View> Draft<'a, V> {
     pub fn new(view: &'a V, stamp: Stamp, now_ms: u64) -> Self {
-        let (written, due) = Default::default();
-        Self { view, stamp, now_ms, written, flushed: false, due, output_bytes: 0 }
+        let (written, due, findings) = Default::default();
+        Self { view, stamp, now_ms, written, flushed: false, due, findings, output_bytes: 0 }
     }
 
     pub fn run(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
         let writing = part.steps.iter().filter(|step| step.op.writes()).count();
         self.written.writes.reserve_exact(writing + usize::from(part.token.is_some()));
+        self.findings.is_whole = part.ration_bytes.is_none();
         let mut outputs = Vec::new();
         for Step { position, key, op } in &part.steps {
             let failed = |fault| Rejection::Failed { position: *position, fault };
@@ -116,6 +119,7 @@ impl<'a, V: View> Draft<'a, V> {
             }
             Op::Lifetime(op) => self.lifetime_step(key, op)?,
             Op::Hash(op) => self.hash_step(key, op)?,
+            Op::Joint(op) => return Ok(self.joint_step(key, op)),
             Op::Flush => {
                 (self.flushed, self.written) = (true, Written::default());
                 self.written.insert(key, None);

@@ -84,6 +84,10 @@ fn run(part: &Part, window: TokenWindow, stamp: Stamp, view: &impl View) -> Appl
         due.dedup();
         return without_effect(Verdict::Due(due.into()));
     }
+    // Even a failure may be only the fault of a wrong guess.
+    if let Some(guesses) = draft.findings.mistakes() {
+        return without_effect(Verdict::Mistaken(guesses));
+    }
     match ran {
         Err(rejection) => without_effect(Verdict::No(rejection)),
         Ok(outputs) if part.ration_bytes.is_some_and(|ration| draft.output_bytes > ration as usize) => {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::record::{counter, string};
-use crate::{Blob, Fault, HashOp, LifetimeOp, Record, Version, Walk};
+use crate::{Blob, Fault, HashOp, JointOp, LifetimeOp, Record, Version, Walk};
 
 /// A test of one key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -80,6 +80,8 @@ pub enum Op {
     Flush,
     /// A leg of a walk, which stands alone; see [`Walk::request`].
     Walk(Box<Walk>),
+    /// One step of a command that sets several keys if none of them exists.
+    Joint(Box<JointOp>),
 }
 
 impl Op {
@@ -92,6 +94,7 @@ impl Op {
             Self::Increment(_) | Self::Add(_) | Self::Flush => true,
             Self::Lifetime(op) => **op != LifetimeOp::Left,
             Self::Hash(op) => op.writes(),
+            Self::Joint(op) => op.value().is_some(),
         }
     }
 
@@ -112,6 +115,7 @@ impl Op {
                 _ => 0,
             },
             Self::Hash(op) => op.payload_bytes(),
+            Self::Joint(op) => op.value().map_or(0, |value| value.len()),
             _ => 0,
         }
     }

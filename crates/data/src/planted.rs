@@ -135,6 +135,8 @@ bugs! {
     DeadlineNotInTimetable,
     /// A postponed attempt is saved under its token.
     PostponementSpendsToken,
+    /// A key that one attempt has found to exist is taken to exist in the next.
+    SecondGuessUnchecked,
     /// A step that writes a hash's field claims the key only for reading.
     FieldWritesPassEachOther,
     /// A flush does not wait for the transactions before it.

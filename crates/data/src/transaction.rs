@@ -35,7 +35,7 @@ pub struct Part {
     pub steps: Vec<Step>,
     /// The token, if it lives on this shard.
     pub token: Option<Token>,
-    /// Its share of [`MAX_OUTPUT_BYTES`], if there are other parts. Every destination logs the outputs of all.
+    /// Its share of [`MAX_OUTPUT_BYTES`], if and only if there are other parts. Every destination logs the outputs of all.
     pub ration_bytes: Option<u32>,
 }
 

@@ -1,6 +1,6 @@
 //! Strings and counters.
 
-use skein_data::{Condition, LifetimeOp, Op};
+use skein_data::{Condition, JointOp, LifetimeOp, Op};
 
 use super::keys::each;
 use super::lifetimes::Notation;
@@ -113,7 +113,14 @@ pub fn msetnx(plan: &mut Plan, args: Args) -> Planned {
     if args.len() == 2 {
         return setnx(plan, args);
     }
-    for [key, new] in pairs("msetnx", args)? {
+    let pairs = pairs("msetnx", args)?;
+    if plan.is_block {
+        let pairs: Vec<_> = pairs.iter().map(|&[key, new]| (key, value(new))).collect();
+        JointOp::steps(plan.steps().len() as u32, &pairs).try_for_each(|(key, op)| plan.push(key, op))?;
+        return Ok(Shape::First);
+    }
+    // Alone it needs no guess, and so never a second attempt.
+    for [key, new] in pairs {
         plan.push(key, Op::Guard(Condition::Absent))?;
         plan.push(key, Op::Set(value(new)))?;
     }

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use skein_commands::{Member, NodeInfo, Request, Session, Ticket};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Answer, Due, Hitch, Key, MapStore, Output, Records, Rights, SLOTS, ShardId, SlotMap, Stamp, TokenWindow,
-    Transaction, Value, apply, certify, cursor_at,
+    Answer, Due, Hitch, Key, MapStore, Output, Part, Records, Rights, SLOTS, ShardId, SlotMap, Stamp,
+    TokenWindow, Transaction, Value, apply, certify, cursor_at,
 };
 
 #[derive(Default)]
@@ -32,7 +32,9 @@ impl Memory {
             let walked = self.records.walk(walk, cursor_at(SLOTS), self.window.now_ms);
             return Ok(Answer::Committed(vec![(0, Output::Walked(Box::new(walked)))]));
         }
-        parts.iter_mut().for_each(|(_, part)| part.ration_bytes = None);
+        for (_, part) in &mut parts {
+            part.ration_bytes = part.ration_bytes.map(|_| u32::MAX);
+        }
         let stamp = Stamp { counter: self.transactions, shard: 0 };
         let verdicts: Vec<_> =
             parts.iter().map(|(_, part)| certify(part, self.window, &self.records)).collect();
@@ -42,10 +44,15 @@ impl Memory {
         let (flushes, rest): (Vec<_>, _) = writes.partition(|(key, _)| *key == Key::all());
         self.records.write([flushes, rest].concat());
         match Answer::of(&verdicts) {
-            Answer::Postponed(hitch) => {
-                let Hitch::Due(due) = *hitch else { panic!("no part has a ration") };
-                self.run(Due::expire(due)).and_then(|_| self.run(transaction))
-            }
+            Answer::Postponed(hitch) => match *hitch {
+                Hitch::Due(due) => self.run(Due::expire(due)).and_then(|_| self.run(transaction)),
+                Hitch::Guesses(guesses) => {
+                    let mut whole = Part::from(transaction);
+                    whole.correct(&guesses);
+                    self.run(Transaction { steps: whole.steps, token: whole.token })
+                }
+                Hitch::Rations(_) => panic!("no ration is too small"),
+            },
             answer => Ok(answer),
         }
     }

@@ -2,6 +2,7 @@
 
 mod claims;
 mod hashes;
+mod joints;
 mod steps;
 mod tokens;
 
@@ -10,8 +11,8 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use proptest::sample::select;
 use skein_data::{
-    Answer, Blob, Condition, Deadline, HashOp, Key, LifetimeOp, MapStore, Op, Record, SlotMap, Stamp, Step,
-    TokenWindow, Transaction, apply, certify,
+    Answer, Blob, Condition, Deadline, HashOp, Key, LifetimeOp, MapStore, Op, Part, Record, ShardId, SlotMap,
+    Stamp, Step, TokenWindow, Transaction, apply, certify,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -28,9 +29,12 @@ impl Database {
     }
 
     fn run_on(&mut self, shards: u16, transaction: Transaction) -> Answer {
+        self.run_parts(&transaction.cut(&SlotMap::even(shards)))
+    }
+
+    fn run_parts(&mut self, parts: &[(ShardId, Part)]) -> Answer {
         self.clock += 1;
         let stamp = Stamp { counter: self.clock, shard: 0 };
-        let parts = transaction.cut(&SlotMap::even(shards));
         let verdicts: Vec<_> =
             parts.iter().map(|(_, part)| certify(part, self.window, &self.records)).collect();
         for ((_, part), voted) in parts.iter().zip(&verdicts) {

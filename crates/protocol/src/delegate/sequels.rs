@@ -85,6 +85,15 @@ impl Delegate {
                 cx.mark(Mark::PostponedForExpiry);
                 self.expire(due, Asker::Postponed(Box::new(job)), cx);
             }
+            Hitch::Guesses(guesses) => {
+                cx.mark(Mark::GuessedAgain);
+                for (_, share) in &mut job.parts {
+                    let mut part = Part::clone(share);
+                    part.correct(&guesses);
+                    *share = Arc::new(part.into());
+                }
+                self.resume(job);
+            }
             Hitch::Rations(rations) => {
                 for ((_, part), ration_bytes) in job.parts.iter_mut().zip(rations) {
                     *part = Arc::new(Part { ration_bytes: Some(ration_bytes), ..Part::clone(part) }.into());

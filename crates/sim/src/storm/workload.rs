@@ -3,7 +3,7 @@
 use skein_data::{
     Answer, Blob, Condition, Key, Op, Output, ShardId, Step, Token, TokenUse, Transaction, Version,
 };
-use skein_data::{Deadline, HashOp, LifetimeOp, Only, Walk};
+use skein_data::{Deadline, HashOp, JointOp, LifetimeOp, Only, Walk};
 use skein_protocol::{NodeId, Settings};
 
 use super::shape::KEEP_TOKENS_LONG_MS;
@@ -38,6 +38,8 @@ listed! {
         /// Removes all keys, now and then between other steps.
         Flush,
         Walk,
+        /// Sets keys if none of them exists, and then looks at one or deletes it.
+        Joint,
     }
 }
 
@@ -157,6 +159,9 @@ impl Workload {
             steps.truncate(dice.pick(&[0, 0, 2]));
             steps.insert(dice.index(steps.len() + 1), (Key::all(), Op::Flush));
         }
+        if kind == Kind::Joint {
+            steps = jointly(steps, calls.len(), dice);
+        }
         let mut request = transaction(steps);
         let reads = matches!(kind, Kind::Read | Kind::ReadSeveral);
         if matches!(kind, Kind::Resend | Kind::Outcome) || (!reads && dice.percent(self.token_percent)) {
@@ -240,6 +245,7 @@ fn draw_mix(dice: &mut Dice) -> Vec<Kind> {
         2 => &[Fields, Fields, ReadFields],
         3 => &[Flush, Write, Read],
         4 => &[Walk, Write],
+        5 => &[Joint, Joint, Write],
         _ => return dice.mix(&Kind::ALL[..PLAIN_KINDS]),
     };
     let mut mix = dice.mix(Kind::ALL);
@@ -262,6 +268,14 @@ fn field_ops(number: usize, dice: &mut Dice) -> Vec<Op> {
         7..=12 => HashOp::Increment(field, 1).into(),
         _ => HashOp::Set(field, number.to_string().into()).into(),
     }]
+}
+
+/// Puts a command that sets all the keys of `steps`, or none, before a few of those.
+fn jointly(mut steps: Vec<(Key, Op)>, number: usize, dice: &mut Dice) -> Vec<(Key, Op)> {
+    let pairs: Vec<_> = steps.iter().map(|(key, _)| (key.clone(), number.to_string().into())).collect();
+    steps.truncate(dice.pick(&[0, 1]));
+    steps.extend(pairs.iter().filter(|_| dice.percent(50)).map(|(key, _)| (key.clone(), Op::Delete)));
+    JointOp::steps(0, &pairs).chain(steps).collect()
 }
 
 fn transaction(steps: impl IntoIterator<Item = (Key, Op)>) -> Transaction {

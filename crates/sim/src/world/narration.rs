@@ -132,7 +132,7 @@ fn verdict(verdict: &Verdict) -> String {
         Verdict::Yes(found) => format!("yes{}", outputs(found)),
         Verdict::No(rejection) => format!("no ({rejection:?})"),
         Verdict::Overruled(_) => "overruled by the token".into(),
-        Verdict::Due(_) | Verdict::Bulky(_) => format!("{verdict:?}"),
+        Verdict::Due(_) | Verdict::Bulky(_) | Verdict::Mistaken(_) => format!("{verdict:?}"),
     }
 }
 

@@ -1,0 +1,48 @@
+//! Commands that set all of their keys or none, among other steps.
+
+use proptest::prelude::*;
+use proptest::sample::select;
+use skein_data::{Answer, Hitch, JointOp, Op, SlotMap, Transaction};
+
+use crate::{Database, any_database, any_op, transaction};
+
+const MOST_COMMANDS: usize = 6;
+
+fn any_block() -> impl Strategy<Value = Transaction> {
+    let key = || select(&["a", "b", "c", "d"]);
+    let command = prop_oneof![
+        (key(), prop_oneof![any_op(), Just(Op::Delete)]).prop_map(Err),
+        prop::collection::vec((key(), select(&["1", "x"]).prop_map(Into::into)), 2..4).prop_map(Ok),
+    ];
+    prop::collection::vec(command, 1..=MOST_COMMANDS).prop_map(|commands| {
+        transaction(commands.into_iter().zip(0..).flat_map(|(command, number)| match command {
+            Ok(pairs) => JointOp::steps(number, &pairs).collect(),
+            Err(step) => vec![step],
+        }))
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5_000))]
+
+    #[test]
+    fn guessing_on_three_shards_ends_as_knowing_on_one(mut cut in any_database(), block in any_block()) {
+        let mut whole: Database = cut.clone();
+        let mut parts = block.clone().cut(&SlotMap::even(3));
+        let mut attempts = 1;
+        let answer = loop {
+            cut.clock = whole.clock;
+            let answer = cut.run_parts(&parts);
+            let Answer::Postponed(hitch) = &answer else { break answer };
+            let Hitch::Guesses(guesses) = &**hitch else { break answer };
+            parts.iter_mut().for_each(|(_, part)| part.correct(guesses));
+            attempts += 1;
+            prop_assert!(attempts <= 2 * MOST_COMMANDS);
+        };
+        match (answer, whole.run_on(1, block)) {
+            // Which keys are found due first depends on the guesses.
+            (Answer::Postponed(_), _) | (_, Answer::Postponed(_)) => {}
+            (answer, expected) => prop_assert_eq!((answer, cut.records), (expected, whole.records)),
+        }
+    }
+}
