@@ -12,6 +12,8 @@ entry describes things as they stood when it was written. [The design](../docs/d
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)
 - [Replacing a server](replacing-a-server.md)
+- [Restarting one of five while another is down](five-replicas.md)
+- [A leader that only other shards cannot reach](complaints.md)
 
 ## Speed
 

@@ -45,6 +45,12 @@ unlikely to make the same. Two commands for one place in the same second would, 
 The successor gets a new id (`s1b-2`). With the same id, a tool that pushes the new config to every machine would turn the
 old server into a second successor, which no generation could tell from the first.
 
+**Later: two replacements at once.** Two commands in one second made two servers with one generation, and in any second two with
+one id, so that the winner's config would have made the loser its twin. The planted bug `RivalsShareAGeneration` shows that twins
+break the promises. Rivals that differ are harmless, for the lower is one more predecessor. So a generation is now the time followed by 28 random
+bits, and the id ends in those bits (`s1b-4f09c2e`). Agreeing on the successor in the shard's log would leave nothing to chance, but
+needs a leader, as above. Commands in one folder take turns under a lock, and a folder that is older than what the shard knows is refused.
+
 ## What I got wrong
 
 At first a replica dropped a message meant for its predecessor without looking at the generations in it. Two successors
@@ -53,6 +59,8 @@ replaces all three real servers in turn hung at the third. A plot that replaces 
 6,000 seeds, and none of 150,000 after the fix, which had 31,092 tries at a replacement among them.
 
 ## Five replicas still wait for all four peers
+
+(They [no longer do](five-replicas.md).)
 
 Going on after three answers is tempting, and unsafe: the restarted replica may have promised the silent peer a ballot
 that lies above any fence drawn from the other three, and forgotten it. With that promise and one more, the silent peer
