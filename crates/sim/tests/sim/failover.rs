@@ -105,3 +105,30 @@ fn a_crowd_that_waits_for_a_failed_shard_does_not_shut_others_out_of_a_sound_one
     assert_eq!(stage.committed_after_us(bystander)?, 2 * DELAY_US);
     Ok(())
 }
+
+/// The checkers insist that the next leader proposes above the final stamp, of which only that clock still tells.
+pub fn a_clock_is_acked_and_then_lost_with_its_disk() -> Outcome {
+    let mut stage = Stage::new(Settings { reservation_us: 0, ..settings(2) })?;
+    let ([leader, follower, laggard], for_us) =
+        ([node("s1a")?, node("s1b")?, node("s1c")?], 10_000 * DELAY_US);
+    stage.world.set_clock(node("s0a")?, 1_000_000_000);
+    stage.world.cut(leader, laggard, 10 * DELAY_US);
+    stage.ask("s0a", "set x0 a, set x1 a")?;
+    stage.run_until("s0a", "knows the final stamp")?;
+    stage.world.crash(leader, 100);
+    stage.world.spoil(follower, 0);
+    for peer in [leader, follower, laggard] {
+        stage.world.cut(node("s0a")?, peer, for_us);
+        stage.world.start(peer);
+    }
+    stage.run_until("s1b", "has recovered")?;
+    stage.world.crash(leader, 100);
+    let ticket = stage.ask("s1b", "set y1 a")?;
+    stage.run(600 * DELAY_US)?;
+    stage.committed_after_us(ticket).map(drop)
+}
+
+#[test]
+fn a_restarted_replica_gets_back_the_clock_that_it_has_acked() -> Outcome {
+    a_clock_is_acked_and_then_lost_with_its_disk()
+}

@@ -53,18 +53,6 @@ impl Five {
         Ok(matches!(self.0.world.status(node(name)?).ok_or("it is down")?.role, Role::Recovering(_)))
     }
 
-    /// Runs until `name` has done or heard something that contains `text`.
-    fn run_until(&mut self, name: &str, text: &str) -> Outcome {
-        let (node, seen) = (node(name)?, self.0.lines.len());
-        for _ in 0..3_000 {
-            self.run(1)?;
-            if self.0.lines[seen..].iter().any(|line| line.node == node && line.text.contains(text)) {
-                return Ok(());
-            }
-        }
-        Err(format!("{name} never gets to `{text}`").into())
-    }
-
     /// Commits a write, and returns the incarnation that its delegate put in its id.
     fn write(&mut self, delegate: &str) -> Outcome<u32> {
         let ticket = self.0.ask(delegate, "set x0 a")?;
@@ -120,20 +108,20 @@ pub fn a_promise_is_forgotten_on_its_way() -> Outcome {
     for _ in 0..4 {
         five.connect(&["cde", "ab"])?;
         five.cut("cd", "cd")?;
-        five.run_until("s0e", "Campaigned")?;
+        five.0.run_until("s0e", "Campaigned")?;
         five.connect(&["ab"])?;
         five.run(1_100)?;
     }
     five.connect(&["cde", "ab"])?;
     five.cut("cd", "cd")?;
-    five.run_until("s0e", "Campaigned")?;
+    five.0.run_until("s0e", "Campaigned")?;
     five.connect(&["de", "abc"])?;
-    five.run_until("s0e", "from s0d: promise")?;
+    five.0.run_until("s0e", "from s0d: promise")?;
 
     // d forgets its promise, and helps a and b to commit what c and e do not see.
     five.connect(&["abd", "cd"])?;
     five.restart("s0d", true)?;
-    five.run_until("s0d", "has recovered")?;
+    five.0.run_until("s0d", "has recovered")?;
     five.connect(&["abd"])?;
     five.write("s0a")?;
     // With c's promise, e has three.
@@ -157,13 +145,13 @@ pub fn a_fence_is_forgotten_by_one_peer_after_another() -> Outcome {
     }
     for (name, groups) in [("s0b", ["acd", "be"]), ("s0c", ["abd", "ce"])] {
         five.connect(&groups)?;
-        five.run_until("s0e", &format!("from {name}: promised"))?;
+        five.0.run_until("s0e", &format!("from {name}: promised"))?;
         five.connect(&["abcd"])?;
         five.restart(name, true)?;
-        five.run_until(name, "has recovered")?;
+        five.0.run_until(name, "has recovered")?;
     }
     five.connect(&["abc", "de"])?;
-    five.run_until("s0e", "from s0d: promised")?;
+    five.0.run_until("s0e", "from s0d: promised")?;
     five.run(50)?;
     five.0.ask("s0e", "set x0 a")?;
     five.run(50)?;

@@ -53,6 +53,18 @@ impl Stage {
         Ok(())
     }
 
+    /// Runs until `name` has done or heard something that contains `text`.
+    pub fn run_until(&mut self, name: &str, text: &str) -> Outcome {
+        let (node, seen) = (node(name)?, self.lines.len());
+        for _ in 0..3_000 {
+            self.run(DELAY_US)?;
+            if self.lines[seen..].iter().any(|line| line.node == node && line.text.contains(text)) {
+                return Ok(());
+            }
+        }
+        Err(format!("{name} never gets to `{text}`").into())
+    }
+
     /// Submits steps such as `require n0 >= 2, add n0 -2, set x1 a`. A key's last digit is its shard.
     pub fn ask(&mut self, delegate: &str, text: &str) -> Outcome<Ticket> {
         let steps = text.split(", ").zip(0..).map(|(step, position)| self.step(step, position));
