@@ -51,6 +51,8 @@ bugs! {
     SolitaryToldEarly,
     /// A read is answered without confirming the ballot.
     ReadUnconfirmed,
+    /// A follower tells a deposed leader that it still leads.
+    PollIgnoresPromise,
     /// Adds pass each other if the voter's own conditions are settled, whatever the others' are.
     CounterOwnConditionsOnly,
     /// An add names its transaction in the key's version.

@@ -99,6 +99,20 @@ pub enum GroupMessage {
     },
     /// The answer to `Prepare`.
     Promise(Promise),
+    /// The leader of this ballot asks whether it still leads, for the sake of reads.
+    Poll {
+        /// Its ballot.
+        ballot: Ballot,
+        /// Counts its polls.
+        number: u64,
+    },
+    /// The answer to `Poll`: the sender has promised no higher ballot.
+    Loyal {
+        /// That of the poll.
+        ballot: Ballot,
+        /// That of the poll.
+        number: u64,
+    },
     /// The receiver's ballot is superseded by this one.
     Stale(Ballot),
     /// The leader of this ballot asks the receiver to succeed it.
@@ -147,7 +161,7 @@ pub struct Standing {
     pub recovered: bool,
 }
 
-/// The Paxos accept, which is also the heartbeat and the round that confirms reads.
+/// The Paxos accept, which is also the heartbeat.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Append {
     /// The leader's ballot.
@@ -320,6 +334,7 @@ impl Message {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Group(_, GroupMessage::Append(_)) => "append",
+            Self::Group(_, GroupMessage::Poll { .. } | GroupMessage::Loyal { .. }) => "poll",
             Self::Group(..) => "group",
             Self::Ack(_) => "ack",
             Self::Evidence(Evidence::Proposal(_)) => "proposal",

@@ -77,9 +77,6 @@ pub(crate) struct Leader {
     ending_in_order: VecDeque<(Index, TxnId)>,
     /// Who has chased those of them that were never proposed here, and whose destinations are thus unknown.
     chasers: Map<TxnId, BTreeSet<NodeId>>,
-    /// The block of the last transaction that it ran at once. Until a majority holds that, the overlay shows
-    /// writes that may yet come to nothing.
-    ran_ahead: Index,
     reads: Reads,
     legs: Vec<WaitingLeg>,
     forgetting: Forgetting,
@@ -130,7 +127,6 @@ impl Leader {
             ending: Map::default(),
             ending_in_order: VecDeque::new(),
             chasers: Map::default(),
-            ran_ahead: 0,
             reads: Reads::default(),
             legs: Vec::new(),
             forgetting: Forgetting::new(parts.ledger.window, time_seen_us, parts.cx),

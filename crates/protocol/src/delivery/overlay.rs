@@ -10,7 +10,7 @@
 //! For the same reason, records that were [fetched](crate::fetched) earlier are as good as the store, unless a write
 //! that they may have missed has since left the rows. So that this is rare, writes stay a little longer than they must.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
@@ -36,6 +36,8 @@ pub(super) struct Overlay {
     written: VecDeque<(Index, RowId)>,
     /// The block of a flush that the store has yet to apply. Until it has, all that is left of the data is here.
     flushed: Option<Index>,
+    /// What every key rests on: the block of the last tentative flush.
+    all_rest_on: Index,
     /// How much of the log the store was last said to have applied.
     applied: Index,
     /// Every write after this block is still here.
@@ -50,6 +52,8 @@ struct Row {
     pins: u32,
     /// Empty until somebody looks.
     record: OnceCell<Option<Record>>,
+    /// Until a majority holds this block, the record shows a write that may yet come to nothing.
+    rests_on: Index,
 }
 
 impl Overlay {
@@ -61,6 +65,7 @@ impl Overlay {
             hasher: FixedState::with_seed(seed),
             written: VecDeque::new(),
             flushed: None,
+            all_rest_on: 0,
             applied: start,
             complete_after: start,
         }
@@ -80,7 +85,13 @@ impl Overlay {
         match self.by_key.entry(hash, is_it, |&(hash, _)| hash) {
             Entry::Occupied(found) => found.get().1,
             Entry::Vacant(vacant) => {
-                let row = self.rows.insert(Row { key: key.clone(), hash, pins: 0, record: OnceCell::new() });
+                let row = self.rows.insert(Row {
+                    key: key.clone(),
+                    hash,
+                    pins: 0,
+                    record: OnceCell::new(),
+                    rests_on: 0,
+                });
                 vacant.insert((hash, row)).get().1
             }
         }
@@ -109,16 +120,26 @@ impl Overlay {
         if is_gone { None } else { store.get(key) }
     }
 
-    /// Takes the writes of a delivery in the block `index`.
-    pub fn write(&mut self, index: Index, writes: Vec<Write>) {
-        for (key, record) in writes {
-            if key.space == Space::All {
-                self.flush(index);
+    /// Takes the writes of a delivery in the block `index`. Tentative ones count only if a majority comes to hold that.
+    pub fn write(&mut self, index: Index, writes: Vec<Write>, is_tentative: bool) {
+        if writes.first().is_some_and(|(key, _)| key.space == Space::All) {
+            self.flush(index);
+            if is_tentative {
+                self.all_rest_on = index;
             }
-            let row = self.row(&key);
-            self.pin(row);
-            self.rows[row].record = OnceCell::from(record);
+        }
+        // All rows are found before any is written: reading a key just after a write to cold memory stalls.
+        let first = self.written.len();
+        for (key, _) in &writes {
+            let row = self.row(key);
             self.written.push_back((index, row));
+        }
+        for (&(_, row), (_, record)) in self.written.range(first..).zip(writes) {
+            let row = &mut self.rows[row];
+            (row.pins, row.record) = (row.pins + 1, OnceCell::from(record));
+            if is_tentative {
+                row.rests_on = index;
+            }
         }
     }
 
@@ -161,21 +182,29 @@ impl Overlay {
         }
     }
 
-    pub fn over<'a, V: View>(&'a self, store: &'a V) -> impl View + 'a {
-        Layered { overlay: self, store }
+    pub fn over<'a, V: View>(&'a self, store: &'a V) -> Layered<'a, V> {
+        Layered { overlay: self, store, rests_on: self.all_rest_on.into() }
     }
 }
 
-struct Layered<'a, V> {
+/// The data as the leader sees it.
+pub(super) struct Layered<'a, V> {
     overlay: &'a Overlay,
     store: &'a V,
+    rests_on: Cell<Index>,
+}
+
+impl<V> Layered<'_, V> {
+    /// What it has shown so far is true once a majority holds this block.
+    pub fn rests_on(&self) -> Index {
+        self.rests_on.get()
+    }
 }
 
 impl<V: View> View for Layered<'_, V> {
     fn get(&self, key: &Key) -> Option<Record> {
-        match self.overlay.find(key) {
-            Some(row) => self.overlay.record(row, self.store).cloned(),
-            None => self.overlay.stored(key, self.store),
-        }
+        let Some(row) = self.overlay.find(key) else { return self.overlay.stored(key, self.store) };
+        self.rests_on.update(|index| index.max(self.overlay.rows[row].rests_on));
+        self.overlay.record(row, self.store).cloned()
     }
 }

@@ -25,8 +25,18 @@ pub(super) struct Reads {
     /// The keys and the stamp of each party that has a place.
     placed: Map<PlaceId, (Vec<Key>, Stamp)>,
     waiting_count: usize,
-    /// Evaluated reads, each with the round that confirms it and the block that what it saw depends on.
-    evaluated: VecDeque<(u64, Index, TxnId, Verdict)>,
+    /// Evaluated reads, each with the poll that confirms it.
+    evaluated: VecDeque<(u64, Evaluated)>,
+    /// Confirmed reads that have seen a write which no majority holds yet.
+    confirmed: Vec<Evaluated>,
+}
+
+#[derive(Clone, Debug)]
+struct Evaluated {
+    id: TxnId,
+    verdict: Verdict,
+    /// The last block on which what it saw depends.
+    needs: Index,
 }
 
 /// The waiting reads of one set of keys.
@@ -47,7 +57,9 @@ impl Reads {
 impl Leader {
     pub(super) fn on_read(&mut self, id: TxnId, part: Arc<Share>, store: &impl View, parts: &mut Parts) {
         // The delegate asks again, or refuses.
-        if self.reads.waiting_count.max(self.reads.evaluated.len()) >= parts.cx.settings.limits.open {
+        if self.reads.waiting_count.max(self.reads.evaluated.len() + self.reads.confirmed.len())
+            >= parts.cx.settings.limits.open
+        {
             return;
         }
         if !part.steps.iter().any(|step| self.conflicts.has_exposed_writer(&step.key, &self.overlay)) {
@@ -128,17 +140,20 @@ impl Leader {
             self.forgetting.window(parts.cx)
         };
         let store = self.overlay.shortcut(part, store);
-        let verdict = skein_data::certify(part, window, &self.overlay.over(&store));
-        let round = if planted(Bug::ReadUnconfirmed) { 0 } else { parts.group.hurry() };
-        let index = if planted(Bug::ReadSeesUnheldWrite) { 0 } else { self.ran_ahead };
-        self.reads.evaluated.push_back((round, index, id, verdict));
+        let view = self.overlay.over(&store);
+        let verdict = skein_data::certify(part, window, &view);
+        let poll = if planted(Bug::ReadUnconfirmed) { 0 } else { parts.group.poll() };
+        let needs = if planted(Bug::ReadSeesUnheldWrite) { 0 } else { view.rests_on() };
+        self.reads.evaluated.push_back((poll, Evaluated { id, verdict, needs }));
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, parts: &mut Parts) {
-        let (confirmed, commit) = (parts.group.confirmed_round(parts.cx), parts.group.commit());
-        while let Some((_, _, id, verdict)) =
-            self.reads.evaluated.pop_front_if(|(round, index, ..)| *round <= confirmed && *index <= commit)
-        {
+        let Reads { evaluated, confirmed, .. } = &mut self.reads;
+        let (poll, commit) = (parts.group.confirmed_poll(), parts.group.commit());
+        while let Some((_, read)) = evaluated.pop_front_if(|(needed, _)| *needed <= poll) {
+            confirmed.push(read);
+        }
+        for Evaluated { id, verdict, .. } in confirmed.extract_if(.., |read| read.needs <= commit) {
             parts.cx.send(id.delegate, Message::ReadReply(id, verdict));
         }
     }

@@ -8,7 +8,7 @@ use smallvec::smallvec;
 
 use super::{Ending, Entry, Leader, Open, Parts, Proposed};
 use crate::multicast::Learned;
-use crate::{Decision, Event, Evidence, Index, Mark, Outcome, Share, TxnId, Vote};
+use crate::{Decision, Event, Evidence, Mark, Outcome, Share, TxnId, Vote};
 
 impl Leader {
     pub fn on_learned(&mut self, id: TxnId, learned: &Learned, parts: &mut Parts) {
@@ -109,7 +109,7 @@ impl Leader {
             self.announce(id, Outcome::Decided(decision.clone()), parts);
         }
         parts.cx.trace(|| Event::RanAhead(id, stamp));
-        self.ran_ahead = self.log_delivery(id, decision, Ending::IfHeld, writes, parts);
+        self.log_delivery(id, decision, Ending::IfHeld, writes, parts);
         parts.reserve(stamp, &[]);
     }
 
@@ -120,10 +120,10 @@ impl Leader {
         ending: fn(Outcome) -> Ending,
         writes: Vec<Write>,
         parts: &mut Parts,
-    ) -> Index {
-        let index =
-            self.log_end(id, Entry::Deliver(id, decision.clone()), ending(Outcome::Decided(decision)), parts);
-        self.overlay.write(index, writes);
-        index
+    ) {
+        let ending = ending(Outcome::Decided(decision.clone()));
+        let is_tentative = matches!(ending, Ending::IfHeld(_));
+        let index = self.log_end(id, Entry::Deliver(id, decision), ending, parts);
+        self.overlay.write(index, writes, is_tentative);
     }
 }

@@ -19,7 +19,7 @@ pub(super) struct WaitingLeg {
     id: TxnId,
     walk: Walk,
     came_us: u64,
-    round: u64,
+    poll: u64,
     undelivered: Vec<TxnId>,
     /// The block that the store must have applied, once that is known.
     index: Option<Index>,
@@ -30,8 +30,8 @@ impl Leader {
         if self.legs.len() < MOST_LEGS && self.legs.iter().all(|leg| leg.id != id) {
             let exposed = self.open.iter().filter(|(_, open)| self.conflicts.is_exposed(open.place));
             let undelivered = exposed.map(|(id, _)| *id).collect();
-            let (came_us, round) = (parts.cx.now_us, parts.group.hurry());
-            self.legs.push(WaitingLeg { id, walk, came_us, round, undelivered, index: None });
+            let (came_us, poll) = (parts.cx.now_us, parts.group.poll());
+            self.legs.push(WaitingLeg { id, walk, came_us, poll, undelivered, index: None });
         }
     }
 
@@ -39,13 +39,13 @@ impl Leader {
         if self.legs.is_empty() {
             return;
         }
-        let (confirmed, cx) = (parts.group.confirmed_round(parts.cx), &mut *parts.cx);
+        let (confirmed, cx) = (parts.group.confirmed_poll(), &mut *parts.cx);
         let end = cursor_at(cx.settings.slots.slots(cx.me.shard).end() + 1);
         self.legs.retain_mut(|leg| {
             leg.undelivered.retain(|id| self.open.contains_key(id));
             let is_applied = leg.undelivered.is_empty()
                 && *leg.index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
-            let is_ready = (is_applied || planted(Bug::WalkOvertakesWrites)) && leg.round <= confirmed;
+            let is_ready = (is_applied || planted(Bug::WalkOvertakesWrites)) && leg.poll <= confirmed;
             if is_ready {
                 let now_ms = self.forgetting.window(cx).now_ms;
                 cx.emit(Effect::Walk(Leg { id: leg.id, walk: leg.walk.clone(), end, now_ms }));

@@ -72,10 +72,10 @@ pub(crate) struct Group {
 
 #[derive(Clone, Debug)]
 enum Role {
-    Recovering(Recovery),
+    Recovering(Box<Recovery>),
     Follower(Follower),
     Candidate(Candidate),
-    Leader(Leader),
+    Leader(Box<Leader>),
 }
 
 impl Group {
@@ -89,7 +89,7 @@ impl Group {
             hard: HardState { generations: cx.generations, ..stored.hard },
             saving: Saving::new(&log, stored.hard),
             log,
-            role: Role::Recovering(Recovery::new(nonce)),
+            role: Role::Recovering(Box::new(Recovery::new(nonce))),
             save_us: 0,
             commit: 0,
             everyone_holds: 0,
@@ -162,6 +162,8 @@ impl Group {
             GroupMessage::Support { promised } => self.on_support(from, promised, cx),
             GroupMessage::Prepare { ballot, tail, call } => self.on_prepare(from, ballot, tail, call, cx),
             GroupMessage::Promise(promise) => self.on_promise(from, promise, cx),
+            GroupMessage::Poll { ballot, number } => self.on_poll(from, ballot, number, cx),
+            GroupMessage::Loyal { ballot, number } => self.on_loyal(from, ballot, number, cx),
             GroupMessage::Stale(ballot) => self.observe(ballot, cx),
             GroupMessage::TakeOver(ballot) => self.on_take_over(ballot, cx),
         }

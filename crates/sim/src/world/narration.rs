@@ -205,6 +205,10 @@ pub(super) fn message(message: &Message) -> String {
         Message::Group(_, GroupMessage::Promise(Promise { ballot, clock, tail, .. })) => {
             format!("promise {ballot:?}, clock {clock}, log up to {tail:?}")
         }
+        Message::Group(_, GroupMessage::Poll { ballot, number }) => format!("poll {number} of {ballot:?}"),
+        Message::Group(_, GroupMessage::Loyal { ballot, number }) => {
+            format!("loyal to {ballot:?} in poll {number}")
+        }
         Message::Group(_, other) => format!("{other:?}"),
         Message::Ack(ack) => format!("ack {:?} up to {}, clock {}", ack.ballot, ack.index, ack.clock),
         Message::Evidence(Evidence::Proposal(bid)) => {

@@ -1,13 +1,15 @@
-//! The leader's side of replication: gather entries into blocks, push them in [`rounds`], and count the acks; and
-//! know when to stop ([`abdication`]).
+//! The leader's side of replication: gather entries into blocks, push them in [`rounds`], and count the acks; vouch for
+//! reads ([`polls`]); and know when to stop ([`abdication`]).
 
 mod abdication;
+mod polls;
 mod rounds;
 
 use std::collections::VecDeque;
 
 use serde::Serialize;
 
+use self::polls::Polls;
 use self::rounds::FULL_ROUND;
 use super::homing::Probation;
 use super::{Group, Role};
@@ -43,6 +45,7 @@ pub(super) struct Leader {
     /// Since when its own disk or store has kept it from taking work, and the end of the log at the time.
     congested_since: Option<(u64, Index)>,
     probation: Probation,
+    polls: Polls,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -94,7 +97,7 @@ impl Group {
     pub(super) fn lead(&mut self, cx: &mut Context) {
         let sent = self.log.tail().index;
         self.log.push(Block { ballot: self.hard.promised, payload: Default::default() });
-        self.role = Role::Leader(Leader {
+        self.role = Role::Leader(Box::new(Leader {
             start: sent + 1,
             draft: Vec::new(),
             clock: self.hard.clock,
@@ -109,8 +112,9 @@ impl Group {
             ack_due: None,
             replicas: [Progress { heard_us: cx.now_us, sent, ..Progress::default() }; MAX_REPLICAS],
             congested_since: None,
+            polls: Polls::default(),
             probation: Probation::new(self.commit, cx),
-        });
+        }));
         cx.mark(Mark::Elected);
         cx.report(Event::Elected(self.hard.promised));
     }
@@ -146,11 +150,9 @@ impl Group {
         }
     }
 
-    /// Has the next round sent soon, and returns its number.
-    pub fn hurry(&mut self) -> u64 {
-        let leader = self.leader();
-        leader.waiting += 1;
-        leader.round + 1
+    /// Has the next round sent soon.
+    pub fn hurry(&mut self) {
+        self.leader().waiting += 1;
     }
 
     /// Has the next round sent soon, raise the replicas' clocks to at least `clock`, and be acked to `listeners`
@@ -160,11 +162,6 @@ impl Group {
         leader.clock = leader.clock.max(clock);
         leader.waiting += 1;
         add_listeners(&mut leader.listeners, listeners.iter().copied());
-    }
-
-    /// The last round in which a majority still followed this leader.
-    pub fn confirmed_round(&mut self, cx: &Context) -> u64 {
-        self.leader().confirmed_round(cx)
     }
 
     /// Whether the majority, the disk or the store is so far behind that new work should be refused.

@@ -13,7 +13,7 @@ use crate::group::{Group, Role};
 use crate::{Append, Evidence, GroupMessage, Held, NodeId, Position};
 
 /// A round costs about as much as a few transactions do, so with this many it is cheap enough to send at once.
-pub(super) const FULL_ROUND: u32 = 48;
+pub(super) const FULL_ROUND: u32 = 32;
 
 /// When this many wait for a round, the shard is busy enough for packets to matter more than one message delay. Its
 /// listeners then get one summary from the leader, instead of an ack from every replica.
@@ -31,7 +31,9 @@ pub(super) enum Round {
 
 impl Leader {
     pub fn wake_us(&self, cx: &Context) -> u64 {
-        cx.peers().map(|peer| self.batch_due_us(peer, cx)).fold(self.round_due_us(cx), u64::min)
+        cx.peers()
+            .map(|peer| self.batch_due_us(peer, cx))
+            .fold(self.round_due_us(cx).min(self.polls.due_us(cx)), u64::min)
     }
 
     /// When a follower that stands by is next sent what it has missed.
@@ -60,7 +62,8 @@ impl Leader {
 impl Group {
     /// Sends whatever is due.
     pub(in crate::group) fn replicate(&mut self, cx: &mut Context) {
-        let Role::Leader(leader) = &self.role else { return };
+        let Role::Leader(leader) = &mut self.role else { return };
+        leader.polls.send_if_due(self.hard.promised, cx);
         let round = (cx.now_us >= leader.round_due_us(cx)).then(|| self.begin_round(cx));
         for peer in cx.peers() {
             let leader = self.leader();
