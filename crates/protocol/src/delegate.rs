@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Answer, ShardId, Verdict, Walked};
+use skein_data::{Answer, Map, ShardId, Verdict, Walked};
 use smallvec::SmallVec;
 
 use self::sequels::Asker;
@@ -31,7 +31,7 @@ pub(crate) struct Delegate {
     incarnation: Option<u32>,
     next_sequence: u64,
     /// The attempts under way, by sequence number.
-    sent: BTreeMap<u64, Attempt>,
+    sent: Map<u64, Attempt>,
     windows: Windows,
     /// Requests that wait for a shard, or for their next attempt.
     held: Vec<Job>,
@@ -319,7 +319,8 @@ impl Delegate {
                 .shards()
                 .for_each(|shard| awaited.get_mut(&shard).into_iter().for_each(|s| s.push(sequence)));
         }
-        for (shard, awaited) in awaited {
+        for (shard, mut awaited) in awaited {
+            awaited.sort_unstable();
             cx.send(directory.leader(shard), Request::Release(Horizon { next, awaited }));
         }
     }

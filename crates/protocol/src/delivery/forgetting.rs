@@ -105,7 +105,7 @@ impl Forgetting {
         let mut confirmed = std::mem::take(&mut self.confirmed);
         let mut ended_everywhere = Vec::new();
         let mut questions = BTreeMap::<ShardId, Vec<TxnId>>::new();
-        for (&id, ended) in parts.ledger.ended.iter().filter(|(_, ended)| !ended.others.is_empty()) {
+        for &(id, ref ended) in parts.ledger.ended.iter().filter(|(_, ended)| !ended.others.is_empty()) {
             let done = confirmed.remove(&id).unwrap_or_default();
             let missing: Destinations =
                 ended.others.iter().copied().filter(|shard| !done.contains(shard)).collect();
@@ -134,13 +134,8 @@ impl Forgetting {
 
     /// A delegate's last word may have been lost, or it may have restarted, and have no more dealings here.
     fn remind_delegates(&self, parts: &mut Parts) {
-        let mut delegates: Vec<_> = parts.ledger.ended.keys().map(|id| id.delegate).collect();
-        delegates.dedup();
-        for delegate in delegates.into_iter().filter(|delegate| !self.unlogged.contains(delegate)) {
-            let first = TxnId { delegate, incarnation: 0, sequence: 0 };
-            let mut own =
-                parts.ledger.ended.range(first..).map(|(id, _)| *id).take_while(|id| id.delegate == delegate);
-            if own.any(|id| !self.is_released(id, parts.ledger)) {
+        for (delegate, mut ids) in parts.ledger.ended.by_delegate() {
+            if !self.unlogged.contains(&delegate) && ids.any(|id| !self.is_released(id, parts.ledger)) {
                 parts.cx.send(delegate, Message::AskRelease);
             }
         }
@@ -152,7 +147,7 @@ impl Forgetting {
 pub(super) fn answer_ended(to: NodeId, mut ids: Vec<TxnId>, parts: &mut Parts) {
     let ledger = parts.ledger;
     ids.retain(|id| {
-        ledger.ended.contains_key(id) || (ledger.is_released(*id) && !ledger.open.contains_key(id))
+        ledger.ended.get(*id).is_some() || (ledger.is_released(*id) && !ledger.open.contains_key(id))
     });
     parts.cx.send(to, Request::Ended(ids));
 }

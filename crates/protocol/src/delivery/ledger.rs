@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skein_data::planted::{Bug, planted};
-use skein_data::{Blob, ShardId, Stamp, TokenWindow, View, Write};
-use smallvec::SmallVec;
+use skein_data::{ShardId, Stamp, TokenWindow, View, Write};
 
+use super::ends::{Ended, Ends};
 use crate::{Block, Checkpoint, Decision, Destinations, Horizon, NodeId, Outcome, Packed, Position, TxnId};
 
 /// One entry of a shard's log. This is a stored format: add variants only at the end.
@@ -100,20 +100,11 @@ pub(crate) struct Ledger {
     /// The ledger reflects the log up to here.
     pub position: Position,
     pub open: BTreeMap<TxnId, Proposed>,
-    pub ended: BTreeMap<TxnId, Ended>,
+    pub ended: Ends,
     horizons: BTreeMap<NodeId, Horizon>,
     pub window: TokenWindow,
     /// The largest counter of any stamp in the log.
     pub highest: u64,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Ended {
-    /// Encoded, and so nearly always inline: a busy shard remembers tens of thousands, and goes through them all for
-    /// every checkpoint.
-    outcome: Blob,
-    /// The other destinations, for as long as any of them might still chase it.
-    pub others: Destinations,
 }
 
 impl Ledger {
@@ -137,7 +128,7 @@ impl Ledger {
 
     /// How the transaction ended, if that is remembered.
     pub fn outcome(&self, id: TxnId) -> Option<Outcome> {
-        Some(postcard::from_bytes(&self.ended.get(&id)?.outcome).expect("the ledger encoded it"))
+        self.ended.get(id).map(Ended::outcome)
     }
 
     /// Takes in the log's next block.
@@ -149,15 +140,23 @@ impl Ledger {
         deliveries: &mut Vec<Delivery>,
     ) {
         self.position = position;
+        // A transaction that was run at once is delivered by the very next entry, and need not be filed in between.
+        let mut latest = None;
         for entry in entries {
+            let is_delivered =
+                |(id, _): &mut (TxnId, _)| matches!(&entry, Entry::Deliver(other, _) if other == id);
+            let delivered = latest.take_if(is_delivered).map(|(_, proposed)| proposed);
+            self.open.extend(latest.take());
             match entry {
                 Entry::Propose(id, proposed) => {
                     self.highest = self.highest.max(proposed.stamp.counter);
                     self.window = proposed.window;
-                    assert!(self.open.insert(id, proposed).is_none(), "{id:?} was proposed twice");
+                    assert!(!self.open.contains_key(&id), "{id:?} was proposed twice");
+                    latest = Some((id, proposed));
                 }
                 Entry::Deliver(id, decision) => {
-                    let proposed = self.open.remove(&id).expect("only what was proposed is delivered");
+                    let proposed = delivered.or_else(|| self.open.remove(&id));
+                    let proposed = proposed.expect("only what was proposed is delivered");
                     self.highest = self.highest.max(decision.stamp.counter);
                     let others =
                         proposed.destinations.iter().copied().filter(|&other| other != shard).collect();
@@ -174,15 +173,13 @@ impl Ledger {
                 }
             }
         }
+        self.open.extend(latest);
     }
 
     fn end(&mut self, id: TxnId, outcome: &Outcome, others: Destinations) {
         // Its delegate's horizon may have been logged first, and need not be followed by another.
         if !(others.is_empty() && self.is_released(id)) {
-            let encoded: SmallVec<[u8; 64]> =
-                postcard::to_extend(outcome, SmallVec::new()).expect("an outcome can be encoded");
-            let ended = Ended { outcome: Blob::new(&encoded), others };
-            assert!(self.ended.insert(id, ended).is_none(), "{id:?} ended twice");
+            self.ended.insert(id, Ended::new(outcome, others));
         }
     }
 
@@ -193,11 +190,11 @@ impl Ledger {
             }
         }
         for id in ended_everywhere {
-            if let Some(ended) = self.ended.get_mut(id) {
+            if let Some(ended) = self.ended.get_mut(*id) {
                 ended.others.clear();
             }
         }
-        self.ended.retain(|&id, ended| {
+        self.ended.retain(|id, ended| {
             let released = self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id));
             !(released && (ended.others.is_empty() || planted(Bug::ForgetBeforeOthersEnd)))
         });

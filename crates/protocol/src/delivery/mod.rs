@@ -23,6 +23,7 @@ mod abandoning;
 mod applying;
 mod conflicts;
 mod counters;
+mod ends;
 mod forgetting;
 mod inspecting;
 mod ledger;

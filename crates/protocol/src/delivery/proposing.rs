@@ -181,7 +181,7 @@ impl Leader {
     }
 
     pub(super) fn has_record(&self, id: TxnId, parts: &Parts) -> bool {
-        self.open.contains_key(&id) || self.ending.contains_key(&id) || parts.ledger.ended.contains_key(&id)
+        self.open.contains_key(&id) || self.ending.contains_key(&id) || parts.ledger.ended.get(id).is_some()
     }
 
     /// Tells `to` all that this shard can say about a transaction.

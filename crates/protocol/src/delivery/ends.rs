@@ -1,0 +1,100 @@
+//! The ended transactions that a shard still remembers.
+//!
+//! A busy shard adds tens of thousands a second, and drops them in batches. Each delegate's come nearly in the order of
+//! their ids, so a sorted list for each is much cheaper than one tree for all.
+
+use std::collections::BTreeMap;
+
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Serialize, Serializer};
+use skein_data::Blob;
+
+use crate::{Destinations, NodeId, Outcome, TxnId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ended {
+    /// Encoded, and so nearly always inline: every checkpoint goes through them all.
+    outcome: Blob,
+    /// The other destinations, for as long as any of them might still chase it.
+    pub others: Destinations,
+}
+
+impl Ended {
+    pub fn new(outcome: &Outcome, others: Destinations) -> Self {
+        let outcome = match postcard::to_slice(outcome, &mut [0; 64]) {
+            Ok(bytes) => Blob::new(bytes),
+            Err(_) => postcard::to_stdvec(outcome).expect("an outcome can be encoded").into(),
+        };
+        Self { outcome, others }
+    }
+
+    pub fn outcome(&self) -> Outcome {
+        postcard::from_bytes(&self.outcome).expect("it was encoded here")
+    }
+}
+
+/// Stored as one list. No delegate's own list is empty.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(from = "Vec<(TxnId, Ended)>")]
+pub(crate) struct Ends(BTreeMap<NodeId, Vec<(TxnId, Ended)>>);
+
+/// Where `id` is in a sorted list, or else where it would go.
+fn search(list: &[(TxnId, Ended)], id: TxnId) -> Result<usize, usize> {
+    match list.last() {
+        Some((last, _)) if *last >= id => list.binary_search_by_key(&id, |(other, _)| *other),
+        _ => Err(list.len()),
+    }
+}
+
+impl Ends {
+    pub fn len(&self) -> usize {
+        self.0.values().map(Vec::len).sum()
+    }
+
+    pub fn get(&self, id: TxnId) -> Option<&Ended> {
+        let list = self.0.get(&id.delegate)?;
+        Some(&list[search(list, id).ok()?].1)
+    }
+
+    pub fn get_mut(&mut self, id: TxnId) -> Option<&mut Ended> {
+        let list = self.0.get_mut(&id.delegate)?;
+        search(list, id).ok().map(|at| &mut list[at].1)
+    }
+
+    pub fn insert(&mut self, id: TxnId, ended: Ended) {
+        let list = self.0.entry(id.delegate).or_default();
+        let Err(at) = search(list, id) else { panic!("{id:?} ended twice") };
+        list.insert(at, (id, ended));
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &(TxnId, Ended)> {
+        self.0.values().flatten()
+    }
+
+    pub fn by_delegate(&self) -> impl Iterator<Item = (NodeId, impl Iterator<Item = TxnId>)> {
+        self.0.iter().map(|(delegate, list)| (*delegate, list.iter().map(|(id, _)| *id)))
+    }
+
+    pub fn retain(&mut self, mut keeps: impl FnMut(TxnId, &Ended) -> bool) {
+        self.0.retain(|_, list| {
+            list.retain(|(id, ended)| keeps(*id, ended));
+            !list.is_empty()
+        });
+    }
+}
+
+impl From<Vec<(TxnId, Ended)>> for Ends {
+    fn from(all: Vec<(TxnId, Ended)>) -> Self {
+        let mut ends = Self::default();
+        all.into_iter().for_each(|(id, ended)| ends.insert(id, ended));
+        ends
+    }
+}
+
+impl Serialize for Ends {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut list = serializer.serialize_seq(Some(self.len()))?;
+        self.iter().try_for_each(|end| list.serialize_element(end))?;
+        list.end()
+    }
+}
