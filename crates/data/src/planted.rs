@@ -151,6 +151,10 @@ bugs! {
     FlushedStoreShowsThrough,
     /// A leg of a walk does not wait for what has committed to reach the store.
     WalkOvertakesWrites,
+    /// Requests for a stalled shard may take all of a delegate's room.
+    OneRouteTakesAllRoom,
+    /// Requests that span a stalled shard may take all of a sound shard's window.
+    WindowShutsOutItsOwnShard,
     /// The first shard is told of every transaction.
     FirstShardHearsAll,
 }

@@ -6,6 +6,7 @@
 //! What it can do for a client whose shard is down is not to send at all: it **holds** the request for as long
 //! as a failover takes, and then refuses it.
 
+mod room;
 mod sequels;
 mod windows;
 
@@ -16,6 +17,7 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Answer, Map, ShardId, Verdict, Walked};
 use smallvec::SmallVec;
 
+use self::room::{Load, Room};
 use self::sequels::Asker;
 use self::windows::Windows;
 use crate::context::Context;
@@ -38,7 +40,7 @@ pub(crate) struct Delegate {
     /// One of those can go at once.
     resumed: bool,
     reaping: bool,
-    bytes: usize,
+    room: Room,
     /// The shards that remember transactions which this delegate is done with.
     to_release: BTreeSet<ShardId>,
     unreleased: u64,
@@ -51,7 +53,7 @@ struct Job {
     asker: Asker,
     parts: SmallVec<[(ShardId, Arc<Share>); 2]>,
     writes: bool,
-    bytes: usize,
+    load: Load,
     came_us: u64,
     /// It is not sent before then.
     not_before_us: u64,
@@ -72,7 +74,8 @@ struct Attempt {
 impl Job {
     #[inline]
     fn new(asker: Asker, Prepared { shares: parts, writes, bytes }: Prepared, cx: &Context) -> Self {
-        Self { asker, parts, writes, bytes, came_us: cx.now_us, not_before_us: 0, refusals: 0 }
+        let load = Load::new(parts.iter().map(|(shard, _)| *shard), bytes);
+        Self { asker, parts, writes, load, came_us: cx.now_us, not_before_us: 0, refusals: 0 }
     }
 
     /// A read of one shard needs no place in the log. A read of several is a transaction like any other.
@@ -132,7 +135,7 @@ impl Delegate {
     }
 
     pub fn has_room(&self, cx: &Context) -> bool {
-        self.requests() < cx.settings.limits.requests && self.bytes < cx.settings.limits.request_bytes
+        !self.room.is_full(&cx.settings.limits)
     }
 
     pub fn set_incarnation(&mut self, incarnation: Option<u32>) {
@@ -150,10 +153,10 @@ impl Delegate {
         directory: &mut Directory,
         cx: &mut Context,
     ) {
-        if !self.has_room(cx) {
+        let mut job = Job::new(Asker::Client(ticket), transaction, cx);
+        if !self.room.admits(job.load, &cx.settings.limits) {
             return cx.emit(Effect::Reply(ticket, Err(Refusal::Overloaded)));
         }
-        let mut job = Job::new(Asker::Client(ticket), transaction, cx);
         match job.parts.first() {
             None => return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new())))),
             Some((_, part)) if part.walk().is_some() => {
@@ -161,7 +164,7 @@ impl Delegate {
             }
             Some(_) => {}
         }
-        self.bytes += job.bytes;
+        self.room.enter(job.load);
         self.dispatch(job, directory, cx);
     }
 
@@ -178,14 +181,20 @@ impl Delegate {
             }
             None if overdue => self.reply(job, Err(Refusal::Blocked), cx),
             None if self.incarnation.is_none() || cx.now_us < job.not_before_us => self.held.push(job),
-            None if job.shards().all(|shard| self.windows.has_room(shard)) => {
-                self.attempt(job, directory, cx)
-            }
+            None if self.fits_windows(&job, cx) => self.attempt(job, directory, cx),
             None if self.held.len() >= cx.settings.limits.held => {
                 self.reply(job, Err(Refusal::Overloaded), cx)
             }
             _ => self.held.push(job),
         }
+    }
+
+    /// A shard's window may be full of requests that wait for other shards. So that it can open again, a few that need
+    /// no other shard always go.
+    fn fits_windows(&self, job: &Job, cx: &Context) -> bool {
+        let is_one_of_few = || self.room.requests_like(job.load) <= cx.settings.limits.least_window;
+        job.shards().all(|shard| self.windows.has_room(shard))
+            || job.parts.len() == 1 && is_one_of_few() && !planted(Bug::WindowShutsOutItsOwnShard)
     }
 
     fn attempt(&mut self, job: Job, directory: &mut Directory, cx: &mut Context) {

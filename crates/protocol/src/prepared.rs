@@ -33,6 +33,16 @@ impl Prepared {
         self.shares.iter().find(|(other, _)| *other == shard).map(|(_, share)| &**share)
     }
 
+    /// The shards that it touches, in order.
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shares.iter().map(|(shard, _)| *shard)
+    }
+
+    /// Whether it can change anything.
+    pub fn writes(&self) -> bool {
+        self.writes
+    }
+
     /// Roughly the memory that it takes.
     pub fn size_bytes(&self) -> usize {
         self.bytes

@@ -55,7 +55,7 @@ impl Delegate {
 
     fn expire(&mut self, due: impl IntoIterator<Item = Due>, asker: Asker, cx: &Context) {
         let job = Job::new(asker, Prepared::new(Due::expire(due), &cx.settings.slots), cx);
-        self.bytes += job.bytes;
+        self.room.enter(job.load);
         self.resume(job);
     }
 
@@ -71,7 +71,7 @@ impl Delegate {
             (Answer::Postponed(hitch), _) => self.remove_hitch(job, *hitch, cx),
             (Answer::Committed(outputs), Asker::Walker(_)) => self.walk_on(job, outputs, cx),
             (answer, &Asker::Client(ticket)) => {
-                self.bytes -= job.bytes;
+                self.room.leave(job.load);
                 cx.emit(Effect::Reply(ticket, Ok(answer)));
             }
             (answer, _) => self.reply(job, Ok(answer), cx),
@@ -113,10 +113,10 @@ impl Delegate {
             Some(rest) => {
                 let next =
                     Job::new(Asker::Walker(walker), Prepared::new(rest.request(), &cx.settings.slots), cx);
-                self.resume(Job { bytes: job.bytes, ..next });
+                self.resume(Job { load: job.load, ..next });
             }
             None => {
-                self.bytes -= job.bytes;
+                self.room.leave(job.load);
                 let (ticket, walked) = *walker;
                 cx.emit(Effect::Reply(
                     ticket,
@@ -127,7 +127,7 @@ impl Delegate {
     }
 
     pub(super) fn reply(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
-        self.bytes -= job.bytes;
+        self.room.leave(job.load);
         match job.asker {
             Asker::Client(ticket) => cx.emit(Effect::Reply(ticket, result)),
             Asker::Walker(walker) => cx.emit(Effect::Reply(walker.0, result)),

@@ -4,6 +4,7 @@
 mod complaints;
 mod delays;
 mod failover;
+mod fairness;
 mod five;
 mod homing;
 mod laggards;

@@ -6,7 +6,7 @@ use skein_data::planted::{Bug, plant};
 
 use crate::script::Script;
 use crate::stage::Outcome;
-use crate::{complaints, failover, five};
+use crate::{complaints, failover, fairness, five};
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
 /// lose it.
@@ -33,6 +33,10 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::RestartIgnoresClocks => Some(failover::a_clock_is_acked_and_then_lost_with_its_disk),
         Bug::PromisesUnconfirmed => Some(five::a_promise_is_forgotten_on_its_way),
         Bug::FenceUnconfirmed => Some(five::a_fence_is_forgotten_by_one_peer_after_another),
+        Bug::OneRouteTakesAllRoom => Some(fairness::a_crowd_for_a_stalled_shard_leaves_room),
+        Bug::WindowShutsOutItsOwnShard => {
+            Some(fairness::a_crowd_that_shuts_a_sound_shards_window_leaves_it_its_own_work)
+        }
         Bug::ComplaintsGoUnheard => Some(complaints::a_leader_is_cut_off_from_other_shards),
         Bug::ComplainerNeverBlamesItself => Some(complaints::a_delegate_is_cut_off_from_every_leader),
         Bug::ComplainsRightAfterACut => {

@@ -1,0 +1,80 @@
+//! How a delegate's room for requests is shared out.
+//!
+//! Requests for a shard that is slow or down stay long, and would in time fill any room that all have in common. So they
+//! are counted by **route**, the set of shards that a request touches, and a route gets more only while it has less than
+//! is free. One that is stuck ends up with half of the room, two with a third each, and something is always left for the
+//! rest. Counting by shard would not do: a sound shard would be charged for all that it shares with the stuck one.
+
+use std::collections::BTreeMap;
+
+use skein_data::ShardId;
+use skein_data::planted::{Bug, planted};
+
+use crate::Limits;
+
+/// What one request takes up.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Load {
+    /// Exact for up to four shards. Longer routes that end alike count as one.
+    route: u64,
+    bytes: usize,
+}
+
+impl Load {
+    pub fn new(shards: impl Iterator<Item = ShardId>, bytes: usize) -> Self {
+        Self { route: shards.fold(0, |route, shard| route << 16 | (u64::from(shard) + 1)), bytes }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Used {
+    requests: usize,
+    bytes: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Room {
+    all: Used,
+    routes: BTreeMap<u64, Used>,
+}
+
+impl Room {
+    pub fn is_full(&self, limits: &Limits) -> bool {
+        !self.has_more_free_than(Used::default(), limits)
+    }
+
+    pub fn admits(&self, load: Load, limits: &Limits) -> bool {
+        let own = if planted(Bug::OneRouteTakesAllRoom) { Used::default() } else { self.used_by(load) };
+        self.has_more_free_than(own, limits)
+    }
+
+    /// How many requests have the same route.
+    pub fn requests_like(&self, load: Load) -> usize {
+        self.used_by(load).requests
+    }
+
+    pub fn enter(&mut self, load: Load) {
+        for used in [&mut self.all, self.routes.entry(load.route).or_default()] {
+            *used = Used { requests: used.requests + 1, bytes: used.bytes + load.bytes };
+        }
+    }
+
+    pub fn leave(&mut self, load: Load) {
+        let route = self.routes.get_mut(&load.route).expect("a request leaves the route that it entered");
+        for used in [&mut self.all, &mut *route] {
+            *used = Used { requests: used.requests - 1, bytes: used.bytes - load.bytes };
+        }
+        if route.requests == 0 {
+            self.routes.remove(&load.route);
+        }
+    }
+
+    fn used_by(&self, load: Load) -> Used {
+        self.routes.get(&load.route).copied().unwrap_or_default()
+    }
+
+    fn has_more_free_than(&self, used: Used, limits: &Limits) -> bool {
+        self.all.requests + used.requests < limits.requests
+            && self.all.bytes + used.bytes < limits.request_bytes
+    }
+}
