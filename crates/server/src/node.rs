@@ -73,7 +73,7 @@ impl Node {
             clock: Clock::new(),
             mailbox,
             hall: Hall::default(),
-            admission: Default::default(),
+            admission: Admission::new(place.shard),
             leads: false.into(),
             runtime: tokio::runtime::Handle::current(),
             cut: false.into(),

@@ -147,13 +147,9 @@ impl Door {
         }
     }
 
-    fn pass_on(&mut self, mut requests: Vec<(Ticket, Transaction)>, now_us: u64) {
+    fn pass_on(&mut self, requests: Vec<(Ticket, Transaction)>, now_us: u64) {
         for (_, transaction) in requests.iter().filter(|_| self.sampler.picks()) {
             self.node.key_samples.note(transaction, self.node.config.slot_map(), now_us);
-        }
-        let room = self.node.admission.room(now_us);
-        for (ticket, _) in requests.extract_if(.., |(_, transaction)| !room.admits(transaction)) {
-            self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);
         }
         let slots = self.node.config.slot_map();
         let prepare = |(ticket, transaction)| {
@@ -161,7 +157,11 @@ impl Door {
             self.clients.keep(ticket, prepared.clone());
             (ticket, prepared)
         };
-        self.warmer.pass_requests(requests.into_iter().map(prepare).collect());
+        let mut requests = requests.into_iter().map(prepare).collect();
+        for (ticket, _) in self.node.admission.refuse(&mut requests, now_us) {
+            self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);
+        }
+        self.warmer.pass_requests(requests);
     }
 
     /// Measures its load, and hands connections to another door if that would be better.
