@@ -87,6 +87,8 @@ bugs! {
     RivalsShareAGeneration,
     /// A follower that misses its leader campaigns without asking whether the others do.
     CampaignWithoutCanvass,
+    /// A follower that stands by does not step in when the other one goes.
+    StandbyAwaitsItsBatch,
     /// A follower ignores those who cannot reach its leader.
     ComplaintsGoUnheard,
     /// A node that misses most leaders complains of them all.

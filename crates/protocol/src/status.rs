@@ -32,7 +32,7 @@ pub enum Role {
     Leader,
     /// It takes part, but does not serve as leader.
     Follower,
-    /// It has started, and takes no part yet.
+    /// It has started, and cannot be counted on yet.
     Recovering(Waiting),
 }
 
@@ -45,6 +45,8 @@ pub enum Waiting {
     Log(NodeId),
     /// It is copying a snapshot.
     Snapshot,
+    /// It takes part already, but its store is still replaying the log. Were it handed the lead, all would wait for that.
+    Store,
     /// Most of the shard's disks are empty, so commits may be lost. Only an operator can accept that.
     Operator,
 }
@@ -60,6 +62,7 @@ impl Waiting {
             ),
             Self::Log(peer) => format!("copying the log of {}", name(*peer)),
             Self::Snapshot => "copying a snapshot".into(),
+            Self::Store => "replaying its log".into(),
             Self::Operator => {
                 "most of this shard's disks were lost, and commits may be with them; restore one, or see `skein vouch`".into()
             }

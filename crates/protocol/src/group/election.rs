@@ -29,11 +29,18 @@ fn is_majority(peers: u8, cx: &Context) -> bool {
 
 impl Group {
     /// Acts at once on news that a peer's process is gone, instead of waiting out its silence.
-    pub fn on_peer_lost(&mut self, peer: NodeId, cx: &Context) {
-        if let Role::Follower(follower) = &mut self.role
-            && self.hard.promised.owner == Some(peer.replica)
-        {
-            (follower.canvass_us, follower.loyal_until_us) = (cx.now_us, 0);
+    pub fn on_peer_lost(&mut self, peer: NodeId, cx: &mut Context) {
+        let Role::Follower(follower) = &mut self.role else { return };
+        match self.hard.promised.owner {
+            Some(leader) if leader == peer.replica => {
+                (follower.canvass_us, follower.loyal_until_us) = (cx.now_us, 0)
+            }
+            // A busy leader may have left this replica standing by, and would wait for the other until the next batch.
+            Some(replica) if follower.has_leader() && !planted(Bug::StandbyAwaitsItsBatch) => {
+                let after = [self.log.tail(), self.log.position(self.commit)];
+                cx.send(NodeId { replica, ..cx.me }, GroupMessage::Fetch { after, nonce: None });
+            }
+            _ => {}
         }
     }
 

@@ -16,7 +16,7 @@ use crate::time::Stopwatch;
 use crate::{
     Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Prepared, Receipt, Request, Role, Settings,
 };
-use crate::{Inspection, Pending, Status, Stored, Stuck, Ticket, TxnId};
+use crate::{Inspection, Pending, Status, Stored, Stuck, Ticket, TxnId, Waiting};
 
 /// One replica of one shard, which is also the delegate of its own clients.
 ///
@@ -39,6 +39,8 @@ pub struct Replica {
     lobby: VecDeque<(NodeId, Request)>,
     /// Those who asked who leads while nobody did. They are told the moment that this replica does.
     seekers: Vec<NodeId>,
+    /// Its store has caught up since the start.
+    replayed: bool,
     sweep_us: u64,
     tidy_us: u64,
 }
@@ -80,6 +82,7 @@ impl Replica {
             leader: None,
             lobby: VecDeque::new(),
             seekers: Vec::new(),
+            replayed: false,
             sweep_us: 0,
             tidy_us: 0,
         }
@@ -187,12 +190,21 @@ impl Replica {
             self.work(store);
             self.group.flush(&mut self.cx);
         }
+        self.replayed = self.replayed || (self.group.known_leader().is_some() && !self.is_replaying());
 
         let busy = self.delegate.is_busy()
             || self.directory.is_watching()
             || self.leader.as_ref().is_some_and(Leader::is_busy);
         let sweep_us = if busy { self.sweep_us } else { u64::MAX };
         self.stopwatch.set_alarm(self.group.wake_us(&self.cx).min(sweep_us))
+    }
+
+    fn is_replaying(&self) -> bool {
+        let log = self.group.log();
+        // With a leader, all of the log is about to be committed.
+        let goal = if self.group.known_leader().is_some() { log.tail().index } else { self.group.commit() };
+        !self.replayed
+            && log.bytes_between(self.applying.applied(), goal) > self.cx.settings.limits.block_bytes / 4
     }
 
     /// Whether anything waits for [`Replica::handle_applied`]. Otherwise the host may report at its leisure.
@@ -233,6 +245,7 @@ impl Replica {
         let role = match self.group.waiting(&self.cx) {
             Some(waiting) => Role::Recovering(waiting),
             None if self.leader.is_some() => Role::Leader,
+            None if self.is_replaying() => Role::Recovering(Waiting::Store),
             None => Role::Follower,
         };
         Status {

@@ -177,7 +177,8 @@ impl World {
         self.input(0, node, Input::HandOver);
     }
 
-    pub(crate) fn leave(&mut self, node: NodeId) {
+    /// Tells the node that it is about to be stopped.
+    pub fn leave(&mut self, node: NodeId) {
         self.input(0, node, Input::Leave);
     }
 

@@ -9,6 +9,7 @@ mod five;
 mod homing;
 mod laggards;
 mod planted;
+mod rolling;
 mod script;
 mod seeds;
 mod stage;

@@ -1,0 +1,91 @@
+//! A rolling restart under load, where nothing but the protocol can cost time.
+
+use skein_data::{Answer, SlotMap};
+use skein_protocol::{NodeId, Role, Settings, Ticket, Waiting};
+use skein_sim::world::Device;
+
+use crate::stage::{DELAY_US, Outcome, Stage};
+
+const SHARDS: u16 = 3;
+
+/// Clients that send cross-shard transactions to the leaders, two to each in every message delay.
+struct Load {
+    stage: Stage,
+    delegates: [NodeId; SHARDS as usize],
+    waiting: Vec<(Ticket, u64)>,
+    sent: u64,
+}
+
+impl Load {
+    fn new(settings: Settings) -> Outcome<Self> {
+        let delegates = std::array::from_fn(|shard| NodeId { shard: shard as u16, replica: 0 });
+        Ok(Self { stage: Stage::new(settings)?, delegates, waiting: Vec::new(), sent: 0 })
+    }
+
+    /// Returns the longest wait that ended meanwhile, in message delays.
+    fn run(&mut self, delays: u64) -> Outcome<u64> {
+        let mut longest = 0;
+        for _ in 0..2 * delays {
+            for shard in 0..SHARDS {
+                let delegate = &mut self.delegates[usize::from(shard)];
+                *delegate = self.stage.world.leader(shard).unwrap_or(*delegate);
+                self.sent += 1;
+                let other = (shard + 1 + (self.sent % 2) as u16) % SHARDS;
+                let text = format!("set k{0}x{shard} a, add sold{shard} 1, add k{0}x{other} 1", self.sent);
+                self.waiting
+                    .push((self.stage.ask(&format!("{delegate:?}"), &text)?, self.stage.world.now_us()));
+            }
+            self.stage.run(DELAY_US / 2)?;
+            self.stage.lines.clear();
+            let world = &self.stage.world;
+            for (ticket, sent_us) in self.waiting.extract_if(.., |(ticket, _)| world.reply(*ticket).is_some())
+            {
+                assert!(matches!(world.reply(ticket), Some(Ok(Answer::Committed(_)))));
+                longest = longest.max((world.now_us() - sent_us) / DELAY_US);
+            }
+        }
+        Ok(longest)
+    }
+}
+
+pub fn a_shards_nodes_restart_in_turn() -> Outcome {
+    let mut load = Load::new(Settings::new(SlotMap::even(SHARDS), 3, DELAY_US))?;
+    let mut waits = vec![load.run(50)?];
+    for node in [0, 1, 2].map(|replica| NodeId { shard: 0, replica }) {
+        load.stage.world.leave(node);
+        waits.push(load.run(108)?);
+        load.stage.world.crash(node, 0);
+        load.stage.world.nodes().for_each(|other| load.stage.world.hint_lost(other, node, DELAY_US / 10));
+        waits.push(load.run(40)?);
+        load.stage.world.start(node);
+        waits.push(load.run(40)?);
+    }
+    // It is 6 when nothing happens, and an election takes 5.
+    let is_smooth = waits.iter().all(|&delays| delays <= 12) && load.run(20)? <= 12;
+    if is_smooth { Ok(()) } else { Err(format!("the longest waits were {waits:?}").into()) }
+}
+
+#[test]
+fn a_rolling_restart_costs_no_more_than_its_elections() -> Outcome {
+    a_shards_nodes_restart_in_turn()
+}
+
+/// Whoever restarts nodes in turn waits for this. Otherwise the next to stop may hand it the lead too soon.
+#[test]
+fn a_restarted_replica_says_that_it_is_recovering_until_its_store_has_caught_up() -> Outcome {
+    let mut settings = Settings::new(SlotMap::even(SHARDS), 3, DELAY_US);
+    settings.limits.block_bytes = 8 << 10;
+    let (mut load, node) = (Load::new(settings)?, NodeId { shard: 0, replica: 1 });
+    load.run(50)?;
+    load.stage.world.crash(node, 0);
+    load.stage.world.start(node);
+    let mut role_after = |stall_delays, delays| {
+        load.stage.world.stall(node, Device::Applier, stall_delays * DELAY_US);
+        load.run(delays).map(|_| load.stage.world.status(node).map(|status| status.role))
+    };
+    assert_eq!(role_after(60, 50)?, Some(Role::Recovering(Waiting::Store)));
+    assert_eq!(role_after(0, 50)?, Some(Role::Follower));
+    // To fall behind later is another matter.
+    assert_eq!(role_after(60, 50)?, Some(Role::Follower));
+    Ok(())
+}
