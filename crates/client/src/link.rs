@@ -22,7 +22,8 @@ use crate::search::{Found, Standing};
 const READ_BYTES: usize = 32 << 10;
 /// Requests wait in the route, where they can still be refused, once this much is unwritten.
 const MOST_UNWRITTEN_BYTES: usize = 1 << 20;
-const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// A node that is asked to stop hands over the lead, and begins to turn clients away twice this much later.
+const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// A link on which nothing at all arrives for this long after a check is given up.
 const DEAD_AFTER: Duration = Duration::from_secs(2);
 
@@ -111,14 +112,16 @@ impl Link {
 
     /// Asks the node how it stands, if it is time to. Returns false if the link seems dead.
     pub fn check(&mut self, now: Instant) -> bool {
-        if self.check_unanswered {
-            return now < self.heard_at.max(self.checked_at) + DEAD_AFTER;
-        }
-        if now >= self.checked_at + CHECK_EVERY {
+        self.ask_if_due(now);
+        !self.check_unanswered || now < self.heard_at.max(self.checked_at) + DEAD_AFTER
+    }
+
+    /// Before requests, so that a link which has lain idle is checked as soon as it is used.
+    pub fn ask_if_due(&mut self, now: Instant) {
+        if !self.check_unanswered && now >= self.checked_at + CHECK_EVERY {
             put_command(&mut self.output, &[b"INFO"]);
             (self.checked_at, self.check_unanswered) = (now, true);
         }
-        true
     }
 }
 

@@ -178,6 +178,9 @@ impl Carrier {
 
     fn send_unsent(&mut self) {
         let Some(link) = &mut self.link else { return };
+        if !self.unsent.is_empty() {
+            link.ask_if_due(self.used_at);
+        }
         while link.has_room()
             && let Some(id) = self.unsent.pop_front()
         {
@@ -205,6 +208,9 @@ impl Carrier {
         }
         if let Some(replicas) = link.standing.replicas.take() {
             self.replicas = replicas;
+        }
+        if !link.standing.leads {
+            self.start_search();
         }
         Ok(())
     }

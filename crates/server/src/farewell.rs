@@ -7,21 +7,22 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use crate::door::Closing;
 use crate::mailbox::Mail;
 use crate::node::Node;
 
-/// How long a leader stays on after handing over, to vote for its heir, besides the network's delay.
+/// How long a leader stays on after handing over, besides the network's delay. It votes for its heir, and Skein's own
+/// client notices within half of this that it no longer leads.
 const HANDOVER: Duration = Duration::from_millis(100);
 
-/// Skein's own client notices within half of this that a node no longer leads.
 const GRACE: Duration = Duration::from_secs(1);
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 
-/// Returns when the process may end. No new clients must be let in meanwhile.
-pub(crate) async fn say(node: &Node) {
+/// Returns when the process may end. `welcoming` is the task that lets clients in.
+pub(crate) async fn say(node: &Node, welcoming: JoinHandle<()>) {
     tracing::info!("stopping");
     node.stopping.store(true, Relaxed);
     let leads = node.leads.load(Relaxed);
@@ -29,6 +30,8 @@ pub(crate) async fn say(node: &Node) {
     if leads && node.config.replicas() > 1 {
         sleep(HANDOVER + 8 * node.config.delay).await;
     }
+    // Not sooner, for until now clients may have had no chance to hear that another leads.
+    welcoming.abort();
     let connections = || node.hall.connections();
     for (closing, patience) in [(Closing::WhenIdle, GRACE), (Closing::WhenAnswered, LAST_ANSWERS)] {
         node.hall.close(closing);

@@ -81,8 +81,7 @@ async fn stop_on_signal(
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
-    welcoming.abort();
-    farewell::say(&node).await;
+    farewell::say(&node, welcoming).await;
     let _ = node.ending.send(Ok(()));
 }
 
