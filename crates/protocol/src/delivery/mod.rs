@@ -142,6 +142,13 @@ impl Leader {
         self.ballot
     }
 
+    /// The parts that it has proposed past `index`, as their delegates sent them.
+    pub fn parts_after(self, index: Index) -> impl Iterator<Item = (NodeId, Request)> {
+        self.open.into_iter().filter(move |(_, open)| open.index > index).map(|(id, open)| {
+            (id.delegate, Request::Part { id, destinations: open.proposed.destinations, part: open.part })
+        })
+    }
+
     /// The shard's time.
     pub fn time_ms(&mut self, cx: &Context) -> u64 {
         self.forgetting.window(cx).now_ms

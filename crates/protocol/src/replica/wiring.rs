@@ -144,8 +144,12 @@ impl Replica {
         let Self { cx, group, written, applying, learner, directory, .. } = self;
         self.delegate.set_incarnation(group.incarnation());
         let start = group.start();
-        if self.leader.take_if(|leader| start.is_none() || leader.ballot() != group.promised()).is_some() {
+        if let Some(old) =
+            self.leader.take_if(|leader| start.is_none() || leader.ballot() != group.promised())
+        {
             *written = Default::default();
+            // After a fence it leads again at once, and need not wait to be sent anew what it had not yet logged.
+            self.lobby.extend(old.parts_after(group.log().tail().index).filter(|_| group.aspires()));
         }
         if let Some(start) = start.filter(|&start| self.leader.is_none() && applying.applied() >= start) {
             directory.confirm(cx.me.shard, group.promised());
