@@ -113,6 +113,10 @@ bugs! {
     TooOldIsAnOutcome,
     /// An abandoned transaction frees its keys before a majority holds the abandon.
     AbandonFreesKeysEarly,
+    /// A busy leader's vote waits for a summary of acks that has been sent already.
+    VoteWaitsForPastSummary,
+    /// A busy leader never sends the summary that it has withheld.
+    SummaryStaysWithheld,
     /// A stalled transaction is never got out of others' way.
     NeverLetsGo,
     /// One that waits for a stalled transaction does not step aside for those behind it.

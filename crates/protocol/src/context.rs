@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use skein_data::ShardId;
 
+use crate::outbox::Outbox;
 use crate::time::Stalls;
 use crate::{Effect, Event, Generations, Mark, Message, NodeId, Settings};
 
@@ -24,6 +25,7 @@ pub(crate) struct Context {
     pub effects: VecDeque<Effect>,
     /// Messages to itself. A delegate that happens to lead a destination takes no short cut but this.
     pub loopback: VecDeque<Message>,
+    pub outbox: Outbox,
     pub marks: [u64; Mark::ALL.len()],
 }
 
@@ -41,6 +43,7 @@ impl Context {
             shunned_until_us: 0,
             effects,
             loopback,
+            outbox: Outbox::default(),
             marks: [0; _],
         }
     }
@@ -57,7 +60,26 @@ impl Context {
         if to == self.me {
             self.loopback.push_back(message);
         } else {
+            self.send_waiting(to);
             self.effects.push_back(Effect::Send(to, message));
+        }
+    }
+
+    /// Sends `message` with the next one for `to`, or else when it has lingered for long enough.
+    pub fn send_with_next(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.outbox.put(to, message.into(), self.now_us + self.settings.timing.linger_us);
+    }
+
+    pub fn send_overdue(&mut self) {
+        for to in self.outbox.overdue(self.now_us) {
+            self.mark(Mark::Lingered);
+            self.send_waiting(to);
+        }
+    }
+
+    fn send_waiting(&mut self, to: NodeId) {
+        if !self.outbox.is_empty() {
+            self.effects.extend(self.outbox.take(to).into_iter().map(|message| Effect::Send(to, message)));
         }
     }
 

@@ -35,6 +35,7 @@ mod inspection;
 mod mark;
 mod message;
 mod multicast;
+mod outbox;
 mod prepared;
 mod reaper;
 mod replica;

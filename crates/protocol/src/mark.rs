@@ -44,6 +44,8 @@ marks! {
     Inherited,
     /// A leader voted again, because a transaction's stamp had changed.
     Revoted,
+    /// A proposal or a vote was sent without the summary that it had waited for.
+    Lingered,
     /// A transaction or a read waited for one that it conflicts with.
     Waited,
     /// An add passed others because no condition's answer could change.

@@ -76,6 +76,8 @@ pub struct Timing {
     pub pace_us: u64,
     /// How long a follower that a busy leader can spare is left waiting for blocks.
     pub standby_us: u64,
+    /// The longest that a busy leader keeps a proposal or a vote back, to send it with a summary of acks.
+    pub linger_us: u64,
     /// The longest that a leader stays silent.
     pub heartbeat_us: u64,
     /// A follower that hears nothing for this long looks for a new leader.
@@ -105,6 +107,7 @@ impl Timing {
         Self {
             pace_us: 4 * MS,
             standby_us: 20 * MS,
+            linger_us: 20 * MS + 2 * delay_us,
             heartbeat_us: 25 * MS,
             election_us: 150 * MS + 4 * delay_us,
             quorum_us: 1_000 * MS + 8 * delay_us,

@@ -101,6 +101,8 @@ struct Open {
     index: Index,
     /// The clock that the replicas were told to save for it.
     reserved: u64,
+    /// The other leaders are not to be told that the majority holds it before their own proposals are in.
+    withholds_summary: bool,
     place: PlaceId,
     /// An earlier leader proposed it, and may have voted on it.
     inherited: bool,

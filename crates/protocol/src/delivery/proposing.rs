@@ -1,4 +1,8 @@
 //! Proposing a stamp, and telling everybody who needs to know how a transaction stands.
+//!
+//! A busy leader has three things to tell each of them: its proposal, its vote, and a summary of its replicas' acks.
+//! None can conclude without all three, so they share packets wherever the client would not wait longer for it. Only the
+//! proposals for leaders other than the delegate go ahead alone, because the votes that the delegate needs depend on them.
 
 use std::sync::Arc;
 
@@ -10,7 +14,7 @@ use super::overlay::RowId;
 use super::{Ending, Entry, Holder, Leader, Open, Parts, PlaceId, Proposed};
 use crate::context::Context;
 use crate::time::Backoff;
-use crate::{Ballot, Destinations, Evidence, Index, Mark, NodeId, Proposal, Share, TxnId};
+use crate::{Ballot, Destinations, Evidence, Held, Index, Mark, NodeId, Proposal, Share, TxnId};
 
 impl Parts<'_> {
     /// The other nodes that draw conclusions about a transaction: its delegate, and its other leaders.
@@ -38,6 +42,31 @@ impl Parts<'_> {
         audience.iter().for_each(|&to| self.cx.send(to, evidence.clone()));
         self.learner.hear(self.cx.me.shard, evidence, self.cx);
     }
+
+    /// The same for evidence about the block at `index`. Those who `can_wait` get it with the summary of that.
+    pub(super) fn publish_with_summary(
+        &mut self,
+        audience: &[NodeId],
+        evidence: Evidence,
+        index: Index,
+        can_wait: impl Fn(NodeId) -> bool,
+    ) {
+        for &to in audience {
+            let is_coming = || self.group.owes(to, index) || planted(Bug::VoteWaitsForPastSummary);
+            if self.group.is_busy() && can_wait(to) && is_coming() {
+                self.cx.send_with_next(to, evidence.clone());
+            } else {
+                self.cx.send(to, evidence.clone());
+            }
+        }
+        self.publish(&[], evidence);
+    }
+
+    /// Sends the summary that was withheld from `audience`, or has it sent when there is one.
+    pub(super) fn release_summary(&mut self, needed: Held, audience: &[NodeId]) {
+        self.group.promise_summary(needed, audience);
+        self.group.relay(self.learner.held(self.cx.me.shard), self.cx);
+    }
 }
 
 impl Open {
@@ -47,6 +76,7 @@ impl Open {
             part,
             index,
             reserved: 0,
+            withholds_summary: false,
             place,
             inherited: false,
             stamp: None,
@@ -161,11 +191,15 @@ impl Leader {
     fn propose(&mut self, id: TxnId, mut open: Open, parts: &mut Parts) {
         let proposed = &open.proposed;
         let audience = parts.audience(id, &proposed.destinations);
-        open.reserved = parts.reserve(proposed.stamp, &audience);
+        // The others' proposals come to a delegate with their summaries, and so usually after its own is ready.
+        open.withholds_summary = parts.group.is_busy() && id.delegate == parts.cx.me && !audience.is_empty();
+        open.reserved = parts.reserve(proposed.stamp, if open.withholds_summary { &[] } else { &audience });
         for &shard in proposed.destinations.iter().filter(|&&shard| shard != proposed.stamp.shard) {
             parts.directory.expect(shard, parts.cx);
         }
-        parts.publish(&audience, open.proposal(id, self.ballot));
+        parts.publish_with_summary(&audience, open.proposal(id, self.ballot), open.index, |to| {
+            to == id.delegate
+        });
         self.open.insert(id, open);
     }
 

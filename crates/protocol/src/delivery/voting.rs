@@ -8,7 +8,7 @@ use smallvec::smallvec;
 
 use super::{Ending, Entry, Leader, Open, Parts, Proposed};
 use crate::multicast::Learned;
-use crate::{Decision, Event, Evidence, Mark, Outcome, Share, TxnId, Vote};
+use crate::{Decision, Event, Evidence, Held, Mark, Outcome, Share, TxnId, Vote};
 
 impl Leader {
     pub fn on_learned(&mut self, id: TxnId, learned: &Learned, parts: &mut Parts) {
@@ -34,6 +34,10 @@ impl Leader {
         // saved its clock.
         if !planted(Bug::ProposeBelowVote) {
             self.clock = self.clock.max(stamp.counter);
+        }
+        if std::mem::take(&mut open.withholds_summary) && !planted(Bug::SummaryStaysWithheld) {
+            let needed = Held { ballot: self.ballot, index: open.index, clock: open.reserved };
+            parts.release_summary(needed, &parts.audience(id, &open.proposed.destinations));
         }
         if !is_final && stamp.counter > open.reserved {
             let audience = parts.audience(id, &open.proposed.destinations);
@@ -77,7 +81,8 @@ impl Leader {
         if !planted(Bug::ReadIgnoresVoted) {
             self.conflicts.expose(open.place);
         }
-        parts.publish(&parts.audience(id, &open.proposed.destinations), Evidence::Vote(vote));
+        let audience = parts.audience(id, &open.proposed.destinations);
+        parts.publish_with_summary(&audience, Evidence::Vote(vote), open.index, |_| true);
     }
 
     /// Nobody waits for this entry: the proposals that a majority holds already determine the outcome.

@@ -194,6 +194,7 @@ impl Replica {
 
         let busy = self.delegate.is_busy()
             || self.directory.is_watching()
+            || !self.cx.outbox.is_empty()
             || self.leader.as_ref().is_some_and(Leader::is_busy);
         let sweep_us = if busy { self.sweep_us } else { u64::MAX };
         self.stopwatch.set_alarm(self.group.wake_us(&self.cx).min(sweep_us))

@@ -173,6 +173,7 @@ impl Replica {
     pub(super) fn sweep(&mut self) {
         let Self { cx, group, written, applying, learner, directory, .. } = self;
         self.sweep_us = cx.now_us + cx.settings.timing.sweep_us;
+        cx.send_overdue();
         directory.sweep(cx);
         self.delegate.sweep(directory, cx);
         if cx.now_us >= self.tidy_us {

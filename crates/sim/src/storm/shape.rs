@@ -35,6 +35,7 @@ fn timing(tick_us: u64, dice: &mut Dice) -> Timing {
     Timing {
         pace_us: ticks(&[0, 1, 4]) / 2,
         standby_us: tick_us,
+        linger_us: 4 * tick_us,
         heartbeat_us,
         election_us,
         quorum_us: election_us + ticks(&[10, 60, 150]),

@@ -91,6 +91,7 @@ fn settings(reservation_us: u64) -> Settings {
         homing_us: u64::MAX,
         pace_us: 0,
         standby_us: 0,
+        linger_us: soon_us,
         heartbeat_us: never_us,
         election_us: never_us,
         quorum_us: never_us,

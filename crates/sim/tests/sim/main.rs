@@ -8,6 +8,7 @@ mod fairness;
 mod five;
 mod homing;
 mod laggards;
+mod packets;
 mod planted;
 mod rolling;
 mod script;

@@ -28,6 +28,11 @@ pub fn settings(shards: u16) -> Settings {
     settings
 }
 
+/// Fails with what was `found`, unless it is right. Unlike an assertion, this can show that a planted bug is caught.
+pub fn ensure(is_right: bool, found: impl std::fmt::Debug) -> Outcome {
+    if is_right { Ok(()) } else { Err(format!("found {found:?}").into()) }
+}
+
 /// Reads a name such as `s1b`.
 pub fn node(name: &str) -> Outcome<NodeId> {
     match name.as_bytes() {

@@ -1,9 +1,10 @@
-//! The leader's side of replication: gather entries into blocks, push them in [`rounds`], and count the acks; vouch for
-//! reads ([`polls`]); and know when to stop ([`abdication`]).
+//! The leader's side of replication: gather entries into blocks, push them in [`rounds`], count the acks and pass on
+//! [`summaries`] of them; vouch for reads ([`polls`]); and know when to stop ([`abdication`]).
 
 mod abdication;
 mod polls;
 mod rounds;
+mod summaries;
 
 use std::collections::VecDeque;
 
@@ -31,6 +32,8 @@ pub(super) struct Leader {
     owed: VecDeque<(Held, Vec<NodeId>)>,
     /// How many wait for the next round.
     waiting: u32,
+    /// Enough waited for the last round to make it a busy one.
+    busy: bool,
     /// The last round sent, when it was sent, and the end of the log at the time.
     round: u64,
     sent_us: u64,
@@ -104,6 +107,7 @@ impl Group {
             listeners: Vec::new(),
             owed: VecDeque::new(),
             waiting: 1,
+            busy: false,
             round: 0,
             sent_us: cx.now_us,
             sent,

@@ -10,7 +10,7 @@
 use super::{Leader, Progress, add_listeners};
 use crate::context::Context;
 use crate::group::{Group, Role};
-use crate::{Append, Evidence, GroupMessage, Held, NodeId, Position};
+use crate::{Append, GroupMessage, Held, NodeId, Position};
 
 /// A round costs about as much as a few transactions do, so with this many it is cheap enough to send at once.
 pub(super) const FULL_ROUND: u32 = 32;
@@ -91,10 +91,10 @@ impl Group {
         leader.rest_until_us = if waiting > 1 { cx.now_us + rest_us } else { 0 };
         let own = &mut leader.replicas[usize::from(cx.me.replica)];
         (own.round, own.heard_us) = (leader.round, cx.now_us);
-        leader.sent = tail;
+        (leader.sent, leader.busy) = (tail, waiting >= BUSY_ROUND);
         let (listeners, clock) = (std::mem::take(&mut leader.listeners), leader.clock);
         let own_listeners = leader.ack_due.get_or_insert_default();
-        let round = if waiting < BUSY_ROUND {
+        let round = if !leader.busy {
             add_listeners(own_listeners, listeners.iter().copied());
             Round::Quiet(listeners)
         } else {
@@ -123,16 +123,6 @@ impl Group {
                 break;
             }
         }
-    }
-
-    /// Passes on what the majority holds to the listeners who wait for that.
-    pub fn relay(&mut self, held: Held, cx: &mut Context) {
-        let Role::Leader(leader) = &mut self.role else { return };
-        let mut listeners = Vec::new();
-        while let Some((_, owed)) = leader.owed.pop_front_if(|(needed, _)| held.covers(*needed)) {
-            add_listeners(&mut listeners, owed);
-        }
-        listeners.into_iter().for_each(|listener| cx.send(listener, Evidence::Held(held)));
     }
 
     /// A message with as many of the blocks after `after` as fit.

@@ -1,0 +1,47 @@
+//! What a busy leader tells its listeners in place of its replicas' acks: one summary of what the majority holds.
+//!
+//! Nobody can conclude a transaction without it, so the rest of what they need can travel in the same packet.
+
+use super::add_listeners;
+use crate::context::Context;
+use crate::group::{Group, Role};
+use crate::{Evidence, Held, Index, NodeId};
+
+impl Group {
+    /// Whether its last round was busy, and so the next is likely to be.
+    pub fn is_busy(&self) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.busy)
+    }
+
+    /// Whether `listener` is yet to hear from this leader that the block at `index` is saved.
+    pub fn owes(&self, listener: NodeId, index: Index) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        if index > leader.sent {
+            return leader.listeners.binary_search(&listener).is_ok();
+        }
+        let later = leader.owed.iter().skip_while(|(needed, _)| needed.index < index);
+        index > self.commit && later.take(2).any(|(_, owed)| owed.binary_search(&listener).is_ok())
+    }
+
+    /// Has `listeners` told once the majority holds `needed`, which must have been reserved before.
+    pub fn promise_summary(&mut self, needed: Held, listeners: &[NodeId]) {
+        let leader = self.leader();
+        if needed.index > leader.sent {
+            return add_listeners(&mut leader.listeners, listeners.iter().copied());
+        }
+        let mut owed = Vec::new();
+        add_listeners(&mut owed, listeners.iter().copied());
+        let at = leader.owed.partition_point(|(earlier, _)| earlier.index < needed.index);
+        leader.owed.insert(at, (needed, owed));
+    }
+
+    /// Passes on what the majority holds to the listeners who wait for that.
+    pub fn relay(&mut self, held: Held, cx: &mut Context) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let mut listeners = Vec::new();
+        while let Some((_, owed)) = leader.owed.pop_front_if(|(needed, _)| held.covers(*needed)) {
+            add_listeners(&mut listeners, owed);
+        }
+        listeners.into_iter().for_each(|listener| cx.send(listener, Evidence::Held(held)));
+    }
+}
