@@ -122,7 +122,7 @@ impl Event {
     }
 
     fn longest_stall(&self, bookings: Bookings, during: Range<Micros>) -> Range<Micros> {
-        let commits = bookings.rows().filter(|row| during.contains(&row.last.ended_us) && row.booked());
+        let commits = bookings.ended(during.clone()).rows().filter(Row::booked);
         let mut moments: Vec<_> =
             commits.filter(|row| self.affects(row)).map(|row| row.last.ended_us).collect();
         moments.extend([during.start, during.end]);
@@ -134,9 +134,13 @@ impl Event {
         let is_surge = self.demand == Demand::Surge;
         let end_us = self.until_us.min(bookings.railway.plan.duration_us()).max(self.at_us + 1);
         let during = self.at_us..if is_surge { self.until_us - RECOVERY_BOUND } else { end_us };
-        let commits = bookings.count(|row| row.booked() && during.contains(&row.last.ended_us));
-        let sent_after = bookings.rows().filter(|row| row.booked() && row.last.read_us >= self.surely_us);
-        let first_commit_us = sent_after.filter(|row| self.affects(row)).map(|row| row.last.ended_us).min();
+        let bookings = bookings.since(self.at_us);
+        let commits = bookings.ended(during.clone()).count(|row| row.booked());
+        let mut sent_after = bookings.rows().filter(|row| row.booked() && row.last.read_us >= self.surely_us);
+        let first_commit_us = sent_after.find(|row| self.affects(row)).map(|row| row.last.ended_us);
+        let covered: Vec<_> =
+            bookings.by_end.iter().filter(|(_, last)| last.booking.due_us < self.until_us).copied().collect();
+        let bookings = Bookings { by_end: &covered, ..bookings };
         let refused = bookings.rows().filter(|row| {
             row.last.end == End::Refused && (self.at_us..self.until_us).contains(&row.last.booking.due_us)
         });
@@ -145,9 +149,9 @@ impl Event {
             shard: self.shard,
             at_s: ms(self.at_us) / 1e3,
             until_s: ms(end_us) / 1e3,
-            everyone: bookings.waits(|row| self.covers(row)),
-            bystanders: bookings.waits(|row| self.covers(row) && !self.affects(row)),
-            affected: bookings.waits(|row| self.covers(row) && self.affects(row)),
+            everyone: bookings.waits(|_| true),
+            bystanders: bookings.waits(|row| !self.affects(row)),
+            affected: bookings.waits(|row| self.affects(row)),
             refusals: Waits::of(refused.map(|row| row.last.ended_us - row.last.booking.due_us)),
             commits_again_ms: first_commit_us.filter(|_| !is_surge).map(|first| ms(first - self.at_us)),
             longest_stall_ms: self.longest_stall(bookings, during.clone()).len() as f64 / 1e3,
@@ -159,6 +163,7 @@ impl Event {
         report
     }
 
+    /// `bookings` are those that it covers.
     fn shortfalls(&self, bookings: Bookings, report: &EventReport) -> [Option<String>; 2] {
         let bystanders = report.bystanders.shortfall("bystanders", BOUND);
         match self.demand {
@@ -173,7 +178,7 @@ impl Event {
             }
             Demand::Contained => [bystanders, None],
             Demand::Seamless => {
-                let refused = bookings.count(|row| self.covers(row) && row.last.end == End::Refused);
+                let refused = bookings.count(|row| row.last.end == End::Refused);
                 [
                     report.everyone.shortfall("everyone", BOUND),
                     (refused > 0).then(|| format!("{refused} were refused")),

@@ -5,8 +5,11 @@ mod observed;
 mod series;
 mod waits;
 
+use std::ops::Range;
+
 use serde::Serialize;
 
+use crate::clock::Micros;
 use crate::record::{Attempt, End, Findings, Record};
 use crate::workload::{BOUND, Railway};
 use crate::{Fault, Style, Traffic};
@@ -87,11 +90,12 @@ pub struct Report {
     pub series: Vec<Bucket>,
 }
 
-/// A record, with the railway that gives it meaning.
+/// Bookings, with the railway that gives them meaning.
 #[derive(Clone, Copy)]
 struct Bookings<'a> {
     railway: &'a Railway,
-    record: &'a Record,
+    /// Each one's train and last attempt, in the order of their ends, so that an event need look only at its own.
+    by_end: &'a [(u32, Attempt)],
 }
 
 /// One booking, by its last attempt.
@@ -104,7 +108,25 @@ struct Row<'a> {
 
 impl<'a> Bookings<'a> {
     fn rows(self) -> impl Iterator<Item = Row<'a>> {
-        self.record.last_attempts().map(move |(train, last)| Row { railway: self.railway, train, last })
+        self.by_end.iter().map(move |(train, last)| Row {
+            railway: self.railway,
+            train: *train as usize,
+            last,
+        })
+    }
+
+    /// Those that ended at `from_us` or later.
+    fn since(self, from_us: Micros) -> Self {
+        Self {
+            by_end: &self.by_end[self.by_end.partition_point(|(_, last)| last.ended_us < from_us)..],
+            ..self
+        }
+    }
+
+    /// Those that ended within `during`.
+    fn ended(self, during: Range<Micros>) -> Self {
+        let Self { by_end, railway } = self.since(during.start);
+        Self { by_end: &by_end[..by_end.partition_point(|(_, last)| last.ended_us < during.end)], railway }
     }
 
     fn count(self, wanted: impl Fn(&Row) -> bool) -> u64 {
@@ -133,7 +155,9 @@ impl Row<'_> {
 
 impl Report {
     pub(crate) fn new(railway: &Railway, record: &Record, observed: Observed, findings: Findings) -> Self {
-        let (plan, bookings) = (&railway.plan, Bookings { railway, record });
+        let mut by_end: Vec<_> = record.last_attempts().map(|(train, last)| (train as u32, *last)).collect();
+        by_end.sort_unstable_by_key(|(_, last)| last.ended_us);
+        let (plan, bookings) = (&railway.plan, Bookings { railway, by_end: &by_end });
         let mut events: Vec<_> = observed.events.into_iter().map(|event| event.pinned(bookings)).collect();
         events.extend(plan.surge().map(Event::surge));
         events.sort_by_key(|event| event.at_us);
