@@ -99,6 +99,12 @@ bugs! {
     FirstComplaintOusts,
     /// A leader that has given way to a complaint offers itself to the next complainer.
     OustedLeaderIsNotShunned,
+    /// A replica that gave up the lead for being slow claims to be quick as soon as it has less to do.
+    ForgetsBeingStarved,
+    /// A leader passes on the lead at its leisure while a follower copies its snapshot.
+    LenderHandsOver,
+    /// The lead goes back to a first replica whose machine is slow.
+    HomesToStarved,
     /// A vote counts whatever ballot it was cast under.
     VoteCountsForAnyBallot,
     /// A leader goes on proposing below a stamp that it has voted for.

@@ -22,6 +22,8 @@ marks! {
     QuorumLost,
     /// A leader asked a follower to succeed it.
     HandedOver,
+    /// A leader gave way to a follower whose machine is far quicker.
+    Starved,
     /// A leader gave the lead back to its shard's first replica.
     ReturnedLead,
     /// A leader gave way to a follower, because another shard could reach only that.

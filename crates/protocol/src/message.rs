@@ -197,6 +197,8 @@ pub struct Ack {
     pub round: u64,
     /// Its process has not been stalled lately.
     pub brisk: bool,
+    /// How long its saves take, by which its leader judges whether it would lead better.
+    pub save_us: u64,
 }
 
 /// What a shard's leader is asked to do.

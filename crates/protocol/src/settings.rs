@@ -100,6 +100,9 @@ pub struct Timing {
     pub reap_us: u64,
     /// How long a shard's first replica must have kept up before it is given back the lead.
     pub homing_us: u64,
+    /// A leader gives way to a follower if its saves take twice as long as that one's, and at least this much longer.
+    /// `None` on a crowded machine, where every node is slow at times and none is to blame.
+    pub starved_us: Option<u64>,
 }
 
 impl Timing {
@@ -119,7 +122,15 @@ impl Timing {
             forget_us: 1_000 * MS,
             reap_us: 500 * MS,
             homing_us: 30_000 * MS,
+            starved_us: None,
         }
+    }
+
+    /// The timers for a replica with cores of its own, away from its peers. A round then takes nothing from anybody, so
+    /// every follower gets each, and the quickest of the moment makes the majority; and rounds need not wait long for each
+    /// other. And if the replica is slow, that is its own trouble, which another may not have.
+    pub fn with_own_cores(self) -> Self {
+        Self { standby_us: 0, pace_us: MS, starved_us: Some(MS), ..self }
     }
 }
 

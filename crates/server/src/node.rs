@@ -23,6 +23,9 @@ use crate::{Config, Delivery, Error, NodeConfig, Place};
 
 const SLOW_US: u64 = 15_000;
 
+/// With this many cores for each of its nodes, a machine is not crowded.
+const CORES_FOR_A_NODE: usize = 2;
+
 pub(crate) struct Node {
     /// As it was read at the start. The `roster` knows which servers have been replaced since.
     pub config: Config,
@@ -133,14 +136,26 @@ impl Node {
             retained_bytes: usual.retained_bytes.min(memory_bytes / 4),
             ..usual
         };
+        let usual = Settings::new(self.config.slot_map(), self.config.replicas() as u8, self.delay_us());
         Settings {
+            timing: if self.has_own_cores() { usual.timing.with_own_cores() } else { usual.timing },
             generation: self.own().generation,
             order,
             limits,
             keep_tokens_ms: self.config.keep_tokens.as_millis() as u64,
             trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
-            ..Settings::new(self.config.slot_map(), self.config.replicas() as u8, self.delay_us())
+            ..usual
         }
+    }
+
+    /// Whether the config gives it cores of its own, on another machine than its peers'.
+    fn has_own_cores(&self) -> bool {
+        let here = self.config.nodes().filter(|(_, node)| node.peer.host == self.own().peer.host);
+        let shards: Vec<_> = here.map(|(place, _)| place.shard).collect();
+        let is_apart =
+            self.config.replicas() > 1 && shards.iter().filter(|&&shard| shard == self.me.shard).count() == 1;
+        is_apart
+            && shards.len() * CORES_FOR_A_NODE <= std::thread::available_parallelism().map_or(1, usize::from)
     }
 
     /// This node's own period, within a quarter of the `usual` one. A shard's replicas have the same log, and with the

@@ -93,7 +93,7 @@ impl Group {
         }
     }
 
-    fn is_lending(&self, cx: &Context) -> bool {
+    pub(super) fn is_lending(&self, cx: &Context) -> bool {
         cx.now_us < self.lending_until_us
     }
 

@@ -62,7 +62,14 @@ impl Follower {
         self.supporters = None;
     }
 
-    pub fn ack(&mut self, hard: HardState, log: &Log, cx: &Context, out: &mut Vec<(NodeId, Message)>) {
+    pub fn ack(
+        &mut self,
+        hard: HardState,
+        log: &Log,
+        save_us: u64,
+        cx: &Context,
+        out: &mut Vec<(NodeId, Message)>,
+    ) {
         // Before the leader's start is matched, a majority could hold a block that a later leader overwrites.
         let started = self.matched >= log.base().index
             && (log.position(self.matched).ballot == hard.promised || planted(Bug::AckBeforeStart));
@@ -74,6 +81,7 @@ impl Follower {
             clock: hard.clock,
             round: self.round,
             brisk: cx.stalls.is_brisk() && !cx.leaving && !cx.is_shunned(),
+            save_us,
         };
         out.extend(
             [NodeId { replica, ..cx.me }].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))),

@@ -11,8 +11,8 @@
 //! - A replica does not trust its disk after a start. It **recovers** from its peers first.
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
-//! [`succession`] replaces a server. [`homing`] keeps leaders where the config wants them, and [`complaints`] where
-//! other shards can reach them.
+//! [`succession`] replaces a server. [`homing`] keeps leaders where the config wants them, [`complaints`] where
+//! other shards can reach them, and [`vigour`] off machines that are slow.
 
 mod catch_up;
 mod complaints;
@@ -25,6 +25,7 @@ mod recovery;
 mod roll_call;
 mod saving;
 mod succession;
+mod vigour;
 
 use std::collections::VecDeque;
 
@@ -36,6 +37,7 @@ use self::lead::Leader;
 pub(crate) use self::log::Log;
 use self::recovery::Recovery;
 use self::saving::Saving;
+use self::vigour::Vigour;
 use crate::context::Context;
 use crate::{Ballot, Event, GroupMessage, HardState, Index, Life, NodeId, Position, Stored};
 
@@ -68,6 +70,7 @@ pub(crate) struct Group {
     took_over_us: Option<u64>,
     homing: Homing,
     complaints: Complaints,
+    vigour: Vigour,
 }
 
 #[derive(Clone, Debug)]
@@ -102,6 +105,7 @@ impl Group {
             took_over_us: None,
             homing: Homing::default(),
             complaints: Complaints::default(),
+            vigour: Vigour::default(),
         };
         group.adopt_checkpoint(checkpoint);
         group

@@ -71,7 +71,9 @@ impl Group {
         }
         let mut messages = std::mem::take(&mut self.saving.deferred);
         match &mut self.role {
-            Role::Follower(follower) => follower.ack(self.hard, &self.log, cx, &mut messages),
+            Role::Follower(follower) => {
+                follower.ack(self.hard, &self.log, self.vigour.save_us(cx), cx, &mut messages)
+            }
             Role::Leader(leader) => leader.ack(self.hard, cx.me, &mut messages),
             Role::Recovering(_) | Role::Candidate(_) => {}
         }
@@ -97,6 +99,7 @@ impl Group {
     pub fn on_saved(&mut self, receipt: Receipt, cx: &mut Context) {
         let took_us = cx.now_us - self.saving.busy_since_us.take().expect("a receipt comes only for a save");
         self.save_us = (7 * self.save_us + took_us) / 8;
+        self.vigour.on_saved(took_us, self.start().is_some(), cx);
         self.saving.promised = self.saving.hard.promised;
         receipt.0.into_iter().for_each(|(to, message)| cx.send(to, message));
     }

@@ -25,7 +25,7 @@ use crate::node::Node;
 use crate::{ClusterId, roster};
 
 /// Opens every connection. The last byte is the version of the wire format.
-const MAGIC: [u8; 6] = *b"skein\x04";
+const MAGIC: [u8; 6] = *b"skein\x05";
 
 /// Room for the successors of the largest cluster.
 const MAX_PARCEL_BYTES: u32 = 16 << 20;

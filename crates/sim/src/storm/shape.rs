@@ -34,7 +34,7 @@ fn timing(tick_us: u64, dice: &mut Dice) -> Timing {
     let election_us = 2 * heartbeat_us + ticks(&[4, 12]);
     Timing {
         pace_us: ticks(&[0, 1, 4]) / 2,
-        standby_us: tick_us,
+        standby_us: ticks(&[0, 1, 1]),
         linger_us: 4 * tick_us,
         heartbeat_us,
         election_us,
@@ -47,6 +47,7 @@ fn timing(tick_us: u64, dice: &mut Dice) -> Timing {
         forget_us: ticks(&[5, 15, 40]),
         reap_us: 2 * heartbeat_us,
         homing_us: ticks(&[20, 100, 10_000, 10_000]),
+        starved_us: Some(ticks(&[0, 0, 1]) / 32).filter(|&starved_us| starved_us > 0),
     }
 }
 

@@ -183,9 +183,10 @@ impl World {
     }
 
     fn set_to_work(&mut self, node: NodeId, device: Device) {
+        let slowness_us = self.machine(node).slowness_us;
         let Self { weather, dice, .. } = self;
         let work_us = match device {
-            Device::Log => weather.work_us(weather.straggling_saves_percent, dice),
+            Device::Log => slowness_us + weather.work_us(weather.straggling_saves_percent, dice),
             Device::Applier | Device::Checkpointer => {
                 weather.work_us(weather.straggling_stores_percent, dice)
             }

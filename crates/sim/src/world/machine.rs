@@ -23,6 +23,8 @@ pub(crate) struct Machine {
     pub(super) life: u32,
     /// The share of its last messages that the last crash took with it.
     pub(super) unflushed_percent: u64,
+    /// Every save takes this much longer than the weather has it.
+    pub(super) slowness_us: u64,
     pub(super) paused_until_us: u64,
     pub(super) stalled_until_us: [u64; 4],
 }
@@ -164,6 +166,11 @@ impl World {
         let until_us = self.now_us + for_us;
         let stalled_until_us = &mut self.machine_mut(node).stalled_until_us[device as usize];
         *stalled_until_us = until_us.max(*stalled_until_us);
+    }
+
+    /// Makes each of the node's saves take this much longer from now on.
+    pub fn slow_down(&mut self, node: NodeId, by_us: u64) {
+        self.machine_mut(node).slowness_us = by_us;
     }
 
     /// Makes the node's wall clock wrong by this much.

@@ -89,6 +89,7 @@ fn settings(reservation_us: u64) -> Settings {
     let (usual, soon_us, never_us) = (Settings::new(SlotMap::even(2), 3, 0), TICK_US / 2, 1_000 * TICK_US);
     let timing = Timing {
         homing_us: u64::MAX,
+        starved_us: None,
         pace_us: 0,
         standby_us: 0,
         linger_us: soon_us,

@@ -3,7 +3,7 @@
 use skein_protocol::{Role, Settings};
 use skein_sim::world::Device;
 
-use crate::stage::{DELAY_US, Outcome, Stage, node, settings};
+use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
 
 /// Commits a small write every ten delays.
 fn write(stage: &mut Stage, writes: u64) -> Outcome {
@@ -53,4 +53,28 @@ fn one_snapshot_is_enough_though_the_other_peer_drops_the_log_meanwhile() -> Out
     assert_eq!(stage.world.status(laggard).map(|status| status.role), Some(Role::Follower));
     assert!(log_bytes(&stage)? < usual_bytes / 2, "the log is still kept for it");
     Ok(())
+}
+
+pub fn a_slow_leader_stays_while_its_snapshot_is_copied() -> Outcome {
+    let mut settings = settings(1);
+    (settings.timing, settings.limits.checkpoint_bytes) = (settings.timing.with_own_cores(), 4_000);
+    let (mut stage, laggard) = (bereaved(settings)?, node("s0b")?);
+    write(&mut stage, 500)?;
+    stage.world.start(laggard);
+    write(&mut stage, 100)?;
+    stage.world.pause(laggard, 5_000 * DELAY_US);
+    stage.world.cut(node("s0a")?, laggard, 5_000 * DELAY_US);
+    stage.world.stall(laggard, Device::SnapshotCopier, 12_000 * DELAY_US);
+    write(&mut stage, 1_000)?;
+
+    stage.lines.clear();
+    stage.world.slow_down(node("s0a")?, 5 * DELAY_US);
+    write(&mut stage, 1_000)?;
+    let installed = stage.lines.iter().filter(|line| line.text.starts_with("installs a snapshot")).count();
+    ensure(installed == 1 && stage.world.leader(0) != Some(node("s0a")?), installed)
+}
+
+#[test]
+fn one_snapshot_is_enough_though_the_leader_grows_slow_meanwhile() -> Outcome {
+    a_slow_leader_stays_while_its_snapshot_is_copied()
 }

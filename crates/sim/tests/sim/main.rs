@@ -14,3 +14,4 @@ mod rolling;
 mod script;
 mod seeds;
 mod stage;
+mod starving;

@@ -6,7 +6,7 @@ use skein_data::planted::{Bug, plant};
 
 use crate::script::Script;
 use crate::stage::Outcome;
-use crate::{complaints, failover, fairness, five, packets, rolling};
+use crate::{complaints, failover, fairness, five, laggards, packets, rolling, starving};
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
 /// lose it.
@@ -38,6 +38,11 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::WindowShutsOutItsOwnShard => {
             Some(fairness::a_crowd_that_shuts_a_sound_shards_window_leaves_it_its_own_work)
         }
+        Bug::HomesToStarved => Some(starving::the_lead_leaves_a_slow_machine_until_that_is_quick_again),
+        Bug::ForgetsBeingStarved => {
+            Some(starving::the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow)
+        }
+        Bug::LenderHandsOver => Some(laggards::a_slow_leader_stays_while_its_snapshot_is_copied),
         Bug::SummaryStaysWithheld => Some(packets::two_busy_leaders_commit_with_three_packets),
         Bug::VoteWaitsForPastSummary => Some(packets::a_vote_that_comes_after_the_summary_goes_at_once),
         Bug::ComplaintsGoUnheard => Some(complaints::a_leader_is_cut_off_from_other_shards),

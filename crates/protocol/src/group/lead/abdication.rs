@@ -1,12 +1,18 @@
 //! When a leader gives up the lead of its own accord.
 //!
 //! Followers replace a leader that is silent. One that is cut off, or is alive but no good, only it can notice: no
-//! majority answers, or its disk hangs, or its store or its whole process falls behind where a follower's does not.
+//! majority answers, or its disk hangs, or its store or its whole process falls behind where a follower's does not, or its
+//! machine is steadily slower than a follower's.
+
+use skein_data::planted::{Bug, planted};
 
 use super::{Leader, Progress};
 use crate::context::Context;
 use crate::group::{Group, Role};
 use crate::{GroupMessage, Index, Mark, NodeId};
+
+/// A follower that lacks no more than this merely acks a little later than another.
+const BLOCKS_ON_THEIR_WAY: u64 = 16;
 
 impl Leader {
     /// The follower that would best take over: one that is alive and well, and furthest along.
@@ -15,6 +21,15 @@ impl Leader {
             let Progress { matched, brisk, .. } = self.progress(peer);
             (brisk && matched >= commit, matched)
         })
+    }
+
+    /// Of the followers that are alive and well and keep up, the one whose saves are quickest.
+    fn quickest(&self, commit: Index, cx: &Context) -> Option<NodeId> {
+        let sound = cx.peers().filter(|&peer| {
+            let Progress { matched, brisk, .. } = self.progress(peer);
+            self.is_alive(peer, cx) && brisk && matched + BLOCKS_ON_THEIR_WAY >= commit
+        });
+        sound.min_by_key(|&peer| self.progress(peer).save_us)
     }
 }
 
@@ -31,6 +46,12 @@ impl Group {
             }
         } else if cx.leaving || self.is_the_bottleneck(cx) || self.is_outpaced(cx) {
             self.hand_over(cx);
+        } else if self.is_lending(cx) && !planted(Bug::LenderHandsOver) {
+            // Only this replica keeps the log that follows its snapshot. A new leader would have to lend another.
+        } else if let Some(heir) = self.better_leader(cx) {
+            cx.mark(Mark::Starved);
+            self.vigour.give_up_lead(cx);
+            self.hand_over_to(heir, cx);
         } else if cx.me.replica != 0 {
             self.consider_homing(cx);
         }
@@ -38,9 +59,9 @@ impl Group {
 
     fn consider_homing(&mut self, cx: &mut Context) {
         let (first, commit) = (NodeId { replica: 0, ..cx.me }, self.commit);
-        let leader = self.leader();
-        let Progress { matched, brisk, .. } = leader.progress(first);
-        let is_well = brisk && leader.is_alive(first, cx);
+        let Role::Leader(leader) = &mut self.role else { return };
+        let Progress { matched, brisk, save_us, .. } = leader.progress(first);
+        let is_well = brisk && leader.is_alive(first, cx) && self.vigour.is_matched_by(save_us, cx);
         let served_us = leader.probation.served_us(is_well, matched, commit, cx);
         if self.homing.fire(served_us, cx) {
             cx.mark(Mark::ReturnedLead);
@@ -69,6 +90,17 @@ impl Group {
                 .took_over_us
                 .is_none_or(|took_over_us| cx.now_us - took_over_us > 60 * cx.settings.timing.quorum_us)
             && leader.heir(self.commit, cx).is_some_and(|heir| leader.progress(heir).brisk)
+    }
+
+    /// The follower to give way to, if one has been far quicker for a while.
+    fn better_leader(&mut self, cx: &Context) -> Option<NodeId> {
+        let Role::Leader(leader) = &mut self.role else { return None };
+        let heir = leader
+            .quickest(self.commit, cx)
+            .filter(|&peer| self.vigour.is_far_behind(leader.progress(peer).save_us, cx));
+        leader.starved_since_us = heir.and(leader.starved_since_us.or(Some(cx.now_us)));
+        let has_lasted = cx.now_us - leader.starved_since_us? > 2 * cx.settings.timing.election_us;
+        heir.filter(|_| has_lasted)
     }
 
     /// Stops leading in favour of the follower that is furthest along. False if there is none to be had.

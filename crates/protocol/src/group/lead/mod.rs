@@ -47,6 +47,8 @@ pub(super) struct Leader {
     replicas: [Progress; MAX_REPLICAS],
     /// Since when its own disk or store has kept it from taking work, and the end of the log at the time.
     congested_since: Option<(u64, Index)>,
+    /// Since when a follower has been far quicker.
+    starved_since_us: Option<u64>,
     probation: Probation,
     polls: Polls,
 }
@@ -57,6 +59,7 @@ struct Progress {
     round: u64,
     heard_us: u64,
     brisk: bool,
+    save_us: u64,
     /// The last round that it was sent, when, and the end of the log at the time.
     sent_round: u64,
     sent_us: u64,
@@ -89,6 +92,7 @@ impl Leader {
             clock: hard.clock,
             round: self.round,
             brisk: false,
+            save_us: 0,
         };
         if let Some(listeners) = self.ack_due.take() {
             out.extend([me].into_iter().chain(listeners).map(|to| (to, Message::Ack(ack))));
@@ -117,6 +121,7 @@ impl Group {
             replicas: [Progress { heard_us: cx.now_us, sent, ..Progress::default() }; MAX_REPLICAS],
             congested_since: None,
             polls: Polls::default(),
+            starved_since_us: None,
             probation: Probation::new(self.commit, cx),
         }));
         cx.mark(Mark::Elected);
@@ -190,7 +195,7 @@ impl Group {
         let progress = &mut leader.replicas[usize::from(from.replica)];
         progress.matched = progress.matched.max(ack.index);
         progress.round = progress.round.max(ack.round);
-        progress.brisk = ack.brisk;
+        (progress.brisk, progress.save_us) = (ack.brisk, ack.save_us);
         let matched = leader.replicas.map(|replica| replica.matched);
         self.commit = self.commit.max(cx.majority_of(matched));
         self.everyone_holds = matched.into_iter().take(cx.settings.replicas.into()).min().unwrap_or(0);

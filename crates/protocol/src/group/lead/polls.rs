@@ -5,7 +5,8 @@
 //! and so a read waits neither for a disk nor for the next round of blocks.
 //!
 //! One poll serves all the reads that gathered while the last was under way. A busy leader polls only as many followers
-//! as it needs, those that answered last, and turns to all of them as soon as an answer is late.
+//! as it needs, those that answered last, and turns to all of them as soon as an answer is late. Where no
+//! follower stands by for rounds, none does for polls.
 
 use skein_data::planted::{Bug, planted};
 
@@ -68,7 +69,8 @@ impl Polls {
 
     fn can_spare(&self, peer: NodeId, cx: &Context) -> bool {
         let rank = |peer: NodeId| (self.answered[usize::from(peer.replica)], peer);
-        1 + cx.peers().filter(|&other| rank(other) > rank(peer)).count() >= cx.settings.majority()
+        cx.settings.timing.standby_us > 0
+            && 1 + cx.peers().filter(|&other| rank(other) > rank(peer)).count() >= cx.settings.majority()
     }
 
     fn note_answer(&mut self, from: NodeId, number: u64, cx: &Context) {
