@@ -71,6 +71,8 @@ pub struct NodeStatus {
     pub open_transactions: u64,
     /// Elections that it has stood in since it started.
     pub elections: u64,
+    /// How often it has passed on the lead with nothing wrong: to the shard's first node, or to one on a quicker machine.
+    pub handovers: u64,
     /// Processor time that the process has used so far.
     pub cpu_us: u64,
     /// The process's resident memory.

@@ -46,6 +46,8 @@ pub struct Report {
     pub generator_threads: usize,
     /// Elections that nodes stood in during the run.
     pub elections: u64,
+    /// How many of those came of a leader passing on the lead with nothing wrong.
+    pub handovers: u64,
     /// Bookings offered each second.
     pub rate: u32,
     /// For how long.
@@ -183,6 +185,7 @@ impl Report {
             generator_cpu_us_per_booking: record.cpu_us as f64 / waits.count.max(1) as f64,
             generator_threads: record.lanes,
             elections: observed.elections,
+            handovers: observed.handovers,
             rate: plan.rate,
             duration_s: plan.duration.as_secs_f64(),
             seed: plan.seed,

@@ -37,5 +37,6 @@ pub(crate) struct Observed {
     pub setup: Setup,
     pub cpu_us: u64,
     pub elections: u64,
+    pub handovers: u64,
     pub events: Vec<Event>,
 }

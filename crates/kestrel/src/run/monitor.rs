@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use skein_cluster::{ClusterStatus, Config, NodeStatus, RemoteCluster, Role, ShardStatus};
+use skein_cluster::{ClusterStatus, Config, NodeReport, NodeStatus, RemoteCluster, Role, ShardStatus};
 
 use crate::clock::{Clock, Micros, SECOND};
 use crate::numbers::{Demand, Event, Observed, Setup};
@@ -28,11 +28,14 @@ pub(crate) fn watch(cluster: &RemoteCluster, plan: &Plan, clock: Clock) -> Resul
         let answers = || status.nodes().filter_map(|node| node.status.as_ref());
         for now in answers() {
             if let Some(before) = latest.insert(now.id.clone(), now.clone()) {
-                // Both counters start again from zero with the process.
-                let restarted = now.cpu_us < before.cpu_us || now.elections < before.elections;
+                // The counters start again from zero with the process.
+                let restarted = now.cpu_us < before.cpu_us
+                    || now.elections < before.elections
+                    || now.handovers < before.handovers;
                 let before = if restarted { NodeStatus::default() } else { before };
                 observed.cpu_us += now.cpu_us - before.cpu_us;
                 observed.elections += now.elections - before.elections;
+                observed.handovers += now.handovers - before.handovers;
                 syncs_us.push(now.save_us);
             }
         }
@@ -61,11 +64,14 @@ fn describe(setup: &mut Setup, config: &Config, statuses: &HashMap<String, NodeS
     (setup.delay_ms, setup.delivery) = (config.delay.as_secs_f64() * 1e3, config.delivery);
 }
 
-/// The faults that somebody must have injected into a shard, or ended, between two looks at it.
+/// The faults that somebody must have injected into a shard, or ended, between two looks at it. A leader that has passed
+/// on the lead of its own accord is none, and earns the shard no allowance.
 fn infer(before: &ShardStatus, now: &ShardStatus, from_us: Micros, to_us: Micros) -> Vec<Event> {
     let changes = before.nodes.iter().zip(&now.nodes).filter_map(|(was, is)| {
+        let handovers = |node: &NodeReport| node.status.as_ref().map(|status| status.handovers);
         let (what, demand) = match (was.role, is.role) {
             (Some(Role::Leader), Some(Role::Leader)) | (None, None) => return None,
+            (Some(Role::Leader), Some(_)) if handovers(is) > handovers(was) => return None,
             (Some(Role::Leader), _) => (format!("leader {} lost", was.id), Demand::Failover),
             (Some(_), None) => (format!("follower {} lost", was.id), Demand::Unnoticed),
             (None, Some(_)) => (format!("{} back", was.id), Demand::Failover),

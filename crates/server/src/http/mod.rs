@@ -66,6 +66,10 @@ fn status(node: &Node) -> NodeStatus {
         applied_index: replica.applied_index,
         open_transactions: replica.open_transactions as u64,
         elections: readings.marks[Mark::Campaigned as usize].1,
+        handovers: [Mark::ReturnedLead, Mark::Starved]
+            .map(|mark| readings.marks[mark as usize].1)
+            .iter()
+            .sum(),
         ..status
     }
 }
