@@ -205,11 +205,23 @@ impl NodeInfo for Node {
         self.keys.as_ref()?.authenticate(user, password)
     }
 
-    /// A client that knew only servers since replaced would lose the shard.
+    /// A client that knew only servers since replaced would lose the shard. One that loads in bulk should wait for a
+    /// follower that lags.
     fn extra_info(&self) -> Vec<(&'static str, String)> {
         let config = self.roster.config();
         let replicas = config.shards[usize::from(self.me.shard)].nodes.iter();
-        vec![("skein_replicas", replicas.map(|node| node.client.to_string()).collect::<Vec<_>>().join(","))]
+        // One that has acked nothing to this leader may lack anything.
+        let whole_log = self.readings.lock().status.as_ref().map_or(0, |status| status.commit_index);
+        let findings = self.findings.lock();
+        let lags = findings
+            .followers
+            .iter()
+            .filter(|it| it.is_acking())
+            .map(|it| it.lag_blocks.unwrap_or(whole_log));
+        vec![
+            ("skein_replicas", replicas.map(|node| node.client.to_string()).collect::<Vec<_>>().join(",")),
+            ("skein_lag_blocks", lags.max().unwrap_or(0).to_string()),
+        ]
     }
 
     fn slot_map(&self) -> SlotMap {

@@ -2,10 +2,12 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use skein_client::{Client, Command, Map};
+use skein_client::{Client, Command, Connection, Map, Reply};
 use skein_data::ShardId;
+use tokio::time::{sleep, timeout};
 
 use crate::Error;
 use crate::progress::{Tell, ticking};
@@ -17,6 +19,11 @@ const RIDERS_PER_BATCH: usize = 500;
 const PAGES_PER_BATCH: usize = 64;
 /// For each shard: enough to keep its leader busy while earlier batches are being saved.
 const BATCHES_IN_FLIGHT: usize = 4;
+/// A shard takes writes as fast as its majority can. A slower follower would be left behind the log within seconds, and
+/// then copy snapshot after snapshot, each of which ties up twice its size on two disks. So the loading waits for it.
+const MOST_LAG_BLOCKS: u64 = 64;
+const BATCHES_BETWEEN_LOOKS: usize = 64;
+const LOOK_TIME: Duration = Duration::from_millis(100);
 
 /// Loads everything that lives on `shards`, except for archive that an earlier run left there.
 pub(crate) fn load(railway: &Railway, map: &Map, shards: &[ShardId], tell: Tell) -> Result<(), Error> {
@@ -40,10 +47,15 @@ pub(crate) fn load(railway: &Railway, map: &Map, shards: &[ShardId], tell: Tell)
     let load_shard = async |client: &Client, shard: ShardId| {
         client.write(timetable(railway, shard)).await?;
         let riders = railway.riders[usize::from(shard)].chunks(RIDERS_PER_BATCH);
-        write_all(client, riders.map(|riders| (accounts(railway, riders), riders.len())), &riders_done)
-            .await?;
+        write_all(
+            client,
+            shard,
+            riders.map(|riders| (accounts(railway, riders), riders.len())),
+            &riders_done,
+        )
+        .await?;
         let pages = batches(pages_of(shard), PAGES_PER_BATCH);
-        write_all(client, pages.map(|pages| (archive(&pages), pages.len())), &pages_done).await
+        write_all(client, shard, pages.map(|pages| (archive(&pages), pages.len())), &pages_done).await
     };
     ticking(tell, line, || on_shards(map, shards, load_shard)).map(drop)
 }
@@ -58,12 +70,13 @@ pub(crate) fn mark_archive(railway: &Railway, map: &Map) -> Result<u64, Error> {
 }
 
 fn archived_pages(map: &Map) -> Result<u64, Error> {
-    let client = Client::new(map.clone()).with_patience(std::time::Duration::from_secs(30));
+    let client = Client::new(map.clone()).with_patience(Duration::from_secs(30));
     block_on(async { Ok(parse(client.get(ARCHIVE_MARK).await?.as_ref()).unwrap_or(0)) })
 }
 
 async fn write_all(
     client: &Client,
+    shard: ShardId,
     batches: impl Iterator<Item = (Command, usize)>,
     done: &AtomicU64,
 ) -> Result<(), Error> {
@@ -72,7 +85,22 @@ async fn write_all(
         done.fetch_add(items as u64, Relaxed);
         Ok(())
     };
-    stream::iter(batches).map(Ok).try_for_each_concurrent(BATCHES_IN_FLIGHT, write).await
+    let pace = async |(number, batch)| {
+        if number % BATCHES_BETWEEN_LOOKS == BATCHES_BETWEEN_LOOKS - 1 {
+            while timeout(LOOK_TIME, lag_blocks(client, shard)).await.ok().flatten() > Some(MOST_LAG_BLOCKS) {
+                sleep(LOOK_TIME).await;
+            }
+        }
+        Ok(batch)
+    };
+    stream::iter(batches.enumerate()).then(pace).try_for_each_concurrent(BATCHES_IN_FLIGHT, write).await
+}
+
+/// How far the slowest follower that is up lags behind the shard's leader, if that says.
+async fn lag_blocks(client: &Client, shard: ShardId) -> Option<u64> {
+    let mut connection = Connection::open_as(&client.leader(shard), client.map().credentials()).await.ok()?;
+    let Reply::String(info) = connection.call(&[Command::new("INFO")]).await.ok()? else { return None };
+    str::from_utf8(&info).ok()?.lines().find_map(|line| line.strip_prefix("skein_lag_blocks:"))?.parse().ok()
 }
 
 /// A shard's fares, and the stock if it lives there.
