@@ -20,6 +20,8 @@ pub(crate) struct Context {
     pub generations: Generations,
     /// The node is about to stop, and should not lead.
     pub leaving: bool,
+    /// Its store is well behind its log, and its shard would stand still while that caught up for it to lead.
+    pub store_lags: bool,
     /// Until then it should not be offered the lead, because other shards could not reach it when it led.
     pub shunned_until_us: u64,
     pub effects: VecDeque<Effect>,
@@ -40,6 +42,7 @@ impl Context {
             stalls: Stalls::default(),
             generations,
             leaving,
+            store_lags: false,
             shunned_until_us: 0,
             effects,
             loopback,

@@ -195,7 +195,7 @@ pub struct Ack {
     pub clock: u64,
     /// The latest round that it has seen.
     pub round: u64,
-    /// Its process has not been stalled lately.
+    /// It could well take over: its process has not been stalled lately, and its store keeps up.
     pub brisk: bool,
     /// How long its saves take, by which its leader judges whether it would lead better.
     pub save_us: u64,

@@ -176,6 +176,8 @@ impl Replica {
     pub fn advance(&mut self, now: Now, store: &impl View) -> u64 {
         (self.cx.now_us, self.cx.wall_us) = (self.stopwatch.read(now), now.wall_us);
         self.cx.stalls = self.stopwatch.stalls();
+        let unapplied_bytes = self.group.log().bytes_between(self.applying.applied(), self.group.commit());
+        self.cx.store_lags = unapplied_bytes > self.cx.settings.limits.backlog_bytes / 32;
         while let Some(input) = self.inbox.pop_front() {
             self.take_in(input);
         }
