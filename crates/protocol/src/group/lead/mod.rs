@@ -32,7 +32,7 @@ pub(super) struct Leader {
     owed: VecDeque<(Held, Vec<NodeId>)>,
     /// How many wait for the next round.
     waiting: u32,
-    /// Enough waited for the last round to make it a busy one.
+    /// Whether the last round was a busy one.
     busy: bool,
     /// The last round sent, when it was sent, and the end of the log at the time.
     round: u64,

@@ -84,6 +84,9 @@ impl Group {
         leader.round += 1;
         leader.sent_us = cx.now_us;
         let waiting = std::mem::take(&mut leader.waiting);
+        // One thin round does not end a busy spell, as long as rounds overlap.
+        leader.busy =
+            waiting >= BUSY_ROUND || (leader.busy && leader.confirmed_round(cx) < leader.urgent_round);
         if waiting > 0 {
             leader.urgent_round = leader.round;
         }
@@ -91,7 +94,7 @@ impl Group {
         leader.rest_until_us = if waiting > 1 { cx.now_us + rest_us } else { 0 };
         let own = &mut leader.replicas[usize::from(cx.me.replica)];
         (own.round, own.heard_us) = (leader.round, cx.now_us);
-        (leader.sent, leader.busy) = (tail, waiting >= BUSY_ROUND);
+        leader.sent = tail;
         let (listeners, clock) = (std::mem::take(&mut leader.listeners), leader.clock);
         let own_listeners = leader.ack_due.get_or_insert_default();
         let round = if !leader.busy {
