@@ -8,8 +8,8 @@ use skein_protocol::{Effect, Event, Replica};
 
 use crate::disk::{Disk, Warmer};
 use crate::door::Door;
+use crate::insight::Readings;
 use crate::mailbox::{Inbox, Mail};
-use crate::metrics::Readings;
 use crate::net::{Peers, Token};
 use crate::node::Node;
 use crate::turns::{Poller, Worker};
@@ -111,7 +111,7 @@ impl EventLoop {
             self.node.leads.store(leads, Relaxed);
             let readings =
                 Readings::take(&self.replica, self.node.config.slot_map().shards(), self.peers.traffic());
-            *self.node.readings.lock() = readings;
+            *self.node.insight.readings.lock() = readings;
         }
         if surveyed {
             self.survey_us = u64::MAX;

@@ -1,8 +1,8 @@
 //! What all threads of a node share.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
 use skein_commands::{Member, NodeInfo};
 use skein_data::{Rights, ShardId, SlotMap};
 use skein_protocol::{Limits, NodeId, Order, Settings, Waiting};
@@ -12,11 +12,8 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use crate::clock::Clock;
 use crate::door::{Admission, Hall};
-use crate::http::overview::Overview;
-use crate::insight::hot_keys::Samples;
-use crate::insight::watchman::Findings;
+use crate::insight::Insight;
 use crate::mailbox::{Mail, Mailbox};
-use crate::metrics::Readings;
 use crate::roster::Roster;
 use crate::turns::Nap;
 use crate::{Config, Delivery, Error, NodeConfig, Place};
@@ -45,15 +42,9 @@ pub(crate) struct Node {
     pub cut: AtomicBool,
     /// So is that with other shards only.
     pub secluded: AtomicBool,
-    /// How long a save has taken lately.
-    pub save_us: AtomicU64,
     pub nap: Nap,
-    pub readings: Mutex<Readings>,
     pub stopping: AtomicBool,
-    pub overview: Overview,
-    pub transactions_applied: AtomicU64,
-    pub key_samples: Samples,
-    pub findings: Mutex<Findings>,
+    pub insight: Insight,
     /// Ends [`run`](crate::run).
     pub ending: UnboundedSender<Result<(), Error>>,
 }
@@ -81,14 +72,9 @@ impl Node {
             runtime: tokio::runtime::Handle::current(),
             cut: false.into(),
             secluded: false.into(),
-            save_us: 0.into(),
             nap: Default::default(),
-            readings: Default::default(),
             stopping: false.into(),
-            overview: Default::default(),
-            transactions_applied: 0.into(),
-            key_samples: Default::default(),
-            findings: Default::default(),
+            insight: Insight::default(),
             ending,
         }
     }
@@ -190,11 +176,11 @@ impl NodeInfo for Node {
     }
 
     fn role(&self) -> &str {
-        self.readings.lock().role().name()
+        self.insight.readings.lock().role().name()
     }
 
     fn ballot(&self) -> u64 {
-        self.readings.lock().status.as_ref().map_or(0, |status| status.ballot.number())
+        self.insight.readings.lock().status.as_ref().map_or(0, |status| status.ballot.number())
     }
 
     fn http_address(&self) -> String {
@@ -211,8 +197,8 @@ impl NodeInfo for Node {
         let config = self.roster.config();
         let replicas = config.shards[usize::from(self.me.shard)].nodes.iter();
         // One that has acked nothing to this leader may lack anything.
-        let whole_log = self.readings.lock().status.as_ref().map_or(0, |status| status.commit_index);
-        let findings = self.findings.lock();
+        let whole_log = self.insight.readings.lock().status.as_ref().map_or(0, |status| status.commit_index);
+        let findings = self.insight.findings.lock();
         let lags = findings
             .followers
             .iter()
@@ -238,7 +224,7 @@ impl NodeInfo for Node {
                 port: node.client.port,
             })
             .collect();
-        let leader = self.readings.lock().leaders.get(usize::from(shard)).copied().unwrap_or(0);
+        let leader = self.insight.readings.lock().leaders.get(usize::from(shard)).copied().unwrap_or(0);
         members[..=leader.into()].rotate_right(1);
         members
     }

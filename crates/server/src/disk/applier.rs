@@ -69,7 +69,7 @@ pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>)
             match job {
                 Job::Apply(index, deliveries) => {
                     let was_dirty = writer.dirty_bytes() > DIRTY_BYTES;
-                    node.transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
+                    node.insight.transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
                     // The disk gives up flushed keys at the next checkpoint.
                     let flushed = apply(store, &mut writer, &deliveries);
                     store.applied.store(index, Release);

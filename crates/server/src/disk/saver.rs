@@ -22,7 +22,7 @@ pub(super) fn run(node: &Node, mut log: Log, saves: &mpsc::Receiver<Save>) {
         let began_us = node.clock.monotonic_us();
         save_when_there_is_room(node, &mut log, &save);
         let took_us = node.note_if_slow("a save", began_us);
-        node.save_us.store((15 * node.save_us.load(Relaxed) + took_us) / 16, Relaxed);
+        node.insight.save_us.store((15 * node.insight.save_us.load(Relaxed) + took_us) / 16, Relaxed);
 
         let trimmed = std::mem::replace(&mut base, save.base.index) != base;
         node.mailbox.post(Mail::Saved(save.done()));

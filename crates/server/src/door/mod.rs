@@ -149,7 +149,7 @@ impl Door {
 
     fn pass_on(&mut self, requests: Vec<(Ticket, Transaction)>, now_us: u64) {
         for (_, transaction) in requests.iter().filter(|_| self.sampler.picks()) {
-            self.node.key_samples.note(transaction, self.node.config.slot_map(), now_us);
+            self.node.insight.key_samples.note(transaction, self.node.config.slot_map(), now_us);
         }
         let slots = self.node.config.slot_map();
         let prepare = |(ticket, transaction)| {

@@ -1,11 +1,33 @@
 //! How a node is doing, for operators.
 //!
-//! The event loop is what limits a shard, so it measures nothing. The door times requests ([`waits`]) and samples
-//! their keys ([`hot_keys`]). The [`watchman`] looks at the rest twice a second, and says what is wrong in the log and
-//! in the node's status ([`concerns`]).
+//! The event loop is what limits a shard, so it measures nothing, and only publishes a copy of its numbers
+//! ([`readings`]). The doors time requests ([`waits`]) and sample their keys ([`hot_keys`]). The [`watchman`] looks at
+//! the rest twice a second, and says what is wrong ([`concerns`]). All of that makes up the node's [`status`], and every
+//! node's status the dashboard's [`overview`].
 
 mod concerns;
 pub(crate) mod hot_keys;
+pub(crate) mod overview;
+mod readings;
+pub(crate) mod status;
 pub(crate) mod stuck;
 pub(crate) mod waits;
 pub(crate) mod watchman;
+
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::Mutex;
+
+pub(crate) use self::readings::Readings;
+
+/// Where a node's threads leave what they know of it. Nothing that it does to a transaction depends on this.
+#[derive(Default)]
+pub(crate) struct Insight {
+    pub readings: Mutex<Readings>,
+    pub findings: Mutex<watchman::Findings>,
+    pub key_samples: hot_keys::Samples,
+    pub overview: overview::Overview,
+    /// How long a save has taken lately.
+    pub save_us: AtomicU64,
+    pub transactions_applied: AtomicU64,
+}

@@ -101,12 +101,12 @@ impl Watchman {
             }
         }
         findings.concerns = lasting.into_iter().map(|concern| concern.text).collect();
-        *self.node.findings.lock() = findings;
+        *self.node.insight.findings.lock() = findings;
     }
 
     fn recent(&mut self) -> Recent {
         let (traffic, now_us) = (self.node.hall.traffic(), self.node.clock.monotonic_us());
-        let applied = self.node.transactions_applied.load(Relaxed);
+        let applied = self.node.insight.transactions_applied.load(Relaxed);
         let (earlier, applied_earlier, then_us) =
             std::mem::replace(&mut self.last, (traffic.clone(), applied, now_us));
         let per_s = |count: u64| count * 1_000_000 / (now_us - then_us).max(1);
@@ -127,7 +127,7 @@ fn free_bytes(folder: &Path) -> u64 {
 fn of_shard(node: &Node, findings: &Findings) -> Vec<Concern> {
     let mut concerns = Vec::new();
     let mut note = |kind, text| concerns.push(Concern { kind, text });
-    match node.readings.lock().status.as_ref().map(|status| &status.role) {
+    match node.insight.readings.lock().status.as_ref().map(|status| &status.role) {
         Some(Role::Recovering(waiting)) => note("recovering", node.explain(waiting)),
         _ if findings.has_leader => {}
         _ => note("no_leader", "hears no leader; check its network, and that most of its shard is up".into()),
@@ -167,7 +167,7 @@ fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
         note("stalled", "its event loop stands still; check the machine's disk, memory and load".into());
     }
     // An idle node's last saves may be long past.
-    let save_us = node.save_us.load(Relaxed);
+    let save_us = node.insight.save_us.load(Relaxed);
     if save_us > SLOW_SAVE_US && findings.recent.applied_per_s > 0 {
         note("slow_disk", format!("takes {} ms to sync its log; give it a disk of its own", save_us / 1_000));
     }

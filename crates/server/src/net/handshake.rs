@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use super::lobby;
 use crate::disk::snapshot;
-use crate::http::overview;
+use crate::insight::overview;
 use crate::mailbox::Mail;
 use crate::node::Node;
 use crate::{ClusterId, roster};

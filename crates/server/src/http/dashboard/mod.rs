@@ -7,7 +7,8 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
 use axum::{Json, Router};
 
-use super::{Shared, overview};
+use super::Shared;
+use crate::insight::overview;
 use crate::node::Node;
 
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";

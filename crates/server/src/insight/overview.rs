@@ -49,18 +49,18 @@ impl Overview {
     }
 }
 
-pub(super) async fn look(node: &Arc<Node>) -> Value {
+pub(crate) async fn look(node: &Arc<Node>) -> Value {
     let began = Instant::now();
     keep_asking(node);
     let is_awaited = |sighting: &Sighting| matches!(sighting, Sighting::Awaited);
-    while began.elapsed() < PATIENCE && node.overview.0.lock().sightings.values().any(is_awaited) {
+    while began.elapsed() < PATIENCE && node.insight.overview.0.lock().sightings.values().any(is_awaited) {
         sleep(Duration::from_millis(10)).await;
     }
     describe(node)
 }
 
 fn keep_asking(node: &Arc<Node>) {
-    let mut watch = node.overview.0.lock();
+    let mut watch = node.insight.overview.0.lock();
     watch.looked = Some(Instant::now());
     for other in node.config.nodes().map(|(place, _)| NodeId::from(place)) {
         watch.sightings.entry(other).or_insert_with(|| {
@@ -76,7 +76,7 @@ async fn follow(node: Arc<Node>, other: NodeId) {
         let answer = timeout(PATIENCE, ask(&node, other, &mut connection)).await;
         let sighting = answer.ok().and_then(Result::ok).map_or(Sighting::Down, |it| Sighting::Up(it.into()));
         {
-            let mut watch = node.overview.0.lock();
+            let mut watch = node.insight.overview.0.lock();
             if watch.looked.is_none_or(|looked| looked.elapsed() > LINGER) {
                 return drop(watch.sightings.remove(&other));
             }
@@ -89,7 +89,7 @@ async fn follow(node: Arc<Node>, other: NodeId) {
 /// The connection is kept only if the node that should be at its end has answered.
 async fn ask(node: &Arc<Node>, other: NodeId, kept: &mut Option<Stream>) -> io::Result<NodeStatus> {
     if other == node.me {
-        return Ok(super::status(node));
+        return Ok(super::status::of(node));
     }
     let mut stream = match kept.take() {
         Some(stream) => stream,
@@ -108,13 +108,13 @@ async fn ask(node: &Arc<Node>, other: NodeId, kept: &mut Option<Stream>) -> io::
 pub(crate) async fn answer(node: Arc<Node>, mut stream: Stream) -> io::Result<()> {
     loop {
         timeout(2 * LINGER, stream.read_u8()).await??;
-        let parcel = handshake::parcel(&serde_json::to_vec(&super::status(&node))?);
+        let parcel = handshake::parcel(&serde_json::to_vec(&super::status::of(&node))?);
         timeout(2 * LINGER, handshake::send(&mut stream, &parcel)).await??;
     }
 }
 
 fn describe(node: &Node) -> Value {
-    let (config, watch) = (node.roster.config(), node.overview.0.lock());
+    let (config, watch) = (node.roster.config(), node.insight.overview.0.lock());
     let status_of = |shard, replica| match watch.sightings.get(&NodeId { shard, replica }) {
         Some(Sighting::Up(status)) => Some(status),
         _ => None,

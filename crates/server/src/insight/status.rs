@@ -1,10 +1,14 @@
 //! What a node says about itself at `GET /status`.
 
 use std::fmt;
+use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
+use skein_protocol::Mark;
+use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
+use crate::node::Node;
 use crate::{ClusterId, Waits};
 
 /// The part that a replica plays in its shard, as far as it knows.
@@ -125,5 +129,56 @@ impl Follower {
     /// Whether it has been heard from lately.
     pub fn is_acking(&self) -> bool {
         self.silent_us < 500_000
+    }
+}
+
+/// The node as it is now.
+pub(crate) fn of(node: &Node) -> NodeStatus {
+    let findings = node.insight.findings.lock().clone();
+    let mut status = NodeStatus {
+        store_bytes: findings.store_bytes,
+        disk_free_bytes: findings.disk_free_bytes,
+        recent: findings.recent,
+        followers: findings.followers,
+        concerns: findings.concerns,
+        cluster: node.config.cluster,
+        id: node.own().id.clone(),
+        shard: node.me.shard,
+        save_us: node.insight.save_us.load(Relaxed),
+        ..machine()
+    };
+    let readings = node.insight.readings.lock();
+    let Some(replica) = &readings.status else { return status };
+    if let skein_protocol::Role::Recovering(waiting) = &replica.role {
+        status.waiting = Some(node.explain(waiting));
+    }
+    NodeStatus {
+        role: Role::from(&replica.role),
+        ballot: replica.ballot.number(),
+        log_index: replica.log_index,
+        applied_index: replica.applied_index,
+        open_transactions: replica.open_transactions as u64,
+        elections: readings.marks[Mark::Campaigned as usize].1,
+        handovers: [Mark::ReturnedLead, Mark::Starved]
+            .map(|mark| readings.marks[mark as usize].1)
+            .iter()
+            .sum(),
+        ..status
+    }
+}
+
+/// A status with only what the operating system knows.
+fn machine() -> NodeStatus {
+    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    let (mut system, pid) = (System::new(), sysinfo::Pid::from_u32(std::process::id()));
+    system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
+    let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
+    NodeStatus {
+        cpu_us: cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000,
+        rss_bytes: system.process(pid).map_or(0, sysinfo::Process::memory),
+        cores: std::thread::available_parallelism().map_or(0, |cores| cores.get() as u64),
+        memory_bytes: system.total_memory(),
+        ..NodeStatus::default()
     }
 }

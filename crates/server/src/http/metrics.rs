@@ -1,45 +1,38 @@
-//! What the event loop publishes about itself, and that in Prometheus's words.
+//! A node's numbers in Prometheus's words.
 
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
-use skein_protocol::{Mark, Replica, Status};
+use prometheus_client::registry::Registry;
+use skein_protocol::Status;
 
+use super::Shared;
 use crate::door::ClientTraffic;
+use crate::insight::Readings;
 use crate::insight::watchman::Findings;
 use crate::net::PeerTraffic;
 use crate::node::Node;
 use crate::{Follower, Role};
 
-/// A copy of the event loop's numbers, so that reading them never waits for it.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Readings {
-    /// `None` until the loop has turned once.
-    pub status: Option<Status>,
-    pub marks: Vec<(Mark, u64)>,
-    /// The replica that is believed to lead each shard.
-    pub leaders: Vec<u8>,
-    peers: PeerTraffic,
+pub(super) async fn serve(State(node): Shared) -> impl IntoResponse {
+    let labels = [("shard", node.me.shard.to_string()), ("node", node.own().id.clone())];
+    let labels = labels.into_iter().map(|(name, value)| (name.into(), value.into()));
+    let (mut registry, mut text) = (Registry::with_labels(labels), String::new());
+    registry.register_collector(Box::new(Metrics(node)));
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 
-impl Readings {
-    pub fn take(replica: &Replica, shards: u16, peers: PeerTraffic) -> Self {
-        let leaders = (0..shards).map(|shard| replica.leader_of(shard).replica).collect();
-        Self { status: Some(replica.status()), marks: replica.marks().collect(), leaders, peers }
-    }
-
-    pub fn role(&self) -> Role {
-        self.status.as_ref().map_or(Role::Recovering, |status| Role::from(&status.role))
-    }
-}
-
-pub(crate) struct Metrics(pub Arc<Node>);
+struct Metrics(Arc<Node>);
 
 impl fmt::Debug for Metrics {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -50,15 +43,15 @@ impl fmt::Debug for Metrics {
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let node = &self.0;
-        let Readings { status, marks, peers, .. } = node.readings.lock().clone();
-        let (clients, findings) = (node.hall.traffic(), node.findings.lock().clone());
+        let Readings { status, marks, peers, .. } = node.insight.readings.lock().clone();
+        let (clients, findings) = (node.hall.traffic(), node.insight.findings.lock().clone());
         let Some(status) = status else { return Ok(()) };
         for (name, help, value) in gauges(node, &status, &findings, &clients, &peers) {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;
         }
         let times = [
-            ("skein_save_seconds", "A recent log sync.", node.save_us.load(Relaxed)),
+            ("skein_save_seconds", "A recent log sync.", node.insight.save_us.load(Relaxed)),
             (
                 "skein_oldest_stuck_seconds",
                 "The longest wait of a stuck transaction.",
@@ -117,7 +110,7 @@ fn gauges(
         (
             "skein_watched",
             "Whether it asks all nodes how they are, for a dashboard.",
-            node.overview.is_watched().into(),
+            node.insight.overview.is_watched().into(),
         ),
         ("skein_replicas", "How many replicas each shard should have.", node.config.replicas() as u64),
         ("skein_followers_acking", "The followers that ack to this leader.", acking),
@@ -137,7 +130,7 @@ fn gauges(
 }
 
 fn counters(node: &Node, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sample> {
-    let applied = node.transactions_applied.load(Relaxed);
+    let applied = node.insight.transactions_applied.load(Relaxed);
     vec![
         ("skein_requests_answered", "Requests that got an answer.", clients.answered),
         ("skein_requests_refused", "Requests that got TRYAGAIN.", clients.refused),
