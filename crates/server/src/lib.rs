@@ -25,7 +25,6 @@ mod insight;
 mod mailbox;
 mod net;
 mod node;
-mod roster;
 mod run;
 mod security;
 mod turns;

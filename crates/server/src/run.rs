@@ -15,9 +15,9 @@ use crate::event_loop::EventLoop;
 use crate::insight::watchman;
 use crate::mailbox::Mail;
 use crate::net::handshake;
-use crate::node::Node;
+use crate::node::{Node, roster};
 use crate::turns::Poller;
-use crate::{Address, Config, Error, Security, farewell, http, roster};
+use crate::{Address, Config, Error, Security, farewell, http};
 
 /// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
 const BLOCKING_THREADS: usize = 32;
@@ -82,7 +82,7 @@ async fn stop_on_signal(
         _ = interrupt.recv() => {}
     }
     farewell::say(&node, welcoming).await;
-    let _ = node.ending.send(Ok(()));
+    node.end(Ok(()));
 }
 
 fn listen(setting: &'static str, address: &Address) -> Result<TcpListener, Error> {
@@ -102,7 +102,7 @@ fn load(dir: &DataDir, node: &Arc<Node>) -> Result<Loaded, Error> {
         let node = node.clone();
         dir.load(node.config.memory.as_u64(), move |result| match result {
             Ok(index) => node.mailbox.post(Mail::Checkpointed(index)),
-            Err(error) => drop(node.ending.send(Err(error.into()))),
+            Err(error) => node.end(Err(error.into())),
         })
     };
     match load() {

@@ -104,20 +104,8 @@ fn is_first(generation: &Generation) -> bool {
     *generation == 0
 }
 
-/// A node's position in the config.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Place {
-    /// Its shard.
-    pub shard: ShardId,
-    /// Its position among that shard's nodes, from 0.
-    pub replica: u8,
-}
-
-impl From<Place> for NodeId {
-    fn from(Place { shard, replica }: Place) -> Self {
-        Self { shard, replica }
-    }
-}
+/// A node's position in the config. The protocol knows a node by this alone, whichever server holds it.
+pub type Place = NodeId;
 
 /// Why a config cannot be used.
 #[derive(Debug, thiserror::Error)]

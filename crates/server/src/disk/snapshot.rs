@@ -33,7 +33,7 @@ pub(super) async fn fetch(store: Store, from: NodeId, beyond: Index, jobs: mpsc:
         }
         Ok(_) => {}
         Err(error @ (Error::Transfer(_) | Error::DiskFull { .. })) => tracing::warn!(peer, "{error}"),
-        Err(error) => return drop(node.ending.send(Err(error.into()))),
+        Err(error) => return node.end(Err(error.into())),
     }
     tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
     node.mailbox.post(Mail::Snapshot(None));
@@ -54,7 +54,7 @@ pub(crate) fn lend(node: Arc<Node>, reader: Reader, stream: Channel) {
         match transfer.and_then(|transfer| reader.export(transfer, BYTES_PER_S)) {
             Ok(checkpoint) => tracing::info!(index = checkpoint.position.index, "sent a snapshot"),
             Err(error @ Error::Transfer(_)) => tracing::warn!("{error}"),
-            Err(error) => drop(node.ending.send(Err(error.into()))),
+            Err(error) => node.end(Err(error.into())),
         }
     });
 }

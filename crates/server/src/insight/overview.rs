@@ -62,7 +62,7 @@ pub(crate) async fn look(node: &Arc<Node>) -> Value {
 fn keep_asking(node: &Arc<Node>) {
     let mut watch = node.insight.overview.0.lock();
     watch.looked = Some(Instant::now());
-    for other in node.config.nodes().map(|(place, _)| NodeId::from(place)) {
+    for other in node.config.nodes().map(|(place, _)| place) {
         watch.sightings.entry(other).or_insert_with(|| {
             tokio::spawn(follow(node.clone(), other));
             Sighting::Awaited

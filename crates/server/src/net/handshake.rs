@@ -18,11 +18,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use super::lobby;
+use crate::ClusterId;
 use crate::disk::snapshot;
 use crate::insight::overview;
 use crate::mailbox::Mail;
-use crate::node::Node;
-use crate::{ClusterId, roster};
+use crate::node::{Node, roster};
 
 /// Opens every connection. The last byte is the version of the wire format.
 const MAGIC: [u8; 6] = *b"skein\x05";

@@ -46,8 +46,7 @@ impl Roster {
     /// The entries that are not the first for their place, encoded.
     pub fn successors(&self) -> String {
         let config = self.config();
-        let successors = config.nodes().filter(|(_, node)| node.generation > 0);
-        let successors: Vec<_> = successors.map(|(place, node)| (NodeId::from(place), node)).collect();
+        let successors: Vec<_> = config.nodes().filter(|(_, node)| node.generation > 0).collect();
         serde_json::to_string(&successors).expect("a config can be encoded")
     }
 
@@ -85,7 +84,7 @@ pub(crate) fn hear(node: &Arc<Node>, successors: &[u8]) {
         );
     }
     if let Err(replaced) = check_own_place(node) {
-        return drop(node.ending.send(Err(replaced)));
+        return node.end(Err(replaced));
     }
     for place in changed {
         let NodeConfig { id, peer, .. } = node.config_of(place);
@@ -98,7 +97,7 @@ pub(crate) fn hear(node: &Arc<Node>, successors: &[u8]) {
 
 /// Has the nodes that `wanted` picks compare rosters with this one, however long it takes to reach them.
 pub(crate) fn announce(node: &Arc<Node>, wanted: impl Fn(NodeId) -> bool) {
-    let others = node.config.nodes().map(|(place, _)| NodeId::from(place));
+    let others = node.config.nodes().map(|(place, _)| place);
     for other in others.filter(|&other| other != node.me && wanted(other)) {
         let node = node.clone();
         tokio::spawn(async move {

@@ -1,0 +1,138 @@
+//! What all threads of a node share: who it is, how they reach one another, and a few flags.
+//!
+//! The replica, the sockets and the files are not here. Each has one thread that owns it.
+
+mod info;
+pub(crate) mod roster;
+mod settings;
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use skein_protocol::{NodeId, Waiting};
+use skein_storage::DataDir;
+use skein_trust::Keys;
+use tokio::sync::mpsc::UnboundedSender;
+
+use self::roster::Roster;
+use crate::clock::Clock;
+use crate::door::{Admission, Hall};
+use crate::insight::Insight;
+use crate::mailbox::{Mail, Mailbox};
+use crate::turns::Nap;
+use crate::{Config, Error, NodeConfig, Place};
+
+const SLOW_US: u64 = 15_000;
+
+pub(crate) struct Node {
+    /// As it was read at the start. The `roster` knows which servers have been replaced since.
+    pub config: Config,
+    pub roster: Roster,
+    pub me: NodeId,
+    /// `None` if the node is not locked.
+    pub keys: Option<Keys>,
+    pub clock: Clock,
+
+    /// The way to the event loop for clients' requests, and for all else.
+    pub admission: Admission,
+    pub mailbox: Mailbox<Mail>,
+    /// The way to the doors.
+    pub hall: Hall,
+    /// Runs the tasks that listen and dial.
+    pub runtime: tokio::runtime::Handle,
+    /// Ends [`run`](crate::run).
+    ending: UnboundedSender<Result<(), Error>>,
+
+    pub leads: AtomicBool,
+    pub stopping: AtomicBool,
+    /// Its traffic with other nodes is being dropped, as an injected fault.
+    pub cut: AtomicBool,
+    /// Only its traffic with other shards is.
+    pub secluded: AtomicBool,
+    pub nap: Nap,
+    pub insight: Insight,
+}
+
+impl Node {
+    /// Must be called on the runtime that will listen and dial.
+    pub fn new(
+        config: Config,
+        place: Place,
+        dir: &DataDir,
+        keys: Option<Keys>,
+        mailbox: Mailbox<Mail>,
+        ending: UnboundedSender<Result<(), Error>>,
+    ) -> Self {
+        Self {
+            me: place,
+            roster: Roster::load(config.clone(), dir.clone()),
+            config,
+            keys,
+            clock: Clock::new(),
+            mailbox,
+            hall: Hall::default(),
+            admission: Admission::new(place.shard),
+            leads: false.into(),
+            runtime: tokio::runtime::Handle::current(),
+            cut: false.into(),
+            secluded: false.into(),
+            nap: Default::default(),
+            stopping: false.into(),
+            insight: Insight::default(),
+            ending,
+        }
+    }
+
+    pub fn own(&self) -> &NodeConfig {
+        self.config.node(self.me)
+    }
+
+    /// The server that now holds any place, which must be one of this cluster's.
+    pub fn config_of(&self, node: NodeId) -> NodeConfig {
+        self.roster.config().node(node).clone()
+    }
+
+    /// Why it is recovering, with its peers under the names that operators know.
+    pub fn explain(&self, waiting: &Waiting) -> String {
+        waiting.explain(|peer| self.config_of(peer).id)
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        usize::from(node.shard) < self.config.shards.len()
+            && usize::from(node.replica) < self.config.replicas()
+    }
+
+    pub fn is_cut(&self) -> bool {
+        self.cut.load(Relaxed)
+    }
+
+    pub fn is_cut_from(&self, peer: NodeId) -> bool {
+        self.is_cut() || (peer.shard != self.me.shard && self.secluded.load(Relaxed))
+    }
+
+    pub fn delay_us(&self) -> u64 {
+        self.config.delay.as_micros() as u64
+    }
+
+    /// Returns how long ago `began_us` was, and logs it if that would show in clients' waits.
+    pub fn note_if_slow(&self, what: &str, began_us: u64) -> u64 {
+        let took_us = self.clock.monotonic_us() - began_us;
+        if took_us > SLOW_US {
+            tracing::debug!(target: "skein::stalls", "{what} took {} ms", took_us / 1_000);
+        }
+        took_us
+    }
+
+    /// Has [`run`](crate::run) return `result`, unless it has returned already.
+    pub fn end(&self, result: Result<(), Error>) {
+        let _ = self.ending.send(result);
+    }
+
+    /// Ends the node. The calling thread has no right answer to go on with, so it goes no further.
+    pub fn halt(&self, error: impl Into<Error>) -> ! {
+        self.end(Err(error.into()));
+        loop {
+            std::thread::park();
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! From the config to the timers and bounds of this node's replica.
+
+use skein_protocol::{Limits, Order, Settings};
+
+use super::Node;
+use crate::Delivery;
+
+/// With this many cores for each of its nodes, a machine is not crowded.
+const CORES_FOR_A_NODE: usize = 2;
+
+impl Node {
+    pub fn settings(&self) -> Settings {
+        let order = match self.config.delivery {
+            Delivery::ConflictAware => Order::ConflictAware,
+            Delivery::TotalOrder => Order::Total,
+        };
+        // The kept log, and what the store has not saved yet, are both held in memory.
+        let (memory_bytes, usual) = (self.config.memory.as_u64(), Limits::default());
+        let limits = Limits {
+            checkpoint_bytes: self.stagger(usual.checkpoint_bytes.min(memory_bytes / 32)),
+            retained_bytes: usual.retained_bytes.min(memory_bytes / 4),
+            ..usual
+        };
+        let usual = Settings::new(self.config.slot_map(), self.config.replicas() as u8, self.delay_us());
+        Settings {
+            timing: if self.has_own_cores() { usual.timing.with_own_cores() } else { usual.timing },
+            generation: self.own().generation,
+            order,
+            limits,
+            keep_tokens_ms: self.config.keep_tokens.as_millis() as u64,
+            trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
+            ..usual
+        }
+    }
+
+    /// Whether the config gives it cores of its own, on another machine than its peers'.
+    fn has_own_cores(&self) -> bool {
+        let here = self.config.nodes().filter(|(_, node)| node.peer.host == self.own().peer.host);
+        let shards: Vec<_> = here.map(|(place, _)| place.shard).collect();
+        let is_apart =
+            self.config.replicas() > 1 && shards.iter().filter(|&&shard| shard == self.me.shard).count() == 1;
+        is_apart
+            && shards.len() * CORES_FOR_A_NODE <= std::thread::available_parallelism().map_or(1, usize::from)
+    }
+
+    /// This node's own period, within a quarter of the `usual` one. A shard's replicas have the same log, and with the
+    /// same period they would all flush and merge at once, when the shard needs only two of them to be quick.
+    fn stagger(&self, usual: u64) -> u64 {
+        let ordinal = u64::from(self.me.shard) * self.config.replicas() as u64 + u64::from(self.me.replica);
+        // Steps of 0.618 of the way round keep any few neighbours far apart.
+        usual * 3 / 4 + usual * (ordinal * 618 % 1_000) / 2_000
+    }
+}
