@@ -5,13 +5,14 @@
 //!                       ├──▶ event_loop ────────┤
 //!  peers ◀───▶ net ◀────┘    (owns the replica) └─▶ disk::applier  the store: deliveries and checkpoints
 //!
-//!  the calling thread: net::handshake (listening, dialling), http, insight, signals
+//!  the calling thread: run (listening, signals), net::handshake (dialling), http, insight
 //! ```
 //!
 //! The event loop is the only thread that touches the replica. It takes all the input there is, lets the replica
 //! work once, and then writes once to each socket that has something to say. So batches grow by themselves with
 //! the load, and cost nothing when the node is idle. Whatever can block is done by other threads, which report
-//! back through the loop's [`mailbox`].
+//! back through the loop's [`mailbox`]. What they all share is the [`node`], and the doors and the loop take [`turns`]
+//! in the same way.
 
 mod clock;
 mod config;
@@ -19,22 +20,21 @@ mod disk;
 mod door;
 mod error;
 mod event_loop;
-mod farewell;
 mod http;
 mod insight;
 mod mailbox;
 mod net;
 mod node;
 mod run;
-mod security;
 mod turns;
 
-pub use config::{Address, ClusterId, Config, ConfigError, Delivery, NodeConfig, Place, ShardConfig};
+pub use config::{
+    Address, ClusterId, Config, ConfigError, Delivery, NodeConfig, Place, Security, ShardConfig,
+};
 pub use error::Error;
 pub use insight::hot_keys::HotKey;
 pub use insight::status::{Follower, NodeStatus, Recent, Role};
 pub use insight::stuck::StuckTransaction;
 pub use insight::waits::Waits;
 pub use run::run;
-pub use security::Security;
 pub use skein_protocol::Generation;

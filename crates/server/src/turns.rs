@@ -4,11 +4,11 @@
 //! way takes a short **nap** after each turn, deaf to input, and then serves all that has gathered. A nap is a small
 //! share of what requests wait anyway, so a lone client, or a fast network, gets none.
 
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::thread;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use std::{io, thread};
 
 use crate::mailbox::{Inbox, Mailbox, Sleeper};
 use crate::node::Node;
@@ -16,7 +16,7 @@ use crate::node::Node;
 /// With fewer requests under way than this, too little would gather in a nap.
 const NAP_REQUESTS: usize = 8;
 
-/// A request meets about four naps, and sleeps through half of each.
+/// A request meets about a dozen naps, and sleeps through half of each.
 const NAPS_IN_A_WAIT: u64 = 10;
 
 /// A shorter nap saves nothing, and a longer one little more.

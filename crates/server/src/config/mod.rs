@@ -15,6 +15,7 @@
 
 mod address;
 mod cluster_id;
+mod security;
 #[cfg(test)]
 mod tests;
 
@@ -30,6 +31,7 @@ use skein_protocol::{Generation, NodeId};
 
 pub use address::Address;
 pub use cluster_id::ClusterId;
+pub use security::Security;
 
 /// Everything that the nodes of a cluster must agree on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::net::handshake::{self, Purpose};
+use crate::net::parcels;
 use crate::node::Node;
 use crate::{NodeStatus, Waits};
 
@@ -95,8 +96,8 @@ async fn ask(node: &Arc<Node>, other: NodeId, kept: &mut Option<Stream>) -> io::
         Some(stream) => stream,
         None => handshake::open(node, other, Purpose::Status).await?,
     };
-    handshake::send(&mut stream, &[0]).await?;
-    let status: NodeStatus = serde_json::from_slice(&handshake::read_parcel(&mut stream).await?)?;
+    parcels::send(&mut stream, &[0]).await?;
+    let status: NodeStatus = serde_json::from_slice(&parcels::read_parcel(&mut stream).await?)?;
     if status.id != node.config_of(other).id {
         return Err(io::Error::other("it has been replaced"));
     }
@@ -108,8 +109,8 @@ async fn ask(node: &Arc<Node>, other: NodeId, kept: &mut Option<Stream>) -> io::
 pub(crate) async fn answer(node: Arc<Node>, mut stream: Stream) -> io::Result<()> {
     loop {
         timeout(2 * LINGER, stream.read_u8()).await??;
-        let parcel = handshake::parcel(&serde_json::to_vec(&super::status::of(&node))?);
-        timeout(2 * LINGER, handshake::send(&mut stream, &parcel)).await??;
+        let parcel = parcels::parcel(&serde_json::to_vec(&super::status::of(&node))?);
+        timeout(2 * LINGER, parcels::send(&mut stream, &parcel)).await??;
     }
 }
 

@@ -1,4 +1,4 @@
-//! Listening and dialling. The event loop gets only connections that are ready for use.
+//! How two nodes greet each other. The event loop gets only connections that are ready for use.
 //!
 //! The dialler says who it is, whom it wants and what for; the listener answers with an empty line, or with why not.
 //! Each adds the replacements of servers that it knows of (see [`roster`]).
@@ -10,27 +10,21 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skein_protocol::{Generation, NodeId};
-use skein_storage::Reader;
 use skein_trust::{Channel, Port, Seat, Stream};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::lobby;
+use super::parcels::{line, parcel, read_line, read_parcel, send};
 use crate::ClusterId;
-use crate::disk::snapshot;
-use crate::insight::overview;
-use crate::mailbox::Mail;
 use crate::node::{Node, roster};
 
 /// Opens every connection. The last byte is the version of the wire format.
 const MAGIC: [u8; 6] = *b"skein\x05";
 
-/// Room for the successors of the largest cluster.
-const MAX_PARCEL_BYTES: u32 = 16 << 20;
-
-const PATIENCE: Duration = Duration::from_millis(600);
+pub(crate) const PATIENCE: Duration = Duration::from_millis(600);
 
 /// A connection on which the other machine acknowledges nothing for this long is dropped and dialled anew, which
 /// mends a partition much sooner than TCP's own retries would.
@@ -47,15 +41,15 @@ pub(crate) enum Purpose {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Hello {
+pub(crate) struct Hello {
     cluster: ClusterId,
     /// The numbers of shards and of replicas, on which the meaning of every message depends.
     shape: (usize, usize),
-    from: NodeId,
+    pub from: NodeId,
     to: NodeId,
     /// Of the dialler, and of the server that it wants.
     generations: (Generation, Generation),
-    purpose: Purpose,
+    pub purpose: Purpose,
 }
 
 fn shape(node: &Node) -> (usize, usize) {
@@ -105,41 +99,7 @@ pub(crate) async fn open(node: &Arc<Node>, to: NodeId, purpose: Purpose) -> io::
     })
 }
 
-pub(crate) async fn accept_clients(node: Arc<Node>, listener: TcpListener) {
-    lobby::host(listener, |tcp| admit_client(node.clone(), tcp)).await;
-}
-
-async fn admit_client(node: Arc<Node>, tcp: TcpStream) -> io::Result<()> {
-    const NOT_TLS: &[u8] = b"-ERR this node is locked; connect with TLS and a user's credentials\r\n";
-    let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
-    let stream = lobby::secure(&node, Port::Users, tcp, NOT_TLS).await?;
-    node.hall.admit(Channel::detach(stream)?);
-    Ok(())
-}
-
-pub(crate) async fn accept_peers(node: Arc<Node>, listener: TcpListener, reader: Reader) {
-    lobby::host(listener, |tcp| admit_peer(node.clone(), reader.clone(), tcp)).await;
-}
-
-async fn admit_peer(node: Arc<Node>, reader: Reader, tcp: TcpStream) {
-    let admit = async {
-        let (hello, stream) = greet(&node, tcp).await?;
-        match hello.purpose {
-            // The news may have come while the answer was being sent.
-            _ if is_replaced(&node, &hello) => {}
-            Purpose::Messages => node.mailbox.post(Mail::PeerAccepted(hello.from, ready(stream)?)),
-            Purpose::Snapshot => snapshot::lend(node.clone(), reader, ready(stream)?),
-            Purpose::Status => drop(tokio::spawn(overview::answer(node.clone(), stream))),
-            Purpose::News => {}
-        }
-        io::Result::Ok(())
-    };
-    if let Ok(Err(error)) = timeout(PATIENCE, admit).await {
-        tracing::debug!("a connection to the peer port came to nothing: {error}");
-    }
-}
-
-fn is_replaced(node: &Node, hello: &Hello) -> bool {
+pub(crate) fn is_replaced(node: &Node, hello: &Hello) -> bool {
     hello.generations.0 < node.config_of(hello.from).generation
 }
 
@@ -154,7 +114,8 @@ fn hear(node: &Arc<Node>, news: &[u8]) {
     }
 }
 
-async fn greet(node: &Arc<Node>, tcp: TcpStream) -> io::Result<(Hello, Stream)> {
+/// The listener's side of [`open`].
+pub(crate) async fn greet(node: &Arc<Node>, tcp: TcpStream) -> io::Result<(Hello, Stream)> {
     let not_tls = line(b"it is locked and this node is not; give every node --keys");
     let mut stream = lobby::secure(node, Port::Peers, tcp, &not_tls).await?;
     let mut magic = [0; MAGIC.len()];
@@ -201,34 +162,8 @@ async fn greet_member(
     if why.is_empty() { Ok((hello, stream)) } else { Err(io::Error::new(ErrorKind::PermissionDenied, why)) }
 }
 
-pub(crate) async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
-    stream.write_all(bytes).await?;
-    stream.flush().await
-}
-
-/// A length of one byte, and then that many bytes.
-fn line(bytes: &[u8]) -> Vec<u8> {
-    [&[bytes.len() as u8], bytes].concat()
-}
-
-async fn read_line(stream: &mut Stream) -> io::Result<Vec<u8>> {
-    let mut line = vec![0; stream.read_u8().await?.into()];
-    stream.read_exact(&mut line).await?;
-    Ok(line)
-}
-
-/// A length of four bytes, and then that many bytes.
-pub(crate) fn parcel(bytes: &[u8]) -> Vec<u8> {
-    [&(bytes.len() as u32).to_le_bytes(), bytes].concat()
-}
-
-pub(crate) async fn read_parcel(stream: &mut Stream) -> io::Result<Vec<u8>> {
-    let (length, mut bytes) = (stream.read_u32_le().await?, Vec::new());
-    stream.take(length.min(MAX_PARCEL_BYTES).into()).read_to_end(&mut bytes).await?;
-    if bytes.len() == length as usize { Ok(bytes) } else { Err(ErrorKind::UnexpectedEof.into()) }
-}
-
-fn ready(stream: Stream) -> io::Result<Channel> {
+/// Takes a connection off the runtime, for a thread that does its own I/O.
+pub(crate) fn ready(stream: Stream) -> io::Result<Channel> {
     let channel = Channel::detach(stream)?;
     let socket = SockRef::from(&channel.tcp);
     socket

@@ -4,6 +4,7 @@ pub(crate) mod delay;
 mod frame;
 pub(crate) mod handshake;
 pub(crate) mod lobby;
+pub(crate) mod parcels;
 mod peers;
 pub(crate) mod socket;
 

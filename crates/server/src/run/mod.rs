@@ -1,23 +1,24 @@
 //! Starting and stopping a node.
 
+mod ports;
+mod stopping;
+
 use std::path::Path;
 use std::sync::Arc;
 
 use skein_protocol::Replica;
 use skein_storage::{DataDir, Loaded};
-use tokio::net::{TcpListener, TcpSocket};
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::unbounded_channel;
-use tokio::task::JoinHandle;
 
+use self::ports::listen;
 use crate::disk::Disk;
 use crate::event_loop::EventLoop;
 use crate::insight::watchman;
 use crate::mailbox::Mail;
-use crate::net::handshake;
 use crate::node::{Node, roster};
 use crate::turns::Poller;
-use crate::{Address, Config, Error, Security, farewell, http};
+use crate::{Config, Error, Security, http};
 
 /// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
 const BLOCKING_THREADS: usize = 32;
@@ -57,43 +58,19 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let disk = Disk::start(&node, log, reader.clone(), writer)?;
     EventLoop::start(&node, replica, disk, poller, inbox)?;
 
-    let welcoming = tokio::spawn(handshake::accept_clients(node.clone(), clients));
+    let accepting = tokio::spawn(ports::accept_clients(node.clone(), clients));
     tokio::spawn(watchman::run(node.clone(), reader.clone(), data.to_owned()));
-    tokio::spawn(handshake::accept_peers(node.clone(), peers, reader));
+    tokio::spawn(ports::accept_peers(node.clone(), peers, reader));
     tokio::spawn(http::serve(node.clone(), http));
     if node.own().generation > 0 {
         roster::announce(&node, |_| true);
     }
-    tokio::spawn(stop_on_signal(node, signals, welcoming));
+    tokio::spawn(stopping::on_signal(node, signals, accepting));
     let result = ended.recv().await.unwrap_or(Ok(()));
     if result.as_ref().is_err_and(Error::is_damage) {
         dir.mark_damaged()?;
     }
     result
-}
-
-async fn stop_on_signal(
-    node: Arc<Node>,
-    [mut terminate, mut interrupt]: [Signal; 2],
-    welcoming: JoinHandle<()>,
-) {
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-    }
-    farewell::say(&node, welcoming).await;
-    node.end(Ok(()));
-}
-
-fn listen(setting: &'static str, address: &Address) -> Result<TcpListener, Error> {
-    let address = address.listen_on();
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(4096)
-    };
-    bind().map_err(|cause| Error::Listen { setting, address, cause })
 }
 
 /// Opens the log and the store. If they are damaged the node starts empty, and its peers fill it.

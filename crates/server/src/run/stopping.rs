@@ -4,9 +4,11 @@
 //! as it is between two pieces of work, and those that never are once they have had time to move by themselves. Every
 //! request that was read gets its answer, unless that takes so long that a shard must be down.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tokio::signal::unix::Signal;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -21,8 +23,22 @@ const HANDOVER: Duration = Duration::from_millis(100);
 const GRACE: Duration = Duration::from_secs(1);
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 
-/// Returns when the process may end. `welcoming` is the task that lets clients in.
-pub(crate) async fn say(node: &Node, welcoming: JoinHandle<()>) {
+/// Waits for a signal, and then ends the node. `accepting` is the task that lets clients in.
+pub(super) async fn on_signal(
+    node: Arc<Node>,
+    [mut terminate, mut interrupt]: [Signal; 2],
+    accepting: JoinHandle<()>,
+) {
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    wind_down(&node, accepting).await;
+    node.end(Ok(()));
+}
+
+/// Returns when the process may end.
+async fn wind_down(node: &Node, accepting: JoinHandle<()>) {
     tracing::info!("stopping");
     node.stopping.store(true, Relaxed);
     let leads = node.leads.load(Relaxed);
@@ -31,7 +47,7 @@ pub(crate) async fn say(node: &Node, welcoming: JoinHandle<()>) {
         sleep(HANDOVER + 8 * node.config.delay).await;
     }
     // Not sooner, for until now clients may have had no chance to hear that another leads.
-    welcoming.abort();
+    accepting.abort();
     let connections = || node.hall.connections();
     for (closing, patience) in [(Closing::WhenIdle, GRACE), (Closing::WhenAnswered, LAST_ANSWERS)] {
         node.hall.close(closing);

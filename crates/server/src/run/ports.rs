@@ -1,0 +1,65 @@
+//! Listening for clients and peers, and handing each connection to whoever it is for.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use skein_storage::Reader;
+use skein_trust::{Channel, Port};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::timeout;
+
+use crate::disk::snapshot;
+use crate::insight::overview;
+use crate::mailbox::Mail;
+use crate::net::handshake::{PATIENCE, Purpose, greet, is_replaced, ready};
+use crate::net::lobby;
+use crate::node::Node;
+use crate::{Address, Error};
+
+/// `setting` is the address's name in the config.
+pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpListener, Error> {
+    let address = address.listen_on();
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(4096)
+    };
+    bind().map_err(|cause| Error::Listen { setting, address, cause })
+}
+
+pub(super) async fn accept_clients(node: Arc<Node>, listener: TcpListener) {
+    lobby::host(listener, |tcp| admit_client(node.clone(), tcp)).await;
+}
+
+async fn admit_client(node: Arc<Node>, tcp: TcpStream) -> io::Result<()> {
+    const NOT_TLS: &[u8] = b"-ERR this node is locked; connect with TLS and a user's credentials\r\n";
+    let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
+    let stream = lobby::secure(&node, Port::Users, tcp, NOT_TLS).await?;
+    node.hall.admit(Channel::detach(stream)?);
+    Ok(())
+}
+
+pub(super) async fn accept_peers(node: Arc<Node>, listener: TcpListener, reader: Reader) {
+    lobby::host(listener, |tcp| admit_peer(node.clone(), reader.clone(), tcp)).await;
+}
+
+async fn admit_peer(node: Arc<Node>, reader: Reader, tcp: TcpStream) {
+    let admit = async {
+        let (hello, stream) = greet(&node, tcp).await?;
+        match hello.purpose {
+            // The news may have come while the answer was being sent.
+            _ if is_replaced(&node, &hello) => {}
+            Purpose::Messages => node.mailbox.post(Mail::PeerAccepted(hello.from, ready(stream)?)),
+            Purpose::Snapshot => snapshot::lend(node.clone(), reader, ready(stream)?),
+            Purpose::Status => drop(tokio::spawn(overview::answer(node.clone(), stream))),
+            Purpose::News => {}
+        }
+        io::Result::Ok(())
+    };
+    if let Ok(Err(error)) = timeout(PATIENCE, admit).await {
+        tracing::debug!("a connection to the peer port came to nothing: {error}");
+    }
+}
