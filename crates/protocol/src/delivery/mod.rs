@@ -158,7 +158,7 @@ impl Leader {
 
     /// Whether anything is waiting that [`Leader::sweep`] should look at.
     pub fn is_busy(&self) -> bool {
-        !self.open.is_empty() || !self.reads.is_empty() || !self.legs.is_empty()
+        !self.open.is_empty() || !self.reads.is_empty() || self.has_waiting_legs()
     }
 
     pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, parts: &mut Parts) {

@@ -26,6 +26,10 @@ pub(super) struct WaitingLeg {
 }
 
 impl Leader {
+    pub fn has_waiting_legs(&self) -> bool {
+        !self.legs.is_empty()
+    }
+
     pub(super) fn on_walk(&mut self, id: TxnId, walk: Walk, parts: &mut Parts) {
         if self.legs.len() < MOST_LEGS && self.legs.iter().all(|leg| leg.id != id) {
             let exposed = self.open.iter().filter(|(_, open)| self.conflicts.is_exposed(open.place));

@@ -215,6 +215,7 @@ impl Replica {
         let taking_over =
             self.leader.is_none() && self.group.start().is_some_and(|start| start <= self.group.commit());
         taking_over
+            || self.leader.as_ref().is_some_and(Leader::has_waiting_legs)
             || (self.applying.ledger().position.index < self.group.commit() && !self.group.awaits_snapshot())
     }
 

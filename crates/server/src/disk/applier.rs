@@ -14,8 +14,11 @@ use super::{PREFETCHED_PARTS, Store};
 use crate::mailbox::Mail;
 
 /// No client waits for this thread, so it lets work gather instead of being woken for every block. A replica
-/// that does wait for it cuts the nap short.
-const NAP: Duration = Duration::from_millis(8);
+/// that does wait for it cuts the nap short, and so does a full batch.
+const NAP: Duration = Duration::from_millis(32);
+
+/// More would save no time, and the leader keeps their writes in memory meanwhile.
+pub(super) const FULL_BATCH: usize = 192;
 
 /// Small entries can make large writes. This bounds the memory that they take.
 const DIRTY_BYTES: u64 = 128 << 20;

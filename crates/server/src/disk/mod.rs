@@ -31,6 +31,8 @@ pub(crate) struct Disk {
     store: Store,
     saves: mpsc::Sender<Save>,
     applier: thread::Thread,
+    /// The deliveries that the applier has been given since it was last hurried.
+    gathered: usize,
     jobs: mpsc::Sender<Job>,
     errands: mpsc::SyncSender<Errand>,
 }
@@ -79,7 +81,7 @@ impl Disk {
             .spawn(move || applier::run(&view, writer, &job_queue))?;
         let (view, (errands, errand_queue)) = (store.clone(), mpsc::sync_channel(walker::MOST_ERRANDS));
         thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &errand_queue))?;
-        Ok(Self { store, saves, applier: applier.thread().clone(), jobs, errands })
+        Ok(Self { store, saves, applier: applier.thread().clone(), gathered: 0, jobs, errands })
     }
 
     pub fn warmer(&self) -> Warmer {
@@ -96,12 +98,17 @@ impl Disk {
     }
 
     /// Has what was given to the store applied without delay.
-    pub fn hurry(&self) {
+    pub fn hurry(&mut self) {
+        self.gathered = 0;
         self.applier.unpark();
     }
 
-    pub fn apply(&self, index: Index, deliveries: Vec<Delivery>) {
+    pub fn apply(&mut self, index: Index, deliveries: Vec<Delivery>) {
+        self.gathered += deliveries.len();
         self.give(Job::Apply(index, deliveries));
+        if self.gathered >= applier::FULL_BATCH {
+            self.hurry();
+        }
     }
 
     pub fn checkpoint(&self, checkpoint: Checkpoint) {
