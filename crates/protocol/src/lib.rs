@@ -51,9 +51,9 @@ use inspection::Pending;
 pub use inspection::{Hindrance, Inspection, Lag, Stuck};
 pub use mark::Mark;
 pub use message::{
-    Ack, Append, Complaint, Decision, Destinations, Evidence, GroupMessage, Held, Horizon, Message,
+    Ack, Append, Complaint, Decision, Destinations, Evidence, GroupMessage, Held, Horizon, Message, Outcome,
+    Promise, Proposal, Request, Standing, Vote,
 };
-pub use message::{Outcome, Promise, Proposal, Request, Standing, Vote};
 pub use prepared::{Packed, Prepared, Share};
 pub use replica::Replica;
 pub use settings::{Limits, MAX_REPLICAS, Order, Settings, Timing};

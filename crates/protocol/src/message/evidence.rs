@@ -1,0 +1,93 @@
+//! What leaders say about a transaction, and what is concluded from it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skein_data::{ShardId, Stamp, Verdict};
+use smallvec::SmallVec;
+
+use crate::{Ballot, Index, TxnId};
+
+/// The shards that a transaction touches, in ascending order.
+pub type Destinations = SmallVec<[ShardId; 4]>;
+
+/// The facts from which a final stamp and an outcome follow.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Evidence {
+    /// A leader's proposal.
+    Proposal(Proposal),
+    /// A leader's vote.
+    Vote(Vote),
+    /// A leader's summary of the acks that it has.
+    Held(Held),
+    /// The end of the matter, from anybody who knows it.
+    Outcome(TxnId, Outcome),
+}
+
+impl Evidence {
+    /// The ballot under which its sender leads, if it says.
+    pub(crate) fn ballot(&self) -> Option<Ballot> {
+        match self {
+            Self::Proposal(Proposal { ballot, .. }) | Self::Vote(Vote { ballot, .. }) => Some(*ballot),
+            Self::Held(Held { ballot, .. }) => Some(*ballot),
+            Self::Outcome(..) => None,
+        }
+    }
+}
+
+/// One shard's bid for a transaction's place in the order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The transaction.
+    pub id: TxnId,
+    /// All its shards.
+    pub destinations: Destinations,
+    /// The ballot of the leader that stands by the bid.
+    pub ballot: Ballot,
+    /// A prefix of that leader's log that contains the bid.
+    pub index: Index,
+    /// The bid, which names the shard.
+    pub stamp: Stamp,
+}
+
+/// One shard's verdict on a transaction, supposing that `stamp` turns out final.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    /// The transaction.
+    pub id: TxnId,
+    /// The voter's ballot.
+    pub ballot: Ballot,
+    /// The largest of the proposals that the voter held.
+    pub stamp: Stamp,
+    /// The verdict.
+    pub verdict: Verdict,
+}
+
+/// What a majority of a shard has acked under one ballot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Held {
+    /// The ballot.
+    pub ballot: Ballot,
+    /// A majority holds the log up to here.
+    pub index: Index,
+    /// A majority has saved a clock of at least this.
+    pub clock: u64,
+}
+
+/// How a transaction ended. All who know it know the same.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    /// A destination abandoned it. It has no place in the order, and changes nothing.
+    Refused,
+    /// Every destination voted.
+    Decided(Arc<Decision>),
+}
+
+/// A transaction's place in the order, and what its shards made of it there.
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Decision {
+    /// The final stamp.
+    pub stamp: Stamp,
+    /// One verdict for each destination, in their order.
+    pub verdicts: SmallVec<[Verdict; 2]>,
+}

@@ -1,0 +1,166 @@
+//! What the replicas of one shard say to each other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, Block, HardState, Index, Life, NodeId, Position};
+
+/// A node gets answers from a follower, and none from its leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Complaint {
+    /// The leader's ballot.
+    pub ballot: Ballot,
+    /// The node.
+    pub by: NodeId,
+    /// Since when, by the node's own clock. It only tells one complaint from the next.
+    pub since_us: u64,
+}
+
+/// Replication, election and recovery.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum GroupMessage {
+    /// From the leader: new blocks, or a heartbeat.
+    Append(Append),
+    /// Asks for the blocks after the first of these positions that the receiver's log holds.
+    Fetch {
+        /// The end of the sender's log, and a position that it expects the receiver to share.
+        after: [Position; 2],
+        /// Set by a recovering replica, which may ask any peer and is answered with `Blocks`.
+        nonce: Option<u64>,
+    },
+    /// The answer to a recovering replica's `Fetch`.
+    Blocks {
+        /// That of the `Fetch`.
+        nonce: u64,
+        /// The position before the first block.
+        after: Position,
+        /// Some or all of the blocks after it.
+        blocks: Vec<Block>,
+        /// The end of the sender's log.
+        tail: Position,
+        /// How much of it the sender knows a majority to hold.
+        commit: Index,
+    },
+    /// The blocks asked for are gone: only a snapshot can help.
+    TooFarBehind,
+    /// "Would you elect me?" It changes nothing, so a replica that was cut off unseats nobody.
+    Canvass {
+        /// The end of the sender's log.
+        tail: Position,
+    },
+    /// "I would."
+    Support {
+        /// What the sender has promised.
+        promised: Ballot,
+    },
+    /// A candidate asks for a promise.
+    Prepare {
+        /// Its ballot.
+        ballot: Ballot,
+        /// The end of its log.
+        tail: Position,
+        /// Ties the answer to this asking.
+        call: u64,
+    },
+    /// The answer to `Prepare`.
+    Promise(Promise),
+    /// The leader of this ballot asks whether it still leads, for the sake of reads.
+    Poll {
+        /// Its ballot.
+        ballot: Ballot,
+        /// Counts its polls.
+        number: u64,
+    },
+    /// The answer to `Poll`: the sender has promised no higher ballot.
+    Loyal {
+        /// That of the poll.
+        ballot: Ballot,
+        /// That of the poll.
+        number: u64,
+    },
+    /// The receiver's ballot is superseded by this one.
+    Stale(Ballot),
+    /// The leader of this ballot asks the receiver to succeed it.
+    TakeOver(Ballot),
+    /// A recovering replica asks how the receiver stands, once it has promised at least `fence`.
+    Recover {
+        /// Ties the answer to this question.
+        nonce: u64,
+        /// `None` in the first round, which only looks.
+        fence: Option<Ballot>,
+    },
+    /// The answer to `Recover`.
+    Standing {
+        /// That of the question.
+        nonce: u64,
+        /// How the sender stands.
+        standing: Standing,
+    },
+}
+
+/// Its sender will take part in no lower ballot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promise {
+    /// The candidate's ballot.
+    pub ballot: Ballot,
+    /// The sender's clock.
+    pub clock: u64,
+    /// The end of the sender's log.
+    pub tail: Position,
+    /// That of the `Prepare`.
+    pub call: u64,
+    /// The sender's process.
+    pub life: Life,
+}
+
+/// What a replica tells a peer that is recovering.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Standing {
+    /// Its hard state.
+    pub hard: HardState,
+    /// The end of its log.
+    pub tail: Position,
+    /// Its process.
+    pub life: Life,
+    /// It is not recovering itself, so it has forgotten nothing that counts, whatever disk it started from.
+    pub recovered: bool,
+}
+
+/// The Paxos accept, which is also the heartbeat.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Append {
+    /// The leader's ballot.
+    pub ballot: Ballot,
+    /// The position before the first block.
+    pub after: Position,
+    /// The blocks.
+    pub blocks: Vec<Block>,
+    /// How far the leader has sent its log.
+    pub tail: Index,
+    /// How much of it a majority holds.
+    pub commit: Index,
+    /// How much of it every replica holds.
+    pub everyone_holds: Index,
+    /// The follower raises its clock to this.
+    pub clock: u64,
+    /// Counts the leader's messages. The ack repeats it.
+    pub round: u64,
+    /// Who else waits for the ack.
+    pub listeners: Vec<NodeId>,
+}
+
+/// What one replica has on its disk. Each ack covers all earlier ones of its ballot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ack {
+    /// The ballot that it has promised.
+    pub ballot: Ballot,
+    /// Its log matches that leader's up to here, which is at or past the leader's start.
+    pub index: Index,
+    /// Its clock.
+    pub clock: u64,
+    /// The latest round that it has seen.
+    pub round: u64,
+    /// It could well take over: its process has not been stalled lately, and its store keeps up.
+    pub brisk: bool,
+    /// How long its saves take, by which its leader judges whether it would lead better.
+    pub save_us: u64,
+}

@@ -1,0 +1,56 @@
+//! What delegates and other shards ask of a leader.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Destinations, Share, TxnId};
+
+/// What a shard's leader is asked to do.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Request {
+    /// From the delegate: order, certify and apply this part; or say again how far it has got.
+    Part {
+        /// The transaction.
+        id: TxnId,
+        /// All its shards.
+        destinations: Destinations,
+        /// The receiver's share.
+        part: Arc<Share>,
+    },
+    /// From the delegate: evaluate a part that writes nothing.
+    Read(TxnId, Arc<Share>),
+    /// From another destination: say how far this transaction has got, or refuse it.
+    Chase(TxnId),
+    /// An answer to `Chase`: the sender has no record of the transaction, and will never propose it.
+    TooOld(TxnId),
+    /// From a delegate: it will not ask about these transactions again.
+    Release(Horizon),
+    /// From another destination: which of these transactions has your majority seen end?
+    AskEnded(Vec<TxnId>),
+    /// The answer to `AskEnded`.
+    Ended(Vec<TxnId>),
+}
+
+/// The transactions that a delegate is done with: all before `next`, but for the few that it still awaits.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Horizon {
+    /// The id that the delegate will use next.
+    pub next: TxnId,
+    /// The sequence numbers that it still awaits in the same incarnation, in ascending order.
+    pub awaited: Vec<u64>,
+}
+
+impl Horizon {
+    /// Whether the delegate is done with `id`, which must be one of its own.
+    pub(crate) fn covers(&self, id: TxnId) -> bool {
+        let awaited =
+            id.incarnation == self.next.incarnation && self.awaited.binary_search(&id.sequence).is_ok();
+        id < self.next && !awaited
+    }
+
+    /// Whether the delegate sent this after `other`. A later horizon covers all that an earlier one does.
+    pub(crate) fn is_after(&self, other: &Self) -> bool {
+        (self.next, other.awaited.len()) > (other.next, self.awaited.len())
+    }
+}
