@@ -1,6 +1,6 @@
 //! Kestrel Rail: the booking workload by which Skein is measured, with its audit and its report.
 //!
-//! [`bench`] does a whole run, in these steps:
+//! [`bench()`] does a whole run, in these steps:
 //!
 //! 1. `workload` works out the trains, the riders and their arrivals from the [`Plan`].
 //! 2. `run` loads them into the database, and later breaks and watches the nodes.

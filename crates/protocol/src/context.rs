@@ -25,7 +25,7 @@ pub(crate) struct Context {
     /// Until then it should not be offered the lead, because other shards could not reach it when it led.
     pub shunned_until_us: u64,
     pub effects: VecDeque<Effect>,
-    /// Messages to itself. A delegate that happens to lead a destination takes no short cut but this.
+    /// Messages to itself, such as a part for a destination that the delegate happens to lead.
     pub loopback: VecDeque<Message>,
     pub outbox: Outbox,
     pub marks: [u64; Mark::ALL.len()],

@@ -2,10 +2,10 @@
 //! riding beside the acks.
 //!
 //! ```text
-//!        delegate     each destination's leader          every replica of the destinations
+//!        delegate     each destination's leader                    its followers
 //! 0 δ    parts ─────▶
-//! 1 δ                 append a stamp, propose it ──────▶
-//! 2 δ                 certify, vote                      raise the clock, save, ack
+//! 1 δ                 propose a stamp to the others, append it ───▶
+//! 2 δ                 certify, vote                                save it with a clock past the stamp, ack
 //! 3 δ    the delegate and the leaders hold all acks and votes: final stamp and outcome
 //! ```
 //!
@@ -19,7 +19,7 @@
 //! - `group` keeps one shard's log and clock the same on its replicas, and knows nothing of transactions.
 //! - `multicast` draws final stamps and outcomes from proposals, acks and votes, and finds leaders.
 //! - `delivery` is what a leader does with a part, and what every replica does with the log.
-//! - `delegate` cuts a client's transaction into parts, and waits for its outcome.
+//! - `delegate` sends out the parts that `prepared` has cut a client's transaction into, and waits for its outcome.
 //! - `reaper` has the delegate expire keys that nobody touches.
 //! - `replica` wires them together.
 

@@ -11,8 +11,8 @@
 //! The event loop is the only thread that touches the replica. It takes all the input there is, lets the replica
 //! work once, and then writes once to each socket that has something to say. So batches grow by themselves with
 //! the load, and cost nothing when the node is idle. Whatever can block is done by other threads, which report
-//! back through the loop's [`mailbox`]. What they all share is the [`node`], and the doors and the loop take [`turns`]
-//! in the same way.
+//! back through the loop's `mailbox`. What they all share is the `node`. The first door shares the loop's thread, and
+//! further doors take `turns` as that does.
 
 mod clock;
 mod config;

@@ -1,6 +1,6 @@
 //! One run against a Skein cluster, from loading to the report.
 //!
-//! After [`load`] has filled the database, three things go on at once: the lanes offer the traffic, [`faults`] breaks
+//! After [`load()`] has filled the database, three things go on at once: the lanes offer the traffic, [`faults`] breaks
 //! what the plan says, and [`monitor`] notes what the nodes use. Several machines share a run as [`workers`].
 
 mod faults;

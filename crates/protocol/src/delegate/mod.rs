@@ -1,4 +1,4 @@
-//! The replica that a client is connected to: it cuts a transaction into parts, sends each to its shard, and
+//! The replica that a client is connected to: it sends each part of a transaction to its shard, and
 //! waits for the outcome.
 //!
 //! It never guesses. A transaction that has been sent is refused only when a shard has refused it, or when one

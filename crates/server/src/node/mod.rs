@@ -40,7 +40,7 @@ pub(crate) struct Node {
     pub hall: Hall,
     /// Runs the tasks that listen and dial.
     pub runtime: tokio::runtime::Handle,
-    /// Ends [`run`](crate::run).
+    /// Ends [`run`](crate::run()).
     ending: UnboundedSender<Result<(), Error>>,
 
     pub leads: AtomicBool,
@@ -123,7 +123,7 @@ impl Node {
         took_us
     }
 
-    /// Has [`run`](crate::run) return `result`, unless it has returned already.
+    /// Has [`run`](crate::run()) return `result`, unless it has returned already.
     pub fn end(&self, result: Result<(), Error>) {
         let _ = self.ending.send(result);
     }
