@@ -3,6 +3,17 @@
 One entry for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way. An
 entry describes things as they stood when it was written. [The design](../docs/design.md) describes them as they are.
 
+A few words come up everywhere:
+
+- A **booking** is the transaction of [the benchmark](../docs/benchmark.md). A rate **holds** if 99% of bookings are answered within 50 ms
+  (their **p99**) and the **audit** of all answers is clean. **Bystanders** are the bookings with no key on the shard that a fault strikes.
+- **8 × 3** is eight shards of three replicas. **δ** is one one-way message delay.
+- The **delegate** is the node that a client is connected to. A node's **door** is the part that talks to clients, and its **event
+  loop** the thread that runs the protocol.
+- A **planted bug** is a mistake that can be switched on, to prove that a test finds it. A **seed** decides one run of the simulator, and a
+  **transcript** is a narrated run that a test compares word for word.
+- Many figures are from a shared machine. Its **load** is Linux's load average, to be held against its 32 cores.
+
 ## The protocol
 
 - [Weave Skeen's algorithm into Paxos, or stack it on top?](weaving.md)
@@ -24,6 +35,11 @@ entry describes things as they stood when it was written. [The design](../docs/d
 - [A thousand nodes](a-thousand-nodes.md)
 - [More data than memory](more-data-than-memory.md)
 - [Setting up the peers](peers.md)
+
+## The code
+
+- [Which threads a node has](threads.md)
+- [Reading the code as a newcomer](reading-the-code.md)
 
 ## Storage
 

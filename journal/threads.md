@@ -28,3 +28,6 @@ mio: `epoll` rounds its timeout up to milliseconds too, so a short wait polls th
 Clients were served on the event loop. Giving them a thread of their own took the busiest leader's loop from 84% to 64% busy, for 8% more
 CPU in all ([the busiest leader's one thread](hot-leader.md)). The opposite move, having followers save on the event loop to spare two
 wake-ups, gained nothing and was undone ([packets, wake-ups and syncs](packets.md)).
+
+Neither one thread for clients nor none suits every node. So they now begin on the event loop's thread (10293ed), and move to as many
+threads of their own as the load calls for (5c5e288).

@@ -1,0 +1,36 @@
+# Reading the code as a newcomer
+
+**Problem.** Work on speed and on faults leaves things where they were needed at the time. So the code was read through once, along the
+path of one booking, by somebody who had not written it, with a map of which file imports which.
+
+## What was found
+
+Imports between crates pointed down, as intended. Within crates there were eight circles of files.
+
+| Found | Done |
+| --- | --- |
+| A config and credentials were passed side by side to half a dozen functions, and two crates each had an enum for "here or elsewhere". | One handle, `RemoteCluster`, and one `Target`. |
+| A node's three ports were laid out in three places. | One. |
+| `skein status` told a silent node from a refusing one by how an error message began. | A typed reason. |
+| Who may send a command was decided by matching names, away from the table of commands. | It is part of the command's row. |
+| The struct that a node's threads share had about twenty fields, and also worked out the replica's settings and answered `INFO`. | What is only for operators has a struct of its own, and the other two jobs have files. |
+| A node's position had two types with the same two fields. | One. |
+| The benchmark had a dozen files side by side, in two circles. | A folder for each step of a run. |
+| "Flush" meant both `FLUSHALL` and writing rows to disk, within one file of the store. | Renamed. |
+| The design's one diagram did not draw: a semicolon ends a statement in Mermaid. | Mended, and drawn in a browser this time. |
+
+Two circles remain. In the server, the shared struct holds the mailboxes of threads that hold it in turn. Breaking that means handing each
+thread its own list of handles, which is longer and says no more. In the simulator, the world shows everything to the checkers, and some
+checkers look into the world.
+
+## Written by hand, and kept
+
+The `skein` binary was built from 163 crates. Each candidate was added with its default features off, and the new crates counted.
+
+| Ours | Candidate | More crates | Why ours stays |
+| --- | --- | ---: | --- |
+| Requests to the nodes' HTTP ports: 100 lines over `hyper` | `reqwest` | 31 | Most of those lines are the one deadline for a thousand nodes, and our own TLS, which would be needed anyway. |
+| A blocking RESP connection for tools and tests: 160 lines | `redis` | 31 | Tests must send any bytes at all, and see exactly what came back. Nor should the fault check share a parser with the server or the client that it judges. |
+
+Neither was built, so the last column is reasoning. The [request parser](resp-parser.md) and the [store](storage-engine.md) have
+measurements of their own.
