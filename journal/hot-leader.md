@@ -41,7 +41,7 @@ of 20 s, back to back:
 | With huge pages | 85 ms | 83 ms |
 | Without | 48 ms | 15 ms |
 
-## Where it stands
+## Where that left it
 
 The loop is 90% busy from 90,000 a second on, its batches growing with the load, and the door is at 75%. Runs of 6 s hold 125,000;
 runs of a minute do not, because the door's lookups get dearer as the data moves into tables, and every dip in the machine's speed
@@ -51,3 +51,21 @@ the ledger 6, the delegate 8, peers 9. No single item is worth more than a tenth
 Considered and not built: handing the records that the door has fetched to the loop (about 5% net, and a new rule about when
 they are stale), and splitting a shard's keys among several threads (which is what more shards are for: at 60 shards the busiest
 has 6,250 a second).
+
+## The second pass: I had guessed wrong again
+
+"No single item is worth more than a tenth" was true, and "about 5% net" was not. The items had one cause, which is that the loop met each key
+five times, in four different tables. These profiles are of 4 × 3, whose busiest shard has the load of 8 × 3's at twice the rate. Compilers ran on the
+machine's other half, so the replica's work is given beside that of the followers' appliers, which did not change.
+
+| Change | Commit | Effect |
+| --- | --- | --- |
+| The door passes on the records that it has fetched; and a lone transaction claims only those keys that somebody else has claimed, which is two of its seven | 9aa973b | At 50,000 a second the replica's work fell by a third. The median went from 21.5 to 17.1 ms and the p99 from 37 to 24, in a pair of runs of which the second also had a faster machine |
+| Ended transactions in a sorted list for each delegate, attempts in a hash map, and no filing of a proposal whose delivery is the next entry | 6747704 | The ledger and the delegate went from 14 to 10 points of the profile |
+| Touching a batch of requests, and a batch of rows, before using them, so that the cache misses overlap | not kept | **Nothing**: 87% busy with and without, in two pairs. What it saved in one place it spent in the other |
+
+The rule for staleness turned out to be one line. A fetched record is as good as the store unless a write that it may have missed has left the
+leader's rows since, and the leader knows the last block that has. Without a little lag in dropping rows, every pass of the applier would
+spoil all the requests then in line. The simulator catches the rule's absence (`StaleFetchTrusted`) by its fortieth seed.
+
+What is left of the loop is flat: running the steps 12, rows 12, claims 9, peers 9, the ledger 5, the delegate 6.

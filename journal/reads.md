@@ -26,3 +26,20 @@ After it is evaluated, a read waits for a majority to ack the leader's next roun
 entries anyway, so under load a read costs no message between replicas. A lease would save the round trip, 2δ of the
 booking's 8 or 9, but would make fresh reads depend on clocks and on how long a process can be paused. We did not
 build one.
+
+Riding on the rounds turned out to make a read wait for the disk, and [polls](polls.md) replaced it.
+
+## Reads of several shards
+
+They go through the log, like any transaction, and so cost a sync although they change nothing. The way around that is to read
+every shard twice, and to take the result if no version has moved in between. It needs no new rule at the leaders, but four reads of one
+shard in two steps, and on a hot key it fails and must fall back on the log. Before building it I priced its parts, with
+`redis-benchmark` against one node of 8 × 3 at 1 ms of delay, on 16 cores of a shared machine:
+
+| | `GET`, which writes nothing | `MGET` of two keys, through the log | Reading twice, worked out from the `GET` |
+| --- | --- | --- | --- |
+| One client, median | 6.6 ms | 6.2 ms | 11 ms |
+| 200 clients that pipeline 16, a second | 222,000 | 167,000 | about 55,000 |
+
+A read of another shard takes four delays, two to get there and back and two to confirm. The multicast takes three, and its sync is shared with
+everything else in the round. So the log is both quicker and cheaper, and I did not build the other. It would win only where syncs are very slow.
