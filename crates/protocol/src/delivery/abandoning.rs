@@ -8,7 +8,7 @@
 use skein_data::ShardId;
 use skein_data::planted::{Bug, planted};
 
-use super::{Ending, Entry, Holder, Leader, Open, Parts, PlaceId};
+use super::{Ending, Entry, Env, Holder, Leader, Open, PlaceId};
 use crate::{Mark, Message, NodeId, Outcome, Request, TxnId};
 
 /// How far along a chain of waits a sweep looks for its cause.
@@ -29,36 +29,36 @@ impl Open {
 
 impl Leader {
     /// Tells the other destinations how a transaction stands here, and asks how it stands there.
-    pub(super) fn chase(&self, id: TxnId, parts: &mut Parts) {
+    pub(super) fn chase(&self, id: TxnId, env: &mut Env) {
         let open = &self.open[&id];
         // The learner drops evidence that has lain idle, this node's own included.
-        self.recount(id, parts.cx.me, parts);
+        self.recount(id, env.cx.me, env);
         for shard in open.others() {
-            if parts.directory.doubted_us(shard, parts.cx).is_none() {
-                self.recount(id, parts.directory.leader(shard), parts);
-                parts.directory.ask(shard, Request::Chase(id), parts.cx);
-                parts.cx.mark(Mark::Chased);
+            if env.directory.doubted_us(shard, env.cx).is_none() {
+                self.recount(id, env.directory.leader(shard), env);
+                env.directory.ask(shard, Request::Chase(id), env.cx);
+                env.cx.mark(Mark::Chased);
             }
         }
     }
 
     /// Chases at once whatever involves a shard whose leader has just been found.
-    pub fn on_leader_found(&self, shard: ShardId, parts: &mut Parts) {
+    pub fn on_leader_found(&self, shard: ShardId, env: &mut Env) {
         for (&id, open) in &self.open {
             if open.outcome.is_none() && open.others().any(|other| other == shard) {
-                self.chase(id, parts);
+                self.chase(id, env);
             }
         }
     }
 
-    pub(super) fn on_chase(&mut self, from: NodeId, id: TxnId, parts: &mut Parts) {
-        if self.has_record(id, parts) {
-            self.recount(id, from, parts);
-        } else if parts.ledger.is_released(id) {
-            parts.cx.send(from, Request::TooOld(id));
+    pub(super) fn on_chase(&mut self, from: NodeId, id: TxnId, env: &mut Env) {
+        if self.has_record(id, env) {
+            self.recount(id, from, env);
+        } else if env.ledger.is_released(id) {
+            env.cx.send(from, Request::TooOld(id));
         } else {
             // The delegate may have died before it sent this shard's part, and nothing must depend on it.
-            self.turn_away(id, from, Mark::AbandonedUnknown, parts);
+            self.turn_away(id, from, Mark::AbandonedUnknown, env);
         }
         if matches!(self.ending.get(&id), Some(Ending::IfHeld(_))) && !self.open.contains_key(&id) {
             self.chasers.entry(id).or_default().insert(from);
@@ -67,30 +67,30 @@ impl Leader {
 
     /// The other shard either never saw the transaction, or has forgotten it. It forgets a decision only once
     /// this shard holds its end, so if a majority takes this abandon, there was no decision.
-    pub(super) fn on_too_old(&mut self, id: TxnId, parts: &mut Parts) {
+    pub(super) fn on_too_old(&mut self, id: TxnId, env: &mut Env) {
         if self.open.get(&id).is_some_and(|open| open.outcome.is_none() && !open.abandoned) {
-            self.abandon(id, Mark::AbandonedTooOld, parts);
+            self.abandon(id, Mark::AbandonedTooOld, env);
             if planted(Bug::TooOldIsAnOutcome) {
-                self.announce(id, Outcome::Refused, parts);
+                self.announce(id, Outcome::Refused, env);
             }
         }
     }
 
     /// Abandons a transaction that was never proposed here, if the log has room. If not, the asker is to act as
     /// if the shard had no leader: it holds or refuses new work, and asks again as soon as there is room.
-    pub(super) fn turn_away(&mut self, id: TxnId, asker: NodeId, why: Mark, parts: &mut Parts) {
-        if parts.group.is_swamped(parts.cx) && !planted(Bug::RefusalsOverfillLog) {
-            parts.cx.mark(Mark::Swamped);
-            parts.cx.send(asker, Message::NotLeader(None));
+    pub(super) fn turn_away(&mut self, id: TxnId, asker: NodeId, why: Mark, env: &mut Env) {
+        if env.group.is_swamped(env.cx) && !planted(Bug::RefusalsOverfillLog) {
+            env.cx.mark(Mark::Swamped);
+            env.cx.send(asker, Message::NotLeader(None));
         } else {
-            self.abandon(id, why, parts);
+            self.abandon(id, why, env);
         }
     }
 
-    fn abandon(&mut self, id: TxnId, why: Mark, parts: &mut Parts) {
-        parts.cx.mark(why);
-        self.log_end(id, Entry::Abandon(id), Ending::IfHeld(Outcome::Refused), parts);
-        parts.group.hurry();
+    fn abandon(&mut self, id: TxnId, why: Mark, env: &mut Env) {
+        env.cx.mark(why);
+        self.log_end(id, Entry::Abandon(id), Ending::IfHeld(Outcome::Refused), env);
+        env.group.hurry();
         if let Some(open) = self.open.get_mut(&id) {
             open.abandoned = true;
             if planted(Bug::AbandonFreesKeysEarly) {
@@ -98,12 +98,12 @@ impl Leader {
             }
         }
         if planted(Bug::AbandonToldEarly) {
-            self.announce(id, Outcome::Refused, parts);
+            self.announce(id, Outcome::Refused, env);
         }
     }
 
-    pub(super) fn chase_overdue(&mut self, parts: &mut Parts) {
-        let (now_us, refuse_us) = (parts.cx.now_us, parts.cx.settings.timing.refuse_us);
+    pub(super) fn chase_overdue(&mut self, env: &mut Env) {
+        let (now_us, refuse_us) = (env.cx.now_us, env.cx.settings.timing.refuse_us);
         let (mut to_chase, mut to_abandon) = (Vec::new(), Vec::new());
         for (&id, open) in &mut self.open {
             if open.may_be_abandoned() && now_us - open.opened_us > refuse_us {
@@ -112,24 +112,24 @@ impl Leader {
                 to_chase.push(id);
             }
         }
-        to_chase.into_iter().for_each(|id| self.chase(id, parts));
-        to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, parts));
+        to_chase.into_iter().for_each(|id| self.chase(id, env));
+        to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, env));
     }
 
     /// Breaks up convoys. Whoever waits for a stalled transaction is freed by abandoning that one, if it may be
     /// abandoned. If it may not, those who conflict with it must wait; but they step aside for those behind them
     /// who do not.
-    pub(super) fn clear_the_way(&mut self, parts: &mut Parts) {
+    pub(super) fn clear_the_way(&mut self, env: &mut Env) {
         for waiter in self.conflicts.waiters() {
             let Some(blocker) = self.conflicts.waits_for(waiter) else { continue };
             let chain = std::iter::successors(Some(blocker), |&place| self.conflicts.waits_for(place));
-            let Some(cause) = chain.take(LONGEST_CHAIN).last().filter(|&place| self.is_stalled(place, parts))
+            let Some(cause) = chain.take(LONGEST_CHAIN).last().filter(|&place| self.is_stalled(place, env))
             else {
                 continue;
             };
             let is_bystander = cause != blocker && !self.conflicts.collide(waiter, cause);
-            if !self.move_aside(cause, parts) && is_bystander && !planted(Bug::WaitersStayInTheWay) {
-                self.move_aside(blocker, parts);
+            if !self.move_aside(cause, env) && is_bystander && !planted(Bug::WaitersStayInTheWay) {
+                self.move_aside(blocker, env);
             }
             // An add that waits for a stalled one may be let through by any other add that ends meanwhile.
             self.conflicts.wake(waiter);
@@ -137,23 +137,23 @@ impl Leader {
     }
 
     /// Whether the place is held by a transaction that waits for another shard, and has for too long.
-    fn is_stalled(&self, place: PlaceId, parts: &Parts) -> bool {
+    fn is_stalled(&self, place: PlaceId, env: &Env) -> bool {
         let Holder::Transaction(id) = self.conflicts.holder(place) else { return false };
         let open = &self.open[&id];
-        let slow = parts.cx.now_us - open.progress_us > parts.cx.settings.timing.patience_us;
+        let slow = env.cx.now_us - open.progress_us > env.cx.settings.timing.patience_us;
         self.conflicts.waits_for(place).is_none()
             && !open.abandoned
-            && open.others().any(|shard| slow || parts.directory.is_lost(shard))
+            && open.others().any(|shard| slow || env.directory.is_lost(shard))
             && !planted(Bug::NeverLetsGo)
     }
 
     /// Takes the place's holder out of the order, if that is allowed.
-    fn move_aside(&mut self, place: PlaceId, parts: &mut Parts) -> bool {
+    fn move_aside(&mut self, place: PlaceId, env: &mut Env) -> bool {
         match self.conflicts.holder(place) {
             Holder::Reads if planted(Bug::ReadsNeverYield) => {}
-            Holder::Reads => self.yield_reads(place, parts),
+            Holder::Reads => self.yield_reads(place, env),
             Holder::Transaction(id) if self.open[&id].may_be_abandoned() => {
-                self.abandon(id, Mark::AbandonedInTheWay, parts);
+                self.abandon(id, Mark::AbandonedInTheWay, env);
             }
             Holder::Transaction(_) => return false,
         }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Entry, Ledger, Parts};
+use super::{Entry, Env, Ledger};
 use crate::context::Context;
 use crate::group::Group;
 use crate::{Checkpoint, Effect, Index, Position};
@@ -11,7 +11,7 @@ use crate::{Checkpoint, Effect, Index, Position};
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Written(VecDeque<(Position, Entry)>);
 
-impl Parts<'_> {
+impl Env<'_> {
     /// Appends an entry to the log, and returns its block.
     pub(super) fn log(&mut self, entry: Entry) -> Index {
         let index = self.group.append(&entry, self.cx);

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Map, ShardId, TokenWindow};
 
-use super::{Entry, Ledger, Parts};
+use super::{Entry, Env, Ledger};
 use crate::context::Context;
 use crate::{Destinations, Horizon, Message, NodeId, Request, TxnId};
 
@@ -95,17 +95,17 @@ impl Forgetting {
         }
     }
 
-    pub fn sweep(&mut self, parts: &mut Parts) {
-        let due = parts.cx.now_us >= self.due_us || self.ends >= parts.cx.settings.limits.forget_batch;
-        if !due || parts.group.is_swamped(parts.cx) {
+    pub fn sweep(&mut self, env: &mut Env) {
+        let due = env.cx.now_us >= self.due_us || self.ends >= env.cx.settings.limits.forget_batch;
+        if !due || env.group.is_swamped(env.cx) {
             return;
         }
-        (self.due_us, self.ends) = (parts.cx.now_us + parts.cx.settings.timing.forget_us, 0);
+        (self.due_us, self.ends) = (env.cx.now_us + env.cx.settings.timing.forget_us, 0);
 
         let mut confirmed = std::mem::take(&mut self.confirmed);
         let mut ended_everywhere = Vec::new();
         let mut questions = BTreeMap::<ShardId, Vec<TxnId>>::new();
-        for &(id, ref ended) in parts.ledger.ended.iter().filter(|(_, ended)| !ended.others.is_empty()) {
+        for &(id, ref ended) in env.ledger.ended.iter().filter(|(_, ended)| !ended.others.is_empty()) {
             let done = confirmed.remove(&id).unwrap_or_default();
             let missing: Destinations =
                 ended.others.iter().copied().filter(|shard| !done.contains(shard)).collect();
@@ -117,26 +117,26 @@ impl Forgetting {
             }
         }
         for (shard, ids) in questions {
-            if parts.directory.doubted_us(shard, parts.cx).is_none() {
-                parts.directory.ask(shard, Request::AskEnded(ids), parts.cx);
+            if env.directory.doubted_us(shard, env.cx).is_none() {
+                env.directory.ask(shard, Request::AskEnded(ids), env.cx);
             }
         }
 
-        self.remind_delegates(parts);
+        self.remind_delegates(env);
         let horizons: Vec<_> =
             self.unlogged.drain(..).map(|delegate| self.horizons[&delegate].clone()).collect();
-        let window = self.window(parts.cx);
-        let idle = window.now_ms >= parts.ledger.window.now_ms + LOG_TIME_MS;
+        let window = self.window(env.cx);
+        let idle = window.now_ms >= env.ledger.window.now_ms + LOG_TIME_MS;
         if idle || !horizons.is_empty() || !ended_everywhere.is_empty() {
-            parts.log(Entry::Forget { horizons, ended_everywhere, window });
+            env.log(Entry::Forget { horizons, ended_everywhere, window });
         }
     }
 
     /// A delegate's last word may have been lost, or it may have restarted, and have no more dealings here.
-    fn remind_delegates(&self, parts: &mut Parts) {
-        for (delegate, mut ids) in parts.ledger.ended.by_delegate() {
-            if !self.unlogged.contains(&delegate) && ids.any(|id| !self.is_released(id, parts.ledger)) {
-                parts.cx.send(delegate, Message::AskRelease);
+    fn remind_delegates(&self, env: &mut Env) {
+        for (delegate, mut ids) in env.ledger.ended.by_delegate() {
+            if !self.unlogged.contains(&delegate) && ids.any(|id| !self.is_released(id, env.ledger)) {
+                env.cx.send(delegate, Message::AskRelease);
             }
         }
     }
@@ -144,10 +144,10 @@ impl Forgetting {
 
 /// Answers another destination's question about decided transactions. Each was proposed here, before any horizon
 /// that covers it; so if it is covered and not open, it has ended and been forgotten.
-pub(super) fn answer_ended(to: NodeId, mut ids: Vec<TxnId>, parts: &mut Parts) {
-    let ledger = parts.ledger;
+pub(super) fn answer_ended(to: NodeId, mut ids: Vec<TxnId>, env: &mut Env) {
+    let ledger = env.ledger;
     ids.retain(|id| {
         ledger.ended.get(*id).is_some() || (ledger.is_released(*id) && !ledger.open.contains_key(id))
     });
-    parts.cx.send(to, Request::Ended(ids));
+    env.cx.send(to, Request::Ended(ids));
 }

@@ -53,8 +53,8 @@ use crate::multicast::{Directory, Learner};
 use crate::time::Backoff;
 use crate::{Ballot, Event, Evidence, Index, NodeId, Outcome, Request, Share, TxnId, Vote};
 
-/// The rest of the replica, as its leader uses it.
-pub(crate) struct Parts<'a> {
+/// A leader's environment: the rest of its replica.
+pub(crate) struct Env<'a> {
     pub group: &'a mut Group,
     pub written: &'a mut Written,
     pub ledger: &'a Ledger,
@@ -120,22 +120,22 @@ struct Open {
 }
 
 impl Leader {
-    pub fn new(start: Index, time_seen_us: Option<u64>, parts: &mut Parts) -> Self {
+    pub fn new(start: Index, time_seen_us: Option<u64>, env: &mut Env) -> Self {
         let mut leader = Self {
-            ballot: parts.group.promised(),
-            clock: parts.group.clock().max(parts.ledger.highest),
+            ballot: env.group.promised(),
+            clock: env.group.clock().max(env.ledger.highest),
             open: Map::default(),
-            conflicts: Conflicts::new(parts.cx.settings.order),
-            overlay: Overlay::new(start, parts.cx.wall_us),
+            conflicts: Conflicts::new(env.cx.settings.order),
+            overlay: Overlay::new(start, env.cx.wall_us),
             ending: Map::default(),
             ending_in_order: VecDeque::new(),
             chasers: Map::default(),
             reads: Reads::default(),
             legs: Vec::new(),
-            forgetting: Forgetting::new(parts.ledger.window, time_seen_us, parts.cx),
+            forgetting: Forgetting::new(env.ledger.window, time_seen_us, env.cx),
         };
-        for (&id, proposed) in &parts.ledger.open {
-            leader.inherit(id, proposed.clone(), start, parts);
+        for (&id, proposed) in &env.ledger.open {
+            leader.inherit(id, proposed.clone(), start, env);
         }
         leader
     }
@@ -161,28 +161,28 @@ impl Leader {
         !self.open.is_empty() || !self.reads.is_empty() || self.has_waiting_legs()
     }
 
-    pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, parts: &mut Parts) {
+    pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, env: &mut Env) {
         match request {
-            Request::Part { id, destinations, part } => self.on_part(id, destinations, part, store, parts),
+            Request::Part { id, destinations, part } => self.on_part(id, destinations, part, store, env),
             Request::Read(id, part) => match part.walk() {
-                Some(walk) => self.on_walk(id, walk.clone(), parts),
-                None => self.on_read(id, part, store, parts),
+                Some(walk) => self.on_walk(id, walk.clone(), env),
+                None => self.on_read(id, part, store, env),
             },
-            Request::Chase(id) => self.on_chase(from, id, parts),
-            Request::TooOld(id) => self.on_too_old(id, parts),
+            Request::Chase(id) => self.on_chase(from, id, env),
+            Request::TooOld(id) => self.on_too_old(id, env),
             Request::Release(horizon) => self.forgetting.on_release(horizon),
-            Request::AskEnded(ids) => forgetting::answer_ended(from, ids, parts),
+            Request::AskEnded(ids) => forgetting::answer_ended(from, ids, env),
             Request::Ended(ids) => self.forgetting.on_ended(from.shard, ids),
         }
     }
 
     /// Takes every step that has become possible, and returns whether there was any.
-    pub fn run(&mut self, store: &impl View, parts: &mut Parts) -> bool {
+    pub fn run(&mut self, store: &impl View, env: &mut Env) -> bool {
         let mut ran = false;
         while let Some((place, holder)) = self.conflicts.poll_woken() {
             match holder {
-                Holder::Transaction(id) => self.step(id, store, parts),
-                Holder::Reads => self.step_reads(place, store, parts),
+                Holder::Transaction(id) => self.step(id, store, env),
+                Holder::Reads => self.step_reads(place, store, env),
             }
             ran = true;
         }
@@ -190,29 +190,29 @@ impl Leader {
     }
 
     /// Acts on what the majority, the ledger and the store have taken in since the last call.
-    pub fn catch_up(&mut self, applied: Index, parts: &mut Parts) {
-        let absorbed = parts.ledger.position.index;
+    pub fn catch_up(&mut self, applied: Index, env: &mut Env) {
+        let absorbed = env.ledger.position.index;
         self.overlay.prune(if planted(Bug::OverlayPrunedEarly) { absorbed } else { applied });
         while let Some((_, id)) = self.ending_in_order.pop_front_if(|(index, _)| *index <= absorbed) {
             if let Some(Ending::IfHeld(outcome)) = self.ending.remove(&id) {
-                self.announce(id, outcome, parts);
+                self.announce(id, outcome, env);
             }
         }
-        self.answer_confirmed_reads(parts);
-        self.start_legs(applied, parts);
+        self.answer_confirmed_reads(env);
+        self.start_legs(applied, env);
     }
 
     /// Acts on the timers.
-    pub fn sweep(&mut self, parts: &mut Parts) {
-        self.chase_overdue(parts);
-        self.clear_the_way(parts);
-        self.sweep_reads(parts);
-        self.forgetting.sweep(parts);
+    pub fn sweep(&mut self, env: &mut Env) {
+        self.chase_overdue(env);
+        self.clear_the_way(env);
+        self.sweep_reads(env);
+        self.forgetting.sweep(env);
     }
 
     /// Logs a transaction's end, and returns the entry's block.
-    fn log_end(&mut self, id: TxnId, entry: Entry, ending: Ending, parts: &mut Parts) -> Index {
-        let index = parts.log(entry);
+    fn log_end(&mut self, id: TxnId, entry: Entry, ending: Ending, env: &mut Env) -> Index {
+        let index = env.log(entry);
         self.forgetting.ends += 1;
         self.ending.insert(id, ending);
         self.ending_in_order.push_back((index, id));
@@ -220,15 +220,15 @@ impl Leader {
     }
 
     /// Tells of an outcome that this shard's log has settled alone.
-    fn announce(&mut self, id: TxnId, outcome: Outcome, parts: &mut Parts) {
+    fn announce(&mut self, id: TxnId, outcome: Outcome, env: &mut Env) {
         if let Outcome::Decided(decision) = &outcome {
-            parts.cx.trace(|| Event::Delivered(id, decision.stamp));
+            env.cx.trace(|| Event::Delivered(id, decision.stamp));
         }
         let destinations = self.close(id).map(|open| open.proposed.destinations).unwrap_or_default();
-        let mut audience = parts.audience(id, &destinations);
+        let mut audience = env.audience(id, &destinations);
         audience
             .extend(self.chasers.remove(&id).into_iter().flatten().filter(|&chaser| chaser != id.delegate));
-        parts.publish(&audience, Evidence::Outcome(id, outcome));
+        env.publish(&audience, Evidence::Outcome(id, outcome));
     }
 
     fn close(&mut self, id: TxnId) -> Option<Open> {

@@ -11,12 +11,12 @@ use skein_data::{Claim, Part, ShardId, Stamp, View};
 use smallvec::SmallVec;
 
 use super::overlay::RowId;
-use super::{Ending, Entry, Holder, Leader, Open, Parts, PlaceId, Proposed};
+use super::{Ending, Entry, Env, Holder, Leader, Open, PlaceId, Proposed};
 use crate::context::Context;
 use crate::time::Backoff;
 use crate::{Ballot, Destinations, Evidence, Held, Index, Mark, NodeId, Proposal, Share, TxnId};
 
-impl Parts<'_> {
+impl Env<'_> {
     /// The other nodes that draw conclusions about a transaction: its delegate, and its other leaders.
     pub(super) fn audience(&self, id: TxnId, destinations: &[ShardId]) -> SmallVec<[NodeId; 4]> {
         let others = destinations.iter().filter(|&&shard| shard != self.cx.me.shard);
@@ -109,34 +109,34 @@ impl Leader {
         destinations: Destinations,
         part: Arc<Share>,
         store: &impl View,
-        parts: &mut Parts,
+        env: &mut Env,
     ) {
-        if self.has_record(id, parts) {
-            return self.recount(id, id.delegate, parts);
+        if self.has_record(id, env) {
+            return self.recount(id, id.delegate, env);
         }
-        if self.forgetting.is_released(id, parts.ledger) && !planted(Bug::ProposeBelowHorizon) {
-            return parts.cx.mark(Mark::LatePartIgnored);
+        if self.forgetting.is_released(id, env.ledger) && !planted(Bug::ProposeBelowHorizon) {
+            return env.cx.mark(Mark::LatePartIgnored);
         }
-        if self.is_overloaded(parts) {
-            return self.turn_away(id, id.delegate, Mark::AbandonedOverloaded, parts);
+        if self.is_overloaded(env) {
+            return self.turn_away(id, id.delegate, Mark::AbandonedOverloaded, env);
         }
-        let stamp = self.next_stamp(parts);
-        let window = self.forgetting.window(parts.cx);
+        let stamp = self.next_stamp(env);
+        let window = self.forgetting.window(env.cx);
         // A client's Unix time means what this leader's clock says it does, also while the shard's time is off.
-        let shift_ms = window.now_ms as i64 - (parts.cx.wall_us / 1_000) as i64;
+        let shift_ms = window.now_ms as i64 - (env.cx.wall_us / 1_000) as i64;
         let part = (shift_ms != 0)
             .then(|| part.shifted(shift_ms))
             .flatten()
             .map_or(part, |part| Arc::new(part.into()));
         let proposed = Proposed { stamp, destinations, part: part.packed().clone(), window };
-        let index = parts.log(Entry::Propose(id, proposed.clone()));
-        let is_solitary = proposed.destinations.len() == 1 && id.delegate == parts.cx.me;
-        if is_solitary && self.has_free_way(id, &part, stamp, store, parts.cx) {
-            return self.run_at_once(id, &proposed, &part, store, parts);
+        let index = env.log(Entry::Propose(id, proposed.clone()));
+        let is_solitary = proposed.destinations.len() == 1 && id.delegate == env.cx.me;
+        if is_solitary && self.has_free_way(id, &part, stamp, store, env.cx) {
+            return self.run_at_once(id, &proposed, &part, store, env);
         }
         let place = self.take_place(id, &part, stamp);
         self.overlay.keep_fetched(&part, store);
-        self.propose(id, Open::new(proposed, part, index, place, parts.cx), parts);
+        self.propose(id, Open::new(proposed, part, index, place, env.cx), env);
     }
 
     /// Whether a part would wait for nobody at `stamp`. Most keys are claimed by nobody else, and need no more than a look.
@@ -157,22 +157,18 @@ impl Leader {
     }
 
     /// Stands by an earlier leader's proposal: the same stamp, under this ballot.
-    pub(super) fn inherit(&mut self, id: TxnId, proposed: Proposed, start: Index, parts: &mut Parts) {
+    pub(super) fn inherit(&mut self, id: TxnId, proposed: Proposed, start: Index, env: &mut Env) {
         if proposed.destinations.len() > 1 {
-            parts.cx.mark(Mark::Inherited);
+            env.cx.mark(Mark::Inherited);
         }
         let part = Arc::new(Share::from(&proposed.part));
         let place = self.take_place(id, &part, proposed.stamp);
         if !planted(Bug::ReadIgnoresInherited) {
             self.conflicts.expose(place);
         }
-        self.propose(
-            id,
-            Open { inherited: true, ..Open::new(proposed, part, start, place, parts.cx) },
-            parts,
-        );
+        self.propose(id, Open { inherited: true, ..Open::new(proposed, part, start, place, env.cx) }, env);
         // The other destinations may have sent their proposals only to the old leader, or be done already.
-        self.chase(id, parts);
+        self.chase(id, env);
     }
 
     fn take_place(&mut self, id: TxnId, part: &Part, stamp: Stamp) -> PlaceId {
@@ -188,16 +184,16 @@ impl Leader {
         place
     }
 
-    fn propose(&mut self, id: TxnId, mut open: Open, parts: &mut Parts) {
+    fn propose(&mut self, id: TxnId, mut open: Open, env: &mut Env) {
         let proposed = &open.proposed;
-        let audience = parts.audience(id, &proposed.destinations);
+        let audience = env.audience(id, &proposed.destinations);
         // The others' proposals come to a delegate with their summaries, and so usually after its own is ready.
-        open.withholds_summary = parts.group.is_busy() && id.delegate == parts.cx.me && !audience.is_empty();
-        open.reserved = parts.reserve(proposed.stamp, if open.withholds_summary { &[] } else { &audience });
+        open.withholds_summary = env.group.is_busy() && id.delegate == env.cx.me && !audience.is_empty();
+        open.reserved = env.reserve(proposed.stamp, if open.withholds_summary { &[] } else { &audience });
         for &shard in proposed.destinations.iter().filter(|&&shard| shard != proposed.stamp.shard) {
-            parts.directory.expect(shard, parts.cx);
+            env.directory.expect(shard, env.cx);
         }
-        parts.publish_with_summary(&audience, open.proposal(id, self.ballot), open.index, |to| {
+        env.publish_with_summary(&audience, open.proposal(id, self.ballot), open.index, |to| {
             to == id.delegate
         });
         self.open.insert(id, open);
@@ -205,36 +201,36 @@ impl Leader {
 
     /// A stamp above all that this shard has proposed or voted for. Following the wall clock keeps the shards'
     /// proposals close together; nothing breaks if it is wrong.
-    pub(super) fn next_stamp(&mut self, parts: &Parts) -> Stamp {
-        self.clock = (self.clock + 1).max(parts.cx.wall_us);
-        Stamp { counter: self.clock, shard: parts.cx.me.shard }
+    pub(super) fn next_stamp(&mut self, env: &Env) -> Stamp {
+        self.clock = (self.clock + 1).max(env.cx.wall_us);
+        Stamp { counter: self.clock, shard: env.cx.me.shard }
     }
 
-    pub fn is_overloaded(&self, parts: &Parts) -> bool {
-        self.open.len() >= parts.cx.settings.limits.open || parts.group.is_backlogged(parts.cx)
+    pub fn is_overloaded(&self, env: &Env) -> bool {
+        self.open.len() >= env.cx.settings.limits.open || env.group.is_backlogged(env.cx)
     }
 
-    pub(super) fn has_record(&self, id: TxnId, parts: &Parts) -> bool {
-        self.open.contains_key(&id) || self.ending.contains_key(&id) || parts.ledger.ended.get(id).is_some()
+    pub(super) fn has_record(&self, id: TxnId, env: &Env) -> bool {
+        self.open.contains_key(&id) || self.ending.contains_key(&id) || env.ledger.ended.get(id).is_some()
     }
 
     /// Tells `to` all that this shard can say about a transaction.
-    pub(super) fn recount(&self, id: TxnId, to: NodeId, parts: &mut Parts) {
+    pub(super) fn recount(&self, id: TxnId, to: NodeId, env: &mut Env) {
         let open = self.open.get(&id);
         let outcome = match self.ending.get(&id) {
             Some(Ending::Proven(outcome)) => Some(outcome.clone()),
             Some(Ending::IfHeld(_)) => None,
-            None => open.and_then(|open| open.outcome.clone()).or_else(|| parts.ledger.outcome(id)),
+            None => open.and_then(|open| open.outcome.clone()).or_else(|| env.ledger.outcome(id)),
         };
         if let Some(outcome) = outcome {
-            parts.cx.send(to, Evidence::Outcome(id, outcome));
+            env.cx.send(to, Evidence::Outcome(id, outcome));
         } else if let Some(open) = open {
-            parts.cx.send(to, open.proposal(id, self.ballot));
-            parts.cx.send(to, Evidence::Held(parts.learner.held(parts.cx.me.shard)));
-            open.vote.iter().for_each(|vote| parts.cx.send(to, Evidence::Vote(vote.clone())));
-            if to != parts.cx.me {
+            env.cx.send(to, open.proposal(id, self.ballot));
+            env.cx.send(to, Evidence::Held(env.learner.held(env.cx.me.shard)));
+            open.vote.iter().for_each(|vote| env.cx.send(to, Evidence::Vote(vote.clone())));
+            if to != env.cx.me {
                 // The acks that are still to come may be addressed to somebody else.
-                parts.group.reserve(open.reserved, &[to]);
+                env.group.reserve(open.reserved, &[to]);
             }
         }
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Key, Map, Stamp, TokenWindow, Verdict, View};
 
-use super::{Holder, Leader, Parts, PlaceId};
+use super::{Env, Holder, Leader, PlaceId};
 use crate::{Index, Mark, Message, Share, TxnId};
 
 #[derive(Clone, Debug, Default)]
@@ -55,33 +55,33 @@ impl Reads {
 }
 
 impl Leader {
-    pub(super) fn on_read(&mut self, id: TxnId, part: Arc<Share>, store: &impl View, parts: &mut Parts) {
+    pub(super) fn on_read(&mut self, id: TxnId, part: Arc<Share>, store: &impl View, env: &mut Env) {
         // The delegate asks again, or refuses.
         if self.reads.waiting_count.max(self.reads.evaluated.len() + self.reads.confirmed.len())
-            >= parts.cx.settings.limits.open
+            >= env.cx.settings.limits.open
         {
             return;
         }
         if !part.steps.iter().any(|step| self.conflicts.has_exposed_writer(&step.key, &self.overlay)) {
-            return self.evaluate(id, &part, store, parts);
+            return self.evaluate(id, &part, store, env);
         }
         let keys: Vec<_> = part.claims().into_iter().map(|(key, _)| key).collect();
         if !self.reads.waiting.contains_key(&keys) {
-            self.place_reads(keys.clone(), parts);
+            self.place_reads(keys.clone(), env);
         }
-        self.reads.waiting.entry(keys).or_default().reads.push((id, part, parts.cx.now_us));
+        self.reads.waiting.entry(keys).or_default().reads.push((id, part, env.cx.now_us));
         self.reads.waiting_count += 1;
     }
 
     /// The stamp lies above that of every vote cast so far, and no writer above it votes before the reads are done.
-    fn place_reads(&mut self, keys: Vec<Key>, parts: &mut Parts) {
-        let stamp = self.next_stamp(parts);
+    fn place_reads(&mut self, keys: Vec<Key>, env: &mut Env) {
+        let stamp = self.next_stamp(env);
         let mut claims: Vec<_> = keys.iter().map(|key| (self.overlay.row(key), Claim::Read)).collect();
         claims.sort_unstable_by_key(|(row, _)| *row);
         let place = self.conflicts.enter(Holder::Reads, claims, stamp, &mut self.overlay);
         self.conflicts.wake(place);
         self.reads.placed.insert(place, (keys, stamp));
-        parts.cx.mark(Mark::ReadQueued);
+        env.cx.mark(Mark::ReadQueued);
     }
 
     fn unplace_reads(&mut self, place: PlaceId) -> Vec<Key> {
@@ -89,36 +89,36 @@ impl Leader {
         self.reads.placed.remove(&place).expect("the place is held by reads").0
     }
 
-    pub(super) fn step_reads(&mut self, place: PlaceId, store: &impl View, parts: &mut Parts) {
+    pub(super) fn step_reads(&mut self, place: PlaceId, store: &impl View, env: &mut Env) {
         let (keys, stamp) = &self.reads.placed[&place];
         let clear = !keys.iter().any(|key| self.conflicts.has_exposed_writer(key, &self.overlay));
-        if clear || self.conflicts.may_pass(place, *stamp, &self.overlay, store, parts.cx) {
+        if clear || self.conflicts.may_pass(place, *stamp, &self.overlay, store, env.cx) {
             let held_up_writers = self.conflicts.has_waiters(place);
             let keys = self.unplace_reads(place);
             let reads = self.reads.waiting.remove(&keys).unwrap_or_default().reads;
             if held_up_writers {
-                let until_us = parts.cx.now_us + parts.cx.settings.timing.patience_us / 2;
+                let until_us = env.cx.now_us + env.cx.settings.timing.patience_us / 2;
                 self.reads
                     .waiting
                     .insert(keys, Party { reads: Vec::new(), yielded_until_us: Some(until_us) });
             }
             for (id, part, _) in reads {
                 self.reads.waiting_count -= 1;
-                self.evaluate(id, &part, store, parts);
+                self.evaluate(id, &part, store, env);
             }
         }
     }
 
     /// Lets writers pass reads that wait for a stalled transaction.
-    pub(super) fn yield_reads(&mut self, place: PlaceId, parts: &mut Parts) {
+    pub(super) fn yield_reads(&mut self, place: PlaceId, env: &mut Env) {
         let keys = self.unplace_reads(place);
-        let until_us = parts.cx.now_us + 2 * parts.cx.settings.timing.patience_us;
+        let until_us = env.cx.now_us + 2 * env.cx.settings.timing.patience_us;
         self.reads.waiting.entry(keys).or_default().yielded_until_us = Some(until_us);
-        parts.cx.mark(Mark::ReadYielded);
+        env.cx.mark(Mark::ReadYielded);
     }
 
-    pub(super) fn sweep_reads(&mut self, parts: &mut Parts) {
-        let (now_us, refuse_us) = (parts.cx.now_us, parts.cx.settings.timing.refuse_us);
+    pub(super) fn sweep_reads(&mut self, env: &mut Env) {
+        let (now_us, refuse_us) = (env.cx.now_us, env.cx.settings.timing.refuse_us);
         let mut returning = Vec::new();
         self.reads.waiting_count = 0;
         self.reads.waiting.retain(|keys, party| {
@@ -130,31 +130,31 @@ impl Leader {
             }
             !(is_due && party.reads.is_empty())
         });
-        returning.into_iter().for_each(|keys| self.place_reads(keys, parts));
+        returning.into_iter().for_each(|keys| self.place_reads(keys, env));
     }
 
-    fn evaluate(&mut self, id: TxnId, part: &Share, store: &impl View, parts: &mut Parts) {
+    fn evaluate(&mut self, id: TxnId, part: &Share, store: &impl View, env: &mut Env) {
         let window = if planted(Bug::ReadIgnoresDeadlines) {
             TokenWindow::default()
         } else {
-            self.forgetting.window(parts.cx)
+            self.forgetting.window(env.cx)
         };
         let store = self.overlay.shortcut(part, store);
         let view = self.overlay.over(&store);
         let verdict = skein_data::certify(part, window, &view);
-        let poll = if planted(Bug::ReadUnconfirmed) { 0 } else { parts.group.poll() };
+        let poll = if planted(Bug::ReadUnconfirmed) { 0 } else { env.group.poll() };
         let needs = if planted(Bug::ReadSeesUnheldWrite) { 0 } else { view.rests_on() };
         self.reads.evaluated.push_back((poll, Evaluated { id, verdict, needs }));
     }
 
-    pub(super) fn answer_confirmed_reads(&mut self, parts: &mut Parts) {
+    pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {
         let Reads { evaluated, confirmed, .. } = &mut self.reads;
-        let (poll, commit) = (parts.group.confirmed_poll(), parts.group.commit());
+        let (poll, commit) = (env.group.confirmed_poll(), env.group.commit());
         while let Some((_, read)) = evaluated.pop_front_if(|(needed, _)| *needed <= poll) {
             confirmed.push(read);
         }
         for Evaluated { id, verdict, .. } in confirmed.extract_if(.., |read| read.needs <= commit) {
-            parts.cx.send(id.delegate, Message::ReadReply(id, verdict));
+            env.cx.send(id.delegate, Message::ReadReply(id, verdict));
         }
     }
 }

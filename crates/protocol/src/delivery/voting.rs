@@ -6,12 +6,12 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Applied, Stamp, View, Write, apply, apply_alone, certify};
 use smallvec::smallvec;
 
-use super::{Ending, Entry, Leader, Open, Parts, Proposed};
+use super::{Ending, Entry, Env, Leader, Open, Proposed};
 use crate::multicast::Learned;
 use crate::{Decision, Event, Evidence, Held, Mark, Outcome, Share, TxnId, Vote};
 
 impl Leader {
-    pub fn on_learned(&mut self, id: TxnId, learned: &Learned, parts: &mut Parts) {
+    pub fn on_learned(&mut self, id: TxnId, learned: &Learned, env: &mut Env) {
         let Some(open) = self.open.get_mut(&id).filter(|open| !open.abandoned && open.outcome.is_none())
         else {
             return;
@@ -37,61 +37,61 @@ impl Leader {
         }
         if std::mem::take(&mut open.withholds_summary) && !planted(Bug::SummaryStaysWithheld) {
             let needed = Held { ballot: self.ballot, index: open.index, clock: open.reserved };
-            parts.release_summary(needed, &parts.audience(id, &open.proposed.destinations));
+            env.release_summary(needed, &env.audience(id, &open.proposed.destinations));
         }
         if !is_final && stamp.counter > open.reserved {
-            let audience = parts.audience(id, &open.proposed.destinations);
-            open.reserved = parts.reserve(stamp, &audience);
+            let audience = env.audience(id, &open.proposed.destinations);
+            open.reserved = env.reserve(stamp, &audience);
         }
     }
 
     /// Votes on a transaction, delivers it or drops it, if its turn has come.
-    pub(super) fn step(&mut self, id: TxnId, store: &impl View, parts: &mut Parts) {
+    pub(super) fn step(&mut self, id: TxnId, store: &impl View, env: &mut Env) {
         let open = &self.open[&id];
         if open.abandoned {
             return;
         }
         if open.outcome == Some(Outcome::Refused) {
             self.close(id);
-            self.log_end(id, Entry::Abandon(id), Ending::Proven(Outcome::Refused), parts);
+            self.log_end(id, Entry::Abandon(id), Ending::Proven(Outcome::Refused), env);
             return;
         }
         let Some(stamp) = open.stamp else { return };
         // Whoever has had its turn keeps it: nothing can come before it any more.
         let had_turn = open.vote.as_ref().is_some_and(|vote| vote.stamp == stamp)
             || (open.outcome.is_some() && planted(Bug::DeliverWithoutWait));
-        if !had_turn && !self.conflicts.may_pass(open.place, stamp, &self.overlay, store, parts.cx) {
+        if !had_turn && !self.conflicts.may_pass(open.place, stamp, &self.overlay, store, env.cx) {
             return;
         }
         match open.outcome.clone() {
-            Some(Outcome::Decided(decision)) => self.deliver(id, decision, store, parts),
+            Some(Outcome::Decided(decision)) => self.deliver(id, decision, store, env),
             _ if had_turn || (open.vote.is_some() && planted(Bug::NoRevote)) => {}
-            _ => self.vote(id, stamp, store, parts),
+            _ => self.vote(id, stamp, store, env),
         }
     }
 
-    fn vote(&mut self, id: TxnId, stamp: Stamp, store: &impl View, parts: &mut Parts) {
+    fn vote(&mut self, id: TxnId, stamp: Stamp, store: &impl View, env: &mut Env) {
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
         let verdict = certify(&open.part, open.proposed.window, &self.overlay.over(store));
         let vote = Vote { id, ballot: self.ballot, stamp, verdict };
         if open.vote.replace(vote.clone()).is_some() {
-            parts.cx.mark(Mark::Revoted);
+            env.cx.mark(Mark::Revoted);
         }
-        open.progress_us = parts.cx.now_us;
+        open.progress_us = env.cx.now_us;
         if !planted(Bug::ReadIgnoresVoted) {
             self.conflicts.expose(open.place);
         }
-        let audience = parts.audience(id, &open.proposed.destinations);
-        parts.publish_with_summary(&audience, Evidence::Vote(vote), open.index, |_| true);
+        let audience = env.audience(id, &open.proposed.destinations);
+        env.publish_with_summary(&audience, Evidence::Vote(vote), open.index, |_| true);
     }
 
     /// Nobody waits for this entry: the proposals that a majority holds already determine the outcome.
-    fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, parts: &mut Parts) {
+    fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, env: &mut Env) {
         let Open { proposed, part, .. } = &self.open[&id];
         let applied =
             apply(part, proposed.window, decision.stamp, &decision.verdicts, &self.overlay.over(store));
-        parts.cx.trace(|| Event::Delivered(id, decision.stamp));
-        self.log_delivery(id, decision, Ending::Proven, applied.writes, parts);
+        env.cx.trace(|| Event::Delivered(id, decision.stamp));
+        self.log_delivery(id, decision, Ending::Proven, applied.writes, env);
         self.close(id);
     }
 
@@ -104,18 +104,18 @@ impl Leader {
         proposed: &Proposed,
         part: &Share,
         store: &impl View,
-        parts: &mut Parts,
+        env: &mut Env,
     ) {
         let &Proposed { stamp, window, .. } = proposed;
         let store = self.overlay.shortcut(part, store);
         let Applied { verdict, writes } = apply_alone(part, window, stamp, &self.overlay.over(&store));
         let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict] });
         if planted(Bug::SolitaryToldEarly) {
-            self.announce(id, Outcome::Decided(decision.clone()), parts);
+            self.announce(id, Outcome::Decided(decision.clone()), env);
         }
-        parts.cx.trace(|| Event::RanAhead(id, stamp));
-        self.log_delivery(id, decision, Ending::IfHeld, writes, parts);
-        parts.reserve(stamp, &[]);
+        env.cx.trace(|| Event::RanAhead(id, stamp));
+        self.log_delivery(id, decision, Ending::IfHeld, writes, env);
+        env.reserve(stamp, &[]);
     }
 
     fn log_delivery(
@@ -124,11 +124,11 @@ impl Leader {
         decision: Arc<Decision>,
         ending: fn(Outcome) -> Ending,
         writes: Vec<Write>,
-        parts: &mut Parts,
+        env: &mut Env,
     ) {
         let ending = ending(Outcome::Decided(decision.clone()));
         let is_tentative = matches!(ending, Ending::IfHeld(_));
-        let index = self.log_end(id, Entry::Deliver(id, decision), ending, parts);
+        let index = self.log_end(id, Entry::Deliver(id, decision), ending, env);
         self.overlay.write(index, writes, is_tentative);
     }
 }

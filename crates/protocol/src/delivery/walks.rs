@@ -8,7 +8,7 @@
 use skein_data::planted::{Bug, planted};
 use skein_data::{Walk, cursor_at};
 
-use super::{Leader, Parts};
+use super::{Env, Leader};
 use crate::{Effect, Index, Leg, TxnId};
 
 /// Beyond this many waiting legs, the delegate asks again or refuses.
@@ -30,20 +30,20 @@ impl Leader {
         !self.legs.is_empty()
     }
 
-    pub(super) fn on_walk(&mut self, id: TxnId, walk: Walk, parts: &mut Parts) {
+    pub(super) fn on_walk(&mut self, id: TxnId, walk: Walk, env: &mut Env) {
         if self.legs.len() < MOST_LEGS && self.legs.iter().all(|leg| leg.id != id) {
             let exposed = self.open.iter().filter(|(_, open)| self.conflicts.is_exposed(open.place));
             let undelivered = exposed.map(|(id, _)| *id).collect();
-            let (came_us, poll) = (parts.cx.now_us, parts.group.poll());
+            let (came_us, poll) = (env.cx.now_us, env.group.poll());
             self.legs.push(WaitingLeg { id, walk, came_us, poll, undelivered, index: None });
         }
     }
 
-    pub(super) fn start_legs(&mut self, applied: Index, parts: &mut Parts) {
+    pub(super) fn start_legs(&mut self, applied: Index, env: &mut Env) {
         if self.legs.is_empty() {
             return;
         }
-        let (confirmed, cx) = (parts.group.confirmed_poll(), &mut *parts.cx);
+        let (confirmed, cx) = (env.group.confirmed_poll(), &mut *env.cx);
         let end = cursor_at(cx.settings.slots.slots(cx.me.shard).end() + 1);
         self.legs.retain_mut(|leg| {
             leg.undelivered.retain(|id| self.open.contains_key(id));

@@ -1,9 +1,9 @@
-//! Which part of a replica gets which input, and how work passes between them.
+//! Which piece of a replica gets which input, and how work passes between them.
 
 use skein_data::View;
 
 use super::{Input, Replica};
-use crate::delivery::{Leader, Parts};
+use crate::delivery::{Env, Leader};
 use crate::multicast::Learned;
 use crate::{Message, NodeId, Request};
 
@@ -99,7 +99,7 @@ impl Replica {
         }
     }
 
-    /// Passes work between the parts until none has any left.
+    /// Passes work between the pieces until none has any left.
     pub(super) fn work(&mut self, store: &impl View) {
         loop {
             while let Some(message) = self.cx.loopback.pop_front() {
@@ -110,24 +110,24 @@ impl Replica {
             self.group.relay(self.learner.held(self.cx.me.shard), &mut self.cx);
 
             let Self { cx, group, written, applying, learner, directory, delegate, leader, lobby, .. } = self;
-            let mut parts = Parts { group, written, ledger: applying.ledger(), learner, directory, cx };
-            while let Some(shard) = parts.directory.poll_found() {
+            let mut env = Env { group, written, ledger: applying.ledger(), learner, directory, cx };
+            while let Some(shard) = env.directory.poll_found() {
                 // Parts first: a chase that overtook its part would get the transaction refused.
-                delegate.on_leader_found(shard, parts.directory, parts.cx);
-                leader.iter().for_each(|leader| leader.on_leader_found(shard, &mut parts));
+                delegate.on_leader_found(shard, env.directory, env.cx);
+                leader.iter().for_each(|leader| leader.on_leader_found(shard, &mut env));
             }
             if let Some(leader) = leader {
-                leader.catch_up(applying.applied(), &mut parts);
-                lobby.drain(..).for_each(|(from, request)| leader.receive(from, request, store, &mut parts));
+                leader.catch_up(applying.applied(), &mut env);
+                lobby.drain(..).for_each(|(from, request)| leader.receive(from, request, store, &mut env));
             }
             loop {
-                while let Some((id, learned)) = parts.learner.poll() {
-                    leader.iter_mut().for_each(|leader| leader.on_learned(id, &learned, &mut parts));
+                while let Some((id, learned)) = env.learner.poll() {
+                    leader.iter_mut().for_each(|leader| leader.on_learned(id, &learned, &mut env));
                     if let Learned::Outcome(outcome) = learned {
-                        delegate.on_outcome(id, &outcome, parts.cx);
+                        delegate.on_outcome(id, &outcome, env.cx);
                     }
                 }
-                if !leader.as_mut().is_some_and(|leader| leader.run(store, &mut parts)) {
+                if !leader.as_mut().is_some_and(|leader| leader.run(store, &mut env)) {
                     break;
                 }
             }
@@ -154,8 +154,8 @@ impl Replica {
         if let Some(start) = start.filter(|&start| self.leader.is_none() && applying.applied() >= start) {
             directory.confirm(cx.me.shard, group.promised());
             self.seekers.drain(..).for_each(|seeker| cx.send(seeker, Message::Leading(group.promised())));
-            let mut parts = Parts { group, written, ledger: applying.ledger(), learner, directory, cx };
-            self.leader = Some(Leader::new(start, applying.time_seen_us(), &mut parts));
+            let mut env = Env { group, written, ledger: applying.ledger(), learner, directory, cx };
+            self.leader = Some(Leader::new(start, applying.time_seen_us(), &mut env));
         }
         if let Some(ballot) = group.known_leader() {
             directory.learn(cx.me.shard, ballot);
@@ -181,7 +181,7 @@ impl Replica {
             learner.tidy(cx);
         }
         if let Some(leader) = &mut self.leader {
-            leader.sweep(&mut Parts { group, written, ledger: applying.ledger(), learner, directory, cx });
+            leader.sweep(&mut Env { group, written, ledger: applying.ledger(), learner, directory, cx });
         }
     }
 }
