@@ -32,6 +32,7 @@ A few words come up everywhere:
 - [The busiest leader's one thread](hot-leader.md)
 - [Packets, wake-ups and syncs](packets.md)
 - [On separate machines](separate-machines.md)
+- [Leaders on starved machines](starved-leaders.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [More data than memory](more-data-than-memory.md)
 - [Setting up the peers](peers.md)
