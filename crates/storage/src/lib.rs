@@ -21,4 +21,4 @@ mod store;
 pub use data_dir::{DataDir, Loaded};
 pub use error::Error;
 pub use log::Log;
-pub use store::{Reader, Staged, Writer};
+pub use store::{Reader, Staged, Stock, Writer};

@@ -64,8 +64,8 @@ fn be_the_victim(path: &Path) -> Result<(), Error> {
                 durable = reports.recv().expect("the store is open")?;
             }
             let mut snapshot = Vec::new();
-            reader.export(&mut snapshot, u64::MAX)?;
-            writer.install(reader.stage(&snapshot[..])?)?;
+            reader.export(&mut snapshot, Default::default(), u64::MAX)?;
+            writer.install(reader.stage(&snapshot[..], Default::default())?)?;
         }
         durable = reports.try_iter().last().transpose()?.unwrap_or(durable);
         base = durable;

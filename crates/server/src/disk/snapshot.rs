@@ -1,5 +1,6 @@
 //! Copying a peer's store, over a connection of its own so that the shard's messages do not queue behind it.
 
+use std::collections::HashSet;
 use std::io::{self, Read, Write};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -41,17 +42,24 @@ pub(super) async fn fetch(store: Store, from: NodeId, beyond: Index, jobs: mpsc:
 
 async fn stage(store: Store, from: NodeId) -> Result<Staged, Error> {
     let stream = handshake::dial(&store.node, from, Purpose::Snapshot).await.map_err(Error::Transfer)?;
-    let transfer = Transfer::new(store.node, stream).map_err(Error::Transfer)?;
-    spawn_blocking(move || store.reader.stage(transfer))
-        .await
-        .map_err(|error| Error::Transfer(error.into()))?
+    let mut transfer = Transfer::new(store.node, stream).map_err(Error::Transfer)?;
+    let stage = move || {
+        let stock = store.reader.stock();
+        transfer.write_stock(stock.checksums()).map_err(Error::Transfer)?;
+        store.reader.stage(transfer, stock)
+    };
+    spawn_blocking(stage).await.map_err(|error| Error::Transfer(error.into()))?
 }
 
 /// Sends this node's last checkpoint to a peer that asked for it.
 pub(crate) fn lend(node: Arc<Node>, reader: Reader, stream: Channel) {
     spawn_blocking(move || {
-        let transfer = Transfer::new(node.clone(), stream).map_err(Error::Transfer);
-        match transfer.and_then(|transfer| reader.export(transfer, BYTES_PER_S)) {
+        let export = || {
+            let mut transfer = Transfer::new(node.clone(), stream).map_err(Error::Transfer)?;
+            let in_stock = transfer.read_stock().map_err(Error::Transfer)?;
+            reader.export(transfer, in_stock, BYTES_PER_S)
+        };
+        match export() {
             Ok(checkpoint) => tracing::info!(index = checkpoint.position.index, "sent a snapshot"),
             Err(error @ Error::Transfer(_)) => tracing::warn!("{error}"),
             Err(error) => node.end(Err(error.into())),
@@ -71,6 +79,21 @@ impl Transfer {
         stream.tcp.set_read_timeout(Some(SILENCE))?;
         stream.tcp.set_write_timeout(Some(SILENCE))?;
         Ok(Self { node, stream })
+    }
+
+    /// The receiver begins by naming the tables that it has.
+    fn write_stock(&mut self, checksums: HashSet<u128>) -> io::Result<()> {
+        let count = u16::try_from(checksums.len()).unwrap_or(u16::MAX);
+        let checksums = checksums.into_iter().take(count.into()).flat_map(u128::to_le_bytes);
+        self.write_all(&count.to_le_bytes().into_iter().chain(checksums).collect::<Vec<_>>())
+    }
+
+    fn read_stock(&mut self) -> io::Result<HashSet<u128>> {
+        let mut count = [0; 2];
+        self.read_exact(&mut count)?;
+        let mut checksums = vec![[0; 16]; u16::from_le_bytes(count).into()];
+        self.read_exact(checksums.as_flattened_mut())?;
+        Ok(checksums.into_iter().map(u128::from_le_bytes).collect())
     }
 
     fn stream(&mut self) -> io::Result<&mut Channel> {

@@ -139,8 +139,8 @@ fn rebuild(args: &Args, path: &Path) -> Outcome<()> {
     let old = load(args, path)?;
     println!("restarted on {} MB in {:.2?}", old.reader.disk_bytes() / 1_000_000, start.elapsed());
     let (mut new, (source, sink), start) = (load(args, &path.join("new"))?, std::io::pipe()?, Instant::now());
-    let export = thread::spawn(move || old.reader.export(sink, u64::MAX));
-    new.writer.install(new.reader.stage(source)?)?;
+    let export = thread::spawn(move || old.reader.export(sink, Default::default(), u64::MAX));
+    new.writer.install(new.reader.stage(source, Default::default())?)?;
     export.join().expect("an export failed")?;
     println!("copied in {:.2?}", start.elapsed());
     Ok(())

@@ -41,7 +41,7 @@ use smallvec::SmallVec;
 use self::catalog::{Catalog, Listener};
 use self::layout::Layout;
 use self::memory::{Memory, Spot};
-pub use self::snapshot::Staged;
+pub use self::snapshot::{Staged, Stock};
 use self::table::{Patience, Shelf, Unanswered};
 use crate::error::{At, Error};
 

@@ -1,13 +1,18 @@
 //! Snapshots: a copy of the store at a checkpoint, for a replica that the log can no longer bring up to date.
 //!
 //! ```text
-//! magic | format | the listing's length | the listing, with its checksum | each table's file, as it is
+//! magic | format | the listing's length | the listing, with its checksum | for each table: 0, or 1 and its file
 //! ```
 //!
 //! The listing has each file's size and checksum. Both ends check them: the sender learns that its disk is
 //! damaged, and the receiver that the transfer was. Received files go straight into the store's folder, where
 //! they are strays until one replacement of the layout makes them the store.
+//!
+//! Tables never change, so one that the receiver has in [`Stock`] is not sent. That matters when a copy takes so long that
+//! the log after it is gone, and the replica needs another. The second shares nearly all its tables with the first, so it
+//! is quick, and needs little room.
 
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -26,6 +31,21 @@ use crate::files::{self, BURST_BYTES};
 
 const MAGIC: [u8; 8] = *b"skeinsnp";
 const MAX_LISTING_BYTES: u64 = 1 << 30;
+
+/// What stands in the stream for each table.
+const IN_STOCK: u8 = 0;
+const FOLLOWS: u8 = 1;
+
+/// The tables that a store has, by their checksums. They are kept for as long as this is.
+#[derive(Default)]
+pub struct Stock(HashMap<u128, Arc<Table>>);
+
+impl Stock {
+    /// What the sender of a snapshot is told to leave out.
+    pub fn checksums(&self) -> HashSet<u128> {
+        self.0.keys().copied().collect()
+    }
+}
 
 /// A snapshot that has arrived whole. Dropping it removes its files.
 pub struct Staged {
@@ -46,9 +66,21 @@ impl Staged {
 }
 
 impl Reader {
+    /// The tables of the last durable checkpoint.
+    pub fn stock(&self) -> Stock {
+        Stock(
+            self.store.catalog.layout().tables().map(|table| (table.facts.checksum, table.clone())).collect(),
+        )
+    }
+
     /// Sends the store as of its last durable checkpoint, which it returns, at no more than `bytes_per_s`.
-    /// Writes and merges go on meanwhile.
-    pub fn export(&self, mut sink: impl Write, bytes_per_s: u64) -> Result<Checkpoint, Error> {
+    /// Tables that the receiver has `in_stock` are left out. Writes and merges go on meanwhile.
+    pub fn export(
+        &self,
+        mut sink: impl Write,
+        mut in_stock: HashSet<u128>,
+        bytes_per_s: u64,
+    ) -> Result<Checkpoint, Error> {
         let layout = self.store.catalog.layout();
         let listing = files::seal(&layout.listing());
         let head = [&MAGIC[..], &FORMAT.to_le_bytes(), &(listing.len() as u64).to_le_bytes(), &listing];
@@ -59,6 +91,12 @@ impl Reader {
         drop(layout);
         let mut due = Instant::now();
         for table in tables {
+            // A file can stand for one table only, should two be alike.
+            let is_in_stock = in_stock.remove(&table.facts.checksum);
+            sink.write_all(&[if is_in_stock { IN_STOCK } else { FOLLOWS }]).map_err(Error::Transfer)?;
+            if is_in_stock {
+                continue;
+            }
             let path = &table.file.path;
             let mut file = File::open(path).at(path)?;
             let send = |chunk: &[u8]| {
@@ -77,12 +115,18 @@ impl Reader {
 
     /// Receives a snapshot beside the live store, for [`Writer::install`](super::Writer::install). Reads
     /// nothing past the snapshot's end.
-    pub fn stage(&self, mut source: impl Read) -> Result<Staged, Error> {
+    pub fn stage(&self, mut source: impl Read, mut stock: Stock) -> Result<Staged, Error> {
         let shelf = self.store.shelf.clone();
         let listing = read_listing(&mut source).map_err(Error::Transfer)?;
         let listing =
             files::unseal(&listing).ok_or_else(|| Error::Transfer(garbled("its listing is garbled")))?;
+        let missing = || Error::Transfer(garbled("a table is missing"));
         let layout = Layout::from_listing(listing, |_, facts| {
+            match read_array(&mut source).map_err(Error::Transfer)? {
+                [FOLLOWS] => {}
+                [IN_STOCK] => return stock.0.remove(&facts.checksum).ok_or_else(missing),
+                _ => return Err(missing()),
+            }
             let table = shelf.new_file();
             let path = &table.path;
             let mut file = File::create_new(path).at(path)?;

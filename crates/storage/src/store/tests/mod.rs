@@ -111,12 +111,15 @@ impl Rig {
 
     fn export(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        self.reader.export(&mut bytes, u64::MAX).unwrap();
+        self.reader.export(&mut bytes, Default::default(), u64::MAX).unwrap();
         bytes
     }
 
-    fn install_from(&mut self, other: &Self) {
-        let staged = self.reader.stage(&other.export()[..]).unwrap();
+    /// Returns the size of the snapshot.
+    fn install_from(&mut self, other: &Self) -> usize {
+        let (stock, mut bytes) = (self.reader.stock(), Vec::new());
+        other.reader.export(&mut bytes, stock.checksums(), u64::MAX).unwrap();
+        let staged = self.reader.stage(&bytes[..], stock).unwrap();
         let checkpoint = staged.checkpoint().clone();
         self.writer.install(staged).unwrap();
         self.reports.try_iter().for_each(|report| assert!(report.is_ok()));
@@ -124,6 +127,7 @@ impl Rig {
         self.history = other.history[..=self.durable as usize].to_vec();
         assert_eq!(self.history.last().unwrap().0, checkpoint);
         self.model = self.history.last().unwrap().1.clone();
+        bytes.len()
     }
 
     fn try_check(&self) -> Result<(), Error> {
@@ -214,7 +218,7 @@ proptest! {
                 Step::Flush => rig.write(Key::all(), None),
                 Step::Settle => rig.settle(),
                 Step::Reopen => rig = rig.reopen(|_| ()).unwrap(),
-                Step::InstallFromOther => rig.install_from(&other),
+                Step::InstallFromOther => _ = rig.install_from(&other),
                 Step::SwapWithOther => std::mem::swap(&mut rig, &mut other),
             }
             rig.check();
@@ -315,7 +319,7 @@ fn a_flipped_bit_is_never_served_nor_sent() {
         };
         let outcome = rig.reopen(flip).and_then(|rig| {
             rig.try_check()?;
-            rig.reader.export(std::io::sink(), u64::MAX)
+            rig.reader.export(std::io::sink(), Default::default(), u64::MAX)
         });
         assert!(matches!(outcome, Err(Error::Corrupt { .. })), "trial {trial}: {outcome:?}");
     }
@@ -352,12 +356,30 @@ fn a_broken_transfer_blames_no_disk_and_leaves_nothing_behind() {
         let mut garbled = bytes.clone();
         garbled[at] ^= 4;
         for stream in [&bytes[..at], &garbled] {
-            assert!(matches!(receiver.reader.stage(stream), Err(Error::Transfer(_))), "at {at}");
+            assert!(
+                matches!(receiver.reader.stage(stream, Default::default()), Err(Error::Transfer(_))),
+                "at {at}"
+            );
         }
-        assert!(matches!(sender.reader.export(&mut garbled[..at], u64::MAX), Err(Error::Transfer(_))));
+        assert!(matches!(
+            sender.reader.export(&mut garbled[..at], Default::default(), u64::MAX),
+            Err(Error::Transfer(_))
+        ));
     }
     eventually("the removal of received files", || paths(receiver.folder.path()).len() == 1);
     receiver.check();
+}
+
+#[test]
+fn a_second_snapshot_brings_only_the_tables_that_are_new() {
+    let (mut sender, mut receiver) = (Rig::new(0), Rig::new(0));
+    sender.write(Key::data("large"), Some(record(1, 1 << 20)));
+    sender.fill(1);
+    assert!(receiver.install_from(&sender) > 1 << 20);
+    sender.fill(2);
+    assert!(receiver.install_from(&sender) < 1 << 19);
+    receiver.check();
+    receiver.reopen(|_| {}).unwrap().check();
 }
 
 #[test]
@@ -369,14 +391,14 @@ fn a_snapshot_outlasts_the_merging_of_its_tables() {
     // More than a pipe holds, so that the export waits.
     sender.write(Key::data("large"), Some(record(1, 1 << 20)));
     sender.fill(1);
-    let export = thread::spawn(move || reader.export(sink, u64::MAX).unwrap());
+    let export = thread::spawn(move || reader.export(sink, Default::default(), u64::MAX).unwrap());
     let mut first = [0];
     std::io::Read::read_exact(&mut source, &mut first).unwrap();
     sender.write(Key::data("larger"), Some(record(2, 16 << 20)));
     sender.fill(2);
     eventually("a merge", || sender.reader.store.catalog.layout().runs(Space::Data).len() == 1);
 
-    let staged = receiver.reader.stage(std::io::Read::chain(&first[..], source)).unwrap();
+    let staged = receiver.reader.stage(std::io::Read::chain(&first[..], source), Default::default()).unwrap();
     assert_eq!(*staged.checkpoint(), export.join().unwrap());
     receiver.writer.install(staged).unwrap();
     receiver.model = expected;
