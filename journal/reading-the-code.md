@@ -16,10 +16,10 @@ Imports between crates pointed down, as intended. Within crates there were eight
 | The struct that a node's threads share had about twenty fields, and also worked out the replica's settings and answered `INFO`. | What is only for operators has a struct of its own, and the other two jobs have files. |
 | A node's position had two types with the same two fields. | One. |
 | The benchmark had a dozen files side by side, in two circles. | A folder for each step of a run. |
-| "Flush" meant both `FLUSHALL` and writing rows to disk, within one file of the store. | Renamed. |
+| "Flush" meant both `FLUSHALL` and writing rows to disk, within one file of the store. "Parts" meant both those of a transaction and those of a replica, on the same lines of the leader. | Renamed. |
 | The design's one diagram did not draw: a semicolon ends a statement in Mermaid. | Mended, and drawn in a browser this time. |
 
-Two circles remain. In the server, the shared struct holds the mailboxes of threads that hold it in turn. Breaking that means handing each
+Two of the eight circles remain. In the server, the shared struct holds the mailboxes of threads that hold it in turn. Breaking that means handing each
 thread its own list of handles, which is longer and says no more. In the simulator, the world shows everything to the checkers, and some
 checkers look into the world.
 
