@@ -41,3 +41,41 @@ restarts too. This is every run that was made, and each had a clean audit.
 The machine's noise is larger than the difference between the builds, and these runs do not show that 50 ms always holds.
 Nobody was refused during the restarts, but for 10 of the `WATCH` client's bookings. That client does not try again on
 another connection, and no server can close a pooled connection without a chance of crossing its next request.
+
+## Later: the causes
+
+The machine's noise had hidden several real ones. They came out when each stop and each start was looked at alone, and in a
+simulated rolling restart under load, where only the protocol costs time.
+
+| Cause | Seen as | Cure |
+| --- | --- | --- |
+| A replica counted as back once it had the log, while its store was still replaying it. The next node to stop handed it the lead. | 133 ms, on 2 × 3 at 20,000 a second | It says `recovering` until its store has caught up, so whoever restarts in turn waits for that. |
+| The follower that went was the one that a busy leader relied on, and the other stood by until its next batch. | 19 message delays in the simulator, against 6 | The other fetches as soon as its connection with the first closes: 6. |
+| A fence made the leader drop the proposals that it had not yet logged, and wait to be sent them again. | 13 delays | It keeps the parts, and proposes them as soon as it leads again: at most 12. |
+| Skein's client asked only twice a second whether its node still led. Until then it paid for a detour, and named a node that had stopped listening. | The `WATCH` client's refusals | A link in use asks every 50 ms, and a stopping leader listens for 100 ms more. |
+
+So I was wrong above about the `WATCH` client. A request that crosses a closing connection is settled and made again. What failed was
+opening a new connection to the old leader.
+
+Runs of 16 s on 16 cores that others were using too. The figure is p99 in ms during the restarts, with that of the whole run in
+brackets. These are all the runs of a series in which the two builds took turns, and all had clean audits.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 8 × 3 at 10,000 | 59 (60), 31 (31), 24 (22), 61 (131) | 28 (26), 46 (45), 24 (21), 433 (417) |
+| 8 × 3, `WATCH`, at 3,000 | 33 (25), 53 (47), 42 (29), 1,723 (1,586) | 31 (25), 45 (48), 31 (24), 108 (97) |
+| Bookings refused in those | 9, 4, 19, 7 | 0, 0, 0, 0 |
+| 2 × 3 at 20,000 | 79 (36), 35 (26), 126 (31), 149 (118) | 57 (24), 45 (26), 1,025 (808), 100 (69) |
+
+The 24 restarts now take 4 s where they took 8, so they are twice as dense. The 57 on a quiet machine had one more cause, which had come
+in between the builds: when reads are so many that every poll is full, no poll is ever late, and a leader goes on polling only the follower
+that has gone. One follower's stop, looked at alone, cost 88 and 92 ms in two runs.
+
+## A cut that hurt bystanders
+
+In one of three runs at 72,600 a second, bystanders had a p99 of 98 ms after a leader was cut off, and as much after it was back. I looked
+for anything that a cut leaves behind, in two runs on 8 × 3 at 25,000 and two on 4 × 3 at 45,000, and found nothing. Bystanders' p99 in those
+four did not rise at the cut by more than 10 ms. In the last two, the event loops of other shards' leaders were as busy before, during and after,
+within the machine's drift. The new leader's took about 10 points more of a core for the half second in which the old one fetched the log. Only the node
+that was cut off narrowed its windows. One run had a spell of 50 to 130 ms five seconds after the heal and another before the cut, so the machine
+can do that by itself. That does not explain the run in question, which was at a rate that these cores cannot carry.
