@@ -128,3 +128,6 @@ counted branch of the protocol reached. The rarest, a read that gives up its pla
 million had one or two failures, which are above.
 
 The fuzzer of peer messages, at b009064, ran 11 million inputs in ten minutes on one core and found nothing.
+
+After the formats had changed, each of the three fuzzers ran for ten minutes on one core at b5cb271, and again at e64cf24, and found
+nothing. They tried 26 million peer messages, 1.9 million client inputs and 164,000 scripts for the log.
