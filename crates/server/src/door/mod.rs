@@ -12,12 +12,12 @@ mod balance;
 mod bouncer;
 mod clients;
 mod hall;
-mod scale;
 mod traffic;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use rustix::time::{ClockId, clock_gettime};
 use skein_data::{Answer, Transaction};
 use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
@@ -25,7 +25,6 @@ use skein_trust::Channel;
 pub(crate) use self::admission::Admission;
 use self::clients::{Clients, Forwarded, Mover};
 pub(crate) use self::hall::Hall;
-use self::scale::Scale;
 pub(crate) use self::traffic::ClientTraffic;
 use crate::disk::Warmer;
 use crate::insight::hot_keys::Sampler;
@@ -33,6 +32,9 @@ use crate::mailbox::Inbox;
 use crate::net::Token;
 use crate::node::Node;
 use crate::turns::Worker;
+
+/// How long a door's load is measured before it is acted on.
+const WEIGHING_US: u64 = 100_000;
 
 type Reply = Result<Answer, Refusal>;
 
@@ -65,7 +67,10 @@ pub(crate) struct Door {
     sampler: Sampler,
     warmer: Warmer,
     inbox: Inbox<DoorMail>,
-    scale: Scale,
+    /// When its load was last weighed, the processor time that it had used by then, and what came out.
+    weighed_us: u64,
+    weighed_cpu_us: u64,
+    load_percent: u64,
 }
 
 impl Worker for Door {
@@ -97,7 +102,9 @@ impl Door {
             sampler: Sampler::default(),
             warmer,
             inbox,
-            scale: Scale::new(node.clock.monotonic_us()),
+            weighed_us: node.clock.monotonic_us(),
+            weighed_cpu_us: 0,
+            load_percent: 0,
             node,
         }
     }
@@ -117,10 +124,10 @@ impl Door {
             self.pass_on(requests, now_us);
         }
         let wake_us = self.clients.flush(self.node.clock.monotonic_us());
-        if self.scale.weigh(self.node.clock.monotonic_us(), scale::own_cpu_us) {
-            self.rebalance();
+        if now_us >= self.weighed_us + WEIGHING_US {
+            self.weigh(now_us);
         }
-        self.node.hall.report(self.number, self.clients.report(self.scale.load_percent));
+        self.node.hall.report(self.number, self.clients.report(self.load_percent));
         let (requests, usual_wait_us) = self.node.hall.busiest();
         self.node.nap.fit(requests, usual_wait_us);
         wake_us
@@ -157,11 +164,16 @@ impl Door {
         self.warmer.pass_requests(requests);
     }
 
-    /// Hands connections to another door, if that would be better.
-    fn rebalance(&mut self) {
+    /// Measures its load, and hands connections to another door if that would be better.
+    fn weigh(&mut self, now_us: u64) {
+        let cpu = clock_gettime(ClockId::ThreadCPUTime);
+        let cpu_us = cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000;
+        self.load_percent = 100 * (cpu_us - self.weighed_cpu_us) / (now_us - self.weighed_us);
+        (self.weighed_us, self.weighed_cpu_us) = (now_us, cpu_us);
+
         let hall = &self.node.hall;
         let mut loads_percent = hall.loads_percent();
-        loads_percent[self.number] = self.scale.load_percent;
+        loads_percent[self.number] = self.load_percent;
         let wanted = balance::plan(self.number, &loads_percent).filter(|_| !self.node.stopping.load(Relaxed));
         if let Some(balance::Move { to, percent }) = wanted
             && let keys @ [_, ..] = &self.clients.pick(percent)[..]
