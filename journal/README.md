@@ -30,6 +30,7 @@ A few words come up everywhere:
 
 - [The baseline](baseline.md)
 - [The busiest leader's one thread](hot-leader.md)
+- [Several doors, and clients with many connections](doors.md)
 - [Packets, wake-ups and syncs](packets.md)
 - [On separate machines](separate-machines.md)
 - [Leaders on starved machines](starved-leaders.md)
@@ -45,6 +46,7 @@ A few words come up everywhere:
 ## Storage
 
 - [The storage engine](storage-engine.md)
+- [Cheaper lookups](lookups.md)
 - [The log on disk, and sharing a disk](log-on-disk.md)
 
 ## Commands and clients

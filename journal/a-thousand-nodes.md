@@ -40,6 +40,10 @@ The last row held: 500 bookings a second with a p99 of 24 ms, the affected too w
 the start) the audit was clean and the kill cost bystanders a p99 of 31 ms, but the rate **did not hold**: outside the
 kill the p99 was 368 ms. The run opened 85,000 links in its 20 s, which I suspect and have not shown to be the cause.
 
+Later (2fb0cac), on 32 cores that ran nothing else, 2,000 a second came close and still **did not hold**. With a leader killed the p99 was 42 ms, but 56 across
+shards outside the kill; bystanders had 30 ms, and the shard committed again after 90. A second run, without a fault, had a p99 of 89. The machine made 380,000 context
+switches a second, and two fifths of the event loops' time went to waking and being woken. Opening links did not stand out in the profile.
+
 ## Who talks to whom
 
 After 10,000 bookings the median node had 38 links of a possible 998. Links are opened by transactions, and this

@@ -38,6 +38,21 @@ of over 50 ms count, and a replica that was handed the lead keeps it for a minut
 and need most of a second to clear. Refusing them spent the clients' retry budget, and more than 1% of the affected got no booking at all.
 Now a line is taken for a burst until a request has waited 500 ms, or it has stood for 4 s (f170afe).
 
-## Known weakness
+## Fairness across shards
 
-Admission has no fairness across shards: transactions that each need many overloaded shards can keep refusing one another.
+All three kinds of room were shared by all shards, and a test of each now shows work for a sound shard getting through (34a58bf, 4f974a0). For the first
+two, the old rule is a planted bug. These are staged cases, not measurements.
+
+| What one shard's work could take | Now |
+| --- | --- |
+| All of the delegate's requests or bytes, if it was stuck | Requests are counted by their set of shards, and a set gets more only while it has less than is free. |
+| A sound shard's window, with requests that span both. Nothing could then get through to open it | Up to 32 requests that need only that shard always go. |
+| The line at the door, if it was hot | Each shard has a line, and they take turns. |
+
+A fixed share for each shard would be too small for a leader's own. And counting by single shards would charge a sound shard for all that it shares
+with the stuck one. The price is that one set of shards can use only half of the room.
+
+## Known weaknesses
+
+Transactions that each need many overloaded shards can keep refusing one another. And a leader's own limit on open transactions is still common to
+all, whichever shard they wait for.
