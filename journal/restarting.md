@@ -69,7 +69,9 @@ brackets. These are all the runs of a series in which the two builds took turns,
 
 The 24 restarts now take 4 s where they took 8, so they are twice as dense. The 57 on a quiet machine had one more cause, which had come
 in between the builds: when reads are so many that every poll is full, no poll is ever late, and a leader goes on polling only the follower
-that has gone. One follower's stop, looked at alone, cost 88 and 92 ms in two runs.
+that has gone. One follower's stop, looked at alone, cost 88 and 92 ms in two runs. A leader now goes by how long reads have waited, and the same
+stop cost 29. In twelve more runs, four of each case, p99 during the restarts was 25 to 33 in nine. In the other three it was 69, 98 and 349, and
+the whole run missed 50 too. Nobody was refused during the restarts.
 
 ## A cut that hurt bystanders
 

@@ -89,3 +89,22 @@ fn a_restarted_replica_says_that_it_is_recovering_until_its_store_has_caught_up(
     assert_eq!(role_after(60, 50)?, Some(Role::Follower));
     Ok(())
 }
+
+/// So many reads that every poll is full, and follows the last before that can be late.
+#[test]
+fn a_flood_of_reads_goes_on_whichever_follower_has_gone() -> Outcome {
+    for replica in [1, 2] {
+        let mut stage = Stage::new(Settings::new(SlotMap::even(1), 3, DELAY_US))?;
+        let mut tickets = Vec::new();
+        for at in 0..60 {
+            if at == 10 {
+                stage.world.crash(NodeId { shard: 0, replica }, 0);
+            }
+            (0..30).try_for_each(|_| stage.ask("s0a", "get x0").map(|ticket| tickets.push(ticket)))?;
+            stage.run(DELAY_US)?;
+            let due = &tickets[..tickets.len().saturating_sub(30 * 10)];
+            assert!(due.iter().all(|&ticket| stage.world.reply(ticket).is_some()), "a read waits at {at}");
+        }
+    }
+    Ok(())
+}

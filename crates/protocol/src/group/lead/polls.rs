@@ -30,6 +30,8 @@ pub(super) struct Polls {
     /// The last poll that each replica has answered, and the last that a majority has.
     answered: [u64; MAX_REPLICAS],
     confirmed: u64,
+    /// Since when reads have waited without a majority answering any poll.
+    awaited_us: u64,
 }
 
 impl Polls {
@@ -53,8 +55,12 @@ impl Polls {
         }
         let timing = &cx.settings.timing;
         // After a long silence it does not know who would answer.
-        let patience_us = if self.is_settled() { timing.heartbeat_us } else { timing.pace_us };
-        self.asked_all = cx.now_us >= self.sent_us + patience_us;
+        if self.is_settled() {
+            (self.asked_all, self.awaited_us) = (cx.now_us >= self.sent_us + timing.heartbeat_us, cx.now_us);
+        } else {
+            // Not by the last poll's age alone: full polls may follow each other so fast that it is never late.
+            self.asked_all = cx.now_us >= self.sent_us.min(self.awaited_us) + timing.pace_us;
+        }
         (self.sent, self.sent_us) = (self.sent + 1, cx.now_us);
         if std::mem::take(&mut self.waiting) > 0 {
             self.needed = self.sent;
@@ -76,7 +82,10 @@ impl Polls {
     fn note_answer(&mut self, from: NodeId, number: u64, cx: &Context) {
         let answered = &mut self.answered[usize::from(from.replica)];
         *answered = number.max(*answered);
-        self.confirmed = cx.majority_of(self.answered);
+        let confirmed = cx.majority_of(self.answered);
+        if confirmed > self.confirmed {
+            (self.confirmed, self.awaited_us) = (confirmed, cx.now_us);
+        }
     }
 }
 
