@@ -8,7 +8,8 @@
 //! about to change is still shadowed here.
 //!
 //! For the same reason, records that were [fetched](crate::fetched) earlier are as good as the store, unless a write
-//! that they may have missed has since left the rows. So that this is rare, writes stay a little longer than they must.
+//! that they may have missed has since left the rows. So that this is rare, writes stay for as long as requests that
+//! were fetched before them keep coming. Otherwise a leader with a backlog would lose the short cut just when it needs it.
 
 use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
@@ -42,6 +43,8 @@ pub(super) struct Overlay {
     applied: Index,
     /// Every write after this block is still here.
     complete_after: Index,
+    /// The oldest fetch that was of use since the store last moved on.
+    oldest_fetch: Index,
 }
 
 #[derive(Clone, Debug)]
@@ -68,6 +71,7 @@ impl Overlay {
             all_rest_on: 0,
             applied: start,
             complete_after: start,
+            oldest_fetch: start,
         }
     }
 
@@ -155,27 +159,30 @@ impl Overlay {
         self.written.back().map_or(0, |(index, _)| *index)
     }
 
-    /// Lets go of the writes that the store already had before it got as far as `applied`.
+    /// Lets go of the writes that the store has, and that the next requests are likely to have fetched.
     pub fn prune(&mut self, applied: Index) {
         if applied <= self.applied {
             return;
         }
-        let before = std::mem::replace(&mut self.applied, applied);
-        self.flushed.take_if(|index| *index <= before);
-        while let Some((index, row)) = self.written.pop_front_if(|(index, _)| *index <= before) {
+        self.applied = applied;
+        let needless = std::mem::replace(&mut self.oldest_fetch, Index::MAX).min(applied);
+        self.flushed.take_if(|index| *index <= needless);
+        while let Some((index, row)) = self.written.pop_front_if(|(index, _)| *index <= needless) {
             self.complete_after = index;
             self.unpin(row);
         }
     }
 
     /// The quickest way to what lies under the rows, for this share's keys.
-    pub fn shortcut<'a, V>(&self, share: &'a Share, store: &'a V) -> Shortcut<'a, V> {
+    pub fn shortcut<'a, V>(&mut self, share: &'a Share, store: &'a V) -> Shortcut<'a, V> {
         let is_fresh = |applied| applied >= self.complete_after || planted(Bug::StaleFetchTrusted);
-        Shortcut { part: share, fetched: share.fetched().filter(|fetched| is_fresh(fetched.applied)), store }
+        let fetched = share.fetched().filter(|fetched| is_fresh(fetched.applied));
+        self.oldest_fetch = fetched.map_or(Index::MAX, |fetched| fetched.applied).min(self.oldest_fetch);
+        Shortcut { part: share, fetched, store }
     }
 
     /// Keeps what was fetched for a share that has claimed its rows, since it will not stay fresh.
-    pub fn keep_fetched(&self, share: &Share, store: &impl View) {
+    pub fn keep_fetched(&mut self, share: &Share, store: &impl View) {
         let shortcut = self.shortcut(share, store);
         for key in shortcut.fetched.iter().flat_map(|fetched| fetched.keys(share)) {
             self.record(self.find(key).expect("a claimed key has a row"), &shortcut);
