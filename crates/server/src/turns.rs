@@ -13,27 +13,32 @@ use std::{io, thread};
 use crate::mailbox::{Inbox, Mailbox, Sleeper};
 use crate::node::Node;
 
-/// With fewer requests under way than this, too little would gather in a nap.
-const NAP_REQUESTS: usize = 8;
-
 /// A request meets about a dozen naps, and sleeps through half of each.
 const NAPS_IN_A_WAIT: u64 = 10;
 
-/// A shorter nap saves nothing, and a longer one little more.
-const NAP_RANGE_US: std::ops::Range<u64> = 100..300;
+/// A shorter nap saves nothing.
+const SHORTEST_NAP_US: u64 = 100;
 
 /// The least time from one turn's start to the next.
-#[derive(Default)]
-pub(crate) struct Nap(AtomicU64);
+pub(crate) struct Nap {
+    /// With fewer requests under way than this, too little would gather in a nap.
+    least_requests: usize,
+    longest_us: u64,
+    length_us: AtomicU64,
+}
 
 impl Nap {
+    /// On a machine with more nodes than cores, what one node spares shortens the waits at all the others.
+    pub fn new(is_crowded: bool) -> Self {
+        let (least_requests, longest_us) = if is_crowded { (4, 600) } else { (8, 300) };
+        Self { least_requests, longest_us, length_us: 0.into() }
+    }
+
     /// Fits the nap to how many requests are under way, and how long they have waited lately.
     pub fn fit(&self, requests: usize, wait_us: u64) {
-        let nap_us = (wait_us / NAPS_IN_A_WAIT).min(NAP_RANGE_US.end);
-        self.0.store(
-            if requests >= NAP_REQUESTS && nap_us >= NAP_RANGE_US.start { nap_us } else { 0 },
-            Relaxed,
-        );
+        let nap_us = (wait_us / NAPS_IN_A_WAIT).min(self.longest_us);
+        let pays = requests >= self.least_requests && nap_us >= SHORTEST_NAP_US;
+        self.length_us.store(if pays { nap_us } else { 0 }, Relaxed);
     }
 }
 
@@ -84,7 +89,7 @@ impl Poller {
             let began_us = node.clock.monotonic_us();
             let wake_us = worker.turn(&events);
             let took_us = node.note_if_slow(what, began_us);
-            if let Some(left_us) = node.nap.0.load(Relaxed).checked_sub(took_us + 1)
+            if let Some(left_us) = node.nap.length_us.load(Relaxed).checked_sub(took_us + 1)
                 && wake_us > began_us + took_us
             {
                 thread::sleep(Duration::from_micros(left_us));

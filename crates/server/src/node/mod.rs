@@ -3,6 +3,7 @@
 //! The replica, the sockets and the files are not here. Each has one thread that owns it.
 
 mod info;
+mod machine;
 pub(crate) mod roster;
 mod settings;
 
@@ -14,6 +15,7 @@ use skein_storage::DataDir;
 use skein_trust::Keys;
 use tokio::sync::mpsc::UnboundedSender;
 
+use self::machine::Machine;
 use self::roster::Roster;
 use crate::clock::Clock;
 use crate::door::{Admission, Hall};
@@ -49,6 +51,7 @@ pub(crate) struct Node {
     pub cut: AtomicBool,
     /// Only its traffic with other shards is.
     pub secluded: AtomicBool,
+    machine: Machine,
     pub nap: Nap,
     pub insight: Insight,
 }
@@ -63,6 +66,7 @@ impl Node {
         mailbox: Mailbox<Mail>,
         ending: UnboundedSender<Result<(), Error>>,
     ) -> Self {
+        let machine = Machine::of(place, &config);
         Self {
             me: place,
             roster: Roster::load(config.clone(), dir.clone()),
@@ -76,7 +80,8 @@ impl Node {
             runtime: tokio::runtime::Handle::current(),
             cut: false.into(),
             secluded: false.into(),
-            nap: Default::default(),
+            machine,
+            nap: Nap::new(machine.is_crowded),
             stopping: false.into(),
             insight: Insight::default(),
             ending,

@@ -5,9 +5,6 @@ use skein_protocol::{Limits, Order, Settings};
 use super::Node;
 use crate::Delivery;
 
-/// With this many cores for each of its nodes, a machine is not crowded.
-const CORES_FOR_A_NODE: usize = 2;
-
 impl Node {
     pub fn settings(&self) -> Settings {
         let order = match self.config.delivery {
@@ -23,7 +20,7 @@ impl Node {
         };
         let usual = Settings::new(self.config.slot_map(), self.config.replicas() as u8, self.delay_us());
         Settings {
-            timing: if self.has_own_cores() { usual.timing.with_own_cores() } else { usual.timing },
+            timing: if self.machine.has_own_cores { usual.timing.with_own_cores() } else { usual.timing },
             generation: self.own().generation,
             order,
             limits,
@@ -31,16 +28,6 @@ impl Node {
             trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
             ..usual
         }
-    }
-
-    /// Whether the config gives it cores of its own, on another machine than its peers'.
-    fn has_own_cores(&self) -> bool {
-        let here = self.config.nodes().filter(|(_, node)| node.peer.host == self.own().peer.host);
-        let shards: Vec<_> = here.map(|(place, _)| place.shard).collect();
-        let is_apart =
-            self.config.replicas() > 1 && shards.iter().filter(|&&shard| shard == self.me.shard).count() == 1;
-        is_apart
-            && shards.len() * CORES_FOR_A_NODE <= std::thread::available_parallelism().map_or(1, usize::from)
     }
 
     /// This node's own period, within a quarter of the `usual` one. A shard's replicas have the same log, and with the

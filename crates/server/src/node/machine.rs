@@ -1,0 +1,30 @@
+//! How a node shares its machine, as far as the config tells.
+
+use skein_protocol::NodeId;
+
+use crate::Config;
+
+/// What a node can keep busy, short of the highest loads.
+const CORES_FOR_A_NODE: usize = 2;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Machine {
+    /// The node has cores of its own, and its peers are elsewhere.
+    pub has_own_cores: bool,
+    /// There are more nodes than cores.
+    pub is_crowded: bool,
+}
+
+impl Machine {
+    pub fn of(me: NodeId, config: &Config) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let here = config.nodes().filter(|(_, node)| node.peer.host == config.node(me).peer.host);
+        let shards: Vec<_> = here.map(|(place, _)| place.shard).collect();
+        let is_apart =
+            config.replicas() > 1 && shards.iter().filter(|&&shard| shard == me.shard).count() == 1;
+        Self {
+            has_own_cores: is_apart && shards.len() * CORES_FOR_A_NODE <= cores,
+            is_crowded: shards.len() > cores,
+        }
+    }
+}
