@@ -75,3 +75,27 @@ The second shard's leader stayed at 79 MiB of log and 16 MiB of memory.
   and 16.0 µs of a replica's CPU instead of 16.6 and 16.2. I first measured three times that gain, because one of the builds had huge pages. A row cache
   of 1 MiB instead of 8 gave another 0.2 µs, which is within the noise, and was not kept. The largest cost left is the miss in
   the memtable's index on a write, which each stripe's lock keeps from overlapping with the next.
+
+## On three machines of their own
+
+Later each replica had a two-core virtual machine, with 24.5 GB of disk and a memory cgroup of 4 GB, page cache included. The store was
+**20 GB**, of which 19 were archive: not 33, but all that such a disk takes. The load was as above, for ten minutes, over a real network
+with no delay added.
+
+| | Bookings: median, p99 | Archive reads: p99 | The wiped replica | A restart with nothing cached |
+| --- | --- | --- | --- | --- |
+| `f040f09` | 13.5 ms, 123 ms: **not held** | 68 ms | never came back | 2.8 s |
+| `ee23c25` | 13.7 ms, 47.3 ms: held | 24.6 ms | back after 357 s | 4.3 s |
+
+Both audits were clean. In the first run the restart came while the wiped replica was still away, so the shard also refused work for 4.5 s.
+A node's own memory peaked at 1.6 GB, while it kept the log for the rebuild.
+
+**The limit that I had thought far enough away was not.** This network carries 60 to 85 MB/s between two machines, so the copy took
+five minutes and outlasted the loan. The second copy had no room beside the first, and failed over and over. But tables never change, and
+the two copies had nearly all in common. Now the receiver names the checksums that it has, and those are left out. The second copy took
+25 s. That converges for any size, provided that it comes from the same peer.
+
+**Loading left a follower behind** within seconds, three times out of three, for a shard goes as fast as its majority. The follower then
+copied snapshot after snapshot, while the lender kept both the tables that it was sending and those that it had merged them into: 21 GB
+for a store of 14, and once a full disk. The loader now waits for a follower that lags (`d27c507`). Its first form overlooked one that had not
+yet acked to a new leader; the present one has been run only up to 1 GB a shard. Loading went at about 70 MB/s for one shard.

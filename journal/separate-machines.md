@@ -147,3 +147,22 @@ was **clean**: nothing acknowledged was lost, and no outcome stayed unknown. Whi
   and a whole cluster going down and up is 360 events.
 - With `--fault outside`, two nodes on one machine are two events, and each counts the other's shard among its
   bystanders. The lead going home 30 s after a return is listed as a lost leader too.
+
+## Following the manual
+
+Later I followed [the manual](../docs/operations.md) on two-core machines, with TLS and users: 4 × 3 on three of them, a spare, and a
+fifth for the operator. Two things differed. What it does with `ssh` and `scp` was done on each machine itself. And these machines have
+another init, so systemd 252 ran as the init of namespaces of its own. The shipped unit worked as it is, sandbox and credentials included.
+
+| Step | What happened |
+| --- | --- |
+| Deploy, and 1,000 bookings a second for 60 s | Held, with a p99 of 29 ms. |
+| At 2,000 a second, destroy a machine | It had all four leaders. Each shard committed again after 185 ms. |
+| Replace its four nodes, on a machine with a new address | Each had caught up within a second of its start. |
+| Restart all twelve in turn, 3 s apart | In the 5 s after each of the four that the bench saw, p99 was 29 to 39 ms. |
+| Audit | Clean. All 239,216 bookings were answered, with a p99 of 34 ms. |
+
+The manual said that `skein replace` only rewrites files. It also asks the shard's other nodes, and refused when I ran it where it could not
+reach them; I gave `--force`, and the manual now says so. The bench called the run "not held", because it counts the bookings of the other three lost
+leaders among each one's bystanders, and it does not watch servers that are put in during a run. That one machine had all the leaders came of
+an early form of the [rule for starved leaders](starved-leaders.md), which the build had; that entry also takes up the two ideas above.
