@@ -19,6 +19,7 @@ A few words come up everywhere:
 - [Weave Skeen's algorithm into Paxos, or stack it on top?](weaving.md)
 - [When does a shard vote?](votes-beside-acks.md)
 - [Reads that neither starve nor throttle](reads.md)
+- [Reads that wait for no disk](polls.md)
 - [Convoys](convoys.md)
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)

@@ -31,3 +31,24 @@ wake-ups, gained nothing and was undone ([packets, wake-ups and syncs](packets.m
 
 Neither one thread for clients nor none suits every node. So they now begin on the event loop's thread (10293ed), and move to as many
 threads of their own as the load calls for (5c5e288).
+
+## Both, as the load asks
+
+The door's own thread pays only on a busy leader. At 30 × 3 and 21,000 a second a booking caused 9.5 wake-ups in the cluster, of which the leaders' doors and loops had 5,
+and each cost about 55 µs with the cold caches that it left. So the first door now shares the loop's thread, and gives all its connections to
+[another](doors.md) when that thread is more than half busy (10293ed). A mailbox makes a system call only if its owner is asleep.
+
+With one thread in a request's way instead of two, that thread can nap for longer. On 16 cores, one run of 10 s each, with waits in ms:
+
+| | Leaders' wake-ups a second | CPU for a booking, µs | Median | p99 |
+| --- | --- | --- | --- | --- |
+| Two threads | 152,000 | 585 | 19.0 | 28 |
+| One | 84,000 | 550 | 20.9 | 33 |
+| One, and naps of 0.6 ms from three requests on | 46,000 | 486 | 21.9 | 32 |
+| One, and naps of 1 ms from two on | 35,000 | 476 | 23.3 | 34 |
+
+I had expected the single thread to shorten the waits too. It did not, and it saved less CPU than wake-ups; a sync also took 1.0 ms in the first run and 1.1 to 1.4 in the others, for the disk was
+shared. On the whole machine, at 60 × 3 and 42,000 a second, naps of 0.6 ms took the CPU from 532 to 441 µs for 0.7 ms on the median. That is a good trade only where CPU is what requests wait for, so
+a node takes them only if the config puts more nodes on its machine than that has cores.
+
+The applier's nap went from 8 ms to 32, unless 192 deliveries gather first (d1905e2). It then had a third of the wake-ups, and three quarters of the CPU.
