@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use skein_cluster::{ClusterStatus, LocalCluster, Ports, ShardStatus, Spec};
 
-use crate::nemesis::{MOST_REPLACEMENTS, Nemesis};
+use crate::nemesis::{MAX_REPLACEMENTS, Nemesis};
 use crate::{Load, Tally, Violation, evidence, judge, timeline};
 
 /// How long the calm may take over any one thing before the cluster counts as stuck.
@@ -63,7 +63,7 @@ impl Round {
     /// often, and can interrupt the round by returning false.
     pub fn run(&self, mut progress: impl FnMut(Progress) -> bool) -> Result<Findings, Error> {
         let nodes = usize::from(self.spec.shards.unwrap_or(3)) * usize::from(self.spec.replicas.unwrap_or(3));
-        let ports = Ports::reserve(nodes + MOST_REPLACEMENTS)?;
+        let ports = Ports::reserve(nodes + MAX_REPLACEMENTS)?;
         let spec = Spec { port: self.spec.port.or(Some(ports.first())), ..self.spec.clone() };
         let cluster = LocalCluster::create(self.dir.join("cluster"), &spec)?;
         let guard = cluster.guard()?;

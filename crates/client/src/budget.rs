@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 const ANSWERS_PER_RETRY: i32 = 10;
 /// Enough to retry everything that a busy client has in flight during one failover.
-const MOST_RETRIES: i32 = 5_000;
+const MAX_RETRIES: i32 = 5_000;
 
 /// Counts answers not yet spent. Racing threads may overshoot either limit a little, which does no harm.
 #[derive(Debug)]
@@ -18,11 +18,11 @@ pub(crate) struct Budget(AtomicI32);
 
 impl Budget {
     pub fn full() -> Self {
-        Self(AtomicI32::new(MOST_RETRIES * ANSWERS_PER_RETRY))
+        Self(AtomicI32::new(MAX_RETRIES * ANSWERS_PER_RETRY))
     }
 
     pub fn earn(&self) {
-        if self.0.load(Relaxed) < MOST_RETRIES * ANSWERS_PER_RETRY {
+        if self.0.load(Relaxed) < MAX_RETRIES * ANSWERS_PER_RETRY {
             self.0.fetch_add(1, Relaxed);
         }
     }
@@ -51,7 +51,7 @@ mod tests {
             healthy.earn();
             retries += i32::from(Budget::spend([&healthy, &dead].into_iter()));
         }
-        assert_eq!(retries, MOST_RETRIES);
+        assert_eq!(retries, MAX_RETRIES);
         assert!(Budget::spend([&healthy].into_iter()));
     }
 }

@@ -21,7 +21,7 @@ use crate::search::{Found, Standing};
 
 const READ_BYTES: usize = 32 << 10;
 /// Requests wait in the route, where they can still be refused, once this much is unwritten.
-const MOST_UNWRITTEN_BYTES: usize = 1 << 20;
+const MAX_UNWRITTEN_BYTES: usize = 1 << 20;
 /// A node that is asked to stop hands over the lead, and begins to turn clients away twice this much later.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 /// A link on which nothing at all arrives for this long after a check is given up.
@@ -56,7 +56,7 @@ impl Link {
     }
 
     pub fn has_room(&self) -> bool {
-        self.output.len() < MOST_UNWRITTEN_BYTES
+        self.output.len() < MAX_UNWRITTEN_BYTES
     }
 
     /// Queues a request. Everything queued before the next [`transfer`](Self::transfer) leaves in one write.

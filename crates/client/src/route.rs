@@ -22,7 +22,7 @@ use crate::search::{Found, Goal, search};
 use crate::{Credentials, Reply};
 
 /// The most requests that a route holds. Beyond it they are refused.
-const MOST_REQUESTS: usize = 1 << 15;
+const MAX_REQUESTS: usize = 1 << 15;
 /// How long requests may go without any real answer before the other replicas are asked who leads.
 const SILENCE: Duration = Duration::from_millis(100);
 /// Each false alarm doubles that, up to this, so that a slow cluster is not kept busy with questions as well.
@@ -73,7 +73,7 @@ pub(crate) struct Route {
 
 impl Route {
     pub fn spawn(replicas: Arc<[String]>, credentials: Option<Credentials>) -> Self {
-        let (inbox, arrivals) = mpsc::channel(MOST_REQUESTS);
+        let (inbox, arrivals) = mpsc::channel(MAX_REQUESTS);
         let (announce, linked) = watch::channel(replicas[0].clone());
         let carrier = Carrier {
             replicas,
@@ -141,7 +141,7 @@ impl Carrier {
         loop {
             let busy = !self.pending.is_empty() || self.search.is_some();
             tokio::select! {
-                count = arrivals.recv_many(&mut batch, MOST_REQUESTS) => {
+                count = arrivals.recv_many(&mut batch, MAX_REQUESTS) => {
                     if count == 0 {
                         return;
                     }
@@ -163,7 +163,7 @@ impl Carrier {
         self.used_at = Instant::now();
         self.waiting_since.get_or_insert(self.used_at);
         for pending in batch.drain(..) {
-            if self.pending.len() >= MOST_REQUESTS {
+            if self.pending.len() >= MAX_REQUESTS {
                 let _ = pending.caller.send(Response::refusal(TOO_MANY));
                 continue;
             }

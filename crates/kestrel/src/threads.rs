@@ -11,7 +11,7 @@ use crate::Error;
 
 /// Loading and auditing wait out a restart or a rebuild rather than fail.
 pub(crate) const BULK_PATIENCE: Duration = Duration::from_secs(120);
-const MOST_BULK_THREADS: usize = 8;
+const MAX_BULK_THREADS: usize = 8;
 
 pub(crate) fn runtime() -> tokio::runtime::Builder {
     let mut builder = tokio::runtime::Builder::new_current_thread();
@@ -49,7 +49,7 @@ pub(crate) fn on_shards<T: Send>(
     shards: &[ShardId],
     work: impl AsyncFn(&Client, ShardId) -> Result<T, Error> + Sync,
 ) -> Result<Vec<T>, Error> {
-    let threads = cores().min(MOST_BULK_THREADS).min(shards.len());
+    let threads = cores().min(MAX_BULK_THREADS).min(shards.len());
     let results = on_threads(threads, |thread| {
         let client = Client::new(map.clone()).with_patience(BULK_PATIENCE);
         let mine = shards.iter().skip(thread).step_by(threads);

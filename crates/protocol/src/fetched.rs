@@ -9,10 +9,10 @@ use skein_data::{Key, Part, Record, View};
 use crate::Index;
 
 /// With more lookups than this, searching what was fetched would cost more than the store does.
-const MOST_KEYS: usize = 16;
+const MAX_KEYS: usize = 16;
 
 /// Longer values are left in the store, so that a waiting request takes little more memory than it came with.
-const MOST_VALUE_BYTES: usize = 256;
+const MAX_VALUE_BYTES: usize = 256;
 
 /// What one replica's store showed for some keys of a part, at a time when it had applied at least `applied`.
 #[derive(Clone, Debug)]
@@ -30,11 +30,11 @@ impl Fetched {
         mut look: impl FnMut(&Key) -> Option<Option<Record>>,
     ) -> Option<Self> {
         let mut fetched =
-            Self { applied, records: Vec::with_capacity(part.lookups().take(MOST_KEYS).count()) };
+            Self { applied, records: Vec::with_capacity(part.lookups().take(MAX_KEYS).count()) };
         for (at, key) in part.lookups() {
             if fetched.find(part, key).is_none() {
                 let record = look(key)?;
-                if fetched.records.len() < MOST_KEYS && record.as_ref().is_none_or(is_small) {
+                if fetched.records.len() < MAX_KEYS && record.as_ref().is_none_or(is_small) {
                     fetched.records.push((at, record));
                 }
             }
@@ -52,7 +52,7 @@ impl Fetched {
 }
 
 fn is_small(record: &Record) -> bool {
-    record.string().is_some_and(|value| value.len() <= MOST_VALUE_BYTES)
+    record.string().is_some_and(|value| value.len() <= MAX_VALUE_BYTES)
 }
 
 /// The store, with what was fetched for a part standing in for it.

@@ -28,7 +28,7 @@ const SURVEY_US: u64 = 20_000;
 const SURVEY_US_PER_SHARD: u64 = 500;
 
 /// How many stuck transactions are described to an operator.
-const MOST_STUCK: usize = 20;
+const MAX_STUCK: usize = 20;
 
 pub(crate) struct EventLoop {
     node: Arc<Node>,
@@ -137,7 +137,7 @@ impl EventLoop {
             Mail::PeerDialled(peer, stream) => self.peers.on_dialled(peer, stream, now_us),
             Mail::Vouch(reply) => drop(reply.send(self.replica.vouch())),
             Mail::Inspect { patience_us, reply } => {
-                drop(reply.send(self.replica.inspect(patience_us, MOST_STUCK)))
+                drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
             Mail::Replaced(peer) => self.peers.on_replaced(peer),
             Mail::Leave => self.replica.leave(),

@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use crate::{Coverage, Run, Violation, run};
 
 /// A sweep stops once this many seeds have failed. More would only be more of the same.
-const MOST_FAILURES: usize = 20;
+const MAX_FAILURES: usize = 20;
 
 /// What came of many seeds.
 #[derive(Clone, Debug, Default)]
@@ -51,7 +51,7 @@ pub fn sweep(seeds: Range<u64>, jobs: NonZeroUsize, mut progress: impl FnMut(&Su
         for (seed, run) in runs {
             summary.add(seed, run);
             progress(&summary);
-            if summary.failures.len() >= MOST_FAILURES {
+            if summary.failures.len() >= MAX_FAILURES {
                 break;
             }
         }

@@ -21,7 +21,7 @@ use skein_cluster::{ClusterStatus, Fault, LocalCluster, Place};
 
 use self::disks::BadDisk;
 pub use self::injury::{Harm, Injury};
-pub use self::upkeep::MOST_REPLACEMENTS;
+pub use self::upkeep::MAX_REPLACEMENTS;
 use self::upkeep::Upkeep;
 use crate::record::Clock;
 use crate::{Error, Violation};

@@ -14,7 +14,7 @@ use crate::Error;
 const GAP_US: u64 = 6_000_000;
 
 /// Each takes new ports.
-pub const MOST_REPLACEMENTS: usize = 20;
+pub const MAX_REPLACEMENTS: usize = 20;
 
 pub(super) struct Upkeep {
     /// Its own, so that a seed's blows do not depend on what is done here.
@@ -49,7 +49,7 @@ impl Nemesis<'_> {
         let status = self.cluster.remote().status(STATUS_PATIENCE)?;
         let may_replace = self.upkeep.turns.is_multiple_of(2)
             && config.replicas() > 1
-            && self.upkeep.predecessors.len() < MOST_REPLACEMENTS;
+            && self.upkeep.predecessors.len() < MAX_REPLACEMENTS;
         // A successor's empty disk is its shard's one bad disk.
         let can_spare_disk = |place: Place| match self.bad_disks[usize::from(place.shard)] {
             Some(BadDisk::Damaged(bad)) => bad == place,

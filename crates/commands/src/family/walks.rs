@@ -9,7 +9,7 @@ use crate::plan::{Plan, integer, is, value};
 use crate::reply::Shape;
 
 /// A larger `COUNT` counts as this.
-const MOST_NAMES: i64 = 2_000;
+const MAX_NAMES: i64 = 2_000;
 /// Matching takes up to a pattern's length times a name's, for each name, on the thread that serves all clients.
 const MAX_PATTERN_BYTES: usize = 256;
 
@@ -29,7 +29,7 @@ impl ScanOptions {
             match *pair {
                 [option, count] if is(option, "COUNT") => match integer(count)? {
                     ..=0 => return Err(Error::Syntax),
-                    count => options.count = count.min(MOST_NAMES) as u32,
+                    count => options.count = count.min(MAX_NAMES) as u32,
                 },
                 [option, pattern] if is(option, "MATCH") && pattern.len() > MAX_PATTERN_BYTES => {
                     return Err(Error::Invalid("pattern is too large: the limit is 256 bytes"));

@@ -6,7 +6,7 @@ use skein_data::{Answer, Hitch, JointOp, Op, SlotMap, Transaction};
 
 use crate::{Database, any_database, any_op, transaction};
 
-const MOST_COMMANDS: usize = 6;
+const MAX_COMMANDS: usize = 6;
 
 fn any_block() -> impl Strategy<Value = Transaction> {
     let key = || select(&["a", "b", "c", "d"]);
@@ -14,7 +14,7 @@ fn any_block() -> impl Strategy<Value = Transaction> {
         (key(), prop_oneof![any_op(), Just(Op::Delete)]).prop_map(Err),
         prop::collection::vec((key(), select(&["1", "x"]).prop_map(Into::into)), 2..4).prop_map(Ok),
     ];
-    prop::collection::vec(command, 1..=MOST_COMMANDS).prop_map(|commands| {
+    prop::collection::vec(command, 1..=MAX_COMMANDS).prop_map(|commands| {
         transaction(commands.into_iter().zip(0..).flat_map(|(command, number)| match command {
             Ok(pairs) => JointOp::steps(number, &pairs).collect(),
             Err(step) => vec![step],
@@ -37,7 +37,7 @@ proptest! {
             let Hitch::Guesses(guesses) = &**hitch else { break answer };
             parts.iter_mut().for_each(|(_, part)| part.correct(guesses));
             attempts += 1;
-            prop_assert!(attempts <= 2 * MOST_COMMANDS);
+            prop_assert!(attempts <= 2 * MAX_COMMANDS);
         };
         match (answer, whole.run_on(1, block)) {
             // Which keys are found due first depends on the guesses.

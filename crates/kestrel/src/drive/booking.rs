@@ -15,7 +15,7 @@ use crate::{Style, Traffic};
 /// How long a plain connection may stay silent before the rider gives it up and settles the token.
 const PLAIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// A rider who has had to start again this often gives up, and counts as refused.
-const MOST_ROUNDS: u8 = 100;
+const MAX_ROUNDS: u8 = 100;
 
 /// An attempt under way. It stands in the record from the start, as unknown, in case it never ends.
 pub(super) struct Rider<'a, C = Client> {
@@ -33,7 +33,7 @@ impl<C: Database> Lane<C> {
         for round in 0.. {
             let mut rider = Rider::begin(self, train, booking, round);
             let end = match C::attempt(&mut rider).await {
-                Ok(end) if end.starts_again() && round == MOST_ROUNDS => End::Refused,
+                Ok(end) if end.starts_again() && round == MAX_ROUNDS => End::Refused,
                 Ok(end) => end,
                 Err(error) => self.refusal(error),
             };

@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 /// The most that one lane keeps open to one shard: enough for all of its bookings to take three times the bound.
-const MOST_CONNECTIONS: usize = 1024;
+const MAX_CONNECTIONS: usize = 1024;
 
 pub(super) struct Pool {
     shards: Vec<ShardPool>,
@@ -29,14 +29,13 @@ pub(super) struct Lease<'a> {
 
 impl Pool {
     pub fn new(shards: u16) -> Self {
-        let empty = |_| ShardPool { vacancies: Semaphore::new(MOST_CONNECTIONS), idle: RefCell::default() };
+        let empty = |_| ShardPool { vacancies: Semaphore::new(MAX_CONNECTIONS), idle: RefCell::default() };
         Self { shards: (0..shards).map(empty).collect() }
     }
 
     /// Opens connections ahead of need. Those that fail are left for the bookings to try again.
     pub async fn fill(&self, client: &Client, shard: ShardId, connections: usize) {
-        let leases =
-            join_all((0..connections.min(MOST_CONNECTIONS)).map(|_| self.lease(client, shard))).await;
+        let leases = join_all((0..connections.min(MAX_CONNECTIONS)).map(|_| self.lease(client, shard))).await;
         leases.into_iter().flatten().for_each(Lease::give_back);
     }
 

@@ -19,7 +19,7 @@ const STUTTER: Micros = 200_000;
 const AIMING: Micros = 300_000;
 
 /// A rolling restart takes one node of several shards at a time if there are more shards than this.
-const MOST_BATCHES: usize = 8;
+const MAX_BATCHES: usize = 8;
 const RETURN_PATIENCE: Duration = Duration::from_secs(60);
 
 type Action = skein_cluster::Fault;
@@ -156,7 +156,7 @@ impl Scene<'_> {
         self.clock.block_until(SECOND);
         let config = self.cluster.config();
         for replica in 0..config.replicas() {
-            for shards in config.shards.chunks(config.shards.len().div_ceil(MOST_BATCHES)) {
+            for shards in config.shards.chunks(config.shards.len().div_ceil(MAX_BATCHES)) {
                 let nodes: Vec<_> = shards.iter().map(|shard| shard.nodes[replica].id.clone()).collect();
                 self.apply(&nodes, &[Stop, Restart])?;
                 self.wait_until_whole(&self.only(shards))?;

@@ -21,7 +21,7 @@ const PAGES_PER_BATCH: usize = 64;
 const BATCHES_IN_FLIGHT: usize = 4;
 /// A shard takes writes as fast as its majority can. A slower follower would be left behind the log within seconds, and
 /// then copy snapshot after snapshot, each of which ties up twice its size on two disks. So the loading waits for it.
-const MOST_LAG_BLOCKS: u64 = 64;
+const MAX_LAG_BLOCKS: u64 = 64;
 const BATCHES_BETWEEN_LOOKS: usize = 64;
 const LOOK_TIME: Duration = Duration::from_millis(100);
 
@@ -87,7 +87,7 @@ async fn write_all(
     };
     let pace = async |(number, batch)| {
         if number % BATCHES_BETWEEN_LOOKS == BATCHES_BETWEEN_LOOKS - 1 {
-            while timeout(LOOK_TIME, lag_blocks(client, shard)).await.ok().flatten() > Some(MOST_LAG_BLOCKS) {
+            while timeout(LOOK_TIME, lag_blocks(client, shard)).await.ok().flatten() > Some(MAX_LAG_BLOCKS) {
                 sleep(LOOK_TIME).await;
             }
         }

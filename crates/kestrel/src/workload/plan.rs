@@ -17,7 +17,7 @@ pub(crate) const AFTERMATH: Micros = 5 * SECOND;
 
 const LONGEST_RUN: Duration = Duration::from_secs(3_600);
 const SURGE: Micros = 10 * SECOND;
-const MOST_DEFAULT_RIDERS: u64 = 40_000_000;
+const MAX_DEFAULT_RIDERS: u64 = 40_000_000;
 
 /// A run's settings. All the workers of one run must have the same.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -162,7 +162,7 @@ impl Plan {
 
     pub(crate) fn rider_count(&self, shards: u16) -> u32 {
         let bookings = u64::from(self.rate) * self.duration.as_secs();
-        let sized = (bookings / 4).clamp(1_000 * u64::from(shards), MOST_DEFAULT_RIDERS);
+        let sized = (bookings / 4).clamp(1_000 * u64::from(shards), MAX_DEFAULT_RIDERS);
         self.riders.unwrap_or(sized as u32)
     }
 

@@ -12,7 +12,7 @@ use super::{Env, Leader};
 use crate::{Effect, Index, Leg, TxnId};
 
 /// Beyond this many waiting legs, the delegate asks again or refuses.
-const MOST_LEGS: usize = 64;
+const MAX_LEGS: usize = 64;
 
 #[derive(Clone, Debug)]
 pub(super) struct WaitingLeg {
@@ -31,7 +31,7 @@ impl Leader {
     }
 
     pub(super) fn on_walk(&mut self, id: TxnId, walk: Walk, env: &mut Env) {
-        if self.legs.len() < MOST_LEGS && self.legs.iter().all(|leg| leg.id != id) {
+        if self.legs.len() < MAX_LEGS && self.legs.iter().all(|leg| leg.id != id) {
             let exposed = self.open.iter().filter(|(_, open)| self.conflicts.is_exposed(open.place));
             let undelivered = exposed.map(|(id, _)| *id).collect();
             let (came_us, poll) = (env.cx.now_us, env.group.poll());

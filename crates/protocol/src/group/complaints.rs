@@ -17,7 +17,7 @@ use crate::{Complaint, GroupMessage, Mark, Message, NodeId, Position};
 
 /// How long a replica is shunned the first time, in `quorum_us`.
 const SHUNNED_QUORUMS: u64 = 60;
-const MOST_DOUBLINGS: u32 = 6;
+const MAX_DOUBLINGS: u32 = 6;
 
 /// One that has gone this many times as long without giving way starts afresh.
 const SPELLS_TO_FORGIVE: u64 = 20;
@@ -55,7 +55,7 @@ impl Complaints {
             self.doublings = 0;
         }
         let until_us = cx.now_us + spell_us(self.doublings);
-        *self = Self { hearing: None, doublings: MOST_DOUBLINGS.min(self.doublings + 1) };
+        *self = Self { hearing: None, doublings: MAX_DOUBLINGS.min(self.doublings + 1) };
         cx.shunned_until_us = if planted(Bug::OustedLeaderIsNotShunned) { 0 } else { until_us };
     }
 }

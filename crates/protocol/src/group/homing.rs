@@ -9,7 +9,7 @@ use crate::Index;
 use crate::context::Context;
 
 /// The wait is doubled no more often than this.
-const MOST_DOUBLINGS: u32 = 7;
+const MAX_DOUBLINGS: u32 = 7;
 
 /// A return that has lasted this many waits was no mistake, and is not held against the next.
 const WAITS_TO_FORGIVE: u64 = 20;
@@ -56,7 +56,7 @@ impl Homing {
         }
         let is_due = served_us > wait_us;
         if is_due {
-            *self = Self { returns: MOST_DOUBLINGS.min(self.returns + 1), returned_us: cx.now_us };
+            *self = Self { returns: MAX_DOUBLINGS.min(self.returns + 1), returned_us: cx.now_us };
         }
         is_due
     }

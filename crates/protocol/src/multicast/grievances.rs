@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::{Ballot, Complaint, MAX_REPLICAS, Message, NodeId};
 
 /// A follower that leaves this many probes in a row unanswered has to prove itself anew.
-const MOST_UNANSWERED: u8 = 4;
+const MAX_UNANSWERED: u8 = 4;
 
 /// The longest that a connection may lag behind the end of a partition, in `quorum_us`. TCP backs off, and a host drops
 /// a connection that is silent for two seconds.
@@ -66,7 +66,7 @@ impl Grievances {
         let grievances = self.0.len() as u64;
         let Some(grievance) = self.0.get_mut(&to.shard) else { return Message::Missing(None) };
         let place = &mut grievance.followers[usize::from(to.replica)];
-        *place = place.filter(|streak| streak.unanswered < MOST_UNANSWERED);
+        *place = place.filter(|streak| streak.unanswered < MAX_UNANSWERED);
         let Some(streak) = place else { return Message::Missing(None) };
         streak.unanswered += 1;
 

@@ -79,7 +79,7 @@ impl Disk {
         let applier = thread::Builder::new()
             .name("applier".into())
             .spawn(move || applier::run(&view, writer, &job_queue))?;
-        let (view, (errands, errand_queue)) = (store.clone(), mpsc::sync_channel(walker::MOST_ERRANDS));
+        let (view, (errands, errand_queue)) = (store.clone(), mpsc::sync_channel(walker::MAX_ERRANDS));
         thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &errand_queue))?;
         Ok(Self { store, saves, applier: applier.thread().clone(), gathered: 0, jobs, errands })
     }

@@ -9,7 +9,7 @@ use super::Store;
 use crate::mailbox::Mail;
 
 /// With this many errands waiting, a leg is dropped. Its delegate asks again, or refuses.
-pub(super) const MOST_ERRANDS: usize = 16;
+pub(super) const MAX_ERRANDS: usize = 16;
 
 pub(super) enum Errand {
     FindDue { now_ms: u64, most: usize },

@@ -17,10 +17,10 @@ use crate::node::Node;
 const ERRAND_REQUESTS: usize = 4;
 
 /// With this many errands waiting, the disk is the limit, and more threads or a longer line would not help.
-const MOST_ERRANDS: usize = 4096;
+const MAX_ERRANDS: usize = 4096;
 
 /// About as many as one request can get through before its outputs are too large.
-const MOST_PAGES: usize = 16 << 10;
+const MAX_PAGES: usize = 16 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Warmer {
@@ -78,7 +78,7 @@ impl Warmer {
     }
 
     fn run_errand(&self, errand: impl FnOnce(&Self) + Send + 'static) {
-        if self.errands.load(Relaxed) >= MOST_ERRANDS {
+        if self.errands.load(Relaxed) >= MAX_ERRANDS {
             return errand(self);
         }
         self.errands.fetch_add(1, Relaxed);
@@ -95,7 +95,7 @@ impl Warmer {
             Op::Hash(op) => Some(op.pages(key, &self.store.get(key)?)),
             _ => None,
         });
-        pages.flatten().take(MOST_PAGES)
+        pages.flatten().take(MAX_PAGES)
     }
 
     /// Fetches what the share needs, unless some of it would have to wait for the disk.

@@ -15,18 +15,18 @@ use crate::node::Node;
 use crate::turns::Poller;
 
 /// More could not be fed by one event loop.
-const MOST_DOORS: usize = 8;
+const MAX_DOORS: usize = 8;
 /// The event loop, the applier and the store's threads need cores too.
 const CORES_PER_DOOR: usize = 3;
 
 /// The replica's ticket for a door's own numbered request.
 pub(super) fn ticket(door: usize, number: usize) -> Ticket {
-    (number * MOST_DOORS + door) as Ticket
+    (number * MAX_DOORS + door) as Ticket
 }
 
 /// The door, and its number for the request.
 pub(super) fn in_ticket(ticket: Ticket) -> (usize, usize) {
-    (ticket as usize % MOST_DOORS, ticket as usize / MOST_DOORS)
+    (ticket as usize % MAX_DOORS, ticket as usize / MAX_DOORS)
 }
 
 pub(crate) struct Hall {
@@ -57,7 +57,7 @@ impl Default for Hall {
     fn default() -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let places =
-            (0..(1 + cores / CORES_PER_DOOR).clamp(2, MOST_DOORS)).map(|_| Place::default()).collect();
+            (0..(1 + cores / CORES_PER_DOOR).clamp(2, MAX_DOORS)).map(|_| Place::default()).collect();
         Self { places, opening: Mutex::default(), seats: Arc::default() }
     }
 }

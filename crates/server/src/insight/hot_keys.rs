@@ -13,16 +13,16 @@ const ONE_IN: u32 = 32;
 
 /// Samples are dropped when they are this old, or this many.
 const WINDOW_US: u64 = 10_000_000;
-const MOST_SAMPLES: usize = 8_192;
+const MAX_SAMPLES: usize = 8_192;
 
 /// Of a large transaction only so many steps are looked at.
-const MOST_STEPS: usize = 16;
+const MAX_STEPS: usize = 16;
 
-const MOST_NAME_BYTES: usize = 200;
+const MAX_NAME_BYTES: usize = 200;
 
 /// Every key that is ever used has some chance of a sample or two.
 const FEWEST_SIGHTINGS: u32 = 3;
-const MOST_SHOWN: usize = 100;
+const MAX_SHOWN: usize = 100;
 
 /// A key that is asked for often, by estimate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,7 +62,7 @@ impl Sampler {
 }
 
 fn shortened(key: &Key) -> &[u8] {
-    &key.name[..key.name.len().min(MOST_NAME_BYTES)]
+    &key.name[..key.name.len().min(MAX_NAME_BYTES)]
 }
 
 /// A key's name as it is shown to an operator.
@@ -72,7 +72,7 @@ pub(super) fn show(key: &Key) -> String {
 
 impl Samples {
     pub fn note(&self, transaction: &Transaction, slots: SlotMap, at_us: u64) {
-        let steps = &transaction.steps[..transaction.steps.len().min(MOST_STEPS)];
+        let steps = &transaction.steps[..transaction.steps.len().min(MAX_STEPS)];
         let mut samples = self.0.lock();
         for (at, step) in steps.iter().enumerate() {
             if steps[..at].iter().all(|earlier| earlier.key != step.key) {
@@ -81,7 +81,7 @@ impl Samples {
                 samples.push_back(Sample { at_us, name, shard, writes });
             }
         }
-        let excess = samples.len().saturating_sub(MOST_SAMPLES);
+        let excess = samples.len().saturating_sub(MAX_SAMPLES);
         samples.drain(..excess);
     }
 
@@ -98,7 +98,7 @@ impl Samples {
         let mut counts: Vec<_> =
             counts.into_iter().filter(|(_, [reads, writes])| reads + writes >= FEWEST_SIGHTINGS).collect();
         counts.sort_unstable_by_key(|(_, [reads, writes])| std::cmp::Reverse(reads + writes));
-        let hot = counts.into_iter().take(MOST_SHOWN).map(|((name, shard), [reads, writes])| HotKey {
+        let hot = counts.into_iter().take(MAX_SHOWN).map(|((name, shard), [reads, writes])| HotKey {
             key: name.escape_ascii().to_string(),
             shard,
             reads_per_s: f64::from(reads) * weight,

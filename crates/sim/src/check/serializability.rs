@@ -13,7 +13,7 @@ use super::history::{Call, History};
 use super::{Invariant, Verdict, ensure};
 
 /// The search gives up after trying this many requests in vain.
-const MOST_WRONG_GUESSES: u32 = 20_000;
+const MAX_WRONG_GUESSES: u32 = 20_000;
 
 /// The one machine's time stands still, so that only an expiry ends a key there.
 type State = Records;
@@ -45,7 +45,7 @@ pub(crate) fn check(history: &History) -> Verdict {
     let all = (0..candidates.len()).collect();
     let mut search = Search { candidates, wrong_guesses: 0, best: (usize::MAX, 0) };
     let found = search.extend(all, &State::new());
-    let (ticket, gave_up) = (search.best.1, search.wrong_guesses > MOST_WRONG_GUESSES);
+    let (ticket, gave_up) = (search.best.1, search.wrong_guesses > MAX_WRONG_GUESSES);
     let verdict = if gave_up { "no order was found that explains" } else { "no order explains" };
     ensure!(found, Invariant::StrictSerializability, "{verdict} the answer to #{ticket}");
     Ok(())
@@ -114,7 +114,7 @@ impl Search<'_> {
                 return true;
             }
             self.wrong_guesses += 1;
-            if self.wrong_guesses > MOST_WRONG_GUESSES {
+            if self.wrong_guesses > MAX_WRONG_GUESSES {
                 break;
             }
         }

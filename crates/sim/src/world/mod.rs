@@ -29,7 +29,7 @@ use crate::coverage::Coverage;
 use crate::dice::Dice;
 
 /// No sound run comes near this. One that gets here is spinning.
-const MOST_EVENTS: u64 = 5_000_000;
+const MAX_EVENTS: u64 = 5_000_000;
 
 /// A simulated cluster.
 pub struct World {
@@ -186,7 +186,7 @@ impl World {
             return Ok(false);
         };
         (self.now_us, self.events) = (at_us, self.events + 1);
-        ensure!(self.events < MOST_EVENTS, Invariant::Liveness, "the cluster is busy without end");
+        ensure!(self.events < MAX_EVENTS, Invariant::Liveness, "the cluster is busy without end");
         match event {
             Event::Arrival { from, life, to, message } => self.arrive(from, life, to, message)?,
             Event::Local { node, life, what } => match (self.find_life(node, life), what) {

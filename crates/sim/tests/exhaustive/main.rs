@@ -9,7 +9,7 @@
 //! - Up to `STALLS` times, a link stalls. With `RESUME_ANYWHERE`, it may resume at any later point.
 //!
 //! Timers fire when nothing else can happen. All that is held up comes through after [`STORMY_TICKS`] of them, and by
-//! [`MOST_TICKS`] both clients must have their answers. Disks take no time, and nobody restarts.
+//! [`MAX_TICKS`] both clients must have their answers. Disks take no time, and nobody restarts.
 //!
 //! `cargo test` allows no stall. The two names above are environment variables that widen the search:
 //!
@@ -30,7 +30,7 @@ use crate::node::{Input, Kept, Node, Nodes};
 
 const TICK_US: u64 = 10_000;
 const STORMY_TICKS: u8 = 2;
-const MOST_TICKS: u8 = 30;
+const MAX_TICKS: u8 = 30;
 
 /// The nodes are numbered s0a, s0b, s0c, s1a, s1b, s1c.
 const DOOMED: usize = 3;
@@ -202,7 +202,7 @@ impl Model for Case {
                 let may_stall = state.is_stormy() && state.stalls_left > 0;
                 actions.extend(may_stall.then_some(Action::Stall(state.in_flight[next].0)));
             }
-            None if !state.has_second || state.ticks == MOST_TICKS => {}
+            None if !state.has_second || state.ticks == MAX_TICKS => {}
             None if state.is_answered() && !state.is_stormy() => {}
             None => actions.push(Action::Tick),
         }
@@ -264,7 +264,7 @@ impl Model for Case {
             Property::<Self>::always("strict serializability", |_, state| {
                 state.facts.is_strictly_serializable()
             }),
-            Property::<Self>::always("liveness", |_, state| state.ticks < MOST_TICKS || state.is_answered()),
+            Property::<Self>::always("liveness", |_, state| state.ticks < MAX_TICKS || state.is_answered()),
             Property::<Self>::sometimes("the second comes first", |_, state| {
                 state.facts.lengths[1] == Some([1, 1])
             }),

@@ -10,7 +10,7 @@ use crate::{complaints, failover, fairness, five, laggards, packets, rolling, st
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
 /// lose it.
-const MOST_SEEDS: u64 = 50_000;
+const MAX_SEEDS: u64 = 50_000;
 
 /// The script for a bug that the seeds cannot be counted on to catch, mostly because it only costs time.
 fn script_for(bug: Bug) -> Option<&'static str> {
@@ -67,7 +67,7 @@ fn hunt(bug: Bug) -> Option<String> {
     if let Some(play) = play_for(bug) {
         return play().err().map(|error| format!("play: {error}"));
     }
-    let (seed, violation) = (0..MOST_SEEDS).find_map(|seed| Some((seed, skein_sim::run(seed).violation?)))?;
+    let (seed, violation) = (0..MAX_SEEDS).find_map(|seed| Some((seed, skein_sim::run(seed).violation?)))?;
     plant(None);
     assert_eq!(skein_sim::run(seed).violation, None, "seed {seed} fails without any planted bug");
     Some(format!("seed {seed}: {:?}", violation.invariant))

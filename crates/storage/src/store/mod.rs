@@ -50,7 +50,7 @@ use crate::error::{At, Error};
 const ROW_CACHE_SHARE: u64 = 16;
 
 /// The lines of more keys than this would push one another out of the processor's cache.
-const MOST_PREFETCHED: usize = 128;
+const MAX_PREFETCHED: usize = 128;
 
 /// What the readers, the writer and the background threads share.
 struct Store {
@@ -132,9 +132,9 @@ impl Reader {
         written: impl Iterator<Item = &'a Key>,
     ) {
         let Store { memory, catalog, .. } = &*self.store;
-        let spots: SmallVec<[_; MOST_PREFETCHED]> =
-            read.take(MOST_PREFETCHED).map(|key| memory.prefetch_indexes(key)).collect();
-        written.take(MOST_PREFETCHED).for_each(|key| _ = memory.prefetch_indexes(key));
+        let spots: SmallVec<[_; MAX_PREFETCHED]> =
+            read.take(MAX_PREFETCHED).map(|key| memory.prefetch_indexes(key)).collect();
+        written.take(MAX_PREFETCHED).for_each(|key| _ = memory.prefetch_indexes(key));
         let layout = catalog.layout();
         spots.into_iter().filter_map(Spot::prefetch_row).for_each(|key| layout.prefetch(key));
     }

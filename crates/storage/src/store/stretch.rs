@@ -17,17 +17,17 @@ const GRAIN: u64 = 1 << (Place::BITS_IN_SLOT - CURSOR_BITS_IN_SLOT);
 
 /// The rows in a stretch, whether they are records or hide one. Tests have few keys.
 const FEWEST_ROWS: usize = if cfg!(test) { 8 } else { 1 << 10 };
-const MOST_ROWS: usize = 64 * FEWEST_ROWS;
+const MAX_ROWS: usize = 64 * FEWEST_ROWS;
 /// What a stretch reads at most, and what it returns of names.
-const MOST_BYTES: usize = 16 << 20;
-const MOST_NAME_BYTES: usize = 1 << 20;
+const MAX_BYTES: usize = 16 << 20;
+const MAX_NAME_BYTES: usize = 1 << 20;
 
 impl Reader {
     /// The next leg of a walk over the keys, which stops at the cursor `end` or before. It sees every
     /// [`write`](super::Writer::write) that has returned, but no key whose deadline is not after `now_ms`.
     pub fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Result<Walked, Error> {
         let rows =
-            walk.names_wanted.map_or(MOST_ROWS, |wanted| (wanted as usize).clamp(FEWEST_ROWS, MOST_ROWS));
+            walk.names_wanted.map_or(MAX_ROWS, |wanted| (wanted as usize).clamp(FEWEST_ROWS, MAX_ROWS));
         let (mut walked, mut name_bytes) = (Walked::default(), 0);
         let span = [walk.cursor.min(end), end].map(|cursor| Place(cursor * GRAIN));
         let next = self.stretch(Space::Data, span, rows, |name, value| {
@@ -40,7 +40,7 @@ impl Reader {
                 walked.keys.extend(record.map(|record| (name.into(), record.value.kind())));
                 name_bytes += name.len();
             }
-            Ok(name_bytes < MOST_NAME_BYTES)
+            Ok(name_bytes < MAX_NAME_BYTES)
         })?;
         Ok(Walked { next: next.0 / GRAIN, ..walked })
     }
@@ -59,7 +59,7 @@ impl Reader {
         let mut from = Place::at_time(earliest_ms.swap(u64::MAX, SeqCst));
         let (mut due, mut wants_more) = (Vec::new(), true);
         while wants_more && from < Place::END {
-            from = self.stretch(Space::Deadline, [from, Place::END], MOST_ROWS, |entry, _| {
+            from = self.stretch(Space::Deadline, [from, Place::END], MAX_ROWS, |entry, _| {
                 let (deadline_ms, name) = Due::in_entry(entry);
                 earliest_ms.fetch_min(deadline_ms, SeqCst);
                 wants_more &= deadline_ms <= now_ms && due.len() < most;
@@ -106,7 +106,7 @@ impl Reader {
             let is_record = value != ABSENT && (is_at(in_memory) || !copy.hides(name));
             let wants_more = !is_record || visit(name, value)?;
             (seen_rows, seen_bytes) = (seen_rows + 1, seen_bytes + name.len() + value.len());
-            if !wants_more || seen_rows >= rows || seen_bytes >= MOST_BYTES {
+            if !wants_more || seen_rows >= rows || seen_bytes >= MAX_BYTES {
                 end = end.min(grain_after(place));
             }
             while memory.pop_if(|other| (other.0, other.1) == (place, name)).is_some() {}

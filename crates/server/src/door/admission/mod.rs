@@ -22,7 +22,7 @@ const TURN_REQUESTS: usize = 128;
 const TURN_BYTES: usize = 1 << 20;
 
 /// The lines never hold more than this together, and none gets more while it has more than is free.
-const MOST_BYTES: usize = 256 << 20;
+const MAX_BYTES: usize = 256 << 20;
 
 pub(crate) struct Admission {
     own: ShardId,
@@ -52,7 +52,7 @@ impl Admission {
         let is_refused = |(_, request): &mut (_, Prepared)| {
             let line = by_shard.entry(self.shard_of(request)).or_default();
             match line.room(now_us) {
-                _ if *bytes + line.bytes > MOST_BYTES => true,
+                _ if *bytes + line.bytes > MAX_BYTES => true,
                 Room::Everything => false,
                 Room::Writes => !request.writes(),
                 Room::Nothing => true,
