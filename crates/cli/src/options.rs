@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use skein_cluster::{Address, Credentials, Delivery, LocalCluster, RemoteCluster, Target};
+use skein_cluster::{Address, Credentials, LocalCluster, Order, RemoteCluster, Target};
 
 // The two ways to say which cluster is meant. A doc comment here would show in `--help`.
 #[derive(clap::Args)]
@@ -44,7 +44,7 @@ pub struct QueryArgs {
     pub json: bool,
 }
 
-pub fn delivery_parser() -> impl TypedValueParser<Value = Delivery> {
+pub fn delivery_parser() -> impl TypedValueParser<Value = Order> {
     PossibleValuesParser::new(["conflict-aware", "total-order"])
-        .map(|name| if name == "total-order" { Delivery::TotalOrder } else { Delivery::ConflictAware })
+        .map(|name| if name == "total-order" { Order::Total } else { Order::ConflictAware })
 }

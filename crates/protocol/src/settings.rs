@@ -1,5 +1,6 @@
 //! The cluster's shape, and the timers and bounds that follow from it.
 
+use serde::{Deserialize, Serialize};
 use skein_data::SlotMap;
 
 use crate::Generation;
@@ -10,11 +11,14 @@ pub const MAX_REPLICAS: usize = 5;
 const MS: u64 = 1_000;
 
 /// Which transactions wait for one another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
     /// Only those that conflict.
+    #[default]
+    #[serde(rename = "conflict-aware")]
     ConflictAware,
     /// All that share a shard. One stalled shard soon stalls them all; this is kept to show the difference.
+    #[serde(rename = "total-order")]
     Total,
 }
 

@@ -28,9 +28,7 @@ mod node;
 mod run;
 mod turns;
 
-pub use config::{
-    Address, ClusterId, Config, ConfigError, Delivery, NodeConfig, Place, Security, ShardConfig,
-};
+pub use config::{Address, ClusterId, Config, ConfigError, NodeConfig, Place, Security, ShardConfig};
 pub use error::Error;
 pub use insight::hot_keys::HotKey;
 pub use insight::status::{Follower, NodeStatus, Recent, Role};
@@ -38,3 +36,4 @@ pub use insight::stuck::StuckTransaction;
 pub use insight::waits::Waits;
 pub use run::run;
 pub use skein_protocol::Generation;
+pub use skein_protocol::Order;

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
 use skein_check::{Findings, Round, Tally};
-use skein_cluster::{Delivery, Spec};
+use skein_cluster::{Order, Spec};
 
 use crate::interrupt::Interrupt;
 use crate::options::delivery_parser;
@@ -38,7 +38,7 @@ pub struct Args {
     delay: Option<Duration>,
     /// Which transactions wait for one another [default: conflict-aware]
     #[arg(long, value_parser = delivery_parser())]
-    delivery: Option<Delivery>,
+    delivery: Option<Order>,
     /// Where to draw the last round's timeline of faults and waits
     #[arg(long, value_name = "FILE.html", default_value = "skein-check.html")]
     report: PathBuf,

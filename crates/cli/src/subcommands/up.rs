@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use humantime::parse_duration;
-use skein_cluster::{Delivery, LocalCluster, Spec};
+use skein_cluster::{LocalCluster, Order, Spec};
 
 use crate::interrupt::Interrupt;
 use crate::options::delivery_parser;
@@ -32,7 +32,7 @@ pub struct Args {
     keep_tokens: Option<Duration>,
     /// Which transactions wait for one another: those that conflict, or all [default: conflict-aware]
     #[arg(long, value_parser = delivery_parser())]
-    delivery: Option<Delivery>,
+    delivery: Option<Order>,
     /// Each node's budget for caches [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,

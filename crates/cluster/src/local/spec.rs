@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use skein_server::{ClusterId, Config, ConfigError, Delivery, ShardConfig};
+use skein_server::{ClusterId, Config, ConfigError, Order, ShardConfig};
 
 use crate::{Error, addresses};
 
@@ -24,7 +24,7 @@ pub struct Spec {
     /// See [`Config::keep_tokens`].
     pub keep_tokens: Option<Duration>,
     /// See [`Config::delivery`].
-    pub delivery: Option<Delivery>,
+    pub delivery: Option<Order>,
     /// See [`Config::memory`].
     pub memory: Option<ByteSize>,
     /// Whether to give it certificates and users, as a real deployment has. It keeps them for good.

@@ -1,7 +1,7 @@
 //! What was seen of the servers during a run, as against what the riders saw.
 
 use serde::Serialize;
-use skein_cluster::Delivery;
+use skein_cluster::Order;
 
 use super::Event;
 
@@ -25,7 +25,7 @@ pub struct Setup {
     /// The delay injected one way on every link.
     pub delay_ms: f64,
     /// Which transactions wait for one another.
-    pub delivery: Delivery,
+    pub delivery: Order,
     /// The riders that were loaded.
     pub riders: u32,
     /// The archive that the database held.

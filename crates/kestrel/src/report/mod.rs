@@ -6,7 +6,7 @@ mod page;
 use std::fmt;
 
 use clap::ValueEnum;
-use skein_cluster::Delivery;
+use skein_cluster::Order;
 
 use crate::numbers::wait;
 use crate::words::{bytes, count};
@@ -76,7 +76,7 @@ impl Report {
     /// What it was measured on.
     fn conditions(&self) -> Vec<(&'static str, String)> {
         let setup = &self.setup;
-        let order = if setup.delivery == Delivery::TotalOrder { "total order" } else { "conflict-aware" };
+        let order = if setup.delivery == Order::Total { "total order" } else { "conflict-aware" };
         let (machines, cores) = (plural(setup.machines as u64, "machine"), plural(setup.cores, "core"));
         let (memory, used) = (bytes(setup.memory_bytes), bytes(setup.peak_rss_bytes));
         let archive = if setup.archive_bytes == 0 { "no".into() } else { bytes(setup.archive_bytes) };

@@ -27,6 +27,7 @@ use std::{fs, io};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use skein_data::{SLOTS, ShardId, SlotMap};
+use skein_protocol::Order;
 use skein_protocol::{Generation, NodeId};
 
 pub use address::Address;
@@ -47,7 +48,7 @@ pub struct Config {
     pub keep_tokens: Duration,
     /// Which transactions wait for one another.
     #[serde(default)]
-    pub delivery: Delivery,
+    pub delivery: Order,
     /// Each node's budget for caches.
     #[serde(default = "default_memory")]
     pub memory: ByteSize,
@@ -64,17 +65,6 @@ fn default_keep_tokens() -> Duration {
 
 fn default_memory() -> ByteSize {
     ByteSize::gib(1)
-}
-
-/// Which transactions wait for one another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Delivery {
-    /// Only those that conflict.
-    #[default]
-    ConflictAware,
-    /// All that share a shard. One stalled shard then stalls the rest; this is kept to show the difference.
-    TotalOrder,
 }
 
 /// The replicas of one shard.
@@ -144,7 +134,7 @@ impl Config {
             cluster,
             delay: Duration::ZERO,
             keep_tokens: default_keep_tokens(),
-            delivery: Delivery::default(),
+            delivery: Order::default(),
             memory: default_memory(),
             fault_injection: false,
             shards,

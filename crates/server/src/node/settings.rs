@@ -1,16 +1,11 @@
 //! From the config to the timers and bounds of this node's replica.
 
-use skein_protocol::{Limits, Order, Settings};
+use skein_protocol::{Limits, Settings};
 
 use super::Node;
-use crate::Delivery;
 
 impl Node {
     pub fn settings(&self) -> Settings {
-        let order = match self.config.delivery {
-            Delivery::ConflictAware => Order::ConflictAware,
-            Delivery::TotalOrder => Order::Total,
-        };
         // The kept log, and what the store has not saved yet, are both held in memory.
         let (memory_bytes, usual) = (self.config.memory.as_u64(), Limits::default());
         let limits = Limits {
@@ -22,7 +17,7 @@ impl Node {
         Settings {
             timing: if self.machine.has_own_cores { usual.timing.with_own_cores() } else { usual.timing },
             generation: self.own().generation,
-            order,
+            order: self.config.delivery,
             limits,
             keep_tokens_ms: self.config.keep_tokens.as_millis() as u64,
             trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
