@@ -10,7 +10,7 @@ use crate::disk::{Disk, Warmer};
 use crate::door::Door;
 use crate::insight::Readings;
 use crate::mailbox::{Inbox, Mail};
-use crate::net::{Peers, Token};
+use crate::net::{PeerNews, Peers, Token};
 use crate::node::Node;
 use crate::turns::{Poller, Worker};
 
@@ -86,7 +86,7 @@ impl EventLoop {
             self.open(mail, now_us);
         }
         self.replica.handle_applied(self.disk.applied());
-        self.peers.receive(&mut self.replica, &self.warmer);
+        self.hear_peers();
         let more_requests =
             self.node.admission.take(|ticket, request| self.replica.handle_request(ticket, request));
 
@@ -102,6 +102,19 @@ impl EventLoop {
             store_us = now_us + STORE_POLL_US;
         }
         if more_requests { now_us } else { replica_us.min(peers_us).min(store_us).min(self.survey_us) }
+    }
+
+    fn hear_peers(&mut self) {
+        let Self { peers, replica, warmer, .. } = self;
+        peers.receive(|peer, news| match news {
+            PeerNews::Message(message) => {
+                if let Some(message) = warmer.pass_message(peer, message) {
+                    replica.handle_message(peer, message);
+                }
+            }
+            PeerNews::Unsent(message) => replica.handle_unsent(peer, message),
+            PeerNews::Lost => replica.handle_peer_lost(peer),
+        });
     }
 
     fn publish(&mut self, now_us: u64) {

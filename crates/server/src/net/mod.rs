@@ -8,7 +8,7 @@ pub(crate) mod parcels;
 mod peers;
 pub(crate) mod socket;
 
-pub(crate) use peers::{PeerTraffic, Peers};
+pub(crate) use peers::{PeerNews, PeerTraffic, Peers};
 
 /// What an event of a poller is about.
 #[derive(Clone, Copy)]

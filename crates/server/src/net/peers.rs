@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use skein_data::Map;
-use skein_protocol::{Message, NodeId, Replica};
+use skein_protocol::{Message, NodeId};
 use skein_trust::Channel;
 use slab::Slab;
 
@@ -17,7 +17,6 @@ use super::delay::DelayLine;
 use super::frame::{Deframer, Framer};
 use super::handshake::{self, Purpose};
 use super::socket::{READ_BYTES, Socket};
-use crate::disk::Warmer;
 use crate::mailbox::Mail;
 use crate::node::Node;
 
@@ -37,11 +36,19 @@ pub(crate) struct Peers {
     readable: Vec<usize>,
     writable: Vec<usize>,
     delayed: DelayLine<(usize, u64, Vec<u8>)>,
-    /// For the replica: messages that never left, and peers that are gone.
+    /// Messages that never left, and peers that are gone.
     unsent: Vec<(NodeId, Message)>,
     lost: Vec<NodeId>,
     buffer: Box<[u8]>,
     traffic: PeerTraffic,
+}
+
+/// What has happened on the link with a peer.
+pub(crate) enum PeerNews {
+    Message(Message),
+    /// A message for it never left.
+    Unsent(Message),
+    Lost,
 }
 
 enum Link {
@@ -174,8 +181,8 @@ impl Peers {
         }
     }
 
-    /// Gives the replica what has come in.
-    pub fn receive(&mut self, replica: &mut Replica, warmer: &Warmer) {
+    /// Reads the links that are ready, and tells of all that has happened on them.
+    pub fn receive(&mut self, mut tell: impl FnMut(NodeId, PeerNews)) {
         for key in std::mem::take(&mut self.readable) {
             let Some(Connection { peer, socket, deframer, .. }) = self.connections.get_mut(key) else {
                 continue;
@@ -187,9 +194,7 @@ impl Peers {
                         *self.traffic.received.entry(message.kind()).or_default() += 1;
                         self.traffic.received_from_other_shards +=
                             u64::from(peer.shard != self.node.me.shard);
-                        if let Some(message) = warmer.pass_message(*peer, message) {
-                            replica.handle_message(*peer, message);
-                        }
+                        tell(*peer, PeerNews::Message(message));
                     }
                 })
             });
@@ -199,11 +204,11 @@ impl Peers {
                 Err(error) => self.close(key, &error),
             }
         }
-        self.unsent.drain(..).for_each(|(to, message)| replica.handle_unsent(to, message));
+        self.unsent.drain(..).for_each(|(to, message)| tell(to, PeerNews::Unsent(message)));
         self.lost
             .drain(..)
             .filter(|&peer| !self.node.is_cut_from(peer))
-            .for_each(|peer| replica.handle_peer_lost(peer));
+            .for_each(|peer| tell(peer, PeerNews::Lost));
     }
 
     /// Writes what has gathered, and returns when there is next something to do.
