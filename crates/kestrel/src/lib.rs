@@ -41,6 +41,9 @@ pub enum Error {
     /// The plan cannot be carried out; the text says what to change.
     #[error("{0}")]
     Plan(String),
+    /// A fault could not be made or undone as planned.
+    #[error("{0}")]
+    Fault(String),
     /// A request failed while loading or auditing.
     #[error("the cluster is not serving; see `skein status`: {0}")]
     Client(#[from] skein_client::Error),

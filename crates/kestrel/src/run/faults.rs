@@ -113,7 +113,7 @@ impl Scene<'_> {
             }
             thread::sleep(Duration::from_millis(20));
         }
-        Err(Error::Plan(format!("shard {} has no {role} to strike; see `skein status`", self.shard)))
+        Err(Error::Fault(format!("shard {} has no {role} to strike; see `skein status`", self.shard)))
     }
 
     /// The cluster as if it had no other shards, so that asking it troubles nobody else.
@@ -165,7 +165,7 @@ impl Scene<'_> {
         let until_us = self.clock.now();
         if until_us > end_us {
             let took_s = until_us.div_ceil(SECOND);
-            return Err(Error::Plan(format!(
+            return Err(Error::Fault(format!(
                 "the restarts outlasted the load; give a --duration well over {took_s}s"
             )));
         }
@@ -186,7 +186,7 @@ impl Scene<'_> {
             match status.first_problem() {
                 None => return Ok(()),
                 Some(problem) if began.elapsed() > RETURN_PATIENCE => {
-                    return Err(Error::Plan(format!("a restarted node is not back; {problem}")));
+                    return Err(Error::Fault(format!("a restarted node is not back; {problem}")));
                 }
                 Some(_) => thread::sleep(Duration::from_millis(20)),
             }
