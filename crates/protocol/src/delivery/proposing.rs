@@ -74,6 +74,7 @@ impl Open {
         Self {
             proposed,
             part,
+            unshifted: None,
             index,
             reserved: 0,
             withholds_summary: false,
@@ -124,10 +125,10 @@ impl Leader {
         let window = self.forgetting.window(env.cx);
         // A client's Unix time means what this leader's clock says it does, also while the shard's time is off.
         let shift_ms = window.now_ms as i64 - (env.cx.wall_us / 1_000) as i64;
-        let part = (shift_ms != 0)
-            .then(|| part.shifted(shift_ms))
-            .flatten()
-            .map_or(part, |part| Arc::new(part.into()));
+        let (part, unshifted) = match (shift_ms != 0).then(|| part.shifted(shift_ms)).flatten() {
+            Some(shifted) => (Arc::new(shifted.into()), Some(part)),
+            None => (part, None),
+        };
         let proposed = Proposed { stamp, destinations, part: part.packed().clone(), window };
         let index = env.log(Entry::Propose(id, proposed.clone()));
         let is_solitary = proposed.destinations.len() == 1 && id.delegate == env.cx.me;
@@ -136,7 +137,7 @@ impl Leader {
         }
         let place = self.take_place(id, &part, stamp);
         self.overlay.keep_fetched(&part, store);
-        self.propose(id, Open::new(proposed, part, index, place, env.cx), env);
+        self.propose(id, Open { unshifted, ..Open::new(proposed, part, index, place, env.cx) }, env);
     }
 
     /// Whether a part would wait for nobody at `stamp`. Most keys are claimed by nobody else, and need no more than a look.

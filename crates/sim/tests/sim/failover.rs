@@ -132,3 +132,29 @@ pub fn a_clock_is_acked_and_then_lost_with_its_disk() -> Outcome {
 fn a_restarted_replica_gets_back_the_clock_that_it_has_acked() -> Outcome {
     a_clock_is_acked_and_then_lost_with_its_disk()
 }
+
+/// The leader's clock has jumped ahead of its shard's time, so it moves a client's Unix times back by as much. It must
+/// not do so again when a fence makes it propose the same part anew.
+#[test]
+fn a_deadline_stays_the_same_if_its_proposal_meets_a_fence() -> Outcome {
+    const HOUR_MS: u64 = 3_600_000;
+    for half_delays in 0..8 {
+        let mut settings = settings(1);
+        settings.timing.pace_us = 4 * DELAY_US;
+        let (mut stage, restarted) = (Stage::new(settings)?, node("s0c")?);
+        stage.world.set_clock(node("s0a")?, HOUR_MS as i64 * 1_000);
+        stage.world.crash(restarted, 0);
+        stage.world.start(restarted);
+        stage.run(half_delays * DELAY_US / 2)?;
+        // Behind this write, the next waits for a later round.
+        stage.ask("s0a", "set y0 a")?;
+        let write = stage.ask("s0b", &format!("set x0 a until {}", HOUR_MS + HOUR_MS / 2))?;
+        stage.run(500 * DELAY_US)?;
+        stage.committed_after_us(write)?;
+        let read = stage.ask("s0b", "get x0")?;
+        stage.run(50 * DELAY_US)?;
+        let found = Answer::Committed(vec![(0, Output::String("a".into()))]);
+        assert_eq!(stage.world.reply(read), Some(&Ok(found)), "after {half_delays}");
+    }
+    Ok(())
+}

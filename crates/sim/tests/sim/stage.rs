@@ -81,8 +81,8 @@ impl Stage {
         let (name, op) = match text.split(' ').collect::<Vec<_>>()[..] {
             ["get", name] => (name, Op::Get),
             ["set", name, value] => (name, Op::Set(value.to_owned().into())),
-            ["set", name, value, "for", ms] => {
-                let deadline = Some(Deadline::In(ms.parse()?));
+            ["set", name, value, how @ ("for" | "until"), ms] => {
+                let deadline = Some(if how == "for" { Deadline::In } else { Deadline::At }(ms.parse()?));
                 (name, LifetimeOp::Set { value: value.into(), condition: None, deadline }.into())
             }
             ["flush"] => return Ok(Step { position, key: Key::all(), op: Op::Flush }),
