@@ -1,5 +1,6 @@
 //! Replacing and stopping servers, and asking what is wrong.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Command, Stdio};
 
@@ -73,9 +74,11 @@ fn a_client_keeps_a_locked_shard_whose_living_servers_are_all_replaced_in_turn()
     let (seed, credentials) = (cluster.node("s0a").client.to_string(), cluster.local.credentials().unwrap());
     let client = runtime.block_on(Client::connect_as([seed], credentials)).unwrap().with_patience(PATIENCE);
     runtime.block_on(client.set("seat", "ada")).unwrap();
+    let mut used: BTreeSet<_> = cluster.ids().into_iter().map(str::to_owned).collect();
     for replica in [0, 1, 2, 0] {
         let id = &cluster.ids()[replica].to_owned();
         let before = replace(&mut cluster, id);
+        assert!(used.insert(cluster.ids()[replica].to_owned()), "a successor has a used name");
         cluster.wait_until(ClusterStatus::is_whole);
         eventually("the old server to end", || before.pid(id).is_none());
         // A client learns of successors in passing, while it is in use.
