@@ -30,8 +30,9 @@ blocking their common transactions for ever. *Relaying through the follower* wou
 that every message can take.
 
 **Measured** in the simulator, with 1 ms links and the usual timers. A transaction sent at the moment of the cut commits within 500 ms,
-so its client sees no refusal. If one of the two followers is out of reach as well, the lead moves as soon, but the first commit took 818 ms.
-No majority's acks then get through, and on a quiet shard every transaction has to be chased until the partition ends.
+so its client sees no refusal. If one of the two followers is out of reach as well, no majority's acks get through, and the first commit
+at first took 818 ms. It too takes less than 500 now that a leader sends a summary to whoever has had to ask twice (`ChaserGetsOnlyAcks`). On a
+quiet shard every transaction still has to be chased once until the partition ends.
 
 **What I got wrong.** A follower's answer names the leader's ballot, and a node that learned a ballot trusted its leader afresh. So the first
 complaint against a leader that it had never heard from came a whole round of doubt late, and the commit took about 600 ms.

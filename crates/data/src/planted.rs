@@ -91,6 +91,8 @@ bugs! {
     StandbyAwaitsItsBatch,
     /// A follower ignores those who cannot reach its leader.
     ComplaintsGoUnheard,
+    /// A node that asks again is left to count the replicas' acks, though too few of them may reach it.
+    ChaserGetsOnlyAcks,
     /// A node that misses most leaders complains of them all.
     ComplainerNeverBlamesItself,
     /// A node that was cut off from a whole shard complains as soon as a follower answers.

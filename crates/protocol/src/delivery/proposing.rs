@@ -232,6 +232,11 @@ impl Leader {
             if to != env.cx.me {
                 // The acks that are still to come may be addressed to somebody else.
                 env.group.reserve(open.reserved, &[to]);
+                // Nor need a majority's acks get through to it, if some of the replicas are out of its reach.
+                let needed = Held { ballot: self.ballot, index: open.index, clock: open.reserved };
+                if !env.learner.held(env.cx.me.shard).covers(needed) && !planted(Bug::ChaserGetsOnlyAcks) {
+                    env.group.owe_summary(needed, &[to]);
+                }
             }
         }
     }

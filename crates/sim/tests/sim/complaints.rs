@@ -34,16 +34,16 @@ fn expect_commit(stage: &mut Stage, delegate: &str, most: u64) -> Outcome {
 
 pub fn a_leader_is_cut_off_from_other_shards() -> Outcome {
     // What is lost: all that it is sent, all that it sends, or both. If a follower is out of reach too, no majority's
-    // acks get through, and the other shard has to chase for them.
+    // acks get through, and the other shard depends on the leader's summary of them.
     for (deaf, mute) in [(true, true), (true, false), (false, true)] {
-        for (other, most) in [(None, 500), (Some("s1b"), 900), (Some("s1c"), 900)] {
+        for other in [None, Some("s1b"), Some("s1c")] {
             let (mut stage, leader) = (Stage::new(settings(3))?, node("s1a")?);
             for outsider in stage.world.nodes().filter(|node| node.shard != 1) {
                 stage.world.cut(outsider, leader, FOR_EVER_US * u64::from(deaf));
                 stage.world.cut(leader, outsider, FOR_EVER_US * u64::from(mute));
                 other.iter().try_for_each(|other| sever(&mut stage, other, outsider, FOR_EVER_US))?;
             }
-            expect_commit(&mut stage, "s0a", most)?;
+            expect_commit(&mut stage, "s0a", 500)?;
             // The usual half minute does not bring the lead home.
             stage.run(60 * SECOND_US)?;
             expect_elections(&stage, 1..=1)?;

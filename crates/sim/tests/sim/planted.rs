@@ -45,7 +45,9 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::LenderHandsOver => Some(laggards::a_slow_leader_stays_while_its_snapshot_is_copied),
         Bug::SummaryStaysWithheld => Some(packets::two_busy_leaders_commit_with_three_packets),
         Bug::VoteWaitsForPastSummary => Some(packets::a_vote_that_comes_after_the_summary_goes_at_once),
-        Bug::ComplaintsGoUnheard => Some(complaints::a_leader_is_cut_off_from_other_shards),
+        Bug::ComplaintsGoUnheard | Bug::ChaserGetsOnlyAcks => {
+            Some(complaints::a_leader_is_cut_off_from_other_shards)
+        }
         Bug::ComplainerNeverBlamesItself => Some(complaints::a_delegate_is_cut_off_from_every_leader),
         Bug::ComplainsRightAfterACut => {
             Some(complaints::a_delegate_gets_through_to_the_followers_first_after_a_partition)

@@ -29,10 +29,18 @@ impl Group {
         if needed.index > leader.sent {
             return add_listeners(&mut leader.listeners, listeners.iter().copied());
         }
-        let mut owed = Vec::new();
-        add_listeners(&mut owed, listeners.iter().copied());
-        let at = leader.owed.partition_point(|(earlier, _)| earlier.index < needed.index);
-        leader.owed.insert(at, (needed, owed));
+        self.owe_summary(needed, listeners);
+    }
+
+    /// The same, but by a summary even if the next round is a quiet one.
+    pub fn owe_summary(&mut self, needed: Held, listeners: &[NodeId]) {
+        let owed = &mut self.leader().owed;
+        let at = owed
+            .partition_point(|(earlier, _)| (earlier.index, earlier.clock) < (needed.index, needed.clock));
+        if owed.get(at).is_none_or(|(other, _)| *other != needed) {
+            owed.insert(at, (needed, Vec::new()));
+        }
+        add_listeners(&mut owed[at].1, listeners.iter().copied());
     }
 
     /// Passes on what the majority holds to the listeners who wait for that.
