@@ -131,3 +131,39 @@ each shard and gave up at the first refusal, which the same overloaded cluster w
 On the code of c5a3f2f, the check was run once more with its default settings, and with tokens that had only been refused closed before
 the final read: 40 faults, over 300,000 transactions, all nine planted lies caught, 31 of 31 checks of the command line, and no violation.
 The case of the shut window no longer refuses reads on real processes, and a fresh million simulator seeds (4,000,000 to 5,000,000) pass.
+
+## A second reviewer
+
+A second reviewer, who had written none of it, read all that changed between dcf2605 and ad17a60: fetched records, polls, doors, recovery of
+five, complaints, summaries, snapshots that leave out tables, and the rest.
+
+| Finding | Done |
+| --- | --- |
+| **A key could end long before its time.** A leader whose clock is off its shard's time shifts a client's Unix times by the difference. After a fence it proposed anew the part that it had already shifted, and shifted it again. With a clock an hour ahead, an acknowledged key with half an hour to live was gone at once. Neither the seeds nor any client's record had shown it. | 63cbe40, with a play that failed first. |
+| With a leader and one follower out of another shard's reach, the first commit took 818 ms. The new test had been given 900 for that case, instead of 500. | The limit is 500 again, and the system meets it: whoever has to ask twice gets a summary (31d8c0f). That fix is the reviewer's own, and has had no second reader. |
+
+**The check** gained what is new, and now runs seven clusters of three shards side by side, in three minutes. On 31d8c0f, on a shared machine, it had
+177 faults and 830,000 transactions in its graphs, caught eleven planted lies, and found **no violation**. Nor had it on ad17a60. The 31 behaviours of the command line held.
+
+| New promise | What the record had to show | Cases |
+| --- | --- | ---: |
+| One of five restarts while a peer is down | It recovers, from a sound, an old or an empty disk. Nothing is lost when two of the three that hold a write forget it. | 9 restarts |
+| A leader that other shards cannot reach gives way | They get through again without any healing. | 482 ms at worst |
+| `MSETNX` inside `MULTI` | All keys or none, once, in agreement with its own block, and 0 only if a key can have been taken. Each key set is found by exactly one delete, or at the end. | 17,808 |
+| A connection that changes doors notices nothing | Every reply is the one foretold, through pipelines, `ASYNC`, an open `MULTI` and a `WATCH`. | 1,943 moves |
+| A snapshot over old tables is whole | The follower is restarted and made to lead, and every large value is read back. | 6, which kept 22 tables |
+| No stale read at a deposed leader | Reads wait in a paused leader's sockets while its successor overwrites the key. | 11,200 |
+
+*Still not covered:* `EXPIREAT`, power cuts, `skein replace`, locked clusters, and the timers of a node with cores of its own, leaving a slow machine among them.
+Shards that a fault spares were refused only with total order, four times, as promise 5 allows.
+
+| Change to a fault test | As strict as before? |
+| --- | --- |
+| `RestartIgnoresClocks` by a play (e5d1bed) | Yes. The same durability checker catches it, the seeds still run that checker, and the play passes without the bug. |
+| `run_at_once` shows polls | Yes. The read is still confirmed and still waits, and `ReadSeesUnheldWrite` still fails the transcript. |
+| `expiry`, 1024 to 1030 | Yes. It is asked at the same time, and gets the same answer, six delays later. |
+| Replacing reads the successor's id | It no longer pinned that a second successor gets another name. It does again (cb0e777). |
+| Complaints, 900 ms | No; see above. |
+| `laggards`, the nemesis's new files | Yes. One test was added, and code was only moved. |
+| Genuineness allows `Missing` and `Following` | Yes. They are probes and their answers, name no transaction, and may go only where `WhoLeads` could. |
+| A replica that replays its log keeps its disk in the storm | Yes. It takes part already, and was spared before too, as a follower. |
