@@ -58,12 +58,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (shards, replicas, took_s) =
         (config.shards.len(), config.replicas(), started.elapsed().as_secs_f64());
     say!("Serving after {took_s:.1} s: {shards} × {replicas} (shards × replicas).");
-    let port = config.shards[0].nodes[0].client.port;
+    let first = &config.shards[0].nodes[0];
+    let (port, http) = (first.client.port, &first.http);
     if cluster.credentials().is_some() {
         say!("  connect:  redis-cli -p {port} --tls --cacert {dir}/keys/ca.pem --user app --askpass");
         say!("  password: in {dir}/credentials/app.toml");
+        say!("  watch:    https://{http}/, as the user in {dir}/credentials/monitor.toml");
     } else {
         say!("  connect:  redis-cli -p {port}");
+        say!("  watch:    http://{http}/");
     }
     say!("  look:     skein status --dir {dir}");
     if detach {
