@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use skein_cluster::Role;
+use skein_data::ShardId;
 
 use crate::options::TargetArgs;
 
@@ -33,19 +34,43 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let peers = status.shards[usize::from(shard)].nodes.iter();
     let silent: Vec<_> = peers.filter(|peer| peer.role.is_none()).map(|peer| peer.id.as_str()).collect();
-    let silent =
-        if silent.is_empty() { "the peers that it cannot reach".into() } else { silent.join(" and ") };
 
-    remark!(
-        "WARNING: this can lose acknowledged commits, for good.\n\n\
-         {id} waits because only its peers can tell it whether its disk has lost anything. You are about to\n\
-         tell it to go on without {silent}. That is safe only if {id}'s data folder is exactly as {id} last\n\
-         left it: not wiped, damaged, or restored from a copy. Otherwise shard {shard} may forget commits, and\n\
-         transactions that it shares with other shards may be left half applied.\n\n\
-         If you can bring back {silent}, even for a minute, do that instead.\n\n"
-    );
+    remark!("WARNING: this can lose acknowledged commits, for good.\n\n{}\n\n", stakes(id, shard, &silent));
     ensure!(args.accept_data_loss, "nothing was done; add --accept-data-loss to go ahead");
     cluster.vouch(node)?;
     say!("Vouched for {id}. `skein status` shows when it has recovered.");
     Ok(())
+}
+
+/// What the operator accepts, which depends on whether peers are missing or only their data is.
+fn stakes(id: &str, shard: ShardId, silent: &[&str]) -> String {
+    let (wait, safe_if, instead) = if silent.is_empty() {
+        (
+            format!(
+                "All of {id}'s peers answer from here. So either most of their shard's disks were lost, or\n\
+                     {id} cannot reach them. You are about to tell it to go on with what is left."
+            ),
+            "the disks that are left, and in its reach, hold every commit".to_owned(),
+            "restore a lost disk or mend the network".to_owned(),
+        )
+    } else {
+        let silent = silent.join(" and ");
+        (
+            format!(
+                "{id} waits because only its peers can tell it whether its disk has lost anything.\n\
+                     You are about to tell it to go on without {silent}."
+            ),
+            format!(
+                "{id}'s data folder is exactly as {id} last left it:\nnot wiped, damaged, or restored from a copy"
+            ),
+            format!("bring back {silent}, even for a minute"),
+        )
+    };
+    format!(
+        "{wait}\n\n\
+         That is safe only if {safe_if}.\n\
+         Otherwise shard {shard} may forget commits, and transactions that it shares with other shards may\n\
+         be left half applied.\n\n\
+         If you can {instead}, do that instead."
+    )
 }
