@@ -242,9 +242,12 @@ impl Config {
 
     /// The node called `id`.
     pub fn find(&self, id: &str) -> Result<(Place, &NodeConfig), ConfigError> {
-        self.nodes().find(|(_, node)| node.id == id).ok_or_else(|| ConfigError::NoSuchNode {
-            id: id.to_owned(),
-            example: self.shards[0].nodes[0].id.clone(),
+        self.nodes().find(|(_, node)| node.id == id).ok_or_else(|| {
+            // Whoever names a replaced node most likely means its successor, whose id begins the same way.
+            let stem = format!("{}-", id.rsplit_once('-').map_or(id, |(stem, _)| stem));
+            let akin = self.nodes().map(|(_, node)| node).find(|node| node.id.starts_with(&stem));
+            let example = akin.unwrap_or(&self.shards[0].nodes[0]).id.clone();
+            ConfigError::NoSuchNode { id: id.to_owned(), example }
         })
     }
 }

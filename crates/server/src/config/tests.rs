@@ -19,6 +19,15 @@ fn a_config_survives_being_written_and_read() {
 }
 
 #[test]
+fn who_names_a_replaced_node_is_told_of_its_successor() {
+    let config = Config::parse(&GOOD.replace("s1a", "s1a-4f09c2e")).unwrap();
+    for (id, example) in [("s1a", "s1a-4f09c2e"), ("s1a-0000001", "s1a-4f09c2e"), ("s1", "s0a")] {
+        let message = config.find(id).unwrap_err().to_string();
+        assert!(message.ends_with(&format!("such as `{example}`")), "{message}");
+    }
+}
+
+#[test]
 fn each_mistake_is_met_with_advice() {
     let node = |id| format!("{{ id = '{id}', client = '{id}:1', peer = '{id}:2', http = '{id}:3' }}");
     let more = |ids: &[&'static str]| {
