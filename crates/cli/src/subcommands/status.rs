@@ -97,7 +97,7 @@ fn summary(status: &ClusterStatus) -> String {
         )
     } else if absent > 0 {
         format!(
-            "Every shard serves, but {absent} of {} nodes take no part. Start any that is down; if its server is \
+            "Every shard serves, but without {absent} of the {} nodes. Start any that is down; if its server is \
              gone for good, see `skein replace --help`.",
             status.nodes().count()
         )
