@@ -153,6 +153,7 @@ impl EventLoop {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
             Mail::Replaced(peer) => self.peers.on_replaced(peer),
+            Mail::AvoidCores(cores) => crate::interrupts::avoid(&cores),
             Mail::Leave => self.replica.leave(),
         }
     }

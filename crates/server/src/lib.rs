@@ -22,6 +22,7 @@ mod error;
 mod event_loop;
 mod http;
 mod insight;
+mod interrupts;
 mod mailbox;
 mod net;
 mod node;

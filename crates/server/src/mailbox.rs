@@ -37,6 +37,8 @@ pub(crate) enum Mail {
     },
     /// Another server has taken this place, so connections with it are to the wrong one.
     Replaced(NodeId),
+    /// These cores are kept busy by interrupts.
+    AvoidCores(Vec<usize>),
     /// The node is about to stop.
     Leave,
 }

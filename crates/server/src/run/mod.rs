@@ -61,6 +61,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let accepting = tokio::spawn(ports::accept_clients(node.clone(), clients));
     tokio::spawn(watchman::run(node.clone(), reader.clone(), data.to_owned()));
     tokio::spawn(ports::accept_peers(node.clone(), peers, reader));
+    tokio::spawn(interrupts::watch(node.clone()));
     tokio::spawn(http::serve(node.clone(), http));
     if node.own().generation > 0 {
         roster::announce(&node, |_| true);
