@@ -18,7 +18,7 @@ use crate::insight::watchman;
 use crate::mailbox::Mail;
 use crate::node::{Node, roster};
 use crate::turns::Poller;
-use crate::{Config, Error, Security, http};
+use crate::{Config, Error, Security, http, interrupts};
 
 /// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
 const BLOCKING_THREADS: usize = 32;
