@@ -6,11 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use skein_protocol::{Effect, Event, Replica};
 
-use crate::disk::{Disk, Warmer};
+use crate::disk::Disk;
 use crate::door::Door;
 use crate::insight::Readings;
 use crate::mailbox::{Inbox, Mail};
-use crate::net::{PeerNews, Peers, Token};
+use crate::net::{Errand, Links, PeerNews};
 use crate::node::Node;
 use crate::turns::{Poller, Worker};
 
@@ -34,8 +34,7 @@ pub(crate) struct EventLoop {
     node: Arc<Node>,
     replica: Replica,
     disk: Disk,
-    warmer: Warmer,
-    peers: Peers,
+    links: Links,
     door: Door,
     inbox: Inbox<Mail>,
     /// When the shards will have said who leads them, if they have been asked.
@@ -66,27 +65,23 @@ impl EventLoop {
         poller: Poller,
         inbox: Inbox<Mail>,
     ) -> io::Result<()> {
-        let (peers, warmer) = (Peers::new(node.clone(), poller.registry()?), disk.warmer());
+        let warmer = disk.warmer();
+        let links = Links::new(node.clone(), warmer.clone(), poller.registry()?)?;
         let door = node.hall.first_door(node, &warmer, &poller)?;
         let (survey_us, publish_us) = (u64::MAX, 0);
         let event_loop =
-            Self { node: node.clone(), replica, disk, warmer, peers, door, inbox, survey_us, publish_us };
+            Self { node: node.clone(), replica, disk, links, door, inbox, survey_us, publish_us };
         poller.spawn("event-loop".into(), node.clone(), event_loop)
     }
 
     /// Gives the replica its input, lets it work, and carries out its effects. Returns when to do so again.
     fn drive_replica(&mut self, events: &mio::Events) -> u64 {
         let now_us = self.node.clock.monotonic_us();
-        for event in events {
-            if let Token::Peer(key) = event.token().into() {
-                self.peers.on_ready(key, event);
-            }
-        }
         for mail in self.inbox.take() {
             self.open(mail, now_us);
         }
         self.replica.handle_applied(self.disk.applied());
-        self.hear_peers();
+        self.hear_peers(events);
         let more_requests =
             self.node.admission.take(|ticket, request| self.replica.handle_request(ticket, request));
 
@@ -94,7 +89,7 @@ impl EventLoop {
         self.carry_out_effects(now_us);
 
         let now_us = self.node.clock.monotonic_us();
-        let peers_us = self.peers.flush(now_us);
+        let peers_us = self.links.flush(self.door.load_percent(), now_us);
         self.publish(now_us);
         let mut store_us = u64::MAX;
         if self.replica.awaits_store() {
@@ -104,14 +99,10 @@ impl EventLoop {
         if more_requests { now_us } else { replica_us.min(peers_us).min(store_us).min(self.survey_us) }
     }
 
-    fn hear_peers(&mut self) {
-        let Self { peers, replica, warmer, .. } = self;
-        peers.receive(|peer, news| match news {
-            PeerNews::Message(message) => {
-                if let Some(message) = warmer.pass_message(peer, message) {
-                    replica.handle_message(peer, message);
-                }
-            }
+    fn hear_peers(&mut self, events: &mio::Events) {
+        let replica = &mut self.replica;
+        self.links.receive(events, |peer, news| match news {
+            PeerNews::Message(message) => replica.handle_message(peer, message),
             PeerNews::Unsent(message) => replica.handle_unsent(peer, message),
             PeerNews::Lost => replica.handle_peer_lost(peer),
         });
@@ -123,7 +114,7 @@ impl EventLoop {
             self.publish_us = now_us + PUBLISH_US;
             self.node.leads.store(leads, Relaxed);
             let readings =
-                Readings::take(&self.replica, self.node.config.slot_map().shards(), self.peers.traffic());
+                Readings::take(&self.replica, self.node.config.slot_map().shards(), self.links.traffic());
             *self.node.insight.readings.lock() = readings;
         }
         if surveyed {
@@ -146,13 +137,11 @@ impl EventLoop {
                 let asking_us = SURVEY_US_PER_SHARD * self.node.config.shards.len() as u64;
                 self.survey_us = now_us + SURVEY_US + asking_us + 2 * self.node.delay_us();
             }
-            Mail::PeerAccepted(peer, stream) => self.peers.on_accepted(peer, stream),
-            Mail::PeerDialled(peer, stream) => self.peers.on_dialled(peer, stream, now_us),
+            Mail::Links(errand) => self.links.run(errand, now_us),
             Mail::Vouch(reply) => drop(reply.send(self.replica.vouch())),
             Mail::Inspect { patience_us, reply } => {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
-            Mail::Replaced(peer) => self.peers.on_replaced(peer),
             Mail::AvoidCores(cores) => crate::interrupts::avoid(&cores),
             Mail::Leave => self.replica.leave(),
         }
@@ -162,7 +151,7 @@ impl EventLoop {
         let mut replies = Vec::new();
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
-                Effect::Send(to, message) => self.peers.send(to, message, now_us),
+                Effect::Send(to, message) => self.links.run(Errand::Send(to, message), now_us),
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
                 Effect::Save(save) => self.disk.save(save),
                 Effect::Apply { index, deliveries } => self.disk.apply(index, deliveries),

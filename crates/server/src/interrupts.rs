@@ -12,9 +12,6 @@ use crate::node::Node;
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 
-/// With fewer cores than this, none can be spared.
-const MIN_CORES: usize = 8;
-
 /// Fewer interrupts than this between two looks say nothing.
 const MIN_INTERRUPTS: u64 = 1_000;
 
@@ -23,7 +20,7 @@ const SHARE: u64 = 4;
 
 /// Tells the event loop whenever the cores to avoid change. Ends at once where that cannot be found out.
 pub(crate) async fn watch(node: Arc<Node>) {
-    if std::thread::available_parallelism().map_or(1, usize::from) < MIN_CORES {
+    if !node.machine.has_spare_cores {
         return;
     }
     let (mut before, mut avoided) = (Vec::new(), Vec::new());

@@ -6,10 +6,9 @@ use std::sync::{Arc, mpsc};
 
 use skein_data::{Due, Walked};
 use skein_protocol::{Checkpoint, Index, Inspection, Message, NodeId, Receipt, TxnId};
-use skein_trust::Channel;
 use tokio::sync::oneshot;
 
-use crate::net::Token;
+use crate::net::{Errand, Token};
 
 /// News for the event loop. Each answers something that it asked for, or stands for a connection or a request
 /// that is waiting, so the mailbox cannot grow without bound.
@@ -26,8 +25,7 @@ pub(crate) enum Mail {
     Walked(TxnId, Walked),
     /// A client wants to know who leads each shard.
     Survey,
-    PeerAccepted(NodeId, Channel),
-    PeerDialled(NodeId, Option<Channel>),
+    Links(Errand),
     /// An operator vouches for the disk, and is told whether the replica was recovering.
     Vouch(oneshot::Sender<bool>),
     /// Asks how the followers keep up, and which transactions have waited for longer than this.
@@ -35,8 +33,6 @@ pub(crate) enum Mail {
         patience_us: u64,
         reply: oneshot::Sender<Inspection>,
     },
-    /// Another server has taken this place, so connections with it are to the wrong one.
-    Replaced(NodeId),
     /// These cores are kept busy by interrupts.
     AvoidCores(Vec<usize>),
     /// The node is about to stop.

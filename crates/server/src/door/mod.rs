@@ -109,6 +109,11 @@ impl Door {
         }
     }
 
+    /// How much of a core its thread has used of late.
+    pub fn load_percent(&self) -> u64 {
+        self.load_percent
+    }
+
     /// Reads its mail and the sockets that are ready, and writes what is due. Returns when to do so again.
     pub fn serve(&mut self) -> u64 {
         let now_us = self.node.clock.monotonic_us();

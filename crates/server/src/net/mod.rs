@@ -1,5 +1,6 @@
 //! The node's sockets.
 
+mod courier;
 pub(crate) mod delay;
 mod frame;
 pub(crate) mod handshake;
@@ -8,7 +9,8 @@ pub(crate) mod parcels;
 mod peers;
 pub(crate) mod socket;
 
-pub(crate) use peers::{PeerNews, PeerTraffic, Peers};
+pub(crate) use courier::Links;
+pub(crate) use peers::{Errand, PeerNews, PeerTraffic};
 
 /// What an event of a poller is about.
 #[derive(Clone, Copy)]

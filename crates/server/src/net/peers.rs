@@ -51,6 +51,16 @@ pub(crate) enum PeerNews {
     Lost,
 }
 
+/// Something for the links to do.
+pub(crate) enum Errand {
+    Send(NodeId, Message),
+    /// Connections are rare, and boxed so that the errands in between stay small.
+    Accepted(NodeId, Box<Channel>),
+    Dialled(NodeId, Option<Box<Channel>>),
+    /// Another server has taken this place, so connections with it are to the wrong one.
+    Replaced(NodeId),
+}
+
 enum Link {
     Dialling(Vec<Message>),
     /// Messages go out over this connection.
@@ -101,7 +111,28 @@ impl Peers {
         PeerTraffic { connections: self.connections.len(), ..self.traffic.clone() }
     }
 
-    pub fn on_ready(&mut self, key: usize, event: &mio::event::Event) {
+    /// Has another poller watch the connections from now on.
+    pub fn move_to(&mut self, registry: mio::Registry) {
+        let old = std::mem::replace(&mut self.registry, registry);
+        for key in self.connections.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            let socket = &mut self.connections[key].socket;
+            if let Err(error) =
+                socket.leave(&old).and_then(|()| socket.join(&self.registry, Token::Peer(key)))
+            {
+                self.close(key, &error);
+            }
+        }
+    }
+
+    pub fn on_ready(&mut self, events: &mio::Events) {
+        for event in events {
+            if let Token::Peer(key) = event.token().into() {
+                self.on_event(key, event);
+            }
+        }
+    }
+
+    fn on_event(&mut self, key: usize, event: &mio::event::Event) {
         let Some(connection) = self.connections.get_mut(key) else { return };
         connection.socket.on_ready(event);
         if connection.socket.readable && !self.readable.contains(&key) {
@@ -112,11 +143,16 @@ impl Peers {
         }
     }
 
-    pub fn on_accepted(&mut self, peer: NodeId, stream: Channel) {
-        self.adopt(peer, stream, false);
+    pub fn run(&mut self, errand: Errand, now_us: u64) {
+        match errand {
+            Errand::Send(to, message) => self.send(to, message, now_us),
+            Errand::Accepted(peer, stream) => self.adopt(peer, *stream, false),
+            Errand::Dialled(peer, stream) => self.on_dialled(peer, stream.map(|stream| *stream), now_us),
+            Errand::Replaced(peer) => self.on_replaced(peer),
+        }
     }
 
-    pub fn on_dialled(&mut self, peer: NodeId, stream: Option<Channel>, now_us: u64) {
+    fn on_dialled(&mut self, peer: NodeId, stream: Option<Channel>, now_us: u64) {
         stream.into_iter().for_each(|stream| self.adopt(peer, stream, true));
         if let Some(Link::Dialling(waiting)) = self.links.get_mut(&peer) {
             self.unsent.extend(waiting.drain(..).map(|message| (peer, message)));
@@ -124,7 +160,7 @@ impl Peers {
         }
     }
 
-    pub fn on_replaced(&mut self, peer: NodeId) {
+    fn on_replaced(&mut self, peer: NodeId) {
         let stale = self.connections.iter().filter(|(_, connection)| connection.peer == peer);
         for key in stale.map(|(key, _)| key).collect::<Vec<_>>() {
             self.close(key, &io::ErrorKind::ConnectionAborted.into());
@@ -155,7 +191,7 @@ impl Peers {
         }
     }
 
-    pub fn send(&mut self, to: NodeId, message: Message, now_us: u64) {
+    fn send(&mut self, to: NodeId, message: Message, now_us: u64) {
         if self.node.is_cut_from(to) || !self.node.knows(to) {
             return;
         }
@@ -260,5 +296,5 @@ async fn dial(node: Arc<Node>, peer: NodeId) {
         // Asking again soon would only fill the log.
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
-    node.mailbox.post(Mail::PeerDialled(peer, result.ok()));
+    node.mailbox.post(Mail::Links(Errand::Dialled(peer, result.ok().map(Box::new))));
 }

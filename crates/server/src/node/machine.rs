@@ -7,12 +7,17 @@ use crate::Config;
 /// What a node can keep busy, short of the highest loads.
 const CORES_FOR_A_NODE: usize = 2;
 
+/// Enough for the busiest node's event loop, doors and store, and then some.
+const MANY_CORES: usize = 8;
+
 #[derive(Clone, Copy)]
 pub(crate) struct Machine {
     /// The node has cores of its own, and its peers are elsewhere.
     pub has_own_cores: bool,
     /// There are more nodes than cores.
     pub is_crowded: bool,
+    /// A node at its limit could use more threads than it must have.
+    pub has_spare_cores: bool,
 }
 
 impl Machine {
@@ -25,6 +30,7 @@ impl Machine {
         Self {
             has_own_cores: is_apart && shards.len() * CORES_FOR_A_NODE <= cores,
             is_crowded: shards.len() > cores,
+            has_spare_cores: cores >= MANY_CORES.max(shards.len()),
         }
     }
 }

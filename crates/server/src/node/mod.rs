@@ -51,7 +51,7 @@ pub(crate) struct Node {
     pub cut: AtomicBool,
     /// Only its traffic with other shards is.
     pub secluded: AtomicBool,
-    machine: Machine,
+    pub machine: Machine,
     pub nap: Nap,
     pub insight: Insight,
 }

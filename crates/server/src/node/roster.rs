@@ -15,6 +15,7 @@ use skein_protocol::NodeId;
 use skein_storage::DataDir;
 
 use crate::mailbox::Mail;
+use crate::net::Errand;
 use crate::net::handshake::{self, Purpose};
 use crate::node::Node;
 use crate::{Config, Error, NodeConfig};
@@ -89,7 +90,7 @@ pub(crate) fn hear(node: &Arc<Node>, successors: &[u8]) {
     for place in changed {
         let NodeConfig { id, peer, .. } = node.config_of(place);
         tracing::info!(successor = id, address = %peer, "a server has been replaced");
-        node.mailbox.post(Mail::Replaced(place));
+        node.mailbox.post(Mail::Links(Errand::Replaced(place)));
     }
     // A peer may have heard it already and then lost its disk, and a successor tells each node only once.
     announce(node, |other| other.shard == node.me.shard);

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use crate::disk::snapshot;
 use crate::insight::overview;
 use crate::mailbox::Mail;
+use crate::net::Errand;
 use crate::net::handshake::{PATIENCE, Purpose, greet, is_replaced, ready};
 use crate::net::lobby;
 use crate::node::Node;
@@ -52,7 +53,9 @@ async fn admit_peer(node: Arc<Node>, reader: Reader, tcp: TcpStream) {
         match hello.purpose {
             // The news may have come while the answer was being sent.
             _ if is_replaced(&node, &hello) => {}
-            Purpose::Messages => node.mailbox.post(Mail::PeerAccepted(hello.from, ready(stream)?)),
+            Purpose::Messages => {
+                node.mailbox.post(Mail::Links(Errand::Accepted(hello.from, Box::new(ready(stream)?))))
+            }
             Purpose::Snapshot => snapshot::lend(node.clone(), reader, ready(stream)?),
             Purpose::Status => drop(tokio::spawn(overview::answer(node.clone(), stream))),
             Purpose::News => {}

@@ -1,0 +1,216 @@
+//! Which thread tends the links to other nodes.
+//!
+//! Usually the event loop does, since a message then costs no extra wake-up. But the system calls, the encoding and the
+//! fetching are a sixth of a busy leader's work, and none of it needs the replica. So a loop that is near its limit lends
+//! its links to a second thread, the **courier**, and takes them back when the rush is over.
+
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use skein_protocol::NodeId;
+
+use super::peers::{Errand, PeerNews, PeerTraffic, Peers};
+use crate::disk::Warmer;
+use crate::mailbox::{Inbox, Mailbox};
+use crate::node::Node;
+use crate::turns::{Poller, Worker};
+
+/// The loop's loads at which the links are lent and taken back: further apart than the difference that they make.
+const LEND_PERCENT: u64 = 75;
+const TAKE_BACK_PERCENT: u64 = 45;
+
+/// With the news of this many turns untaken, the courier stops reading, and so the peers' sockets fill up.
+const MAX_UNTAKEN_TURNS: usize = 16;
+const BLOCKED_US: u64 = 200;
+
+/// A courier that leaves this many errands undone is no help.
+const MAX_ERRANDS: usize = 1 << 16;
+
+/// The links, as the event loop sees them.
+pub(crate) struct Links {
+    node: Arc<Node>,
+    warmer: Warmer,
+    registry: mio::Registry,
+    /// `None` while they are lent.
+    peers: Option<Peers>,
+    /// Started when it is first needed.
+    courier: Option<Handle>,
+    errands: Vec<Errand>,
+}
+
+struct Handle {
+    desk: Arc<Desk>,
+    bell: Mailbox<()>,
+    registry: mio::Registry,
+}
+
+/// What the two threads share.
+#[derive(Default)]
+struct Desk {
+    /// The courier holds this lock for the whole of its turn, and the other only for a moment.
+    peers: Mutex<Option<Peers>>,
+    tray: Mutex<Tray>,
+}
+
+#[derive(Default)]
+struct Tray {
+    errands: Vec<Errand>,
+    news: Vec<Vec<(NodeId, PeerNews)>>,
+    traffic: PeerTraffic,
+}
+
+impl Links {
+    pub fn new(node: Arc<Node>, warmer: Warmer, registry: mio::Registry) -> io::Result<Self> {
+        let peers = Some(Peers::new(node.clone(), registry.try_clone()?));
+        Ok(Self { node, warmer, registry, peers, courier: None, errands: Vec::new() })
+    }
+
+    /// Tells of all that has happened on the links.
+    pub fn receive(&mut self, events: &mio::Events, mut tell: impl FnMut(NodeId, PeerNews)) {
+        if let Some(Handle { desk, .. }) = &self.courier {
+            let news = std::mem::take(&mut desk.tray.lock().news);
+            news.into_iter().flatten().for_each(|(peer, news)| tell(peer, news));
+        }
+        if let Some(peers) = &mut self.peers {
+            peers.on_ready(events);
+            peers.receive(warmed(&self.warmer, tell));
+        }
+    }
+
+    pub fn run(&mut self, errand: Errand, now_us: u64) {
+        match &mut self.peers {
+            Some(peers) => peers.run(errand, now_us),
+            None => self.errands.push(errand),
+        }
+    }
+
+    /// Sends what has gathered, and returns when there is next something to do. The loop has been this busy of late.
+    pub fn flush(&mut self, load_percent: u64, now_us: u64) -> u64 {
+        if self.peers.is_none() {
+            let undone = self.pass_errands();
+            if load_percent < TAKE_BACK_PERCENT || undone > MAX_ERRANDS {
+                self.take_back(now_us);
+            }
+        } else if load_percent > LEND_PERCENT
+            && self.node.machine.has_spare_cores
+            && let Err(error) = self.lend()
+        {
+            tracing::debug!(%error, "cannot start a thread for the links");
+        }
+        self.peers.as_mut().map_or(u64::MAX, |peers| peers.flush(now_us))
+    }
+
+    pub fn traffic(&self) -> PeerTraffic {
+        self.peers.as_ref().map_or_else(|| self.courier().desk.tray.lock().traffic.clone(), Peers::traffic)
+    }
+
+    fn courier(&self) -> &Handle {
+        self.courier.as_ref().expect("lent links are with the courier")
+    }
+
+    /// Returns how many the courier now has.
+    fn pass_errands(&mut self) -> usize {
+        let Some(Handle { desk, bell, .. }) = self.courier.as_ref().filter(|_| !self.errands.is_empty())
+        else {
+            return 0;
+        };
+        let mut tray = desk.tray.lock();
+        tray.errands.append(&mut self.errands);
+        let undone = tray.errands.len();
+        drop(tray);
+        bell.ring();
+        undone
+    }
+
+    fn lend(&mut self) -> io::Result<()> {
+        let courier = match self.courier.take() {
+            Some(courier) => courier,
+            None => Courier::start(&self.node, &self.warmer)?,
+        };
+        let Handle { desk, bell, registry } = self.courier.insert(courier);
+        let registry = registry.try_clone()?;
+        let mut peers = self.peers.take().expect("links are lent once");
+        peers.move_to(registry);
+        desk.tray.lock().traffic = peers.traffic();
+        *desk.peers.lock() = Some(peers);
+        bell.ring();
+        Ok(())
+    }
+
+    fn take_back(&mut self, now_us: u64) {
+        let Ok(registry) = self.registry.try_clone() else { return };
+        let desk = &self.courier().desk;
+        let mut peers = desk.peers.lock().take().expect("the courier has them");
+        peers.move_to(registry);
+        let errands = std::mem::take(&mut desk.tray.lock().errands);
+        errands.into_iter().for_each(|errand| peers.run(errand, now_us));
+        self.peers = Some(peers);
+    }
+}
+
+/// Has a peer's request fetched for before it is told.
+fn warmed(warmer: &Warmer, mut tell: impl FnMut(NodeId, PeerNews)) -> impl FnMut(NodeId, PeerNews) {
+    move |peer, news| match news {
+        PeerNews::Message(message) => warmer
+            .pass_message(peer, message)
+            .into_iter()
+            .for_each(|message| tell(peer, PeerNews::Message(message))),
+        news => tell(peer, news),
+    }
+}
+
+struct Courier {
+    node: Arc<Node>,
+    warmer: Warmer,
+    desk: Arc<Desk>,
+    inbox: Inbox<()>,
+}
+
+impl Courier {
+    fn start(node: &Arc<Node>, warmer: &Warmer) -> io::Result<Handle> {
+        let (poller, desk) = (Poller::new()?, Arc::<Desk>::default());
+        let ((bell, inbox), registry) = (poller.mailbox(), poller.registry()?);
+        let courier = Self { node: node.clone(), warmer: warmer.clone(), desk: desk.clone(), inbox };
+        poller.spawn("courier".into(), node.clone(), courier)?;
+        Ok(Handle { desk, bell, registry })
+    }
+}
+
+impl Worker for Courier {
+    fn turn(&mut self, events: &mio::Events) -> u64 {
+        self.inbox.take();
+        let mut lent = self.desk.peers.lock();
+        let Some(peers) = &mut *lent else { return u64::MAX };
+        peers.on_ready(events);
+
+        let mut tray = self.desk.tray.lock();
+        let (errands, is_blocked) = (std::mem::take(&mut tray.errands), tray.news.len() >= MAX_UNTAKEN_TURNS);
+        drop(tray);
+        let now_us = self.node.clock.monotonic_us();
+        errands.into_iter().for_each(|errand| peers.run(errand, now_us));
+
+        let mut news = Vec::new();
+        if !is_blocked {
+            peers.receive(warmed(&self.warmer, |peer, item| news.push((peer, item))));
+        }
+        if !news.is_empty() {
+            let traffic = peers.traffic();
+            let mut tray = self.desk.tray.lock();
+            tray.news.push(news);
+            tray.traffic = traffic;
+            drop(tray);
+            self.node.mailbox.ring();
+        }
+        let now_us = self.node.clock.monotonic_us();
+        let wake_us = peers.flush(now_us);
+        if is_blocked { wake_us.max(now_us + BLOCKED_US) } else { wake_us }
+    }
+
+    fn has_news(&self) -> bool {
+        self.inbox.has_news()
+    }
+}

@@ -1,0 +1,74 @@
+//! Links that keep changing hands, with a peer that sends back whatever it gets.
+
+use std::net::{TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+
+use skein_protocol::{Ballot, Message};
+use skein_storage::{DataDir, Loaded};
+use skein_trust::Channel;
+
+use super::*;
+use crate::Config;
+use crate::disk::Disk;
+
+const MESSAGES: u32 = 5_000;
+
+fn links(folder: &std::path::Path, delay: &str, poll: &mio::Poll) -> Links {
+    let shard = |id| {
+        format!(
+            "[[shards]]\nnodes = [{{ id = '{id}', client = '{id}:1', peer = '{id}:2', http = '{id}:3' }}]\n"
+        )
+    };
+    let path = folder.join("cluster.toml");
+    std::fs::write(
+        &path,
+        format!("cluster = '9f2c41d07be35a68'\ndelay = '{delay}'\n{}{}", shard("a"), shard("b")),
+    )
+    .unwrap();
+    let (config, dir) =
+        (Config::load(&path).unwrap(), DataDir::open(&folder.join("data"), "c", "a").unwrap());
+    let (me, mailbox) = (config.find("a").unwrap().0, Poller::new().unwrap().mailbox().0);
+    let mut node = Node::new(config, me, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0);
+    node.machine.has_spare_cores = true;
+    let (node, Loaded { log, reader, writer, .. }) = (Arc::new(node), dir.load(1 << 26, |_| ()).unwrap());
+    let warmer = Disk::start(&node, log, reader, writer).unwrap().warmer();
+    Links::new(node, warmer, poll.registry().try_clone().unwrap()).unwrap()
+}
+
+fn echo() -> Box<Channel> {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    std::thread::spawn(move || io::copy(&mut &peer, &mut &peer));
+    let tcp = listener.accept().unwrap().0;
+    tcp.set_nonblocking(true).unwrap();
+    Box::new(Channel { tcp, cipher: None })
+}
+
+#[tokio::test]
+async fn no_message_is_lost_or_overtaken_when_the_links_change_hands() {
+    for delay in ["0ms", "1ms"] {
+        let (folder, mut poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+        let (mut links, peer) = (links(folder.path(), delay, &poll), NodeId { shard: 1, replica: 0 });
+        let (clock, began) = (links.node.clock, Instant::now());
+        let message = |round| Message::Leading(Ballot { round, owner: None });
+        links.run(Errand::Accepted(peer, echo()), 0);
+
+        let (mut events, mut heard, mut turns_lent) = (mio::Events::with_capacity(8), 0, 0);
+        for turn in 0.. {
+            links.receive(&events, |_, news| {
+                assert!(matches!(news, PeerNews::Message(echoed) if echoed == message(heard)), "at {heard}");
+                heard += 1;
+            });
+            if heard == MESSAGES {
+                break;
+            } else if turn < MESSAGES {
+                links.run(Errand::Send(peer, message(turn)), clock.monotonic_us());
+            }
+            links.flush(if turn % 37 < 20 { 100 } else { 0 }, clock.monotonic_us());
+            turns_lent += u32::from(links.peers.is_none());
+            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            assert!(began.elapsed() < Duration::from_secs(120), "message {heard} never came back");
+        }
+        assert!(turns_lent > MESSAGES / 2);
+    }
+}
