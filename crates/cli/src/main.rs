@@ -10,6 +10,8 @@ mod interrupt;
 mod options;
 mod subcommands;
 mod table;
+#[cfg(target_os = "linux")]
+mod undertaker;
 
 use std::process::ExitCode;
 

@@ -42,9 +42,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         report(panic);
         std::process::abort()
     }));
-    let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
-    let security = args.keys.map_or(unlocked, Security::Locked);
-    match skein_server::run(Config::load(&args.config)?, &args.id, &args.data, security) {
+    let config = Config::load(&args.config)?;
+    match serve(config, args) {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
         Err(error) if error.is_damage() => {
             tracing::error!("{error}");
@@ -57,4 +56,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         result => Ok(result?),
     }
+}
+
+fn serve(config: Config, args: Args) -> Result<(), skein_server::Error> {
+    #[cfg(target_os = "linux")]
+    let _undertaker = crate::undertaker::Undertaker::start()
+        .inspect_err(|error| tracing::warn!("peers will be slower to notice a crash of this node: {error}"));
+    let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
+    skein_server::run(config, &args.id, &args.data, args.keys.map_or(unlocked, Security::Locked))
 }
