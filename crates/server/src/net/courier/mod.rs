@@ -20,8 +20,8 @@ use crate::node::Node;
 use crate::turns::{Poller, Worker};
 
 /// The loop's loads at which the links are lent and taken back: further apart than the difference that they make.
-const LEND_PERCENT: u64 = 75;
-const TAKE_BACK_PERCENT: u64 = 45;
+const LEND_PERCENT: u64 = 85;
+const TAKE_BACK_PERCENT: u64 = 60;
 
 /// With the news of this many turns untaken, the courier stops reading, and so the peers' sockets fill up.
 const MAX_UNTAKEN_TURNS: usize = 16;
