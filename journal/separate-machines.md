@@ -3,12 +3,14 @@
 Does 60 × 3 carry 150,000 bookings a second over a real network, does a booking's cost stay flat as shards are added,
 and does an acknowledged booking survive a loss of power?
 
-**It carries the rate, with clean audits, and it misses the 50 ms bound.** In nine runs of 60 s with 40 million riders,
-every booking was answered, the median wait was 16 to 18 ms, and p99 was 46 to 81 ms. No run held. The target's 180
-separate servers and 2 TB were **not run**. The cost is flat, and no power loss lost a booking.
+**It carries the rate with clean audits, and is at the edge of the 50 ms bound.** With 40 million riders and 240 GB, 150,000 a second held
+for 60 s **once**, without a fault (p99 43.2, cross-shard 49.5). Every other run at that rate missed, those with a kill or a pause included.
+The highest rate that held with both a kill and a pause was 60,000. The target's 180 separate servers and 2 TB were **not run**. The cost is
+flat, and no power loss lost a booking.
 
-[`machines-runs.csv`](../docs/data/machines-runs.csv) has all 47 runs, with their commits; "run 7" means its rows.
-[`machines-faults.csv`](../docs/data/machines-faults.csv) has the waits around each kill and pause, and
+The sections are in the order of the work, and [the latest runs](#60--3-again) are at the end.
+[`machines-runs.csv`](../docs/data/machines-runs.csv) has the runs, with their commits; "run 7" means its rows.
+[`machines-faults.csv`](../docs/data/machines-faults.csv) has the waits around the kills and pauses, and
 `scripts/plot` draws both. Waits are in milliseconds.
 
 ## The machines
@@ -56,8 +58,6 @@ for the 5 s after that, and after the slash for the 5 s after its return.
 The other 4% were declined, as the traffic intends. Run 1 had 60 machines, with each of three nodes pinned to two cores.
 Each audit read back 27 or 38 million keys and was clean. The runs without a fault had no election. No highest rate
 that holds was found: both runs at 100,000 missed too, and nothing lower was tried on these machines.
-
-![Waits around a kill and a pause](../docs/machines-faults.svg)
 
 Over 5 s, a fault shows little in the bystanders' p99 beside the noise. Yet their bound was kept only in run 7, which then
 missed by 1.7 ms on the cross-shard bookings outside the faults. Two of the three kills took under 100 ms to mend, and one did not.
@@ -166,3 +166,73 @@ The manual said that `skein replace` only rewrites files. It also asks the shard
 reach them; I gave `--force`, and the manual now says so. The bench called the run "not held", because it counts the bookings of the other three lost
 leaders among each one's bystanders, and it does not watch servers that are put in during a run. That one machine had all the leaders came of
 an early form of the [rule for starved leaders](starved-leaders.md), which the build had; that entry also takes up the two ideas above.
+
+## 60 × 3 again
+
+Runs 48 to 65 are those of [leaders on starved machines](starved-leaders.md). With that rule in place we asked for 180 machines again, several times, and
+could have at most 56. So it is 45 of 8 cores once more, with `--memory 2GiB`. A commit with a `+` had [the undertaker](#where-a-kills-time-goes) added.
+
+After run 68 **I left out the most starved machines**: two servers of 45, from which the hosts had withheld 3.3 and 2.4 cores, and the two worst
+generators (1.1 and 0.9), keeping six. After run 70 I changed one more generator (2.0). That helped only for minutes, since others took their place. Runs 72 to 79
+share one cluster, whose 240 GB took 237 s to load. Every audit was clean, and every booking was answered.
+
+| run | offered | | median | p99 | cross-shard | bystanders | affected | commits again | cores withheld: typical, worst | held |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 68 | 150,000 | no archive, all machines | 19.0 | 66.8 | 78.6 | | | | 0.3, 3.3 | no |
+| 69 | 150,000 | no archive | 17.7 | 50.7 | 57.7 | | | | 0.3, 1.7 | no |
+| 73 | 150,000 | | 17.2 | 43.2 | 49.5 | | | | 0.3, 4.0 | **yes** |
+| 74 | 150,000 | kill | 19.1 | 62.8 | 71.4 | 153 / 45.7 | 112 | 69 | 0.4, 4.0 | no |
+| 75 | 150,000 | pause | 19.9 | 51.0 | 58.1 | 44.6 / 47.2 | 223 | 189 | 0.4, 2.5 | no |
+| 76 | 100,000 | kill | 16.9 | 52.9 | 57.3 | 39.2 / 61.4 | 102 | 80 | 0.4, 3.9 | no |
+| 77 | 100,000 | pause | 15.0 | 36.1 | 40.4 | 31.9 / 35.5 | 229 | 191 | 0.2, 3.6 | **yes** |
+| 78 | 60,000 | kill | 12.2 | 29.0 | 32.3 | 25.7 / 33.2 | 62 | 41 | 0.4, 3.2 | **yes** |
+| 79 | 60,000 | pause | 12.6 | 45.0 | 49.2 | 29.5 / 28.1 | 258 | 226 | 0.4, 3.5 | **yes** |
+
+![Waits around a kill and a pause](../docs/machines-faults.svg)
+
+Run 73 held by half a millisecond, beside a machine that lost half its cores. It shows that the rate can hold here, and not that it usually does. Runs 74 and 75
+missed outside their faults too. In run 74 the bystanders had two bursts, 0.6 and 2 s after the kill. The longer one began when every save on a machine with no replica of
+the killed shard started to take 20 to 38 ms. I found no cause for the other. In run 75 the pause itself kept its bounds.
+
+**Growth**, once more (runs 80 and 81, 30 s each): 347 µs of server CPU for a booking at 10 shards and 361 at 60, which is **1.04 times**. The run at 60
+did not hold (p99 63.0); it began 20 s after the archive was deleted, and its first 5 s were slow, as in runs 15 and 17.
+
+### Leaders gather on the good machines
+
+The same three machines have all the replicas of four shards, so leaders that give way tend to end up together, behind one tunnel. Their saves do not
+show what that costs. From run 72, for each shard and second:
+
+| Leaders on the machine | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| seconds | 883 | 722 | 1,611 | 444 |
+| the leader's saves | 0.75 | 0.75 | 0.74 | 0.77 |
+| the shard's median, p99 | 14.1, 25 | 14.6, 27 | 16.4, 29 | 22.3, 38 |
+
+So I guessed that where nodes share a machine, giving way does more harm than good. Three runs at 150,000 did not bear that out, and nothing was changed:
+
+| run | | median | p99 | cross-shard | CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| 70 | Never giving way, and rounds as on shared cores | 16.0 | 47.5 | 52.6 | 292 |
+| 71 | Never giving way; the pace of rounds changed every 2 s | 16.3 | 55.4 | 62.6 | 339 |
+| 72 | Giving way from 1.5 ms instead of 1, and rounds as on shared cores | 18.0 | 50.9 | 57.0 | 297 |
+
+In run 71 the five paces gave a p99 of 53 to 58, and most slow bookings touched one of two starved leaders. With a machine for each node, leaders cannot gather.
+
+### Where a kill's time goes
+
+Mostly into the death itself. Peers and clients act as soon as a connection closes, but Linux frees a process's memory before it closes its files, and that
+took about 15 ms for each 100 MB. So each node now starts a tiny second process that shares its memory, and is left to free it (`b39a320`).
+
+Two clusters of 10 × 3 ran side by side at 25,000 a second, and in each the busiest leader, of 200 to 370 MB, was killed seven times (runs 82 and 83):
+
+| | A connection from its own machine closes after | The shard commits again after |
+| --- | --- | --- |
+| Before | 27 to 66 | 40 to 79, median 53 |
+| With the undertaker | 0.5 to 1.3 | 16 to 37, median 21 |
+
+Run 83 did not hold, for a generator lost half its cores in the last 20 s. At 60 × 3, with leaders of up to 640 MB, the connection closed within 4 ms and the shard
+committed again after 41, 69 and 80, where it had taken 67 to 125. The machines' clocks differed by tens of milliseconds, so the logs cannot divide what is left among the
+election, the dialling and the client's search.
+
+The price is some unsafe code, and a second line in `ps` that seems to have the node's memory. Huge pages should be freed faster, but [they stall](hot-leader.md). So that
+was not tried.
