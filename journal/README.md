@@ -32,6 +32,7 @@ A few words come up everywhere:
 - [The baseline](baseline.md)
 - [The busiest leader's one thread](hot-leader.md)
 - [Several doors, and clients with many connections](doors.md)
+- [Bursts on the busiest shard, and the core that takes the interrupts](interrupts.md)
 - [Packets, wake-ups and syncs](packets.md)
 - [On separate machines](separate-machines.md)
 - [Leaders on starved machines](starved-leaders.md)

@@ -71,4 +71,6 @@ spoil all the requests then in line. The simulator catches the rule's absence (`
 My first lag was one pass of the applier, and that was a trap. At 130,000 a second a short backlog made the fetches too old, the loop went back to the store (13% of its profile),
 and so the backlog grew. Rows now stay for as long as requests that were fetched before them keep coming, and those lookups are gone from the profile under a backlog too.
 
+The rate that held rose far less than all this promised. The reason was [elsewhere](interrupts.md).
+
 What is left of the loop is flat: running the steps 12, rows 12, claims 9, peers 9, the ledger 5, the delegate 6.

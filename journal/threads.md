@@ -52,3 +52,21 @@ shared. On the whole machine, at 60 × 3 and 42,000 a second, naps of 0.6 ms too
 a node takes them only if the config puts more nodes on its machine than that has cores.
 
 The applier's nap went from 8 ms to 32, unless 192 deliveries gather first (d1905e2). It then had a third of the wake-ups, and three quarters of the CPU.
+
+## A courier
+
+With the [bursts](interrupts.md) gone, the busiest loop's plain capacity was the limit again, and its profile was flat. The largest piece that needs no replica was the links to
+other nodes: encoding, checksums, system calls, and fetching for other shards' parts. So a loop near its limit now lends them to a thread of their own (15ccf46). It takes them back by taking a lock, so
+there is no state in between. 8 × 3 for 20 s, in turn:
+
+| Offered | Links | The loop's load | Median | p99 |
+| --- | --- | --- | --- | --- |
+| 135,000 | lent | 82%, 73% | 18.6, 16.7 | 32, 26 |
+| | kept | 91% | 17.3 | 27 |
+| 157,000 | lent | 85% | 19.0 | 31 |
+| | kept | 95%, and it refused work | 22.1 | no answer |
+
+The courier uses a third of a core to spare the loop a seventh of one, so it must not be there when it is not needed. At first the links were lent at 75% and taken back at 45%. Then the seven ordinary
+leaders, at 55 to 70%, each lent theirs in some hiccup and never took them back, which cost 1.8 cores. It is now 85% and 60%.
+
+157,000 held for 20 s, and not for 60; nor did 145,000. By then the whole machine is the limit: 23 of its 32 virtual cores are busy, a booking costs 150 µs of CPU where it cost 125 in the short run, and the disk writes 690 MB a second.
