@@ -134,9 +134,12 @@ impl Links {
         let Handle { desk, bell, registry } = self.courier.insert(courier);
         let registry = registry.try_clone()?;
         let mut peers = self.peers.take().expect("links are lent once");
+        // The courier is told only once of what is ready, so it must not find its desk empty after the move has begun.
+        let mut lent = desk.peers.lock();
         peers.move_to(registry);
         desk.tray.lock().traffic = peers.traffic();
-        *desk.peers.lock() = Some(peers);
+        *lent = Some(peers);
+        drop(lent);
         bell.ring();
         Ok(())
     }

@@ -72,3 +72,29 @@ async fn no_message_is_lost_or_overtaken_when_the_links_change_hands() {
         assert!(turns_lent > MESSAGES / 2);
     }
 }
+
+#[tokio::test]
+async fn what_waits_in_a_socket_when_the_links_are_lent_is_read() {
+    for others in [0, 20, 180] {
+        let (folder, mut poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+        let (mut links, peer) = (links(folder.path(), "0ms", &poll), NodeId { shard: 1, replica: 0 });
+        let (none, mut events) = (mio::Events::with_capacity(1), mio::Events::with_capacity(256));
+        links.run(Errand::Accepted(peer, echo()), 0);
+        (0..others).for_each(|_| links.run(Errand::Accepted(NodeId { replica: 1, ..peer }, echo()), 0));
+        for round in 0..20 {
+            links.flush(0, 0);
+            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            links.receive(&events, |_, _| ());
+            links.run(Errand::Send(peer, Message::Leading(Ballot { round, owner: None })), 0);
+            links.flush(0, 0);
+            std::thread::sleep(Duration::from_millis(20));
+            links.flush(100, 0);
+            let (mut heard, began) = (false, Instant::now());
+            while !heard && began.elapsed() < Duration::from_secs(60) {
+                std::thread::sleep(Duration::from_millis(1));
+                links.receive(&none, |_, _| heard = true);
+            }
+            assert!(heard, "it was missed in round {round}, beside {others} other connections");
+        }
+    }
+}
