@@ -25,6 +25,8 @@ const SURGE_FLOOR: f64 = 0.9;
 pub(crate) enum Demand {
     /// The affected are answered within [`FAILOVER_BOUND`].
     Failover,
+    /// The same, of a leader that has passed on the lead of its own accord. That is no fault, and earns no allowance.
+    Handover,
     /// The affected do not notice it either.
     Unnoticed,
     /// The affected are refused within [`REFUSAL_BOUND`].
@@ -87,6 +89,10 @@ pub struct EventReport {
 }
 
 impl Event {
+    pub fn is_fault(&self) -> bool {
+        self.demand != Demand::Handover
+    }
+
     pub fn new(what: String, shard: Option<ShardId>, at_us: Micros, demand: Demand) -> Self {
         Self {
             what,
@@ -167,7 +173,9 @@ impl Event {
     fn shortfalls(&self, bookings: Bookings, report: &EventReport) -> [Option<String>; 2] {
         let bystanders = report.bystanders.shortfall("bystanders", BOUND);
         match self.demand {
-            Demand::Failover => [bystanders, report.affected.shortfall("the affected", FAILOVER_BOUND)],
+            Demand::Failover | Demand::Handover => {
+                [bystanders, report.affected.shortfall("the affected", FAILOVER_BOUND)]
+            }
             Demand::Unnoticed => [bystanders, report.everyone.shortfall("everyone", BOUND)],
             Demand::Outage => {
                 let new_work = bookings.rows().filter(|row| {

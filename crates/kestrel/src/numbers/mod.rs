@@ -163,7 +163,11 @@ impl Report {
         let mut events: Vec<_> = observed.events.into_iter().map(|event| event.pinned(bookings)).collect();
         events.extend(plan.surge().map(Event::surge));
         events.sort_by_key(|event| event.at_us);
-        let series_shard = events.iter().find_map(|event| event.shard).unwrap_or(railway.busiest_shard());
+        let series_shard = events
+            .iter()
+            .filter(|event| event.is_fault())
+            .find_map(|event| event.shard)
+            .unwrap_or(railway.busiest_shard());
         let series = series::of(bookings, series_shard);
         let (waits, cross_shard_waits) =
             (bookings.waits(|_| true), bookings.waits(|row| row.crosses_shards()));
@@ -215,12 +219,13 @@ impl Report {
 
     /// Bookings under an event are judged by that event's bounds, and all others by the usual one.
     fn find_shortfalls(&self, bookings: Bookings, events: &[Event]) -> Vec<String> {
-        let calm = |row: &Row| !events.iter().any(|event| event.covers(row));
-        let (all, crossing, when) = match events {
+        let faults: Vec<_> = events.iter().filter(|event| event.is_fault()).collect();
+        let calm = |row: &Row| !faults.iter().any(|event| event.covers(row));
+        let (all, crossing, when) = match faults[..] {
             [] => (self.waits, self.cross_shard_waits, ""),
             _ => (bookings.waits(calm), bookings.waits(|row| calm(row) && row.crosses_shards()), " in calm"),
         };
-        let unseen = self.fault == Some(Fault::Outside) && events.iter().all(|event| event.shard.is_none());
+        let unseen = self.fault == Some(Fault::Outside) && faults.iter().all(|event| event.shard.is_none());
         let general = [
             (!self.findings.violations.is_empty()).then(|| format!("the audit found {}", self.audit)),
             unseen.then(|| "no fault was seen; inject one while the run goes on".into()),

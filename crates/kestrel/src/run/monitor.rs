@@ -64,14 +64,15 @@ fn describe(setup: &mut Setup, config: &Config, statuses: &HashMap<String, NodeS
     (setup.delay_ms, setup.delivery) = (config.delay.as_secs_f64() * 1e3, config.delivery);
 }
 
-/// The faults that somebody must have injected into a shard, or ended, between two looks at it. A leader that has passed
-/// on the lead of its own accord is none, and earns the shard no allowance.
+/// The faults that somebody must have injected into a shard, or ended, between two looks at it. And its handovers.
 fn infer(before: &ShardStatus, now: &ShardStatus, from_us: Micros, to_us: Micros) -> Vec<Event> {
     let changes = before.nodes.iter().zip(&now.nodes).filter_map(|(was, is)| {
         let handovers = |node: &NodeReport| node.status.as_ref().map(|status| status.handovers);
         let (what, demand) = match (was.role, is.role) {
             (Some(Role::Leader), Some(Role::Leader)) | (None, None) => return None,
-            (Some(Role::Leader), Some(_)) if handovers(is) > handovers(was) => return None,
+            (Some(Role::Leader), Some(_)) if handovers(is) > handovers(was) => {
+                (format!("leader {} gave way", was.id), Demand::Handover)
+            }
             (Some(Role::Leader), _) => (format!("leader {} lost", was.id), Demand::Failover),
             (Some(_), None) => (format!("follower {} lost", was.id), Demand::Unnoticed),
             (None, Some(_)) => (format!("{} back", was.id), Demand::Failover),
