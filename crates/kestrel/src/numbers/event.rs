@@ -20,7 +20,7 @@ const RECOVERY_BOUND: Micros = 2 * SECOND;
 /// The part of the rate that must go on committing during a surge.
 const SURGE_FLOOR: f64 = 0.9;
 
-/// What the cluster must achieve under an event. Bystanders must not notice any of the first four.
+/// What the cluster must achieve under an event. Bystanders must not notice any of the first five.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Demand {
     /// The affected are answered within [`FAILOVER_BOUND`].

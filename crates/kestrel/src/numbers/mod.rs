@@ -217,7 +217,8 @@ impl Report {
         report
     }
 
-    /// Bookings under an event are judged by that event's bounds, and all others by the usual one.
+    /// Bookings under an event are judged by that event's bounds, and all others by the usual one. Those under a handover
+    /// are judged by both.
     fn find_shortfalls(&self, bookings: Bookings, events: &[Event]) -> Vec<String> {
         let faults: Vec<_> = events.iter().filter(|event| event.is_fault()).collect();
         let calm = |row: &Row| !faults.iter().any(|event| event.covers(row));
@@ -225,6 +226,15 @@ impl Report {
             [] => (self.waits, self.cross_shard_waits, ""),
             _ => (bookings.waits(calm), bookings.waits(|row| calm(row) && row.crosses_shards()), " in calm"),
         };
+        // Quick bookings after handovers must not make up for slow ones at other times.
+        let still = |row: &Row| !events.iter().any(|event| event.covers(row));
+        let apart = (faults.len() < events.len()).then(|| {
+            let crossing = bookings.waits(|row| still(row) && row.crosses_shards());
+            [
+                bookings.waits(still).shortfall("all bookings between handovers", BOUND),
+                crossing.shortfall("cross-shard bookings between handovers", BOUND),
+            ]
+        });
         let unseen = self.fault == Some(Fault::Outside) && faults.iter().all(|event| event.shard.is_none());
         let general = [
             (!self.findings.violations.is_empty()).then(|| format!("the audit found {}", self.audit)),
@@ -237,6 +247,6 @@ impl Report {
         let under_events = self.events.iter().flat_map(|event| {
             event.shortfalls.iter().map(|shortfall| format!("{}: {shortfall}", event.what))
         });
-        general.into_iter().flatten().chain(under_events).collect()
+        general.into_iter().chain(apart.into_iter().flatten()).flatten().chain(under_events).collect()
     }
 }
