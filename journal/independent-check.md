@@ -174,3 +174,6 @@ On 3b96679, on a shared machine, the check ran its seven clusters and an eighth 
 820,000 transactions, **no violation**, eleven planted lies caught, and 31 of 31 for the command line. Only 13 processes ever started a courier, so it also ran on a build that lends its links every 14 ms and has the mend below: 45 faults, 200,000 transactions, no violation.
 Reading 31d8c0f, the interrupts, the courier and the undertaker found no way to a wrong answer, but one lost wake-up in 15ccf46: the courier could be told of a ready socket before it had the links, and what waited there stayed unread
 until that peer sent more. Staged with 181 connections, it happened in 19 of 20 loans, and in none with the courier's lock held during the move (c6450d5). And 3b52c7b is stricter on the whole run, but looser on the 5 s after a handover, which it no longer judges by themselves.
+
+09932d8 judges the time after a handover by itself again. A further reader found that quick bookings in that time could still dilute a failing calm, so 7a7742f judges the calm without it too. That last step has
+no test, and nobody else has read it. The black-box check was repeated after the courier's mend, and was clean.
