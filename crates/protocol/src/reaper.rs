@@ -10,7 +10,7 @@ use skein_data::Due;
 
 use crate::context::Context;
 use crate::delegate::Delegate;
-use crate::delivery::Leader;
+use crate::delivery::Scheduler;
 use crate::{Effect, Mark};
 
 /// The keys in one transaction. It holds them all for a round, and takes its leader about a millisecond.
@@ -34,11 +34,11 @@ impl Reaper {
     }
 
     #[inline]
-    pub fn advance(&mut self, leader: Option<&mut Leader>, delegate: &mut Delegate, cx: &mut Context) {
+    pub fn advance(&mut self, scheduler: Option<&mut Scheduler>, delegate: &mut Delegate, cx: &mut Context) {
         if self.found.is_empty() && cx.now_us < self.search_us {
             return;
         }
-        let Some(leader) = leader else { return self.found.clear() };
+        let Some(scheduler) = scheduler else { return self.found.clear() };
         if self.searching || delegate.is_reaping() || !delegate.has_room(cx) {
             return;
         }
@@ -47,7 +47,7 @@ impl Reaper {
             delegate.reap(self.found.drain(..KEYS_AT_ONCE.min(self.found.len())), cx);
         } else {
             (self.searching, self.search_us) = (true, cx.now_us + cx.settings.timing.reap_us);
-            let now_ms = leader.time_ms(cx);
+            let now_ms = scheduler.time_ms(cx);
             cx.emit(Effect::FindDue { now_ms, most: KEYS_PER_SEARCH });
         }
     }

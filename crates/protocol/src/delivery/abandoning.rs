@@ -8,7 +8,7 @@
 use skein_data::ShardId;
 use skein_data::planted::{Bug, planted};
 
-use super::{Ending, Entry, Env, Holder, Leader, Open, PlaceId};
+use super::{Ending, Entry, Env, Holder, Open, PlaceId, Scheduler};
 use crate::{Mark, Message, NodeId, Outcome, Request, TxnId};
 
 /// How far along a chain of waits a sweep looks for its cause.
@@ -27,7 +27,7 @@ impl Open {
     }
 }
 
-impl Leader {
+impl Scheduler {
     /// Tells the other destinations how a transaction stands here, and asks how it stands there.
     pub(super) fn chase(&self, id: TxnId, env: &mut Env) {
         let open = &self.open[&id];

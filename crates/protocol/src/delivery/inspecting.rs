@@ -1,9 +1,9 @@
 //! Saying what a leader's transactions are waiting for. Nothing is kept for this: it is worked out when asked.
 
-use super::{Holder, Leader, Open};
+use super::{Holder, Open, Scheduler};
 use crate::{Hindrance, Pending};
 
-impl Leader {
+impl Scheduler {
     /// Its open transactions that were proposed, or inherited, before `before_us`.
     pub fn pending(&self, before_us: u64) -> impl Iterator<Item = Pending> {
         self.open.iter().filter(move |(_, open)| open.opened_us < before_us).map(|(&id, open)| Pending {

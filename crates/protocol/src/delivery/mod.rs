@@ -1,6 +1,6 @@
 //! What a shard does with its part of a transaction.
 //!
-//! The [`Leader`] takes a part through three steps:
+//! The leader's [`Scheduler`] takes a part through three steps:
 //!
 //! 1. It **proposes** a stamp above its clock, to its followers and the other destinations at once
 //!    ([`proposing`]).
@@ -53,7 +53,7 @@ use crate::multicast::{Directory, Learner};
 use crate::time::Backoff;
 use crate::{Ballot, Event, Evidence, Index, NodeId, Outcome, Request, Share, TxnId, Vote};
 
-/// A leader's environment: the rest of its replica.
+/// A scheduler's environment: the rest of its replica.
 pub(crate) struct Env<'a> {
     pub group: &'a mut Group,
     pub written: &'a mut Written,
@@ -63,10 +63,11 @@ pub(crate) struct Env<'a> {
     pub cx: &'a mut Context,
 }
 
-/// A leader whose start a majority holds, and whose store has caught up with that. All of this is lost when it
-/// steps down; its successor rebuilds what matters from the ledger.
+/// Decides when each part votes and is delivered. A replica has one while it leads, from the time that a majority holds
+/// its start and its store has caught up with that. All of this is lost when it steps down; its successor rebuilds what
+/// matters from the ledger.
 #[derive(Clone, Debug)]
-pub(crate) struct Leader {
+pub(crate) struct Scheduler {
     ballot: Ballot,
     /// Its next proposal lies above this, and so above every stamp that it has voted for.
     clock: u64,
@@ -121,7 +122,7 @@ struct Open {
     chase: Backoff,
 }
 
-impl Leader {
+impl Scheduler {
     pub fn new(start: Index, time_seen_us: Option<u64>, env: &mut Env) -> Self {
         let mut leader = Self {
             ballot: env.group.promised(),
@@ -159,7 +160,7 @@ impl Leader {
         self.forgetting.window(cx).now_ms
     }
 
-    /// Whether anything is waiting that [`Leader::sweep`] should look at.
+    /// Whether anything is waiting that [`Scheduler::sweep`] should look at.
     pub fn is_busy(&self) -> bool {
         !self.open.is_empty() || !self.reads.is_empty() || self.has_waiting_legs()
     }

@@ -11,7 +11,7 @@ use skein_data::{Claim, Part, ShardId, Stamp, View};
 use smallvec::SmallVec;
 
 use super::overlay::RowId;
-use super::{Ending, Entry, Env, Holder, Leader, Open, PlaceId, Proposed};
+use super::{Ending, Entry, Env, Holder, Open, PlaceId, Proposed, Scheduler};
 use crate::context::Context;
 use crate::time::Backoff;
 use crate::{Ballot, Destinations, Evidence, Held, Index, Mark, NodeId, Proposal, Share, TxnId};
@@ -103,7 +103,7 @@ impl Open {
     }
 }
 
-impl Leader {
+impl Scheduler {
     pub(super) fn on_part(
         &mut self,
         id: TxnId,

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Key, Map, Stamp, TokenWindow, Verdict, View};
 
-use super::{Env, Holder, Leader, PlaceId};
+use super::{Env, Holder, PlaceId, Scheduler};
 use crate::{Index, Mark, Message, Share, TxnId};
 
 #[derive(Clone, Debug, Default)]
@@ -54,7 +54,7 @@ impl Reads {
     }
 }
 
-impl Leader {
+impl Scheduler {
     pub(super) fn on_read(&mut self, id: TxnId, part: Arc<Share>, store: &impl View, env: &mut Env) {
         // The delegate asks again, or refuses.
         if self.reads.waiting_count.max(self.reads.evaluated.len() + self.reads.confirmed.len())

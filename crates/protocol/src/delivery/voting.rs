@@ -6,11 +6,11 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Applied, Stamp, View, Write, apply, apply_alone, certify};
 use smallvec::smallvec;
 
-use super::{Ending, Entry, Env, Leader, Open, Proposed};
+use super::{Ending, Entry, Env, Open, Proposed, Scheduler};
 use crate::multicast::Learned;
 use crate::{Decision, Event, Evidence, Held, Mark, Outcome, Share, TxnId, Vote};
 
-impl Leader {
+impl Scheduler {
     pub fn on_learned(&mut self, id: TxnId, learned: &Learned, env: &mut Env) {
         let Some(open) = self.open.get_mut(&id).filter(|open| !open.abandoned && open.outcome.is_none())
         else {

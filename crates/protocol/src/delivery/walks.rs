@@ -8,7 +8,7 @@
 use skein_data::planted::{Bug, planted};
 use skein_data::{Walk, cursor_at};
 
-use super::{Env, Leader};
+use super::{Env, Scheduler};
 use crate::{Effect, Index, Leg, TxnId};
 
 /// Beyond this many waiting legs, the delegate asks again or refuses.
@@ -25,7 +25,7 @@ pub(super) struct WaitingLeg {
     index: Option<Index>,
 }
 
-impl Leader {
+impl Scheduler {
     pub fn has_waiting_legs(&self) -> bool {
         !self.legs.is_empty()
     }

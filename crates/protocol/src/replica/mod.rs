@@ -8,7 +8,7 @@ use skein_data::{Due, Output, ShardId, Verdict, View, Walked};
 
 use crate::context::Context;
 use crate::delegate::Delegate;
-use crate::delivery::{Applying, Leader, Written};
+use crate::delivery::{Applying, Scheduler, Written};
 use crate::group::Group;
 use crate::multicast::{Directory, Learner};
 use crate::reaper::Reaper;
@@ -34,7 +34,8 @@ pub struct Replica {
     directory: Directory,
     delegate: Delegate,
     reaper: Reaper,
-    leader: Option<Leader>,
+    /// Only while it leads, and serves.
+    scheduler: Option<Scheduler>,
     /// Requests for the leader that this replica is, or may be about to become.
     lobby: VecDeque<(NodeId, Request)>,
     /// Those who asked who leads while nobody did. They are told the moment that this replica does.
@@ -79,7 +80,7 @@ impl Replica {
             directory: Directory::new(shards),
             delegate: Delegate::default(),
             reaper: Reaper::default(),
-            leader: None,
+            scheduler: None,
             lobby: VecDeque::new(),
             seekers: Vec::new(),
             replayed: false,
@@ -197,7 +198,7 @@ impl Replica {
         let busy = self.delegate.is_busy()
             || self.directory.is_watching()
             || !self.cx.outbox.is_empty()
-            || self.leader.as_ref().is_some_and(Leader::is_busy);
+            || self.scheduler.as_ref().is_some_and(Scheduler::is_busy);
         let sweep_us = if busy { self.sweep_us } else { u64::MAX };
         self.stopwatch.set_alarm(self.group.wake_us(&self.cx).min(sweep_us))
     }
@@ -213,9 +214,9 @@ impl Replica {
     /// Whether anything waits for [`Replica::handle_applied`]. Otherwise the host may report at its leisure.
     pub fn awaits_store(&self) -> bool {
         let taking_over =
-            self.leader.is_none() && self.group.start().is_some_and(|start| start <= self.group.commit());
+            self.scheduler.is_none() && self.group.start().is_some_and(|start| start <= self.group.commit());
         taking_over
-            || self.leader.as_ref().is_some_and(Leader::has_waiting_legs)
+            || self.scheduler.as_ref().is_some_and(Scheduler::has_waiting_legs)
             || (self.applying.ledger().position.index < self.group.commit() && !self.group.awaits_snapshot())
     }
 
@@ -231,7 +232,7 @@ impl Replica {
 
     /// Whether it leads, and serves.
     pub fn leads(&self) -> bool {
-        self.leader.is_some()
+        self.scheduler.is_some()
     }
 
     /// The replica's best guess at a shard's leader.
@@ -248,7 +249,7 @@ impl Replica {
     pub fn status(&self) -> Status {
         let role = match self.group.waiting(&self.cx) {
             Some(waiting) => Role::Recovering(waiting),
-            None if self.leader.is_some() => Role::Leader,
+            None if self.scheduler.is_some() => Role::Leader,
             None if self.is_replaying() => Role::Recovering(Waiting::Store),
             None => Role::Follower,
         };
@@ -269,7 +270,8 @@ impl Replica {
     pub fn inspect(&self, patience_us: u64, most: usize) -> Inspection {
         let Self { cx, group, directory, .. } = self;
         let before_us = cx.now_us.saturating_sub(patience_us);
-        let mut pending: Vec<_> = self.leader.iter().flat_map(|leader| leader.pending(before_us)).collect();
+        let mut pending: Vec<_> =
+            self.scheduler.iter().flat_map(|scheduler| scheduler.pending(before_us)).collect();
         let led: BTreeSet<_> = pending.iter().map(|pending| pending.id).collect();
         pending.extend(self.delegate.pending(before_us, cx).filter(|pending| !led.contains(&pending.id)));
         pending.sort_unstable_by_key(|pending| pending.since_us);

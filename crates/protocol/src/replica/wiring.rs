@@ -3,7 +3,7 @@
 use skein_data::View;
 
 use super::{Input, Replica};
-use crate::delivery::{Env, Leader};
+use crate::delivery::{Env, Scheduler};
 use crate::multicast::Learned;
 use crate::{Message, NodeId, Request};
 
@@ -26,7 +26,10 @@ impl Replica {
                 // Every node of the cluster may have had a link to it. Were they all to look for its successor, their
                 // probes would hold up the election. One that has no work finds out when it next sends something.
                 let is_peer = peer.shard == cx.me.shard;
-                if is_peer || self.delegate.is_busy() || self.leader.as_ref().is_some_and(Leader::is_busy) {
+                if is_peer
+                    || self.delegate.is_busy()
+                    || self.scheduler.as_ref().is_some_and(Scheduler::is_busy)
+                {
                     self.directory.lose(peer, cx);
                 }
                 if is_peer {
@@ -65,7 +68,7 @@ impl Replica {
             Message::Request(request) => {
                 self.directory.hear(from);
                 // A leader that serves empties the lobby before it next sleeps.
-                if self.leader.is_some() || self.lobby.len() < 2 * cx.settings.limits.open {
+                if self.scheduler.is_some() || self.lobby.len() < 2 * cx.settings.limits.open {
                     self.lobby.push_back((from, request));
                 }
             }
@@ -77,18 +80,18 @@ impl Replica {
             Message::Missing(complaint) if self.group.follows() => self.group.on_missing(from, complaint, cx),
             Message::Following(ballot) => self.directory.hear_follower(from, ballot, cx),
             Message::PassedOn(complaint, tail) => {
-                if is_peer && self.leader.is_some() {
+                if is_peer && self.scheduler.is_some() {
                     self.group.on_complaint(from, complaint, tail, cx);
                 }
             }
-            Message::WhoLeads | Message::Missing(_) if self.leader.is_none() && !self.group.follows() => {
+            Message::WhoLeads | Message::Missing(_) if self.scheduler.is_none() && !self.group.follows() => {
                 if !self.seekers.contains(&from) {
                     self.seekers.push(from);
                 }
             }
             Message::WhoLeads | Message::Missing(_) => {
-                if let Some(leader) = self.leader.as_ref().filter(|_| !self.group.is_swamped(cx)) {
-                    cx.send(from, Message::Leading(leader.ballot()));
+                if let Some(scheduler) = self.scheduler.as_ref().filter(|_| !self.group.is_swamped(cx)) {
+                    cx.send(from, Message::Leading(scheduler.ballot()));
                 }
             }
             Message::Leading(ballot) => self.directory.confirm(from.shard, ballot),
@@ -109,29 +112,30 @@ impl Replica {
             self.follow_group();
             self.group.relay(self.learner.held(self.cx.me.shard), &mut self.cx);
 
-            let Self { cx, group, written, applying, learner, directory, delegate, leader, lobby, .. } = self;
+            let Self { cx, group, written, applying, learner, directory, delegate, scheduler, lobby, .. } =
+                self;
             let mut env = Env { group, written, ledger: applying.ledger(), learner, directory, cx };
             while let Some(shard) = env.directory.poll_found() {
                 // Parts first: a chase that overtook its part would get the transaction refused.
                 delegate.on_leader_found(shard, env.directory, env.cx);
-                leader.iter().for_each(|leader| leader.on_leader_found(shard, &mut env));
+                scheduler.iter().for_each(|scheduler| scheduler.on_leader_found(shard, &mut env));
             }
-            if let Some(leader) = leader {
-                leader.catch_up(applying.applied(), &mut env);
-                lobby.drain(..).for_each(|(from, request)| leader.receive(from, request, store, &mut env));
+            if let Some(scheduler) = scheduler {
+                scheduler.catch_up(applying.applied(), &mut env);
+                lobby.drain(..).for_each(|(from, request)| scheduler.receive(from, request, store, &mut env));
             }
             loop {
                 while let Some((id, learned)) = env.learner.poll() {
-                    leader.iter_mut().for_each(|leader| leader.on_learned(id, &learned, &mut env));
+                    scheduler.iter_mut().for_each(|scheduler| scheduler.on_learned(id, &learned, &mut env));
                     if let Learned::Outcome(outcome) = learned {
                         delegate.on_outcome(id, &outcome, env.cx);
                     }
                 }
-                if !leader.as_mut().is_some_and(|leader| leader.run(store, &mut env)) {
+                if !scheduler.as_mut().is_some_and(|scheduler| scheduler.run(store, &mut env)) {
                     break;
                 }
             }
-            self.reaper.advance(leader.as_mut(), delegate, cx);
+            self.reaper.advance(scheduler.as_mut(), delegate, cx);
             delegate.advance(directory, cx);
             if self.cx.loopback.is_empty() {
                 return;
@@ -145,17 +149,17 @@ impl Replica {
         self.delegate.set_incarnation(group.incarnation());
         let start = group.start();
         if let Some(old) =
-            self.leader.take_if(|leader| start.is_none() || leader.ballot() != group.promised())
+            self.scheduler.take_if(|scheduler| start.is_none() || scheduler.ballot() != group.promised())
         {
             *written = Default::default();
             // After a fence it leads again at once, and need not wait to be sent anew what it had not yet logged.
             self.lobby.extend(old.parts_after(group.log().tail().index).filter(|_| group.aspires()));
         }
-        if let Some(start) = start.filter(|&start| self.leader.is_none() && applying.applied() >= start) {
+        if let Some(start) = start.filter(|&start| self.scheduler.is_none() && applying.applied() >= start) {
             directory.confirm(cx.me.shard, group.promised());
             self.seekers.drain(..).for_each(|seeker| cx.send(seeker, Message::Leading(group.promised())));
             let mut env = Env { group, written, ledger: applying.ledger(), learner, directory, cx };
-            self.leader = Some(Leader::new(start, applying.time_seen_us(), &mut env));
+            self.scheduler = Some(Scheduler::new(start, applying.time_seen_us(), &mut env));
         }
         if let Some(ballot) = group.known_leader() {
             directory.learn(cx.me.shard, ballot);
@@ -180,8 +184,8 @@ impl Replica {
             self.tidy_us = cx.now_us + cx.settings.timing.quorum_us;
             learner.tidy(cx);
         }
-        if let Some(leader) = &mut self.leader {
-            leader.sweep(&mut Env { group, written, ledger: applying.ledger(), learner, directory, cx });
+        if let Some(scheduler) = &mut self.scheduler {
+            scheduler.sweep(&mut Env { group, written, ledger: applying.ledger(), learner, directory, cx });
         }
     }
 }
