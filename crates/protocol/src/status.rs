@@ -1,5 +1,9 @@
 //! What a replica tells an operator about itself.
 
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
 use crate::{Ballot, Index, NodeId};
 
 /// A replica's state in a few numbers.
@@ -7,6 +11,8 @@ use crate::{Ballot, Index, NodeId};
 pub struct Status {
     /// What it does for its shard.
     pub role: Role,
+    /// What it is waiting for, exactly when it is recovering.
+    pub waiting: Option<Waiting>,
     /// The ballot that it has promised.
     pub ballot: Ballot,
     /// The end of its log.
@@ -25,15 +31,34 @@ pub struct Status {
     pub requests: usize,
 }
 
-/// What a replica does for its shard.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// What a replica does for its shard, as far as it knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Role {
-    /// It leads, and serves.
+    /// It leads and serves, unless a higher ballot exists that it has not heard of.
     Leader,
-    /// It takes part, but does not serve as leader.
+    /// It follows a leader, or is looking for one.
     Follower,
     /// It has started, and cannot be counted on yet.
-    Recovering(Waiting),
+    #[default]
+    Recovering,
+}
+
+impl Role {
+    /// The word that operators see.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Leader => "leader",
+            Self::Follower => "follower",
+            Self::Recovering => "recovering",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
 }
 
 /// What a recovering replica is waiting for.

@@ -3,7 +3,7 @@
 //! The one that lags pulls, a message at a time, so it sets its own pace. If the blocks that it needs are
 //! gone, its host copies a snapshot of a peer's store, and the pulling goes on from there.
 
-use super::{Group, Log, Role};
+use super::{Group, Log, Phase};
 use crate::context::Context;
 use crate::{Block, Effect, GroupMessage, Index, Mark, NodeId, Position};
 
@@ -15,9 +15,9 @@ impl Group {
         nonce: Option<u64>,
         cx: &mut Context,
     ) {
-        match &mut self.role {
+        match &mut self.phase {
             _ if nonce.is_some() => {}
-            Role::Leader(leader) => leader.hear(from, cx),
+            Phase::Leader(leader) => leader.hear(from, cx),
             _ => return,
         }
         let answer = match (after.into_iter().find(|&position| self.log.holds(position)), nonce) {
@@ -66,7 +66,7 @@ impl Group {
     pub fn on_snapshot(&mut self, installed: Option<Position>, cx: &mut Context) {
         assert!(std::mem::take(&mut self.awaiting_snapshot), "a snapshot came unasked");
         if let Some(position) = installed {
-            if let Role::Recovering(recovery) = &mut self.role {
+            if let Phase::Recovering(recovery) = &mut self.phase {
                 recovery.on_snapshot(self.log.tail(), cx);
             }
             // The shard may have moved on meanwhile. An older leader's log need not fit this one any more.

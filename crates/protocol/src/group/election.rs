@@ -11,7 +11,7 @@
 use skein_data::planted::{Bug, planted};
 
 use super::roll_call::RollCall;
-use super::{Group, Role};
+use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, GroupMessage, Mark, NodeId, Position, Promise};
 
@@ -30,7 +30,7 @@ fn is_majority(peers: u8, cx: &Context) -> bool {
 impl Group {
     /// Acts at once on news that a peer's process is gone, instead of waiting out its silence.
     pub fn on_peer_lost(&mut self, peer: NodeId, cx: &mut Context) {
-        let Role::Follower(follower) = &mut self.role else { return };
+        let Phase::Follower(follower) = &mut self.phase else { return };
         match self.hard.promised.owner {
             Some(leader) if leader == peer.replica => {
                 (follower.canvass_us, follower.loyal_until_us) = (cx.now_us, 0)
@@ -50,7 +50,7 @@ impl Group {
 
     pub(super) fn tick_follower(&mut self, cx: &mut Context) {
         let fit = self.is_fit_to_lead(cx);
-        let Role::Follower(follower) = &mut self.role else { return };
+        let Phase::Follower(follower) = &mut self.phase else { return };
         if cx.now_us < follower.canvass_us {
             return;
         }
@@ -64,14 +64,14 @@ impl Group {
     }
 
     pub(super) fn on_canvass(&mut self, from: NodeId, tail: Position, cx: &mut Context) {
-        let supports = match &self.role {
-            Role::Follower(follower) => {
+        let supports = match &self.phase {
+            Phase::Follower(follower) => {
                 let free =
                     cx.now_us >= follower.loyal_until_us || self.hard.promised.owner == Some(from.replica);
                 free && tail >= self.log.tail()
             }
-            Role::Candidate(_) => tail > self.log.tail(),
-            Role::Leader(_) | Role::Recovering(_) => false,
+            Phase::Candidate(_) => tail > self.log.tail(),
+            Phase::Leader(_) | Phase::Recovering(_) => false,
         };
         if supports {
             cx.send(from, GroupMessage::Support { promised: self.hard.promised });
@@ -79,7 +79,7 @@ impl Group {
     }
 
     pub(super) fn on_support(&mut self, from: NodeId, promised: Ballot, cx: &mut Context) {
-        let Role::Follower(follower) = &mut self.role else { return };
+        let Phase::Follower(follower) = &mut self.phase else { return };
         let Some(supporters) = &mut follower.supporters else { return };
         *supporters |= 1 << from.replica;
         if is_majority(*supporters, cx) && self.is_fit_to_lead(cx) {
@@ -99,12 +99,12 @@ impl Group {
         cx.mark(Mark::Campaigned);
         self.hard.promised = self.hard.promised.next_for(cx.me.replica);
         let roll = RollCall::new(self.life);
-        self.role = Role::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, roll });
+        self.phase = Phase::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, roll });
         self.tick_candidate(cx);
     }
 
     pub(super) fn tick_candidate(&mut self, cx: &mut Context) {
-        let Role::Candidate(candidate) = &mut self.role else { return };
+        let Phase::Candidate(candidate) = &mut self.phase else { return };
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
         if candidate.roll.is_complete(cx) && self.saving.promised() >= self.hard.promised {
             self.lead(cx);
@@ -133,7 +133,9 @@ impl Group {
         let promise =
             Promise { ballot, clock: self.hard.clock, tail: self.log.tail(), call, life: self.life };
         self.saving.send_after(from, GroupMessage::Promise(promise));
-        let Role::Follower(follower) = &mut self.role else { unreachable!("two candidates share a ballot") };
+        let Phase::Follower(follower) = &mut self.phase else {
+            unreachable!("two candidates share a ballot")
+        };
         if tail >= self.log.tail() {
             follower.stay_loyal(cx);
         } else if !follower.has_leader() {
@@ -144,7 +146,7 @@ impl Group {
 
     pub(super) fn on_promise(&mut self, from: NodeId, promise: Promise, cx: &mut Context) {
         let Promise { ballot, clock, tail, call, life } = promise;
-        let Role::Candidate(candidate) = &mut self.role else { return };
+        let Phase::Candidate(candidate) = &mut self.phase else { return };
         if ballot == self.hard.promised && (tail <= self.log.tail() || planted(Bug::IgnorePromisedLogs)) {
             if candidate.roll.note(from, life, call, cx) {
                 candidate.prepare_us = 0;

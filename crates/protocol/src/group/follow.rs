@@ -3,7 +3,7 @@
 use skein_data::planted::{Bug, planted};
 
 use super::lead::add_listeners;
-use super::{Group, Log, Role};
+use super::{Group, Log, Phase};
 use crate::context::Context;
 use crate::{Ack, Append, GroupMessage, HardState, Index, Mark, Message, NodeId};
 
@@ -99,7 +99,7 @@ impl Group {
         let matched = if congested { None } else { self.splice(append.after, append.blocks, cx) };
         self.hard.clock = self.hard.clock.max(append.clock);
 
-        let Role::Follower(follower) = &mut self.role else { unreachable!("two leaders share a ballot") };
+        let Phase::Follower(follower) = &mut self.phase else { unreachable!("two leaders share a ballot") };
         follower.stay_loyal(cx);
         add_listeners(follower.ack_due.get_or_insert_default(), append.listeners);
         follower.round = follower.round.max(append.round);

@@ -47,7 +47,7 @@ pub(crate) struct Group {
     /// May be ahead of the disk. Whatever depends on it goes out through [`Saving`].
     hard: HardState,
     log: Log,
-    role: Role,
+    phase: Phase,
     saving: Saving,
     /// How long a save has taken lately.
     save_us: u64,
@@ -73,8 +73,9 @@ pub(crate) struct Group {
     vigour: Vigour,
 }
 
+/// Where a replica stands in the agreement, with what it needs to keep only there.
 #[derive(Clone, Debug)]
-enum Role {
+enum Phase {
     Recovering(Box<Recovery>),
     Follower(Follower),
     Candidate(Candidate),
@@ -92,7 +93,7 @@ impl Group {
             hard: HardState { generations: cx.generations, ..stored.hard },
             saving: Saving::new(&log, stored.hard),
             log,
-            role: Role::Recovering(Box::new(Recovery::new(nonce))),
+            phase: Phase::Recovering(Box::new(Recovery::new(nonce))),
             save_us: 0,
             commit: 0,
             everyone_holds: 0,
@@ -134,21 +135,21 @@ impl Group {
 
     /// The ballot of the leader that this replica is or follows.
     pub fn known_leader(&self) -> Option<Ballot> {
-        match &self.role {
-            Role::Leader(_) => Some(self.hard.promised),
-            Role::Follower(follower) if follower.has_leader() => Some(self.hard.promised),
+        match &self.phase {
+            Phase::Leader(_) => Some(self.hard.promised),
+            Phase::Follower(follower) if follower.has_leader() => Some(self.hard.promised),
             _ => None,
         }
     }
 
     /// Whether another replica leads, as far as this one hears.
     pub fn follows(&self) -> bool {
-        matches!(&self.role, Role::Follower(follower) if follower.has_leader())
+        matches!(&self.phase, Phase::Follower(follower) if follower.has_leader())
     }
 
     /// Whether it leads, or may be about to.
     pub fn aspires(&self) -> bool {
-        matches!(self.role, Role::Leader(_) | Role::Candidate(_))
+        matches!(self.phase, Phase::Leader(_) | Phase::Candidate(_))
     }
 
     pub fn receive(&mut self, from: NodeId, message: GroupMessage, cx: &mut Context) {
@@ -160,7 +161,7 @@ impl Group {
                 self.on_blocks((from, nonce), after, blocks, tail, commit, cx);
             }
             GroupMessage::TooFarBehind => self.on_too_far_behind(from, cx),
-            _ if matches!(self.role, Role::Recovering(_)) => {}
+            _ if matches!(self.phase, Phase::Recovering(_)) => {}
             GroupMessage::Append(append) => self.on_append(from, append, cx),
             GroupMessage::Canvass { tail } => self.on_canvass(from, tail, cx),
             GroupMessage::Support { promised } => self.on_support(from, promised, cx),
@@ -175,11 +176,11 @@ impl Group {
 
     /// Acts on the timers.
     pub fn tick(&mut self, cx: &mut Context) {
-        match self.role {
-            Role::Recovering(_) => self.tick_recovery(cx),
-            Role::Follower(_) => self.tick_follower(cx),
-            Role::Candidate(_) => self.tick_candidate(cx),
-            Role::Leader(_) => self.tick_leader(cx),
+        match self.phase {
+            Phase::Recovering(_) => self.tick_recovery(cx),
+            Phase::Follower(_) => self.tick_follower(cx),
+            Phase::Candidate(_) => self.tick_candidate(cx),
+            Phase::Leader(_) => self.tick_leader(cx),
         }
         self.trim(cx);
     }
@@ -192,10 +193,10 @@ impl Group {
 
     /// When [`Group::tick`] or [`Group::flush`] next has something to do.
     pub fn wake_us(&self, cx: &Context) -> u64 {
-        match &self.role {
-            Role::Recovering(_) | Role::Candidate(_) => cx.now_us + cx.settings.timing.probe_us,
-            Role::Follower(follower) => follower.wake_us(),
-            Role::Leader(leader) => leader.wake_us(cx),
+        match &self.phase {
+            Phase::Recovering(_) | Phase::Candidate(_) => cx.now_us + cx.settings.timing.probe_us,
+            Phase::Follower(follower) => follower.wake_us(),
+            Phase::Leader(leader) => leader.wake_us(cx),
         }
     }
 
@@ -206,9 +207,9 @@ impl Group {
         }
         // A fence is no rival: it only says that a peer restarted. Whoever meant to lead still does.
         let resumes = self.aspires() && ballot.owner.is_none();
-        match &mut self.role {
-            Role::Recovering(_) => {}
-            Role::Follower(follower) if ballot.owner.is_none() => follower.start_over(cx),
+        match &mut self.phase {
+            Phase::Recovering(_) => {}
+            Phase::Follower(follower) if ballot.owner.is_none() => follower.start_over(cx),
             _ => self.step_down(cx),
         }
         self.hard.promised = ballot;
@@ -219,9 +220,9 @@ impl Group {
 
     /// Becomes a follower that has yet to hear from a leader.
     fn step_down(&mut self, cx: &mut Context) {
-        if matches!(self.role, Role::Leader(_)) {
+        if matches!(self.phase, Phase::Leader(_)) {
             cx.report(Event::SteppedDown(self.hard.promised));
         }
-        self.role = Role::Follower(Follower::new(cx));
+        self.phase = Phase::Follower(Follower::new(cx));
     }
 }

@@ -19,7 +19,7 @@
 
 use skein_data::planted::{Bug, planted};
 
-use super::{Follower, Group, Role};
+use super::{Follower, Group, Phase};
 use crate::context::Context;
 use crate::{
     Ballot, Block, Event, GroupMessage, Index, Life, MAX_REPLICAS, Mark, NodeId, Position, Standing, Waiting,
@@ -126,7 +126,7 @@ impl Recovery {
 impl Group {
     /// What the replica is waiting for, if it is recovering.
     pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
-        let Role::Recovering(recovery) = &self.role else { return None };
+        let Phase::Recovering(recovery) = &self.phase else { return None };
         Some(match recovery.source(self.log.tail(), cx) {
             _ if self.awaiting_snapshot => Waiting::Snapshot,
             _ if !recovery.has_heard_enough(cx) => Waiting::Peers(recovery.silent_peers(cx)),
@@ -138,7 +138,7 @@ impl Group {
 
     /// Goes on without the peers that do not answer. False if it is not recovering.
     pub fn vouch(&mut self) -> bool {
-        let Role::Recovering(recovery) = &mut self.role else { return false };
+        let Phase::Recovering(recovery) = &mut self.phase else { return false };
         recovery.vouched = true;
         true
     }
@@ -157,13 +157,13 @@ impl Group {
     }
 
     pub(super) fn tick_recovery(&mut self, cx: &mut Context) {
-        let Role::Recovering(recovery) = &self.role else { return };
+        let Phase::Recovering(recovery) = &self.phase else { return };
         if planted(Bug::RestartTrustsDisk) {
             let round = self.hard.promised.round + (recovery.nonce % 1_000) as u32;
             return self.finish_recovery(round, cx);
         }
         let (trustworthy, newborn) = (self.is_trustworthy(recovery, cx), self.is_newborn(recovery));
-        let Role::Recovering(recovery) = &mut self.role else { return };
+        let Phase::Recovering(recovery) = &mut self.phase else { return };
         let timing = cx.settings.timing.clone();
         let stuck = cx.now_us - recovery.progress_us > 2 * timing.quorum_us && !self.awaiting_snapshot;
 
@@ -215,7 +215,7 @@ impl Group {
     }
 
     fn finish_recovery(&mut self, incarnation: u32, cx: &mut Context) {
-        let Role::Recovering(recovery) = &self.role else { return };
+        let Phase::Recovering(recovery) = &self.phase else { return };
         if !recovery.vouched && !recovery.silent_peers(cx).is_empty() {
             cx.mark(Mark::PeerOverlooked);
         }
@@ -233,19 +233,19 @@ impl Group {
         if cx.me.replica == 0 {
             follower.canvass_us = cx.now_us;
         }
-        self.role = Role::Follower(follower);
+        self.phase = Phase::Follower(follower);
         cx.report(Event::Recovered);
     }
 
     pub(super) fn on_recover(&mut self, from: NodeId, nonce: u64, fence: Option<Ballot>, cx: &mut Context) {
         self.observe(fence.filter(|_| !planted(Bug::RestartWithoutFence)).unwrap_or_default(), cx);
-        let recovered = !matches!(self.role, Role::Recovering(_));
+        let recovered = !matches!(self.phase, Phase::Recovering(_));
         let standing = Standing { hard: self.hard, tail: self.log.tail(), life: self.life, recovered };
         self.saving.send_after(from, GroupMessage::Standing { nonce, standing });
     }
 
     pub(super) fn on_standing(&mut self, from: NodeId, nonce: u64, standing: Standing, cx: &Context) {
-        let Role::Recovering(recovery) = &mut self.role else { return };
+        let Phase::Recovering(recovery) = &mut self.phase else { return };
         let at = usize::from(from.replica);
         if recovery.nonce != nonce
             || recovery.answers[at].is_some_and(|first| first.recovered >= standing.recovered)
@@ -272,19 +272,19 @@ impl Group {
         cx: &mut Context,
     ) {
         // Only a more recent log may overwrite this one, for only that is sure to have its committed blocks.
-        let wanted = matches!(&self.role, Role::Recovering(recovery) if recovery.nonce == nonce);
+        let wanted = matches!(&self.phase, Phase::Recovering(recovery) if recovery.nonce == nonce);
         if !wanted || tail <= self.log.tail() || self.is_congested(cx) {
             return;
         }
         let Some(matched) = self.splice(after, blocks, cx) else { return };
         self.commit = self.commit.max(commit.min(matched));
-        if let Role::Recovering(recovery) = &mut self.role
+        if let Phase::Recovering(recovery) = &mut self.phase
             && recovery.lender == Some(from)
             && let Some(Standing { tail: goal, .. }) = &mut recovery.answers[usize::from(from.replica)]
         {
             *goal = tail.max(*goal);
         }
-        if let Role::Recovering(recovery) = &mut self.role
+        if let Phase::Recovering(recovery) = &mut self.phase
             && matched > recovery.matched
         {
             (recovery.matched, recovery.progress_us, recovery.ask_us) = (matched, cx.now_us, 0);

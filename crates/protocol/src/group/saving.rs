@@ -5,7 +5,7 @@
 
 use skein_data::planted::{Bug, planted};
 
-use super::{Group, Log, Role};
+use super::{Group, Log, Phase};
 use crate::context::Context;
 use crate::{Ballot, Effect, HardState, Index, Message, NodeId, Receipt, Save};
 
@@ -70,12 +70,12 @@ impl Group {
             return;
         }
         let mut messages = std::mem::take(&mut self.saving.deferred);
-        match &mut self.role {
-            Role::Follower(follower) => {
+        match &mut self.phase {
+            Phase::Follower(follower) => {
                 follower.ack(self.hard, &self.log, self.vigour.save_us(cx), cx, &mut messages)
             }
-            Role::Leader(leader) => leader.ack(self.hard, cx.me, &mut messages),
-            Role::Recovering(_) | Role::Candidate(_) => {}
+            Phase::Leader(leader) => leader.ack(self.hard, cx.me, &mut messages),
+            Phase::Recovering(_) | Phase::Candidate(_) => {}
         }
         let saving = &mut self.saving;
         let changed = saving.reset || saving.hard != self.hard || saving.handed < self.log.tail().index;

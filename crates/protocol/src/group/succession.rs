@@ -16,7 +16,7 @@
 
 use skein_data::planted::{Bug, planted};
 
-use super::{Group, Role};
+use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Generations, Mark, NodeId};
 
@@ -32,7 +32,7 @@ impl Group {
         if known != self.hard.generations {
             (self.hard.generations, cx.generations) = (known, known);
             cx.mark(Mark::SuccessorMet);
-            if let Role::Recovering(recovery) = &mut self.role {
+            if let Phase::Recovering(recovery) = &mut self.phase {
                 recovery.next_round(None, cx);
             }
         }

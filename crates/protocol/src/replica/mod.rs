@@ -247,14 +247,15 @@ impl Replica {
 
     /// The replica's state in a few numbers.
     pub fn status(&self) -> Status {
-        let role = match self.group.waiting(&self.cx) {
-            Some(waiting) => Role::Recovering(waiting),
-            None if self.scheduler.is_some() => Role::Leader,
-            None if self.is_replaying() => Role::Recovering(Waiting::Store),
-            None => Role::Follower,
+        let (role, waiting) = match self.group.waiting(&self.cx) {
+            Some(waiting) => (Role::Recovering, Some(waiting)),
+            None if self.scheduler.is_some() => (Role::Leader, None),
+            None if self.is_replaying() => (Role::Recovering, Some(Waiting::Store)),
+            None => (Role::Follower, None),
         };
         Status {
             role,
+            waiting,
             ballot: self.group.promised(),
             log_index: self.group.log().tail().index,
             log_bytes: self.group.log().bytes_after(0),

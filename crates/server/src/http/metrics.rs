@@ -101,7 +101,7 @@ fn gauges(
     clients: &ClientTraffic,
     peers: &PeerTraffic,
 ) -> Vec<Sample> {
-    let role = Role::from(&status.role);
+    let role = status.role;
     let acking = findings.followers.iter().filter(|follower| follower.is_acking()).count() as u64;
     vec![
         ("skein_leader", "Whether this node leads its shard.", (role == Role::Leader).into()),

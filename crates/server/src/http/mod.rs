@@ -36,13 +36,11 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
 }
 
 async fn health(State(node): Shared) -> impl IntoResponse {
-    match node.insight.readings.lock().status.as_ref().map(|status| &status.role) {
+    match node.insight.readings.lock().status.as_ref().map(|status| &status.waiting) {
         _ if node.stopping.load(Relaxed) => (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".to_owned()),
         None => (StatusCode::SERVICE_UNAVAILABLE, "starting\n".to_owned()),
-        Some(skein_protocol::Role::Recovering(waiting)) => {
-            (StatusCode::SERVICE_UNAVAILABLE, node.explain(waiting) + "\n")
-        }
-        Some(_) => (StatusCode::OK, "ok\n".to_owned()),
+        Some(Some(waiting)) => (StatusCode::SERVICE_UNAVAILABLE, node.explain(waiting) + "\n"),
+        Some(None) => (StatusCode::OK, "ok\n".to_owned()),
     }
 }
 

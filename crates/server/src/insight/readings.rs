@@ -23,6 +23,6 @@ impl Readings {
     }
 
     pub fn role(&self) -> Role {
-        self.status.as_ref().map_or(Role::Recovering, |status| Role::from(&status.role))
+        self.status.as_ref().map_or(Role::Recovering, |status| status.role)
     }
 }

@@ -1,54 +1,14 @@
 //! What a node says about itself at `GET /status`.
 
-use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
-use skein_protocol::Mark;
+use skein_protocol::{Mark, Role};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::node::Node;
 use crate::{ClusterId, Waits};
-
-/// The part that a replica plays in its shard, as far as it knows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    /// It leads, unless a higher ballot exists that it has not heard of.
-    Leader,
-    /// It follows a leader, or is looking for one.
-    Follower,
-    /// It has just started, and takes no part until its peers have told it what its disk may have missed.
-    #[default]
-    Recovering,
-}
-
-impl Role {
-    pub(crate) fn name(self) -> &'static str {
-        match self {
-            Self::Leader => "leader",
-            Self::Follower => "follower",
-            Self::Recovering => "recovering",
-        }
-    }
-}
-
-impl From<&skein_protocol::Role> for Role {
-    fn from(role: &skein_protocol::Role) -> Self {
-        match role {
-            skein_protocol::Role::Leader => Self::Leader,
-            skein_protocol::Role::Follower => Self::Follower,
-            skein_protocol::Role::Recovering(_) => Self::Recovering,
-        }
-    }
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(self.name())
-    }
-}
 
 /// One node's view of itself. Missing fields take their defaults, so that tools and nodes of different
 /// versions understand each other.
@@ -135,7 +95,7 @@ impl Follower {
 /// The node as it is now.
 pub(crate) fn of(node: &Node) -> NodeStatus {
     let findings = node.insight.findings.lock().clone();
-    let mut status = NodeStatus {
+    let status = NodeStatus {
         store_bytes: findings.store_bytes,
         disk_free_bytes: findings.disk_free_bytes,
         recent: findings.recent,
@@ -149,11 +109,9 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
     };
     let readings = node.insight.readings.lock();
     let Some(replica) = &readings.status else { return status };
-    if let skein_protocol::Role::Recovering(waiting) = &replica.role {
-        status.waiting = Some(node.explain(waiting));
-    }
     NodeStatus {
-        role: Role::from(&replica.role),
+        role: replica.role,
+        waiting: replica.waiting.as_ref().map(|waiting| node.explain(waiting)),
         ballot: replica.ballot.number(),
         log_index: replica.log_index,
         applied_index: replica.applied_index,

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use skein_protocol::{Inspection, Role};
+use skein_protocol::Inspection;
 use skein_storage::Reader;
 use tokio::time::{sleep, timeout};
 
@@ -127,8 +127,8 @@ fn free_bytes(folder: &Path) -> u64 {
 fn of_shard(node: &Node, findings: &Findings) -> Vec<Concern> {
     let mut concerns = Vec::new();
     let mut note = |kind, text| concerns.push(Concern { kind, text });
-    match node.insight.readings.lock().status.as_ref().map(|status| &status.role) {
-        Some(Role::Recovering(waiting)) => note("recovering", node.explain(waiting)),
+    match node.insight.readings.lock().status.as_ref().and_then(|status| status.waiting.as_ref()) {
+        Some(waiting) => note("recovering", node.explain(waiting)),
         _ if findings.has_leader => {}
         _ => note("no_leader", "hears no leader; check its network, and that most of its shard is up".into()),
     }

@@ -25,7 +25,7 @@ pub(crate) fn check_settled(world: &World) -> Verdict {
             node.shard
         );
         let is_idle = world.status(node).is_some_and(|status| {
-            !matches!(status.role, Role::Recovering(_))
+            status.role != Role::Recovering
                 && status.open_transactions + status.requests == 0
                 && status.applied_index == status.log_index
         });

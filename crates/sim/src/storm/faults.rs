@@ -1,7 +1,7 @@
 //! The things that the adversary can do to a cluster. Each is done to a node, or to its shard, and ends by itself.
 
 use skein_data::ShardId;
-use skein_protocol::{NodeId, Role, Waiting};
+use skein_protocol::{NodeId, Waiting};
 
 use super::{Deed, Storm};
 use crate::coverage::listed;
@@ -276,10 +276,7 @@ impl Storm {
     }
 
     pub(super) fn restore_disk(&mut self, node: NodeId, disk: Disk, world: &mut World) {
-        if world
-            .status(node)
-            .is_none_or(|status| matches!(status.role, Role::Recovering(why) if why != Waiting::Store))
-        {
+        if world.status(node).is_none_or(|status| status.waiting.is_some_and(|why| why != Waiting::Store)) {
             self.crash(node, world);
             world.narrate(node, Topic::Fault, || "gets its own disk back".into());
             world.machine_mut(node).disk = disk;

@@ -50,7 +50,7 @@ impl Five {
     }
 
     fn is_recovering(&self, name: &str) -> Outcome<bool> {
-        Ok(matches!(self.0.world.status(node(name)?).ok_or("it is down")?.role, Role::Recovering(_)))
+        Ok(self.0.world.status(node(name)?).ok_or("it is down")?.role == Role::Recovering)
     }
 
     /// Commits a write, and returns the incarnation that its delegate put in its id.

@@ -81,12 +81,12 @@ fn a_restarted_replica_says_that_it_is_recovering_until_its_store_has_caught_up(
     load.stage.world.start(node);
     let mut role_after = |stall_delays, delays| {
         load.stage.world.stall(node, Device::Applier, stall_delays * DELAY_US);
-        load.run(delays).map(|_| load.stage.world.status(node).map(|status| status.role))
+        load.run(delays).map(|_| load.stage.world.status(node).map(|status| (status.role, status.waiting)))
     };
-    assert_eq!(role_after(60, 50)?, Some(Role::Recovering(Waiting::Store)));
-    assert_eq!(role_after(0, 50)?, Some(Role::Follower));
+    assert_eq!(role_after(60, 50)?, Some((Role::Recovering, Some(Waiting::Store))));
+    assert_eq!(role_after(0, 50)?, Some((Role::Follower, None)));
     // To fall behind later is another matter.
-    assert_eq!(role_after(60, 50)?, Some(Role::Follower));
+    assert_eq!(role_after(60, 50)?, Some((Role::Follower, None)));
     Ok(())
 }
 

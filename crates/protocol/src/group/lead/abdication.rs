@@ -8,7 +8,7 @@ use skein_data::planted::{Bug, planted};
 
 use super::{Leader, Progress};
 use crate::context::Context;
-use crate::group::{Group, Role};
+use crate::group::{Group, Phase};
 use crate::{GroupMessage, Index, Mark, NodeId};
 
 /// A follower that lacks no more than this merely acks a little later than another.
@@ -59,7 +59,7 @@ impl Group {
 
     fn consider_homing(&mut self, cx: &mut Context) {
         let (first, commit) = (NodeId { replica: 0, ..cx.me }, self.commit);
-        let Role::Leader(leader) = &mut self.role else { return };
+        let Phase::Leader(leader) = &mut self.phase else { return };
         let Progress { matched, brisk, save_us, .. } = leader.progress(first);
         let is_well = brisk && leader.is_alive(first, cx) && self.vigour.is_matched_by(save_us, cx);
         let served_us = leader.probation.served_us(is_well, matched, commit, cx);
@@ -72,7 +72,7 @@ impl Group {
     /// Whether it leads, and has long been too congested to take work although its followers still take blocks.
     fn is_the_bottleneck(&mut self, cx: &Context) -> bool {
         let congested = self.is_congested(cx);
-        let Role::Leader(leader) = &mut self.role else { return false };
+        let Phase::Leader(leader) = &mut self.phase else { return false };
         leader.congested_since =
             leader.congested_since.or(Some((cx.now_us, leader.sent))).filter(|_| congested);
         leader.congested_since.is_some_and(|(since_us, tail)| {
@@ -84,7 +84,7 @@ impl Group {
     /// or a network that stalls them all, a new leader would be no better. Nor would it if it is the leading that makes
     /// a replica stall, so one that was itself handed the lead keeps it for a good while.
     fn is_outpaced(&self, cx: &Context) -> bool {
-        let Role::Leader(leader) = &self.role else { return false };
+        let Phase::Leader(leader) = &self.phase else { return false };
         cx.stalls.is_sluggish()
             && self
                 .took_over_us
@@ -94,7 +94,7 @@ impl Group {
 
     /// The follower to give way to, if one has been far quicker for a while.
     fn better_leader(&mut self, cx: &Context) -> Option<NodeId> {
-        let Role::Leader(leader) = &mut self.role else { return None };
+        let Phase::Leader(leader) = &mut self.phase else { return None };
         let heir = leader
             .quickest(self.commit, cx)
             .filter(|&peer| self.vigour.is_far_behind(leader.progress(peer).save_us, cx));
@@ -105,7 +105,7 @@ impl Group {
 
     /// Stops leading in favour of the follower that is furthest along. False if there is none to be had.
     pub fn hand_over(&mut self, cx: &mut Context) -> bool {
-        let Role::Leader(leader) = &self.role else { return false };
+        let Phase::Leader(leader) = &self.phase else { return false };
         leader.heir(self.commit, cx).inspect(|&heir| self.hand_over_to(heir, cx)).is_some()
     }
 

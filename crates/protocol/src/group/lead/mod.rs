@@ -13,7 +13,7 @@ use serde::Serialize;
 use self::polls::Polls;
 use self::rounds::FULL_ROUND;
 use super::homing::Probation;
-use super::{Group, Role};
+use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ack, Block, Event, HardState, Held, Index, MAX_REPLICAS, Mark, Message};
 use crate::{Lag, NodeId};
@@ -104,7 +104,7 @@ impl Group {
     pub(super) fn lead(&mut self, cx: &mut Context) {
         let sent = self.log.tail().index;
         self.log.push(Block { ballot: self.hard.promised, payload: Default::default() });
-        self.role = Role::Leader(Box::new(Leader {
+        self.phase = Phase::Leader(Box::new(Leader {
             start: sent + 1,
             draft: Vec::new(),
             clock: self.hard.clock,
@@ -130,11 +130,11 @@ impl Group {
 
     /// The index of this leader's first block, if it leads.
     pub fn start(&self) -> Option<Index> {
-        if let Role::Leader(leader) = &self.role { Some(leader.start) } else { None }
+        if let Phase::Leader(leader) = &self.phase { Some(leader.start) } else { None }
     }
 
     fn leader(&mut self) -> &mut Leader {
-        let Role::Leader(leader) = &mut self.role else { panic!("only a leader writes to the log") };
+        let Phase::Leader(leader) = &mut self.phase else { panic!("only a leader writes to the log") };
         leader
     }
 
@@ -187,7 +187,7 @@ impl Group {
     }
 
     pub fn on_ack(&mut self, from: NodeId, ack: Ack, cx: &Context) {
-        let Role::Leader(leader) = &mut self.role else { return };
+        let Phase::Leader(leader) = &mut self.phase else { return };
         if ack.ballot != self.hard.promised {
             return;
         }
@@ -203,7 +203,7 @@ impl Group {
 
     /// How the followers keep up, if it leads.
     pub fn lags(&self, cx: &Context) -> Vec<Lag> {
-        let Role::Leader(leader) = &self.role else { return Vec::new() };
+        let Phase::Leader(leader) = &self.phase else { return Vec::new() };
         let lag = |node| {
             let Progress { matched, heard_us, .. } = leader.progress(node);
             let blocks = (matched > 0).then(|| self.commit.saturating_sub(matched));

@@ -11,7 +11,7 @@
 use skein_data::planted::{Bug, planted};
 
 use crate::context::Context;
-use crate::group::{Group, Role};
+use crate::group::{Group, Phase};
 use crate::{Ballot, GroupMessage, MAX_REPLICAS, NodeId};
 
 /// With this many reads waiting, a poll is cheap enough to send before the last is answered.
@@ -110,7 +110,7 @@ impl Group {
     }
 
     pub(in crate::group) fn on_loyal(&mut self, from: NodeId, ballot: Ballot, number: u64, cx: &Context) {
-        if let Role::Leader(leader) = &mut self.role
+        if let Phase::Leader(leader) = &mut self.phase
             && ballot == self.hard.promised
         {
             leader.polls.note_answer(from, number, cx);

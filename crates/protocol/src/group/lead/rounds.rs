@@ -9,7 +9,7 @@
 
 use super::{Leader, Progress, add_listeners};
 use crate::context::Context;
-use crate::group::{Group, Role};
+use crate::group::{Group, Phase};
 use crate::{Append, GroupMessage, Held, NodeId, Position};
 
 /// A round costs about as much as a few transactions do, so with this many it is cheap enough to send at once.
@@ -62,7 +62,7 @@ impl Leader {
 impl Group {
     /// Sends whatever is due.
     pub(in crate::group) fn replicate(&mut self, cx: &mut Context) {
-        let Role::Leader(leader) = &mut self.role else { return };
+        let Phase::Leader(leader) = &mut self.phase else { return };
         leader.polls.send_if_due(self.hard.promised, cx);
         let round = (cx.now_us >= leader.round_due_us(cx)).then(|| self.begin_round(cx));
         for peer in cx.peers() {

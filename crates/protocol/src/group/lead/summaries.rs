@@ -4,18 +4,18 @@
 
 use super::add_listeners;
 use crate::context::Context;
-use crate::group::{Group, Role};
+use crate::group::{Group, Phase};
 use crate::{Evidence, Held, Index, NodeId};
 
 impl Group {
     /// Whether its last round was busy, and so the next is likely to be.
     pub fn is_busy(&self) -> bool {
-        matches!(&self.role, Role::Leader(leader) if leader.busy)
+        matches!(&self.phase, Phase::Leader(leader) if leader.busy)
     }
 
     /// Whether `listener` is yet to hear from this leader that the block at `index` is saved.
     pub fn owes(&self, listener: NodeId, index: Index) -> bool {
-        let Role::Leader(leader) = &self.role else { return false };
+        let Phase::Leader(leader) = &self.phase else { return false };
         if index > leader.sent {
             return leader.listeners.binary_search(&listener).is_ok();
         }
@@ -45,7 +45,7 @@ impl Group {
 
     /// Passes on what the majority holds to the listeners who wait for that.
     pub fn relay(&mut self, held: Held, cx: &mut Context) {
-        let Role::Leader(leader) = &mut self.role else { return };
+        let Phase::Leader(leader) = &mut self.phase else { return };
         let mut listeners = Vec::new();
         while let Some((_, owed)) = leader.owed.pop_front_if(|(needed, _)| held.covers(*needed)) {
             add_listeners(&mut listeners, owed);
