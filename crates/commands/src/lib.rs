@@ -28,7 +28,7 @@ mod session;
 mod table;
 
 pub use node::{Member, NodeInfo};
-pub use session::{Request, Session, Ticket};
+pub use session::{Request, RequestId, Session};
 
 /// A command's arguments, borrowed from the input. The name is not among them.
 type Args<'a> = &'a [&'a [u8]];

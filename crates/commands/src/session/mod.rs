@@ -20,9 +20,9 @@ use crate::login::Login;
 use crate::reply::Form;
 use crate::resp::{Buffer, Protocol, Reader, Writer};
 
-/// Names a request within its session. No ticket is used twice.
+/// Names a request within its session. None is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+pub struct RequestId(pub u64);
 
 /// What a session asks of its node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,10 +67,10 @@ pub struct Session {
     reader: Reader,
     interpreter: Interpreter,
     ordered: Ordered,
-    ordered_ticket: Option<Ticket>,
-    flights: Map<Ticket, Flight>,
+    ordered_request: Option<RequestId>,
+    flights: Map<RequestId, Flight>,
     flight_bytes: usize,
-    tickets_issued: u64,
+    ids_issued: u64,
     output: Buffer,
     phase: Phase,
 }
@@ -82,10 +82,10 @@ impl Session {
             reader: Reader::default(),
             interpreter: Interpreter::new(client_id, Login::Unneeded),
             ordered: Ordered::default(),
-            ordered_ticket: None,
+            ordered_request: None,
             flights: Map::default(),
             flight_bytes: 0,
-            tickets_issued: 0,
+            ids_issued: 0,
             output: Buffer::default(),
             phase: Phase::Open,
         }
@@ -154,7 +154,7 @@ impl Session {
     }
 
     /// The next thing for the node to do. Commands that need no shard are answered on the way.
-    pub fn poll_request(&mut self, node: &impl NodeInfo) -> Option<(Ticket, Request)> {
+    pub fn poll_request(&mut self, node: &impl NodeInfo) -> Option<(RequestId, Request)> {
         loop {
             // Reading comes first, so that as much of a pipeline as possible can be merged.
             while let Some(unit) = self.next_unit(node) {
@@ -167,9 +167,9 @@ impl Session {
             }
             let waiting = self.ordered.len();
             if let Some(request) = self.ordered.advance(&mut self.output) {
-                let ticket = self.issue_ticket();
-                self.ordered_ticket = Some(ticket);
-                return Some((ticket, request));
+                let id = self.issue_id();
+                self.ordered_request = Some(id);
+                return Some((id, request));
             }
             if self.ordered.len() == waiting {
                 return None;
@@ -178,37 +178,37 @@ impl Session {
     }
 
     /// Takes the answer to a [`Request::Run`], or the reason why it was not and never will be applied.
-    pub fn complete(&mut self, ticket: Ticket, answer: Result<Answer, impl Display>) {
+    pub fn complete(&mut self, id: RequestId, answer: Result<Answer, impl Display>) {
         let answer = answer.map_err(|refusal| Error::TryAgain(refusal.to_string()));
-        self.redeem(ticket, |flight, output, ordered| match flight {
+        self.conclude(id, |flight, output, ordered| match flight {
             None => ordered.complete(&answer, output),
             Some(Flight { tag, protocol, awaited: Awaited::Answer(form), .. }) => {
                 form.write(&answer, Writer { bytes: output.tail(), protocol }.tag(tag));
             }
-            Some(_) => panic!("{ticket:?} is not for a transaction"),
+            Some(_) => panic!("{id:?} is not for a transaction"),
         });
     }
 
     /// Ends a [`Request::FindLeaders`], with whatever `node` knows by now.
-    pub fn leaders_found(&mut self, ticket: Ticket, node: &impl NodeInfo) {
-        self.redeem(ticket, |flight, output, ordered| match flight {
+    pub fn leaders_found(&mut self, id: RequestId, node: &impl NodeInfo) {
+        self.conclude(id, |flight, output, ordered| match flight {
             None => ordered.draw(node, output),
             Some(Flight { tag, protocol, awaited: Awaited::Leaders(chart), .. }) => {
                 chart.draw(node, Writer { bytes: output.tail(), protocol }.tag(tag));
             }
-            Some(_) => panic!("{ticket:?} is for a transaction"),
+            Some(_) => panic!("{id:?} is for a transaction"),
         });
     }
 
-    /// Has `answer` write the reply for a ticket: that of a flight, or else of the ordered commands.
-    fn redeem(&mut self, ticket: Ticket, answer: impl FnOnce(Option<Flight>, &mut Buffer, &mut Ordered)) {
+    /// Has `answer` write the reply for a request: that of a flight, or else of the ordered commands.
+    fn conclude(&mut self, id: RequestId, answer: impl FnOnce(Option<Flight>, &mut Buffer, &mut Ordered)) {
         if self.phase == Phase::Dropped {
             return;
         }
-        let flight = self.flights.remove(&ticket);
+        let flight = self.flights.remove(&id);
         match &flight {
             Some(flight) => self.flight_bytes -= flight.size_bytes,
-            None => assert_eq!(self.ordered_ticket.take(), Some(ticket), "each ticket is completed once"),
+            None => assert_eq!(self.ordered_request.take(), Some(id), "each request is completed once"),
         }
         answer(flight, &mut self.output, &mut self.ordered);
         if self.output().len() > MAX_UNREAD_OUTPUT_BYTES {
@@ -231,9 +231,9 @@ impl Session {
             && self.output().len() < PAUSE_OUTPUT_BYTES
     }
 
-    fn issue_ticket(&mut self) -> Ticket {
-        self.tickets_issued += 1;
-        Ticket(self.tickets_issued)
+    fn issue_id(&mut self) -> RequestId {
+        self.ids_issued += 1;
+        RequestId(self.ids_issued)
     }
 
     fn next_unit(&mut self, node: &dyn NodeInfo) -> Option<Unit> {
@@ -254,7 +254,7 @@ impl Session {
         presumes.then(|| self.interpreter.give_up(ProtocolError::Unauthenticated))
     }
 
-    fn accept(&mut self, Unit { work, tag, protocol }: Unit) -> Option<(Ticket, Request)> {
+    fn accept(&mut self, Unit { work, tag, protocol }: Unit) -> Option<(RequestId, Request)> {
         match (work, tag) {
             (Work::Drop, _) => self.hang_up(),
             (work, Some(tag)) => return self.launch(work, tag, protocol),
@@ -269,7 +269,7 @@ impl Session {
     }
 
     /// Starts an `ASYNC` unit, which waits for nothing and has nothing to do with the watched keys.
-    fn launch(&mut self, work: Work, tag: u64, protocol: Protocol) -> Option<(Ticket, Request)> {
+    fn launch(&mut self, work: Work, tag: u64, protocol: Protocol) -> Option<(RequestId, Request)> {
         let size_bytes = work.size_bytes();
         let (request, awaited) = match work {
             Work::Run(plan, form) if !plan.is_empty() => {
@@ -287,9 +287,9 @@ impl Session {
                 return None;
             }
         };
-        let ticket = self.issue_ticket();
+        let id = self.issue_id();
         self.flight_bytes += size_bytes;
-        self.flights.insert(ticket, Flight { tag, protocol, size_bytes, awaited });
-        Some((ticket, request))
+        self.flights.insert(id, Flight { tag, protocol, size_bytes, awaited });
+        Some((id, request))
     }
 }

@@ -168,7 +168,7 @@ impl Ordered {
     pub fn draw(&mut self, node: &dyn NodeInfo, output: &mut Buffer) {
         self.running = 0;
         let entry = self.pop();
-        let Work::Draw(chart) = entry.work else { panic!("this ticket is for a transaction") };
+        let Work::Draw(chart) = entry.work else { panic!("this request is for a transaction") };
         chart.draw(node, &mut entry.writer(output));
     }
 
@@ -184,7 +184,7 @@ impl Ordered {
 
     fn answer_first(&mut self, answer: &Result<Answer, Error>, output: &mut Buffer) {
         let entry = self.pop();
-        let Work::Run(_, form) = &entry.work else { panic!("this ticket is not for a transaction") };
+        let Work::Run(_, form) = &entry.work else { panic!("this request is not for a transaction") };
         match (form, answer) {
             (Form::Command(Shape::Watch(keys)), Ok(Answer::Committed(outputs))) => {
                 self.watches.note(keys, outputs)

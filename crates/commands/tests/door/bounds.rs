@@ -168,8 +168,8 @@ fn a_client_that_lets_async_replies_pile_up_is_dropped() {
     let (mut memory, mut session) = (Door::with_big_value().memory, Session::new(1));
     session.receive(&b"ASYNC 1\nGET big\n".repeat(200));
     let requests: Vec<_> = std::iter::from_fn(|| session.poll_request(&memory)).collect();
-    for (ticket, request) in requests {
-        memory.answer(&mut session, ticket, request);
+    for (id, request) in requests {
+        memory.answer(&mut session, id, request);
         assert!(session.output().len() <= MAX_UNREAD_OUTPUT_BYTES);
     }
     assert!(session.is_closing() && session.buffered_bytes() == 0);

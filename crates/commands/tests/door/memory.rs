@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use skein_commands::{Member, NodeInfo, Request, Session, Ticket};
+use skein_commands::{Member, NodeInfo, Request, RequestId, Session};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
     Answer, Due, Hitch, Key, MapStore, Output, Part, Records, Rights, SLOTS, ShardId, SlotMap, Stamp,
@@ -57,17 +57,17 @@ impl Memory {
         }
     }
 
-    pub fn answer(&mut self, session: &mut Session, ticket: Ticket, request: Request) {
+    pub fn answer(&mut self, session: &mut Session, id: RequestId, request: Request) {
         match request {
-            Request::Run(transaction) => session.complete(ticket, self.run(transaction)),
-            Request::FindLeaders => session.leaders_found(ticket, self),
+            Request::Run(transaction) => session.complete(id, self.run(transaction)),
+            Request::FindLeaders => session.leaders_found(id, self),
         }
     }
 
     /// Answers requests until the session has no more.
     pub fn serve(&mut self, session: &mut Session) {
-        while let Some((ticket, request)) = session.poll_request(self) {
-            self.answer(session, ticket, request);
+        while let Some((id, request)) = session.poll_request(self) {
+            self.answer(session, id, request);
         }
     }
 }

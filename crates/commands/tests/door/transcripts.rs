@@ -9,13 +9,13 @@
 //! - `clock NOW FLOOR`: set the shards' time, and the time from which tokens are kept;
 //! - `lock`: new connections must log in, as the name of a role and with the password `secret`;
 //! - `trace`: from now on, show each transaction that leaves the door;
-//! - `hold`: from now on, answer nothing until `name: release TICKET`.
+//! - `hold`: from now on, answer nothing until `name: release REQUEST`.
 
 use std::collections::BTreeMap;
 use std::error::Error;
 
 use goldenscript::{Command, Context, Runner};
-use skein_commands::{Request, Session, Ticket};
+use skein_commands::{Request, RequestId, Session};
 use skein_data::TokenWindow;
 
 use crate::memory::Memory;
@@ -27,7 +27,7 @@ struct Stage {
     locked: bool,
     tracing: bool,
     holding: bool,
-    held: BTreeMap<(String, Ticket), Request>,
+    held: BTreeMap<(String, RequestId), Request>,
 }
 
 impl Runner for Stage {
@@ -45,13 +45,9 @@ impl Runner for Stage {
             "trace" => self.tracing = true,
             "hold" => self.holding = true,
             "release" => {
-                let ticket = Ticket(number()?);
-                let request = self.held.remove(&(name.clone(), ticket)).ok_or("no such ticket is held")?;
-                self.memory.answer(
-                    self.sessions.get_mut(&name).ok_or("no such connection")?,
-                    ticket,
-                    request,
-                );
+                let id = RequestId(number()?);
+                let request = self.held.remove(&(name.clone(), id)).ok_or("no such request is held")?;
+                self.memory.answer(self.sessions.get_mut(&name).ok_or("no such connection")?, id, request);
                 return Ok(self.converse(name, ""));
             }
             pipeline => return Ok(self.converse(name, &(pipeline.replace(" ; ", "\r\n") + "\r\n"))),
@@ -66,14 +62,14 @@ impl Stage {
         let session = self.sessions.entry(name.clone()).or_insert_with(|| open(1));
         session.receive(input.as_bytes());
         let mut lines = Vec::new();
-        while let Some((ticket, request)) = session.poll_request(&self.memory) {
+        while let Some((id, request)) = session.poll_request(&self.memory) {
             if self.tracing {
-                lines.push(format!("(ticket {}: {})", ticket.0, describe(&request)));
+                lines.push(format!("(request {}: {})", id.0, describe(&request)));
             }
             if self.holding {
-                self.held.insert((name.clone(), ticket), request);
+                self.held.insert((name.clone(), id), request);
             } else {
-                self.memory.answer(session, ticket, request);
+                self.memory.answer(session, id, request);
             }
         }
         let output = String::from_utf8_lossy(session.output()).replace("\r\n", " ");

@@ -8,7 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use skein_commands::{Request, Session};
+use skein_commands::{Request, RequestId, Session};
 use skein_data::Transaction;
 use skein_protocol::{Prepared, Ticket};
 use skein_trust::Channel;
@@ -51,7 +51,7 @@ pub(super) struct Clients {
     delayed_input: DelayLine<(Address, Vec<u8>)>,
     delayed_output: DelayLine<(Address, Vec<u8>)>,
     /// Requests for the map. They share the survey that is under way.
-    surveys: Vec<(Address, skein_commands::Ticket)>,
+    surveys: Vec<(Address, RequestId)>,
     /// Replies for connections that have moved, by door.
     forwarded: HashMap<usize, Vec<Forwarded>>,
     /// Connections that their last door still owes replies, by serial number: their key, and how many.
@@ -64,7 +64,7 @@ pub(super) struct Clients {
 
 struct Pending {
     destination: Destination,
-    ticket: skein_commands::Ticket,
+    request_id: RequestId,
     came_us: u64,
     /// Kept so that its memory is freed by the thread that took it, and not by the event loop.
     _transaction: Option<Prepared>,
@@ -204,9 +204,9 @@ impl Clients {
 
     pub fn on_surveyed(&mut self) {
         let node = self.node.clone();
-        for (address, ticket) in std::mem::take(&mut self.surveys) {
+        for (address, request_id) in std::mem::take(&mut self.surveys) {
             if let Some(client) = self.find(address) {
-                client.session.leaders_found(ticket, &*node);
+                client.session.leaders_found(request_id, &*node);
                 self.poll_soon(address.0);
             }
         }
@@ -263,19 +263,19 @@ impl Clients {
     fn poll(&mut self, key: usize, now_us: u64, requests: &mut Vec<(Ticket, Transaction)>) {
         let Client { socket, session, recent_requests, .. } = &mut self.clients[key];
         let address = (key, socket.serial);
-        while let Some((ticket, request)) = session.poll_request(&*self.node) {
+        while let Some((request_id, request)) = session.poll_request(&*self.node) {
             match request {
                 Request::Run(transaction) => {
                     *recent_requests += 1;
                     let destination = Destination::Here(address);
-                    let pending = Pending { destination, ticket, came_us: now_us, _transaction: None };
+                    let pending = Pending { destination, request_id, came_us: now_us, _transaction: None };
                     requests.push((hall::ticket(self.door, self.tickets.insert(pending)), transaction));
                 }
                 Request::FindLeaders => {
                     if self.surveys.is_empty() {
                         self.node.mailbox.post(Mail::Survey);
                     }
-                    self.surveys.push((address, ticket));
+                    self.surveys.push((address, request_id));
                 }
             }
         }
@@ -287,21 +287,21 @@ impl Clients {
 
     pub fn reply(&mut self, ticket: Ticket, reply: Reply, now_us: u64) {
         *if reply.is_ok() { &mut self.traffic.answered } else { &mut self.traffic.refused } += 1;
-        let Pending { destination, ticket, came_us, .. } = self.tickets.remove(hall::in_ticket(ticket).1);
+        let Pending { destination, request_id, came_us, .. } = self.tickets.remove(hall::in_ticket(ticket).1);
         let wait_us = now_us.saturating_sub(came_us);
         self.traffic.waits.record(wait_us);
         self.usual_wait_us = (63 * self.usual_wait_us + wait_us) / 64;
         match destination {
-            Destination::Here(address) => self.complete(address, ticket, reply),
+            Destination::Here(address) => self.complete(address, request_id, reply),
             Destination::Moved { door, serial } => {
-                self.forwarded.entry(door).or_default().push(Forwarded { serial, ticket, reply });
+                self.forwarded.entry(door).or_default().push(Forwarded { serial, request_id, reply });
             }
         }
     }
 
-    fn complete(&mut self, address: Address, ticket: skein_commands::Ticket, reply: Reply) {
+    fn complete(&mut self, address: Address, request_id: RequestId, reply: Reply) {
         if let Some(client) = self.find(address) {
-            client.session.complete(ticket, reply);
+            client.session.complete(request_id, reply);
             self.poll_soon(address.0);
             self.flush_soon(address.0);
         }

@@ -6,6 +6,8 @@
 
 use std::collections::{HashMap, HashSet};
 
+use skein_commands::RequestId;
+
 use super::{Address, Client, Clients, Destination};
 use crate::door::{Closing, Reply, balance};
 use crate::net::Token;
@@ -20,7 +22,7 @@ pub(in crate::door) struct Mover {
 /// A reply that follows its connection.
 pub(in crate::door) struct Forwarded {
     pub(super) serial: u64,
-    pub(super) ticket: skein_commands::Ticket,
+    pub(super) request_id: RequestId,
     pub(super) reply: Reply,
 }
 
@@ -94,7 +96,7 @@ impl Clients {
         self.forwarded.drain()
     }
 
-    pub fn on_forwarded(&mut self, Forwarded { serial, ticket, reply }: Forwarded) {
+    pub fn on_forwarded(&mut self, Forwarded { serial, request_id, reply }: Forwarded) {
         let Some((key, owed)) = self.newcomers.get_mut(&serial) else { return };
         *owed -= 1;
         let address = (*key, serial);
@@ -104,6 +106,6 @@ impl Clients {
         if let Some(client) = self.find(address) {
             client.owed_replies -= 1;
         }
-        self.complete(address, ticket, reply);
+        self.complete(address, request_id, reply);
     }
 }
