@@ -67,7 +67,7 @@ impl EventLoop {
     ) -> io::Result<()> {
         let warmer = disk.warmer();
         let links = Links::new(node.clone(), warmer.clone(), poller.registry()?)?;
-        let door = node.hall.first_door(node, &warmer, &poller)?;
+        let door = node.doors.first_door(node, &warmer, &poller)?;
         let (survey_us, publish_us) = (u64::MAX, 0);
         let event_loop =
             Self { node: node.clone(), replica, disk, links, door, inbox, survey_us, publish_us };
@@ -119,7 +119,7 @@ impl EventLoop {
         }
         if surveyed {
             self.survey_us = u64::MAX;
-            self.node.hall.on_surveyed();
+            self.node.doors.on_surveyed();
         }
     }
 
@@ -168,7 +168,7 @@ impl EventLoop {
             }
         }
         if !replies.is_empty() {
-            self.node.hall.answer(replies);
+            self.node.doors.answer(replies);
         }
     }
 }

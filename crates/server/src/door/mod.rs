@@ -9,9 +9,9 @@
 
 mod admission;
 mod balance;
-mod bouncer;
 mod clients;
-mod hall;
+mod doors;
+mod eviction;
 mod traffic;
 
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use skein_trust::Channel;
 
 pub(crate) use self::admission::Admission;
 use self::clients::{Clients, Forwarded, Mover};
-pub(crate) use self::hall::Hall;
+pub(crate) use self::doors::Doors;
 pub(crate) use self::traffic::ClientTraffic;
 use crate::disk::Warmer;
 use crate::insight::hot_keys::Sampler;
@@ -121,7 +121,7 @@ impl Door {
             self.open(mail, now_us);
         }
         for (door, replies) in self.clients.take_forwarded() {
-            self.node.hall.post(door, DoorMail::Forwarded(replies));
+            self.node.doors.post(door, DoorMail::Forwarded(replies));
         }
         let now_us = self.node.clock.monotonic_us();
         let requests = self.clients.receive(now_us);
@@ -132,8 +132,8 @@ impl Door {
         if now_us >= self.weighed_us + WEIGHING_US {
             self.weigh(now_us);
         }
-        self.node.hall.report(self.number, self.clients.report(self.load_percent));
-        let (requests, usual_wait_us) = self.node.hall.busiest();
+        self.node.doors.report(self.number, self.clients.report(self.load_percent));
+        let (requests, usual_wait_us) = self.node.doors.busiest();
         self.node.nap.fit(requests, usual_wait_us);
         wake_us
     }
@@ -176,15 +176,15 @@ impl Door {
         self.load_percent = 100 * (cpu_us - self.weighed_cpu_us) / (now_us - self.weighed_us);
         (self.weighed_us, self.weighed_cpu_us) = (now_us, cpu_us);
 
-        let hall = &self.node.hall;
-        let mut loads_percent = hall.loads_percent();
+        let doors = &self.node.doors;
+        let mut loads_percent = doors.loads_percent();
         loads_percent[self.number] = self.load_percent;
         let wanted = balance::plan(self.number, &loads_percent).filter(|_| !self.node.stopping.load(Relaxed));
         if let Some(balance::Move { to, percent }) = wanted
             && let keys @ [_, ..] = &self.clients.pick(percent)[..]
         {
-            match hall.open(to, &self.node, &self.warmer) {
-                Ok(()) => hall.post(to, DoorMail::Moved(self.clients.hand_over(keys, to))),
+            match doors.open(to, &self.node, &self.warmer) {
+                Ok(()) => doors.post(to, DoorMail::Moved(self.clients.hand_over(keys, to))),
                 Err(error) => tracing::debug!(%error, "cannot start another thread for clients"),
             }
         }

@@ -44,7 +44,7 @@ impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let node = &self.0;
         let Readings { status, marks, peers, .. } = node.insight.readings.lock().clone();
-        let (clients, findings) = (node.hall.traffic(), node.insight.findings.lock().clone());
+        let (clients, findings) = (node.doors.traffic(), node.insight.findings.lock().clone());
         let Some(status) = status else { return Ok(()) };
         for (name, help, value) in gauges(node, &status, &findings, &clients, &peers) {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
@@ -124,7 +124,7 @@ fn gauges(
         ("skein_remembered_transactions", "Ended and not forgotten.", status.remembered_transactions as u64),
         ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
         ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
-        ("skein_doors", "The threads that serve those connections.", node.hall.doors_in_use() as u64),
+        ("skein_doors", "The threads that serve those connections.", node.doors.doors_in_use() as u64),
         ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
     ]
 }

@@ -105,7 +105,7 @@ impl Watchman {
     }
 
     fn recent(&mut self) -> Recent {
-        let (traffic, now_us) = (self.node.hall.traffic(), self.node.clock.monotonic_us());
+        let (traffic, now_us) = (self.node.doors.traffic(), self.node.clock.monotonic_us());
         let applied = self.node.insight.transactions_applied.load(Relaxed);
         let (earlier, applied_earlier, then_us) =
             std::mem::replace(&mut self.last, (traffic.clone(), applied, now_us));

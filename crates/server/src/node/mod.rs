@@ -18,7 +18,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use self::machine::Machine;
 use self::roster::Roster;
 use crate::clock::Clock;
-use crate::door::{Admission, Hall};
+use crate::door::{Admission, Doors};
 use crate::insight::Insight;
 use crate::mailbox::{Mail, Mailbox};
 use crate::turns::Nap;
@@ -39,7 +39,7 @@ pub(crate) struct Node {
     pub admission: Admission,
     pub mailbox: Mailbox<Mail>,
     /// The way to the doors.
-    pub hall: Hall,
+    pub doors: Doors,
     /// Runs the tasks that listen and dial.
     pub runtime: tokio::runtime::Handle,
     /// Ends [`run`](crate::run()).
@@ -74,7 +74,7 @@ impl Node {
             keys,
             clock: Clock::new(),
             mailbox,
-            hall: Hall::default(),
+            doors: Doors::default(),
             admission: Admission::new(place.shard),
             leads: false.into(),
             runtime: tokio::runtime::Handle::current(),

@@ -39,7 +39,7 @@ async fn admit_client(node: Arc<Node>, tcp: TcpStream) -> io::Result<()> {
     const NOT_TLS: &[u8] = b"-ERR this node is locked; connect with TLS and a user's credentials\r\n";
     let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
     let stream = lobby::secure(&node, Port::Users, tcp, NOT_TLS).await?;
-    node.hall.admit(Channel::detach(stream)?);
+    node.doors.admit(Channel::detach(stream)?);
     Ok(())
 }
 

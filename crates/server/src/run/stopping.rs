@@ -48,9 +48,9 @@ async fn wind_down(node: &Node, accepting: JoinHandle<()>) {
     }
     // Not sooner, for until now clients may have had no chance to hear that another leads.
     accepting.abort();
-    let connections = || node.hall.connections();
+    let connections = || node.doors.connections();
     for (closing, patience) in [(Closing::WhenIdle, GRACE), (Closing::WhenAnswered, LAST_ANSWERS)] {
-        node.hall.close(closing);
+        node.doors.close(closing);
         let deadline = Instant::now() + patience;
         while connections() > 0 && Instant::now() < deadline {
             sleep(Duration::from_millis(5)).await;

@@ -15,8 +15,8 @@ use skein_trust::Channel;
 use slab::Slab;
 
 pub(super) use self::moving::{Forwarded, Mover};
-use super::bouncer::{Bouncer, Conduct, Sighting};
-use super::hall::{self, Report};
+use super::doors::{self, Report};
+use super::eviction::{Conduct, Evictor, Sighting};
 use super::{ClientTraffic, Closing, Reply};
 use crate::mailbox::Mail;
 use crate::net::Token;
@@ -56,7 +56,7 @@ pub(super) struct Clients {
     forwarded: HashMap<usize, Vec<Forwarded>>,
     /// Connections that their last door still owes replies, by serial number: their key, and how many.
     newcomers: HashMap<u64, (usize, usize)>,
-    bouncer: Bouncer,
+    evictor: Evictor,
     closing: Option<Closing>,
     buffer: Box<[u8]>,
     traffic: ClientTraffic,
@@ -120,7 +120,7 @@ impl Clients {
         Self {
             delayed_input: DelayLine::new(node.delay_us()),
             delayed_output: DelayLine::new(node.delay_us()),
-            bouncer: Bouncer::new(node.config.memory.as_u64()),
+            evictor: Evictor::new(node.config.memory.as_u64()),
             door,
             node,
             registry,
@@ -148,11 +148,11 @@ impl Clients {
         self.traffic.connections_opened += 1;
         let serial = self.traffic.connections_opened;
         let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Client(key), serial) else { return };
-        if self.node.hall.connections() >= MAX_CLIENTS {
+        if self.node.doors.connections() >= MAX_CLIENTS {
             return drop(socket.write(b"-ERR max number of clients reached\r\n"));
         }
         let session = if self.node.keys.is_some() { Session::locked(serial) } else { Session::new(serial) };
-        let conduct = self.bouncer.greet(session.awaits_login(), self.node.clock.monotonic_us());
+        let conduct = self.evictor.greet(session.awaits_login(), self.node.clock.monotonic_us());
         let (input_ended, polling, flushing) = (false, false, false);
         self.clients.insert(Client {
             socket,
@@ -164,7 +164,7 @@ impl Clients {
             flushing,
             recent_requests: 0,
             owed_replies: 0,
-            _seat: self.node.hall.seat(),
+            _seat: self.node.doors.seat(),
         });
         self.poll_soon(key);
     }
@@ -269,7 +269,7 @@ impl Clients {
                     *recent_requests += 1;
                     let destination = Destination::Here(address);
                     let pending = Pending { destination, request_id, came_us: now_us, _transaction: None };
-                    requests.push((hall::ticket(self.door, self.tickets.insert(pending)), transaction));
+                    requests.push((doors::ticket(self.door, self.tickets.insert(pending)), transaction));
                 }
                 Request::FindLeaders => {
                     if self.surveys.is_empty() {
@@ -282,12 +282,13 @@ impl Clients {
     }
 
     pub fn keep(&mut self, ticket: Ticket, transaction: Prepared) {
-        self.tickets[hall::in_ticket(ticket).1]._transaction = Some(transaction);
+        self.tickets[doors::split_ticket(ticket).1]._transaction = Some(transaction);
     }
 
     pub fn reply(&mut self, ticket: Ticket, reply: Reply, now_us: u64) {
         *if reply.is_ok() { &mut self.traffic.answered } else { &mut self.traffic.refused } += 1;
-        let Pending { destination, request_id, came_us, .. } = self.tickets.remove(hall::in_ticket(ticket).1);
+        let Pending { destination, request_id, came_us, .. } =
+            self.tickets.remove(doors::split_ticket(ticket).1);
         let wait_us = now_us.saturating_sub(came_us);
         self.traffic.waits.record(wait_us);
         self.usual_wait_us = (63 * self.usual_wait_us + wait_us) / 64;
@@ -330,7 +331,7 @@ impl Clients {
             }
         }
         self.bounce(now_us);
-        let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us()).min(self.bouncer.due_us());
+        let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us()).min(self.evictor.due_us());
         if self.to_poll.is_empty() { due_us } else { now_us }
     }
 
@@ -342,14 +343,14 @@ impl Clients {
             has_backlog: socket.backlog_bytes() > 0,
             awaits_login: session.awaits_login(),
         };
-        self.bouncer.observe(conduct, &sighting, now_us);
+        self.evictor.observe(conduct, &sighting, now_us);
     }
 
     fn bounce(&mut self, now_us: u64) {
-        if now_us >= self.bouncer.due_us() {
-            self.bouncer.share_with(self.node.hall.doors_in_use());
+        if now_us >= self.evictor.due_us() {
+            self.evictor.share_with(self.node.doors.doors_in_use());
             let all = self.clients.iter().map(|(key, client)| (key, client.conduct)).collect();
-            for (key, offence) in self.bouncer.round(all, now_us) {
+            for (key, offence) in self.evictor.round(all, now_us) {
                 offence.log();
                 self.clients.remove(key);
                 self.traffic.dropped += 1;

@@ -46,7 +46,7 @@ impl Clients {
         let mut movers = HashMap::<Address, Mover>::new();
         for &key in keys {
             let mut client = self.clients.remove(key);
-            self.bouncer.part_with(&client.conduct);
+            self.evictor.part_with(&client.conduct);
             if client.socket.leave(&self.registry).is_ok() {
                 let address = (key, client.socket.serial);
                 movers.insert(address, Mover { client, delayed_input: vec![], delayed_output: vec![] });
@@ -86,7 +86,7 @@ impl Clients {
         if self.closing == Some(Closing::WhenAnswered) {
             client.end_input();
         }
-        self.bouncer.take_over(&client.conduct);
+        self.evictor.take_over(&client.conduct);
         self.clients.insert(Client { polling: false, flushing: false, ..client });
         self.poll_soon(key);
     }

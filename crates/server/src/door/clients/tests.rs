@@ -69,7 +69,7 @@ async fn a_connection_that_keeps_moving_gets_each_reply_once() {
                 let movers = doors[at].hand_over(&doors[at].pick(100), 1 - at);
                 movers.into_iter().for_each(|mover| doors[1 - at].take_in(mover, now_us));
             }
-            if node.hall.connections() == 0 {
+            if node.doors.connections() == 0 {
                 break;
             }
         }

@@ -44,7 +44,7 @@ pub(super) enum Offence {
     Hoarding,
 }
 
-pub(super) struct Bouncer {
+pub(super) struct Evictor {
     /// For the clients of all doors, and for this door's.
     whole_budget_bytes: usize,
     budget_bytes: usize,
@@ -54,7 +54,7 @@ pub(super) struct Bouncer {
     round_us: u64,
 }
 
-impl Bouncer {
+impl Evictor {
     /// Clients may hold a quarter as much as the node's caches.
     pub fn new(memory_bytes: u64) -> Self {
         let whole_budget_bytes = memory_bytes as usize / 4;
@@ -67,7 +67,7 @@ impl Bouncer {
         self.budget_bytes = LEAST_BUDGET_BYTES.max(self.whole_budget_bytes / doors);
     }
 
-    /// A connection that has logged in goes to another door's bouncer.
+    /// A connection that has logged in goes to another door's evictor.
     pub fn part_with(&mut self, conduct: &Conduct) {
         self.held_bytes -= conduct.held_bytes;
     }
@@ -156,47 +156,47 @@ mod tests {
 
     const IDLE: Sighting = Sighting { held_bytes: 0, sent_bytes: 0, has_backlog: false, awaits_login: false };
 
-    fn round(bouncer: &mut Bouncer, all: &[Conduct], now_us: u64) -> Vec<(usize, Offence)> {
-        bouncer.round(all.iter().copied().enumerate().collect(), now_us)
+    fn round(evictor: &mut Evictor, all: &[Conduct], now_us: u64) -> Vec<(usize, Offence)> {
+        evictor.round(all.iter().copied().enumerate().collect(), now_us)
     }
 
     #[test]
     fn a_client_may_be_idle_or_slow_but_not_stop_reading() {
-        let mut bouncer = Bouncer::new(0);
-        let mut all = [(); 3].map(|()| bouncer.greet(false, 0));
+        let mut evictor = Evictor::new(0);
+        let mut all = [(); 3].map(|()| evictor.greet(false, 0));
         for now_us in [0, STALL_US - 1] {
             let [idle, slow, stalled] = &mut all;
-            bouncer.observe(idle, &IDLE, now_us);
-            bouncer.observe(slow, &Sighting { has_backlog: true, sent_bytes: now_us, ..IDLE }, now_us);
-            bouncer.observe(stalled, &Sighting { has_backlog: true, ..IDLE }, now_us);
-            assert_eq!(round(&mut bouncer, &all, now_us), []);
+            evictor.observe(idle, &IDLE, now_us);
+            evictor.observe(slow, &Sighting { has_backlog: true, sent_bytes: now_us, ..IDLE }, now_us);
+            evictor.observe(stalled, &Sighting { has_backlog: true, ..IDLE }, now_us);
+            assert_eq!(round(&mut evictor, &all, now_us), []);
         }
-        assert_eq!(round(&mut bouncer, &all, STALL_US), [(2, Offence::Stalled)]);
+        assert_eq!(round(&mut evictor, &all, STALL_US), [(2, Offence::Stalled)]);
     }
 
     #[test]
     fn the_oldest_strangers_make_room_and_the_rest_go_in_time() {
-        let mut bouncer = Bouncer::new(0);
+        let mut evictor = Evictor::new(0);
         let mut all: Vec<_> =
-            (0..MAX_STRANGERS as u64 + 2).map(|now_us| bouncer.greet(true, now_us)).collect();
-        bouncer.observe(&mut all[0], &IDLE, 0);
-        let dropped = round(&mut bouncer, &all, 2000);
+            (0..MAX_STRANGERS as u64 + 2).map(|now_us| evictor.greet(true, now_us)).collect();
+        evictor.observe(&mut all[0], &IDLE, 0);
+        let dropped = round(&mut evictor, &all, 2000);
         assert!(dropped.iter().map(|(key, _)| *key).rev().eq(1..MAX_STRANGERS / 4 + 2));
-        assert_eq!(bouncer.due_us(), 2000 + ROUND_US);
-        assert_eq!(round(&mut bouncer, &all, 2000 + LOGIN_US).len(), all.len() - 1);
+        assert_eq!(evictor.due_us(), 2000 + ROUND_US);
+        assert_eq!(round(&mut evictor, &all, 2000 + LOGIN_US).len(), all.len() - 1);
     }
 
     #[test]
     fn those_who_hold_the_most_go_until_the_rest_fit() {
-        let mut bouncer = Bouncer::new(0);
-        round(&mut bouncer, &[], 0);
+        let mut evictor = Evictor::new(0);
+        round(&mut evictor, &[], 0);
         let all = [100, 1, 120, 110].map(|mib| {
-            assert_eq!(bouncer.due_us(), ROUND_US);
-            let mut conduct = bouncer.greet(false, 0);
-            bouncer.observe(&mut conduct, &Sighting { held_bytes: mib << 20, ..IDLE }, 0);
+            assert_eq!(evictor.due_us(), ROUND_US);
+            let mut conduct = evictor.greet(false, 0);
+            evictor.observe(&mut conduct, &Sighting { held_bytes: mib << 20, ..IDLE }, 0);
             conduct
         });
-        assert_eq!(bouncer.due_us(), 0);
-        assert_eq!(round(&mut bouncer, &all, 1), [(2, Offence::Hoarding)]);
+        assert_eq!(evictor.due_us(), 0);
+        assert_eq!(round(&mut evictor, &all, 1), [(2, Offence::Hoarding)]);
     }
 }

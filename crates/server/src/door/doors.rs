@@ -25,11 +25,11 @@ pub(super) fn ticket(door: usize, number: usize) -> Ticket {
 }
 
 /// The door, and its number for the request.
-pub(super) fn in_ticket(ticket: Ticket) -> (usize, usize) {
+pub(super) fn split_ticket(ticket: Ticket) -> (usize, usize) {
     (ticket as usize % MAX_DOORS, ticket as usize / MAX_DOORS)
 }
 
-pub(crate) struct Hall {
+pub(crate) struct Doors {
     /// One for each door that the node may have. A door is opened when it is first needed, and then stays.
     places: Box<[Place]>,
     opening: Mutex<()>,
@@ -53,7 +53,7 @@ pub(super) struct Report {
     pub usual_wait_us: u64,
 }
 
-impl Default for Hall {
+impl Default for Doors {
     fn default() -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let places =
@@ -62,7 +62,7 @@ impl Default for Hall {
     }
 }
 
-impl Hall {
+impl Doors {
     /// Makes the door that shares the event loop's thread. It must be made before anything else is called.
     pub fn first_door(&self, node: &Arc<Node>, warmer: &Warmer, poller: &Poller) -> io::Result<Door> {
         let (mailbox, inbox) = poller.mailbox();
@@ -91,8 +91,8 @@ impl Hall {
     /// Passes each reply to the door that its request came through.
     pub fn answer(&self, mut replies: Vec<(Ticket, Reply)>) {
         while let Some(&(first, _)) = replies.first() {
-            let door = in_ticket(first).0;
-            let others = replies.extract_if(.., |(ticket, _)| in_ticket(*ticket).0 != door).collect();
+            let door = split_ticket(first).0;
+            let others = replies.extract_if(.., |(ticket, _)| split_ticket(*ticket).0 != door).collect();
             self.post(door, DoorMail::Replies(std::mem::replace(&mut replies, others)));
         }
     }
