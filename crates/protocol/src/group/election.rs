@@ -10,7 +10,7 @@
 
 use skein_data::planted::{Bug, planted};
 
-use super::roll_call::RollCall;
+use super::promises::Promises;
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, GroupMessage, Mark, NodeId, Position, Promise};
@@ -19,7 +19,7 @@ use crate::{Ballot, GroupMessage, Mark, NodeId, Position, Promise};
 pub(super) struct Candidate {
     since_us: u64,
     prepare_us: u64,
-    roll: RollCall,
+    promises: Promises,
 }
 
 /// Whether these peers and the replica itself are a majority.
@@ -98,21 +98,21 @@ impl Group {
     pub(super) fn campaign(&mut self, cx: &mut Context) {
         cx.mark(Mark::Campaigned);
         self.hard.promised = self.hard.promised.next_for(cx.me.replica);
-        let roll = RollCall::new(self.life);
-        self.phase = Phase::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, roll });
+        let promises = Promises::new(self.life);
+        self.phase = Phase::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, promises });
         self.tick_candidate(cx);
     }
 
     pub(super) fn tick_candidate(&mut self, cx: &mut Context) {
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
-        if candidate.roll.is_complete(cx) && self.saving.promised() >= self.hard.promised {
+        if candidate.promises.is_complete(cx) && self.saving.promised() >= self.hard.promised {
             self.lead(cx);
         } else if cx.now_us - candidate.since_us > cx.settings.timing.quorum_us {
             self.step_down(cx);
         } else if cx.now_us >= candidate.prepare_us {
             candidate.prepare_us = cx.now_us + cx.settings.timing.heartbeat_us;
-            let call = candidate.roll.call();
+            let call = candidate.promises.call();
             let prepare = GroupMessage::Prepare { ballot: self.hard.promised, tail: self.log.tail(), call };
             cx.peers().for_each(|peer| self.saving.send_after(peer, prepare.clone()));
         }
@@ -148,7 +148,7 @@ impl Group {
         let Promise { ballot, clock, tail, call, life } = promise;
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         if ballot == self.hard.promised && (tail <= self.log.tail() || planted(Bug::IgnorePromisedLogs)) {
-            if candidate.roll.note(from, life, call, cx) {
+            if candidate.promises.note(from, life, call, cx) {
                 candidate.prepare_us = 0;
             }
             if !planted(Bug::IgnorePromisedClocks) {

@@ -80,7 +80,7 @@ impl Follower {
             index: self.matched,
             clock: hard.clock,
             round: self.round,
-            brisk: cx.stalls.is_brisk() && !cx.leaving && !cx.store_lags && !cx.is_shunned(),
+            can_lead: cx.stalls.is_brisk() && !cx.leaving && !cx.store_lags && !cx.is_shunned(),
             save_us,
         };
         out.extend(

@@ -12,7 +12,7 @@
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
 //! [`succession`] replaces a server. [`homing`] keeps leaders where the config wants them, [`complaints`] where
-//! other shards can reach them, and [`vigour`] off machines that are slow.
+//! other shards can reach them, and [`save_time`] off machines that are slow.
 
 mod catch_up;
 mod complaints;
@@ -21,11 +21,11 @@ mod follow;
 mod homing;
 mod lead;
 mod log;
+mod promises;
 mod recovery;
-mod roll_call;
+mod save_time;
 mod saving;
 mod succession;
-mod vigour;
 
 use std::collections::VecDeque;
 
@@ -36,8 +36,8 @@ use self::homing::Homing;
 use self::lead::Leader;
 pub(crate) use self::log::Log;
 use self::recovery::Recovery;
+use self::save_time::SaveTime;
 use self::saving::Saving;
-use self::vigour::Vigour;
 use crate::context::Context;
 use crate::{Ballot, Event, GroupMessage, HardState, Index, Life, NodeId, Position, Stored};
 
@@ -70,7 +70,7 @@ pub(crate) struct Group {
     took_over_us: Option<u64>,
     homing: Homing,
     complaints: Complaints,
-    vigour: Vigour,
+    save_time: SaveTime,
 }
 
 /// Where a replica stands in the agreement, with what it needs to keep only there.
@@ -106,7 +106,7 @@ impl Group {
             took_over_us: None,
             homing: Homing::default(),
             complaints: Complaints::default(),
-            vigour: Vigour::default(),
+            save_time: SaveTime::default(),
         };
         group.adopt_checkpoint(checkpoint);
         group

@@ -15,7 +15,7 @@
 //! way, any majority that it was part of has a sound member among them. Only with five replicas do the two differ.
 //! There a peer that restarts may in turn do without this replica's answer, and so forget what it has just been told.
 //! So every round must be answered in the same [lives](crate::Life), and the fence is asked for twice: as in an
-//! election's [roll call](super::roll_call), that shows that a majority has held it all at once.
+//! election's [second call](super::promises), that shows that a majority has held it all at once.
 
 use skein_data::planted::{Bug, planted};
 

@@ -72,7 +72,7 @@ impl Group {
         let mut messages = std::mem::take(&mut self.saving.deferred);
         match &mut self.phase {
             Phase::Follower(follower) => {
-                follower.ack(self.hard, &self.log, self.vigour.save_us(cx), cx, &mut messages)
+                follower.ack(self.hard, &self.log, self.save_time.save_us(cx), cx, &mut messages)
             }
             Phase::Leader(leader) => leader.ack(self.hard, cx.me, &mut messages),
             Phase::Recovering(_) | Phase::Candidate(_) => {}
@@ -99,7 +99,7 @@ impl Group {
     pub fn on_saved(&mut self, receipt: Receipt, cx: &mut Context) {
         let took_us = cx.now_us - self.saving.busy_since_us.take().expect("a receipt comes only for a save");
         self.save_us = (7 * self.save_us + took_us) / 8;
-        self.vigour.on_saved(took_us, self.start().is_some(), cx);
+        self.save_time.on_saved(took_us, self.start().is_some(), cx);
         self.saving.promised = self.saving.hard.promised;
         receipt.0.into_iter().for_each(|(to, message)| cx.send(to, message));
     }

@@ -160,7 +160,7 @@ pub struct Ack {
     /// The latest round that it has seen.
     pub round: u64,
     /// It could well take over: its process has not been stalled lately, and its store keeps up.
-    pub brisk: bool,
+    pub can_lead: bool,
     /// How long its saves take, by which its leader judges whether it would lead better.
     pub save_us: u64,
 }

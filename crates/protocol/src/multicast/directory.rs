@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use skein_data::ShardId;
 
-use super::grievances::Grievances;
+use super::missing::MissingLeaders;
 use crate::context::Context;
 use crate::{Ballot, Mark, Message, NodeId};
 
@@ -21,7 +21,7 @@ pub(crate) struct Directory {
     watched: BTreeSet<ShardId>,
     /// The shards to which messages should be sent again, for they may have gone to the wrong replica.
     found: Vec<ShardId>,
-    grievances: Grievances,
+    missing: MissingLeaders,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,8 +49,8 @@ impl Listing {
 
 impl Directory {
     pub fn new(shards: u16) -> Self {
-        let (watched, found, grievances) = Default::default();
-        Self { shards: vec![Listing::default(); shards.into()], watched, found, grievances }
+        let (watched, found, missing) = Default::default();
+        Self { shards: vec![Listing::default(); shards.into()], watched, found, missing }
     }
 
     /// The best guess at a shard's leader.
@@ -126,7 +126,7 @@ impl Directory {
         self.learn(from.shard, ballot);
         let listing = self.shards[usize::from(from.shard)];
         if let Some(since_us) = listing.doubted_since_us().filter(|_| ballot == listing.ballot) {
-            self.grievances.hear(from, since_us, cx);
+            self.missing.hear(from, since_us, cx);
         }
     }
 
@@ -167,7 +167,7 @@ impl Directory {
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
-        self.grievances.retain(|shard| self.shards[usize::from(shard)].doubted_since_us());
+        self.missing.retain(|shard| self.shards[usize::from(shard)].doubted_since_us());
         // When many shards fall silent at once the cause is most likely overload, which probes would only add to.
         let doubted =
             self.watched.iter().filter(|&&shard| self.doubted_us(shard, cx).is_some()).count() as u64;
@@ -188,7 +188,7 @@ impl Directory {
                         .max(least_interval_us);
                     *probe_us = cx.now_us + interval_us;
                     for node in cx.replicas_of(shard) {
-                        cx.send(node, self.grievances.probe(node, *ballot, *since_us, cx));
+                        cx.send(node, self.missing.probe(node, *ballot, *since_us, cx));
                     }
                 }
                 State::Awaited { .. } | State::Doubted { .. } => {}

@@ -12,8 +12,8 @@
 //! outcome is known at the same moment as the final stamp.
 
 mod directory;
-mod grievances;
 mod learner;
+mod missing;
 mod quorum;
 
 pub(crate) use directory::Directory;

@@ -18,16 +18,16 @@ impl Leader {
     /// The follower that would best take over: one that is alive and well, and furthest along.
     fn heir(&self, commit: Index, cx: &Context) -> Option<NodeId> {
         cx.peers().filter(|&peer| self.is_alive(peer, cx)).max_by_key(|&peer| {
-            let Progress { matched, brisk, .. } = self.progress(peer);
-            (brisk && matched >= commit, matched)
+            let Progress { matched, can_lead, .. } = self.progress(peer);
+            (can_lead && matched >= commit, matched)
         })
     }
 
     /// Of the followers that are alive and well and keep up, the one whose saves are quickest.
     fn quickest(&self, commit: Index, cx: &Context) -> Option<NodeId> {
         let sound = cx.peers().filter(|&peer| {
-            let Progress { matched, brisk, .. } = self.progress(peer);
-            self.is_alive(peer, cx) && brisk && matched + BLOCKS_ON_THEIR_WAY >= commit
+            let Progress { matched, can_lead, .. } = self.progress(peer);
+            self.is_alive(peer, cx) && can_lead && matched + BLOCKS_ON_THEIR_WAY >= commit
         });
         sound.min_by_key(|&peer| self.progress(peer).save_us)
     }
@@ -50,7 +50,7 @@ impl Group {
             // Only this replica keeps the log that follows its snapshot. A new leader would have to lend another.
         } else if let Some(heir) = self.better_leader(cx) {
             cx.mark(Mark::Starved);
-            self.vigour.give_up_lead(cx);
+            self.save_time.give_up_lead(cx);
             self.hand_over_to(heir, cx);
         } else if cx.me.replica != 0 {
             self.consider_homing(cx);
@@ -60,8 +60,8 @@ impl Group {
     fn consider_homing(&mut self, cx: &mut Context) {
         let (first, commit) = (NodeId { replica: 0, ..cx.me }, self.commit);
         let Phase::Leader(leader) = &mut self.phase else { return };
-        let Progress { matched, brisk, save_us, .. } = leader.progress(first);
-        let is_well = brisk && leader.is_alive(first, cx) && self.vigour.is_matched_by(save_us, cx);
+        let Progress { matched, can_lead, save_us, .. } = leader.progress(first);
+        let is_well = can_lead && leader.is_alive(first, cx) && self.save_time.is_matched_by(save_us, cx);
         let served_us = leader.probation.served_us(is_well, matched, commit, cx);
         if self.homing.fire(served_us, cx) {
             cx.mark(Mark::ReturnedLead);
@@ -89,7 +89,7 @@ impl Group {
             && self
                 .took_over_us
                 .is_none_or(|took_over_us| cx.now_us - took_over_us > 60 * cx.settings.timing.quorum_us)
-            && leader.heir(self.commit, cx).is_some_and(|heir| leader.progress(heir).brisk)
+            && leader.heir(self.commit, cx).is_some_and(|heir| leader.progress(heir).can_lead)
     }
 
     /// The follower to give way to, if one has been far quicker for a while.
@@ -97,7 +97,7 @@ impl Group {
         let Phase::Leader(leader) = &mut self.phase else { return None };
         let heir = leader
             .quickest(self.commit, cx)
-            .filter(|&peer| self.vigour.is_far_behind(leader.progress(peer).save_us, cx));
+            .filter(|&peer| self.save_time.is_far_behind(leader.progress(peer).save_us, cx));
         leader.starved_since_us = heir.and(leader.starved_since_us.or(Some(cx.now_us)));
         let has_lasted = cx.now_us - leader.starved_since_us? > 2 * cx.settings.timing.election_us;
         heir.filter(|_| has_lasted)

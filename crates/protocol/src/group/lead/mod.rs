@@ -58,7 +58,7 @@ struct Progress {
     matched: Index,
     round: u64,
     heard_us: u64,
-    brisk: bool,
+    can_lead: bool,
     save_us: u64,
     /// The last round that it was sent, when, and the end of the log at the time.
     sent_round: u64,
@@ -91,7 +91,7 @@ impl Leader {
             index: self.sent,
             clock: hard.clock,
             round: self.round,
-            brisk: false,
+            can_lead: false,
             save_us: 0,
         };
         if let Some(listeners) = self.ack_due.take() {
@@ -195,7 +195,7 @@ impl Group {
         let progress = &mut leader.replicas[usize::from(from.replica)];
         progress.matched = progress.matched.max(ack.index);
         progress.round = progress.round.max(ack.round);
-        (progress.brisk, progress.save_us) = (ack.brisk, ack.save_us);
+        (progress.can_lead, progress.save_us) = (ack.can_lead, ack.save_us);
         let matched = leader.replicas.map(|replica| replica.matched);
         self.commit = self.commit.max(cx.majority_of(matched));
         self.everyone_holds = matched.into_iter().take(cx.settings.replicas.into()).min().unwrap_or(0);

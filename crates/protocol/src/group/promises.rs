@@ -2,7 +2,7 @@
 //!
 //! Among three replicas a promise is good for ever: one that forgets it has restarted, and hears of the ballot again
 //! from the candidate. Among five, a restarted replica may [do without](super::recovery) the candidate's answer, and
-//! nobody else need know the ballot yet. So there the candidate calls the roll again, and counts those that answer
+//! nobody else need know the ballot yet. So there the candidate calls for them again, and counts those that answer
 //! both times in the same life. At the instant of the second call they all held the ballot together, and what a
 //! majority has once held together no recovery can miss.
 
@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::{Life, MAX_REPLICAS, NodeId};
 
 #[derive(Clone, Debug)]
-pub(super) struct RollCall {
+pub(super) struct Promises {
     /// Calls are numbered from here, so that answers to a former process are not mistaken.
     origin: u64,
     calls: u64,
@@ -27,7 +27,7 @@ struct Promiser {
     answered: u64,
 }
 
-impl RollCall {
+impl Promises {
     pub fn new(own: Life) -> Self {
         Self { origin: own, calls: 0, promisers: [None; MAX_REPLICAS] }
     }

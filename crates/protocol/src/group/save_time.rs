@@ -23,7 +23,7 @@ const SAVES: u64 = 64;
 const LONGEST_SAVE: u64 = 8;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Vigour {
+pub(super) struct SaveTime {
     /// The average, times [`SAVES`].
     sum_us: u64,
     /// The average when it last followed, and how many saves it has made as leader since.
@@ -34,7 +34,7 @@ pub(super) struct Vigour {
     remembered_until_us: u64,
 }
 
-impl Vigour {
+impl SaveTime {
     fn average_us(&self) -> u64 {
         self.sum_us / SAVES
     }

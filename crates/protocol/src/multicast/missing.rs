@@ -22,10 +22,10 @@ const MENDING_QUORUMS: u64 = 3;
 
 /// Only for shards that are in doubt, and of which some follower has answered.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Grievances(BTreeMap<ShardId, Grievance>);
+pub(super) struct MissingLeaders(BTreeMap<ShardId, MissingLeader>);
 
 #[derive(Clone, Debug)]
-struct Grievance {
+struct MissingLeader {
     /// When the doubt began.
     since_us: u64,
     followers: [Option<Streak>; MAX_REPLICAS],
@@ -39,21 +39,20 @@ struct Streak {
     unanswered: u8,
 }
 
-impl Grievances {
+impl MissingLeaders {
     /// Takes note of an answer from a follower of the leader that has been in doubt since `since_us`.
     pub fn hear(&mut self, from: NodeId, since_us: u64, cx: &Context) {
-        let grievance =
-            self.0.entry(from.shard).or_insert(Grievance { since_us, followers: [None; MAX_REPLICAS] });
-        let streak = &mut grievance.followers[usize::from(from.replica)];
+        let missing =
+            self.0.entry(from.shard).or_insert(MissingLeader { since_us, followers: [None; MAX_REPLICAS] });
+        let streak = &mut missing.followers[usize::from(from.replica)];
         let first_us = streak.map_or(cx.now_us, |streak| streak.first_us);
         *streak = Some(Streak { first_us, last_us: cx.now_us, unanswered: 0 });
     }
 
     /// Drops those whose doubt has ended, or whose followers have fallen silent too.
     pub fn retain(&mut self, doubted_since_us: impl Fn(ShardId) -> Option<u64>) {
-        self.0.retain(|&shard, grievance| {
-            doubted_since_us(shard) == Some(grievance.since_us)
-                && grievance.followers.iter().any(Option::is_some)
+        self.0.retain(|&shard, missing| {
+            doubted_since_us(shard) == Some(missing.since_us) && missing.followers.iter().any(Option::is_some)
         });
     }
 
@@ -63,20 +62,21 @@ impl Grievances {
         if to.shard == cx.me.shard || cx.now_us - since_us < timing.retry_us {
             return Message::WhoLeads;
         }
-        let grievances = self.0.len() as u64;
-        let Some(grievance) = self.0.get_mut(&to.shard) else { return Message::Missing(None) };
-        let place = &mut grievance.followers[usize::from(to.replica)];
+        let missed_leaders = self.0.len() as u64;
+        let Some(missing) = self.0.get_mut(&to.shard) else { return Message::Missing(None) };
+        let place = &mut missing.followers[usize::from(to.replica)];
         *place = place.filter(|streak| streak.unanswered < MAX_UNANSWERED);
         let Some(streak) = place else { return Message::Missing(None) };
         streak.unanswered += 1;
 
         // After a partition, one connection may mend well before another.
-        let unheard_us = (streak.first_us - grievance.since_us).min(MENDING_QUORUMS * timing.quorum_us);
+        let unheard_us = (streak.first_us - missing.since_us).min(MENDING_QUORUMS * timing.quorum_us);
         let mending_us = if planted(Bug::ComplainsRightAfterACut) { 0 } else { unheard_us };
         // The more leaders a node misses, the likelier the fault is its own. If it leads, their complaints come first.
-        let is_to_blame =
-            2 * grievances > cx.settings.slots.shards().into() && !planted(Bug::ComplainerNeverBlamesItself);
-        let is_proven = streak.last_us - streak.first_us >= mending_us.max(grievances * timing.election_us);
+        let is_to_blame = 2 * missed_leaders > cx.settings.slots.shards().into()
+            && !planted(Bug::ComplainerNeverBlamesItself);
+        let is_proven =
+            streak.last_us - streak.first_us >= mending_us.max(missed_leaders * timing.election_us);
         Message::Missing((is_proven && !is_to_blame).then_some(Complaint { ballot, by: cx.me, since_us }))
     }
 }
