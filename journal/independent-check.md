@@ -171,9 +171,9 @@ Shards that a fault spares were refused only with total order, four times, as pr
 ## A third reviewer
 
 On 3b96679, on a shared machine, the check ran its seven clusters and an eighth with replicas on three loopback addresses, which so had the timers of a node with cores of its own: 208 faults,
-820,000 transactions, **no violation**, eleven planted lies caught, and 31 of 31 for the command line. Only 13 processes ever started a courier, so it also ran on a build that lends its links every 14 ms and has the mend below: 45 faults, 200,000 transactions, no violation.
-Reading 31d8c0f, the interrupts, the courier and the undertaker found no way to a wrong answer, but one lost wake-up in 15ccf46: the courier could be told of a ready socket before it had the links, and what waited there stayed unread
-until that peer sent more. Staged with 181 connections, it happened in 19 of 20 loans, and in none with the courier's lock held during the move (c6450d5). And 3b52c7b is stricter on the whole run, but looser on the 5 s after a handover, which it no longer judges by themselves.
+820,000 transactions, **no violation**, eleven planted lies caught, and 31 of 31 for the command line. Only 13 processes ever started a link thread, so it also ran on a build that lends its links every 14 ms and has the mend below: 45 faults, 200,000 transactions, no violation.
+Reading 31d8c0f, the interrupts, the link thread and the memory holder found no way to a wrong answer, but one lost wake-up in 15ccf46: the link thread could be told of a ready socket before it had the links, and what waited there stayed unread
+until that peer sent more. Staged with 181 connections, it happened in 19 of 20 loans, and in none with the link thread's lock held during the move (c6450d5). And 3b52c7b is stricter on the whole run, but looser on the 5 s after a handover, which it no longer judges by themselves.
 
 09932d8 judges the time after a handover by itself again. A further reader found that quick bookings in that time could still dilute a failing calm, so 7a7742f judges the calm without it too. That last step has
-no test, and nobody else has read it. The black-box check was repeated after the courier's mend, and was clean.
+no test, and nobody else has read it. The black-box check was repeated after the link thread's mend, and was clean.

@@ -170,7 +170,7 @@ an early form of the [rule for starved leaders](starved-leaders.md), which the b
 ## 60 × 3 again
 
 Runs 48 to 65 are those of [leaders on starved machines](starved-leaders.md). With that rule in place we asked for 180 machines again, several times, and
-could have at most 56. So it is 45 of 8 cores once more, with `--memory 2GiB`. A commit with a `+` had [the undertaker](#where-a-kills-time-goes) added.
+could have at most 56. So it is 45 of 8 cores once more, with `--memory 2GiB`. A commit with a `+` had [the memory holder](#where-a-kills-time-goes) added.
 
 After run 68 **I left out the most starved machines**: two servers of 45, from which the hosts had withheld 3.3 and 2.4 cores, and the two worst
 generators (1.1 and 0.9), keeping six. After run 70 I changed one more generator (2.0). That helped only for minutes, since others took their place. Runs 72 to 79
@@ -228,7 +228,7 @@ Two clusters of 10 × 3 ran side by side at 25,000 a second, and in each the bus
 | | A connection from its own machine closes after | The shard commits again after |
 | --- | --- | --- |
 | Before | 27 to 66 | 40 to 79, median 53 |
-| With the undertaker | 0.5 to 1.3 | 16 to 37, median 21 |
+| With the memory holder | 0.5 to 1.3 | 16 to 37, median 21 |
 
 Run 83 did not hold, for a generator lost half its cores in the last 20 s. At 60 × 3, with leaders of up to 640 MB, the connection closed within 4 ms and the shard
 committed again after 41, 69 and 80, where it had taken 67 to 125. The machines' clocks differed by tens of milliseconds, so the logs cannot divide what is left among the

@@ -53,7 +53,7 @@ a node takes them only if the config puts more nodes on its machine than that ha
 
 The applier's nap went from 8 ms to 32, unless 192 deliveries gather first (d1905e2). It then had a third of the wake-ups, and three quarters of the CPU.
 
-## A courier
+## A link thread
 
 With the [bursts](interrupts.md) gone, the busiest loop's plain capacity was the limit again, and its profile was flat. The largest piece that needs no replica was the links to
 other nodes: encoding, checksums, system calls, and fetching for other shards' parts. So a loop near its limit now lends them to a thread of their own (15ccf46). It takes them back by taking a lock, so
@@ -66,7 +66,7 @@ there is no state in between. 8 × 3 for 20 s, in turn:
 | 157,000 | lent | 85% | 19.0 | 31 |
 | | kept | 95%, and it refused work | 22.1 | no answer |
 
-The courier uses a third of a core to spare the loop a seventh of one, so it must not be there when it is not needed. At first the links were lent at 75% and taken back at 45%. Then the seven ordinary
+The link thread uses a third of a core to spare the loop a seventh of one, so it must not be there when it is not needed. At first the links were lent at 75% and taken back at 45%. Then the seven ordinary
 leaders, at 55 to 70%, each lent theirs in some hiccup and never took them back, which cost 1.8 cores. It is now 85% and 60%.
 
 157,000 held for 20 s, and not for 60; nor did 145,000. By then the whole machine is the limit: 23 of its 32 virtual cores are busy, a booking costs 150 µs of CPU where it cost 125 in the short run, and the disk writes 690 MB a second.

@@ -7,11 +7,11 @@ mod output;
 
 mod allocator;
 mod interrupt;
+#[cfg(target_os = "linux")]
+mod memory_holder;
 mod options;
 mod subcommands;
 mod table;
-#[cfg(target_os = "linux")]
-mod undertaker;
 
 use std::process::ExitCode;
 

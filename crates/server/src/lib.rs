@@ -12,7 +12,7 @@
 //! work once, and then writes once to each socket that has something to say. So batches grow by themselves with
 //! the load, and cost nothing when the node is idle. Whatever can block is done by other threads, which report
 //! back through the loop's `mailbox`. What they all share is the `node`. The first door shares the loop's thread, and
-//! further doors take `turns` as that does. So does `net::courier`, to which a loop near its limit lends its links.
+//! further doors take `turns` as that does. So does the thread to which a loop near its limit lends its `net::links`.
 
 mod clock;
 mod config;

@@ -60,7 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn serve(config: Config, args: Args) -> Result<(), skein_server::Error> {
     #[cfg(target_os = "linux")]
-    let _undertaker = crate::undertaker::Undertaker::start()
+    let _memory_holder = crate::memory_holder::MemoryHolder::start()
         .inspect_err(|error| tracing::warn!("peers will be slower to notice a crash of this node: {error}"));
     let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
     skein_server::run(config, &args.id, &args.data, args.keys.map_or(unlocked, Security::Locked))

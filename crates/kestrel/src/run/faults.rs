@@ -24,12 +24,12 @@ const RETURN_PATIENCE: Duration = Duration::from_secs(60);
 
 type Action = skein_cluster::Fault;
 
-pub(crate) struct Saboteur<'a> {
+pub(crate) struct FaultInjector<'a> {
     cluster: &'a LocalCluster,
     fault: Fault,
 }
 
-impl<'a> Saboteur<'a> {
+impl<'a> FaultInjector<'a> {
     pub fn new(cluster: &'a LocalCluster, fault: Fault) -> Result<Self, Error> {
         if cluster.config().replicas() == 1 && !matches!(fault, Fault::ShardDown | Fault::CrashAll) {
             return Err(Error::Plan("this fault needs followers; use a cluster with --replicas 3".into()));

@@ -15,7 +15,7 @@ use std::time::Instant;
 use skein_client::Map;
 use skein_cluster::Target;
 
-use self::faults::Saboteur;
+use self::faults::FaultInjector;
 use self::load::{load, mark_archive};
 use self::workers::Crew;
 pub use self::workers::{Team, Worker};
@@ -31,7 +31,7 @@ use crate::{Error, Fault, Plan, Report};
 /// Loads fresh data, offers the traffic, and audits. In a `team`, only worker 0 gets a report.
 pub fn bench(target: &Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> Result<Option<Report>, Error> {
     plan.validate()?;
-    let (cluster, saboteur) = (target.remote(), saboteur(target, plan.fault)?);
+    let (cluster, injector) = (target.remote(), injector(target, plan.fault)?);
     let seeds = cluster.config.nodes().map(|(_, node)| node.client.to_string());
     let map = block_on(async { Ok(Map::fetch_as(seeds, cluster.credentials.as_ref()).await?) })?;
     let crew = Crew::meet(team, plan)?;
@@ -50,8 +50,8 @@ pub fn bench(target: &Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> R
     let clock = Clock::starting_soon();
     let (record, observed, events) = thread::scope(|scope| {
         let observed = leads.then(|| scope.spawn(|| monitor::watch(cluster, plan, clock)));
-        let saboteur = saboteur.filter(|_| leads);
-        let events = saboteur.map(|saboteur| scope.spawn(|| saboteur.strike(&railway, clock, tell)));
+        let injector = injector.filter(|_| leads);
+        let events = injector.map(|injector| scope.spawn(|| injector.strike(&railway, clock, tell)));
         (drive(&railway, &map, worker, clock, tell), observed.map(join), events.map(join))
     });
     let (Some(record), Some(mut observed)) = (crew.pool(record?)?, observed.transpose()?) else {
@@ -68,10 +68,10 @@ pub fn bench(target: &Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> R
     Ok(Some(Report::new(&railway, &record, observed, findings)))
 }
 
-fn saboteur(target: &Target, fault: Option<Fault>) -> Result<Option<Saboteur<'_>>, Error> {
+fn injector(target: &Target, fault: Option<Fault>) -> Result<Option<FaultInjector<'_>>, Error> {
     match (fault, target) {
         (None | Some(Fault::Outside), _) => Ok(None),
-        (Some(fault), Target::Local(cluster)) => Saboteur::new(cluster, fault).map(Some),
+        (Some(fault), Target::Local(cluster)) => FaultInjector::new(cluster, fault).map(Some),
         (Some(_), Target::Remote(_)) => Err(Error::Plan(
             "faults can be injected only with --dir; inject them yourself and give --fault outside".into(),
         )),

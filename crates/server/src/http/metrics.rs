@@ -18,7 +18,7 @@ use skein_protocol::Status;
 use super::Shared;
 use crate::door::ClientTraffic;
 use crate::insight::Readings;
-use crate::insight::watchman::Findings;
+use crate::insight::monitor::Findings;
 use crate::net::PeerTraffic;
 use crate::node::Node;
 use crate::{Follower, Role};

@@ -1,18 +1,18 @@
 //! How a node is doing, for operators.
 //!
 //! The event loop is what limits a shard, so it measures nothing, and only publishes a copy of its numbers
-//! ([`readings`]). The doors time requests ([`waits`]) and sample their keys ([`hot_keys`]). The [`watchman`] looks at
+//! ([`readings`]). The doors time requests ([`waits`]) and sample their keys ([`hot_keys`]). The [`monitor`] looks at
 //! the rest twice a second, and says what is wrong ([`concerns`]). All of that makes up the node's [`status`], and every
 //! node's status the dashboard's [`overview`].
 
 mod concerns;
 pub(crate) mod hot_keys;
+pub(crate) mod monitor;
 pub(crate) mod overview;
 mod readings;
 pub(crate) mod status;
 pub(crate) mod stuck;
 pub(crate) mod waits;
-pub(crate) mod watchman;
 
 use std::sync::atomic::AtomicU64;
 
@@ -24,7 +24,7 @@ pub(crate) use self::readings::Readings;
 #[derive(Default)]
 pub(crate) struct Insight {
     pub readings: Mutex<Readings>,
-    pub findings: Mutex<watchman::Findings>,
+    pub findings: Mutex<monitor::Findings>,
     pub key_samples: hot_keys::Samples,
     pub overview: overview::Overview,
     /// How long a save has taken lately.

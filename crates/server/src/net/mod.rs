@@ -1,15 +1,15 @@
 //! The node's sockets.
 
-mod courier;
 pub(crate) mod delay;
 mod frame;
 pub(crate) mod handshake;
+mod links;
 pub(crate) mod lobby;
 pub(crate) mod parcels;
 mod peers;
 pub(crate) mod socket;
 
-pub(crate) use courier::Links;
+pub(crate) use links::Links;
 pub(crate) use peers::{Errand, PeerNews, PeerTraffic};
 
 /// What an event of a poller is about.

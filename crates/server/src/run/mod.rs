@@ -14,7 +14,7 @@ use tokio::sync::mpsc::unbounded_channel;
 use self::ports::listen;
 use crate::disk::Disk;
 use crate::event_loop::EventLoop;
-use crate::insight::watchman;
+use crate::insight::monitor;
 use crate::mailbox::Mail;
 use crate::node::{Node, roster};
 use crate::turns::Poller;
@@ -59,7 +59,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     EventLoop::start(&node, replica, disk, poller, inbox)?;
 
     let accepting = tokio::spawn(ports::accept_clients(node.clone(), clients));
-    tokio::spawn(watchman::run(node.clone(), reader.clone(), data.to_owned()));
+    tokio::spawn(monitor::run(node.clone(), reader.clone(), data.to_owned()));
     tokio::spawn(ports::accept_peers(node.clone(), peers, reader));
     tokio::spawn(interrupts::watch(node.clone()));
     tokio::spawn(http::serve(node.clone(), http));

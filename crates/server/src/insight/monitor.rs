@@ -46,7 +46,7 @@ pub(crate) struct Findings {
     pub concerns: Vec<String>,
 }
 
-struct Watchman {
+struct Monitor {
     node: Arc<Node>,
     reader: Reader,
     data: PathBuf,
@@ -57,7 +57,7 @@ struct Watchman {
 
 pub(crate) async fn run(node: Arc<Node>, reader: Reader, data: PathBuf) {
     let last = (ClientTraffic::default(), 0, node.clock.monotonic_us());
-    let mut watchman = Watchman { node: node.clone(), reader, data, concerns: Concerns::default(), last };
+    let mut monitor = Monitor { node: node.clone(), reader, data, concerns: Concerns::default(), last };
     let mut inspection = Inspection::default();
     loop {
         let mut answer = stuck::inspect(&node, STUCK_US + 24 * node.delay_us());
@@ -65,15 +65,15 @@ pub(crate) async fn run(node: Arc<Node>, reader: Reader, data: PathBuf) {
             match timeout(ROUND, &mut answer).await {
                 Ok(Ok(inspection)) => break inspection,
                 Ok(Err(_)) => return,
-                Err(_) => watchman.round(&inspection, true),
+                Err(_) => monitor.round(&inspection, true),
             }
         };
-        watchman.round(&inspection, false);
+        monitor.round(&inspection, false);
         sleep(ROUND).await;
     }
 }
 
-impl Watchman {
+impl Monitor {
     fn round(&mut self, inspection: &Inspection, stalled: bool) {
         let follower = |lag: &skein_protocol::Lag| Follower {
             id: self.node.config_of(lag.node).id,

@@ -3,7 +3,7 @@
 //! Peers and clients learn of a crash when the node's connections close. But Linux first frees a dead process's memory,
 //! page by page, and closes its files only then. That took most of a failover's time, and the more so the larger the node.
 //!
-//! Memory is freed by the last process to let go of it. So the undertaker shares the node's, and sleeps on a pipe that
+//! Memory is freed by the last process to let go of it. So this one, the holder, shares the node's, and sleeps on a pipe that
 //! closes together with the connections. It costs no memory of its own, although `ps` shows it with the node's. Nothing
 //! but the speed of a failover depends on it.
 
@@ -16,19 +16,19 @@ use std::ptr;
 
 const STACK_BYTES: usize = 64 << 10;
 
-/// Dropping this ends the undertaker, and waits for it.
-pub struct Undertaker {
+/// Dropping this ends the holder, and waits for it.
+pub struct MemoryHolder {
     pid: libc::pid_t,
     lifeline: Option<PipeWriter>,
 }
 
-/// The undertaker's numbers for the two ends of the pipe.
+/// The holder's numbers for the two ends of the pipe.
 struct Pipe {
     reader: RawFd,
     writer: RawFd,
 }
 
-impl Undertaker {
+impl MemoryHolder {
     /// Must be called before the node opens any file or socket, or handles any signal, since those would be inherited.
     pub fn start() -> io::Result<Self> {
         let (reader, writer) = io::pipe()?;
@@ -43,7 +43,7 @@ impl Undertaker {
     }
 }
 
-impl Drop for Undertaker {
+impl Drop for MemoryHolder {
     fn drop(&mut self) {
         self.lifeline = None;
         // SAFETY: the status may be null, and the child is ours alone to wait for.
@@ -51,13 +51,13 @@ impl Drop for Undertaker {
     }
 }
 
-/// All that the undertaker does. It has no thread-local storage of its own, so it may make only bare system calls.
+/// All that the holder does. It has no thread-local storage of its own, so it may make only bare system calls.
 extern "C" fn outlive(pipe: *mut c_void) -> c_int {
     // SAFETY: `start` passes a `Pipe` that lives for ever. The files are this process's own copies, and the one byte
     // that could be read has room.
     unsafe {
         let Pipe { reader, writer } = *pipe.cast();
-        libc::syscall(libc::SYS_prctl, libc::PR_SET_NAME, c"undertaker".as_ptr());
+        libc::syscall(libc::SYS_prctl, libc::PR_SET_NAME, c"skein-memory".as_ptr());
         // Whoever started the node may be waiting for its standard streams to close.
         for file in [0, 1, 2, writer] {
             libc::syscall(libc::SYS_close, file);
@@ -77,8 +77,8 @@ mod tests {
 
     #[test]
     fn it_shares_the_memory_and_ends_when_the_pipe_closes() {
-        let undertaker = Undertaker::start().unwrap();
-        let folder = format!("/proc/{}", undertaker.pid);
+        let holder = MemoryHolder::start().unwrap();
+        let folder = format!("/proc/{}", holder.pid);
 
         let written_later = format!("after {folder} began").into_bytes();
         let mut seen = vec![0; written_later.len()];
@@ -86,7 +86,7 @@ mod tests {
         memory.read_exact_at(&mut seen, written_later.as_ptr() as u64).unwrap();
         assert_eq!(seen, written_later);
 
-        drop(undertaker);
+        drop(holder);
         assert!(!fs::exists(folder).unwrap());
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Usually the event loop does, since a message then costs no extra wake-up. But the system calls, the encoding and the
 //! fetching are a sixth of a busy leader's work, and none of it needs the replica. So a loop that is near its limit lends
-//! its links to a second thread, the **courier**, and takes them back when the rush is over.
+//! its links to a second thread and takes them back when the rush is over.
 
 #[cfg(test)]
 mod tests;
@@ -23,11 +23,11 @@ use crate::turns::{Poller, Worker};
 const LEND_PERCENT: u64 = 85;
 const TAKE_BACK_PERCENT: u64 = 60;
 
-/// With the news of this many turns untaken, the courier stops reading, and so the peers' sockets fill up.
+/// With the news of this many turns untaken, the link thread stops reading, and so the peers' sockets fill up.
 const MAX_UNTAKEN_TURNS: usize = 16;
 const BLOCKED_US: u64 = 200;
 
-/// A courier that leaves this many errands undone is no help.
+/// A link thread that leaves this many errands undone is no help.
 const MAX_ERRANDS: usize = 1 << 16;
 
 /// The links, as the event loop sees them.
@@ -38,26 +38,26 @@ pub(crate) struct Links {
     /// `None` while they are lent.
     peers: Option<Peers>,
     /// Started when it is first needed.
-    courier: Option<Handle>,
+    thread: Option<Handle>,
     errands: Vec<Errand>,
 }
 
 struct Handle {
-    desk: Arc<Desk>,
+    shared: Arc<Shared>,
     bell: Mailbox<()>,
     registry: mio::Registry,
 }
 
 /// What the two threads share.
 #[derive(Default)]
-struct Desk {
-    /// The courier holds this lock for the whole of its turn, and the other only for a moment.
+struct Shared {
+    /// The link thread holds this lock for the whole of its turn, and the other only for a moment.
     peers: Mutex<Option<Peers>>,
-    tray: Mutex<Tray>,
+    exchange: Mutex<Exchange>,
 }
 
 #[derive(Default)]
-struct Tray {
+struct Exchange {
     errands: Vec<Errand>,
     news: Vec<Vec<(NodeId, PeerNews)>>,
     traffic: PeerTraffic,
@@ -66,13 +66,13 @@ struct Tray {
 impl Links {
     pub fn new(node: Arc<Node>, warmer: Warmer, registry: mio::Registry) -> io::Result<Self> {
         let peers = Some(Peers::new(node.clone(), registry.try_clone()?));
-        Ok(Self { node, warmer, registry, peers, courier: None, errands: Vec::new() })
+        Ok(Self { node, warmer, registry, peers, thread: None, errands: Vec::new() })
     }
 
     /// Tells of all that has happened on the links.
     pub fn receive(&mut self, events: &mio::Events, mut tell: impl FnMut(NodeId, PeerNews)) {
-        if let Some(Handle { desk, .. }) = &self.courier {
-            let news = std::mem::take(&mut desk.tray.lock().news);
+        if let Some(Handle { shared, .. }) = &self.thread {
+            let news = std::mem::take(&mut shared.exchange.lock().news);
             news.into_iter().flatten().for_each(|(peer, news)| tell(peer, news));
         }
         if let Some(peers) = &mut self.peers {
@@ -105,39 +105,41 @@ impl Links {
     }
 
     pub fn traffic(&self) -> PeerTraffic {
-        self.peers.as_ref().map_or_else(|| self.courier().desk.tray.lock().traffic.clone(), Peers::traffic)
+        self.peers
+            .as_ref()
+            .map_or_else(|| self.thread().shared.exchange.lock().traffic.clone(), Peers::traffic)
     }
 
-    fn courier(&self) -> &Handle {
-        self.courier.as_ref().expect("lent links are with the courier")
+    fn thread(&self) -> &Handle {
+        self.thread.as_ref().expect("lent links are with the link thread")
     }
 
-    /// Returns how many the courier now has.
+    /// Returns how many the link thread now has.
     fn pass_errands(&mut self) -> usize {
-        let Some(Handle { desk, bell, .. }) = self.courier.as_ref().filter(|_| !self.errands.is_empty())
+        let Some(Handle { shared, bell, .. }) = self.thread.as_ref().filter(|_| !self.errands.is_empty())
         else {
             return 0;
         };
-        let mut tray = desk.tray.lock();
-        tray.errands.append(&mut self.errands);
-        let undone = tray.errands.len();
-        drop(tray);
+        let mut exchange = shared.exchange.lock();
+        exchange.errands.append(&mut self.errands);
+        let undone = exchange.errands.len();
+        drop(exchange);
         bell.ring();
         undone
     }
 
     fn lend(&mut self) -> io::Result<()> {
-        let courier = match self.courier.take() {
-            Some(courier) => courier,
-            None => Courier::start(&self.node, &self.warmer)?,
+        let thread = match self.thread.take() {
+            Some(thread) => thread,
+            None => LinkThread::start(&self.node, &self.warmer)?,
         };
-        let Handle { desk, bell, registry } = self.courier.insert(courier);
+        let Handle { shared, bell, registry } = self.thread.insert(thread);
         let registry = registry.try_clone()?;
         let mut peers = self.peers.take().expect("links are lent once");
-        // The courier is told only once of what is ready, so it must not find its desk empty after the move has begun.
-        let mut lent = desk.peers.lock();
+        // The link thread is told only once of what is ready, so it must not find the links missing after the move has begun.
+        let mut lent = shared.peers.lock();
         peers.move_to(registry);
-        desk.tray.lock().traffic = peers.traffic();
+        shared.exchange.lock().traffic = peers.traffic();
         *lent = Some(peers);
         drop(lent);
         bell.ring();
@@ -146,10 +148,10 @@ impl Links {
 
     fn take_back(&mut self, now_us: u64) {
         let Ok(registry) = self.registry.try_clone() else { return };
-        let desk = &self.courier().desk;
-        let mut peers = desk.peers.lock().take().expect("the courier has them");
+        let shared = &self.thread().shared;
+        let mut peers = shared.peers.lock().take().expect("the link thread has them");
         peers.move_to(registry);
-        let errands = std::mem::take(&mut desk.tray.lock().errands);
+        let errands = std::mem::take(&mut shared.exchange.lock().errands);
         errands.into_iter().for_each(|errand| peers.run(errand, now_us));
         self.peers = Some(peers);
     }
@@ -166,33 +168,34 @@ fn warmed(warmer: &Warmer, mut tell: impl FnMut(NodeId, PeerNews)) -> impl FnMut
     }
 }
 
-struct Courier {
+struct LinkThread {
     node: Arc<Node>,
     warmer: Warmer,
-    desk: Arc<Desk>,
+    shared: Arc<Shared>,
     inbox: Inbox<()>,
 }
 
-impl Courier {
+impl LinkThread {
     fn start(node: &Arc<Node>, warmer: &Warmer) -> io::Result<Handle> {
-        let (poller, desk) = (Poller::new()?, Arc::<Desk>::default());
+        let (poller, shared) = (Poller::new()?, Arc::<Shared>::default());
         let ((bell, inbox), registry) = (poller.mailbox(), poller.registry()?);
-        let courier = Self { node: node.clone(), warmer: warmer.clone(), desk: desk.clone(), inbox };
-        poller.spawn("courier".into(), node.clone(), courier)?;
-        Ok(Handle { desk, bell, registry })
+        let worker = Self { node: node.clone(), warmer: warmer.clone(), shared: shared.clone(), inbox };
+        poller.spawn("links".into(), node.clone(), worker)?;
+        Ok(Handle { shared, bell, registry })
     }
 }
 
-impl Worker for Courier {
+impl Worker for LinkThread {
     fn turn(&mut self, events: &mio::Events) -> u64 {
         self.inbox.take();
-        let mut lent = self.desk.peers.lock();
+        let mut lent = self.shared.peers.lock();
         let Some(peers) = &mut *lent else { return u64::MAX };
         peers.on_ready(events);
 
-        let mut tray = self.desk.tray.lock();
-        let (errands, is_blocked) = (std::mem::take(&mut tray.errands), tray.news.len() >= MAX_UNTAKEN_TURNS);
-        drop(tray);
+        let mut exchange = self.shared.exchange.lock();
+        let (errands, is_blocked) =
+            (std::mem::take(&mut exchange.errands), exchange.news.len() >= MAX_UNTAKEN_TURNS);
+        drop(exchange);
         let now_us = self.node.clock.monotonic_us();
         errands.into_iter().for_each(|errand| peers.run(errand, now_us));
 
@@ -202,10 +205,10 @@ impl Worker for Courier {
         }
         if !news.is_empty() {
             let traffic = peers.traffic();
-            let mut tray = self.desk.tray.lock();
-            tray.news.push(news);
-            tray.traffic = traffic;
-            drop(tray);
+            let mut exchange = self.shared.exchange.lock();
+            exchange.news.push(news);
+            exchange.traffic = traffic;
+            drop(exchange);
             self.node.mailbox.ring();
         }
         let now_us = self.node.clock.monotonic_us();
