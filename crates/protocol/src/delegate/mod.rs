@@ -276,7 +276,7 @@ impl Delegate {
     }
 
     /// Whether anything is waiting that [`Delegate::sweep`] should look at.
-    pub fn is_busy(&self) -> bool {
+    pub fn needs_sweeping(&self) -> bool {
         self.requests() > 0
     }
 

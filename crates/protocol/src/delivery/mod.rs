@@ -161,7 +161,7 @@ impl Scheduler {
     }
 
     /// Whether anything is waiting that [`Scheduler::sweep`] should look at.
-    pub fn is_busy(&self) -> bool {
+    pub fn needs_sweeping(&self) -> bool {
         !self.open.is_empty() || !self.reads.is_empty() || self.has_waiting_legs()
     }
 

@@ -195,11 +195,11 @@ impl Replica {
         }
         self.replayed = self.replayed || (self.group.known_leader().is_some() && !self.is_replaying());
 
-        let busy = self.delegate.is_busy()
+        let needs_sweeping = self.delegate.needs_sweeping()
             || self.directory.is_watching()
             || !self.cx.outbox.is_empty()
-            || self.scheduler.as_ref().is_some_and(Scheduler::is_busy);
-        let sweep_us = if busy { self.sweep_us } else { u64::MAX };
+            || self.scheduler.as_ref().is_some_and(Scheduler::needs_sweeping);
+        let sweep_us = if needs_sweeping { self.sweep_us } else { u64::MAX };
         self.stopwatch.set_alarm(self.group.wake_us(&self.cx).min(sweep_us))
     }
 

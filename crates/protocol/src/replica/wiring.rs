@@ -27,8 +27,8 @@ impl Replica {
                 // probes would hold up the election. One that has no work finds out when it next sends something.
                 let is_peer = peer.shard == cx.me.shard;
                 if is_peer
-                    || self.delegate.is_busy()
-                    || self.scheduler.as_ref().is_some_and(Scheduler::is_busy)
+                    || self.delegate.needs_sweeping()
+                    || self.scheduler.as_ref().is_some_and(Scheduler::needs_sweeping)
                 {
                     self.directory.lose(peer, cx);
                 }
