@@ -6,21 +6,8 @@ use std::ops::AddAssign;
 use skein_data::{Answer, Rejection};
 use skein_protocol::{Mark, Refusal};
 
-use crate::storm::Fault;
-
-/// Declares an enum of plain names, with a list of them all.
-macro_rules! listed {
-    ($(#[$doc:meta])* $vis:vis enum $name:ident { $($(#[$variant_doc:meta])* $variant:ident,)* }) => {
-        $(#[$doc])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-        $vis enum $name { $($(#[$variant_doc])* $variant,)* }
-
-        impl $name {
-            pub(crate) const ALL: &[$name] = &[$($name::$variant,)*];
-        }
-    };
-}
-pub(crate) use listed;
+use crate::fault::Fault;
+use crate::listed::listed;
 
 listed! {
     /// Something that befell a request, a message or a disk.

@@ -5,10 +5,10 @@
 //!
 //! - [`world`] is the cluster and its surroundings. It does what it is told, and shows all that happens to the
 //!   checkers.
-//! - `check` has one checker for each invariant.
+//! - `check` has one checker for each invariant. They know of the world only what it shows them.
 //! - `storm` is the adversary. From the seed it draws a cluster, a workload and faults, many of them aimed at the
 //!   moments at which they hurt most.
-//! - `calm` ends a run: the faults stop, and everything must finish.
+//! - `calm` ends a run: the faults stop, and it looks the world over to see that everything finishes.
 //! - `run` and `sweep` play one seed and many.
 
 mod agenda;
@@ -16,6 +16,9 @@ mod calm;
 mod check;
 mod coverage;
 mod dice;
+mod disk;
+mod fault;
+mod listed;
 mod run;
 mod storm;
 mod sweep;

@@ -9,17 +9,17 @@ use skein_data::{ShardId, Stamp};
 use skein_protocol::{Ballot, Block, Entry, NodeId, Position};
 
 use super::{Invariant, Verdict, ensure};
-use crate::world::Machine;
+use crate::disk::Disk;
 
 /// No replica that lacks a committed block could win an election, were the power to fail now.
-pub(crate) fn check_committed(node: NodeId, committed: Position, shard: &[Machine]) -> Verdict {
-    // With a bad disk among them, there is no election before that replica has recovered.
-    if shard.iter().any(|machine| machine.suspect) {
-        return Ok(());
-    }
-    for rival in shard.iter().filter(|machine| !machine.disk.reaches(committed)) {
-        let voters = shard.iter().filter(|voter| voter.disk.tail() <= rival.disk.tail()).count();
-        let tail = rival.disk.tail();
+pub(crate) fn check_committed<'a>(
+    node: NodeId,
+    committed: Position,
+    shard: impl ExactSizeIterator<Item = &'a Disk> + Clone,
+) -> Verdict {
+    for rival in shard.clone().filter(|disk| !disk.reaches(committed)) {
+        let tail = rival.tail();
+        let voters = shard.clone().filter(|voter| voter.tail() <= tail).count();
         let loses = voters <= shard.len() / 2;
         ensure!(
             loses,

@@ -1,5 +1,4 @@
-//! A key that was given a lifetime ends neither much before its time nor, for anybody who looks, after it; and in
-//! the end it is gone although nobody looks.
+//! A key that was given a lifetime ends neither much before its time nor, for anybody who looks, after it.
 //!
 //! That it ends once and for everybody follows from strict serializability, to whose one machine an expiry is a
 //! request that deletes a key with a deadline.
@@ -9,7 +8,6 @@ use skein_data::{Transaction, Version};
 use skein_protocol::{Delivery, Ticket};
 
 use super::{Invariant, Verdict, ensure};
-use crate::world::World;
 
 pub(crate) struct Lifetimes {
     slots: SlotMap,
@@ -93,18 +91,4 @@ impl Lifetimes {
         }
         Ok(())
     }
-}
-
-/// Comes to hold in a calm, for the simulator's lifetimes are short.
-pub(crate) fn check_reaped(world: &World) -> Verdict {
-    for (node, process) in
-        world.nodes().filter_map(|node| Some((node, world.machine(node).process.as_ref()?)))
-    {
-        for (key, record) in &process.store.data {
-            let is_left =
-                key.space == Space::Deadline || (key.space == Space::Data && record.deadline_ms.is_some());
-            ensure!(!is_left, Invariant::Lifetimes, "{node:?} keeps {key:?} for good");
-        }
-    }
-    Ok(())
 }

@@ -1,9 +1,8 @@
-//! Logs and queues stay within their limits whatever happens, and in the end all that has ended is forgotten.
+//! Logs and queues stay within their limits whatever happens.
 
 use skein_protocol::{NodeId, Settings, Status};
 
 use super::{Invariant, Verdict, ensure};
-use crate::world::World;
 
 /// The most that one request adds to a log in the simulator's workloads.
 const REQUEST_BYTES: u64 = 600;
@@ -20,25 +19,5 @@ pub(crate) fn check_bounds(node: NodeId, status: &Status, settings: &Settings) -
     let Status { log_bytes, requests, .. } = *status;
     ensure!(log_bytes <= most_bytes, Invariant::BoundedMemory, "{node:?} keeps {log_bytes} bytes of log");
     ensure!(requests <= limits.requests, Invariant::BoundedMemory, "{node:?} works on {requests} requests");
-    Ok(())
-}
-
-/// Comes to hold once the faults have stopped.
-pub(crate) fn check_forgotten(world: &World) -> Verdict {
-    let limits = &world.settings.limits;
-    for (node, status) in world.nodes().filter_map(|node| Some((node, world.status(node)?))) {
-        let Status { remembered_transactions: remembered, log_bytes, .. } = status;
-        ensure!(
-            remembered == 0,
-            Invariant::BoundedMemory,
-            "{node:?} remembers {remembered} transactions for good"
-        );
-        let trimmed = log_bytes <= limits.checkpoint_bytes;
-        ensure!(
-            trimmed,
-            Invariant::BoundedMemory,
-            "{node:?} keeps {log_bytes} bytes of log that nobody needs"
-        );
-    }
     Ok(())
 }

@@ -6,7 +6,6 @@ pub(crate) mod genuineness;
 mod hidden;
 pub(crate) mod history;
 pub(crate) mod lifetimes;
-pub(crate) mod liveness;
 pub(crate) mod memory;
 pub(crate) mod order;
 pub(crate) mod replication;

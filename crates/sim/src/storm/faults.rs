@@ -1,73 +1,14 @@
-//! The things that the adversary can do to a cluster. Each is done to a node, or to its shard, and ends by itself.
+//! How the adversary brings about each [`Fault`].
 
 use skein_data::ShardId;
 use skein_protocol::{NodeId, Waiting};
 
 use super::{Deed, Storm};
-use crate::coverage::listed;
-use crate::world::{Device, Disk, Topic, World};
+use crate::disk::Disk;
+use crate::fault::Fault;
+use crate::world::{Device, Topic, World};
 
 const HOUR_US: i64 = 3_600_000_000;
-
-listed! {
-    pub(crate) enum Fault {
-        Crash,
-        CrashLeader,
-        ShardPowerCut,
-        ClusterPowerCut,
-        /// The node crashes, and comes back with an empty disk.
-        Wipe,
-        /// The node crashes, and comes back with an earlier copy of its disk.
-        OldDisk,
-        /// The node is replaced by a server with an empty disk, but runs on, and many go on talking to it.
-        Replace,
-        /// The node's place goes to two new servers at once, and both run.
-        ReplaceTwice,
-        /// The node is asked to stop, and does a little later.
-        Stop,
-        /// The leader crashes, just as a follower loses its disk.
-        CrashLeaderAndWipe,
-        /// Most of a shard's disks are emptied. The shard must wait until an operator brings one back.
-        WipeMajority,
-        /// A node restarts while a peer is down, and an operator vouches for its disk.
-        Vouch,
-        Pause,
-        PauseLeader,
-        /// The leader is cut off from its followers, but still talks to clients and to other shards.
-        Depose,
-        /// The leader is cut off from everybody, and is let back in by other shards before it is by its own.
-        Exile,
-        /// The node is cut off from everybody.
-        Isolate,
-        /// The node either hears nobody, or is heard by nobody.
-        OneWayCut,
-        /// The leader does not get through to one follower.
-        CutFollower,
-        /// The nodes are split in two at random.
-        Partition,
-        /// Most nodes outside the shard stop hearing it.
-        Muffle,
-        /// The leader is cut off from other shards for long, but not from its own.
-        Seclude,
-        Flap,
-        /// Some nodes are told that their connection with the leader broke, though it did not.
-        FalseAlarm,
-        HandOver,
-        HangLog,
-        /// Neither saves nor checkpoints get through.
-        FullDisk,
-        StallApplier,
-        /// The store saves nothing for a long time.
-        HangStore,
-        SlowSnapshot,
-        /// While the node waits for a snapshot and hears nothing, its leader is deposed and comes back.
-        Maroon,
-        EarlyCheckpoint,
-        ClockJump,
-        /// Other links become the slow ones.
-        ShiftStarvation,
-    }
-}
 
 impl Storm {
     pub(super) fn strike(&mut self, fault: Fault, node: NodeId, world: &mut World) {

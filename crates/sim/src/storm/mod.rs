@@ -15,14 +15,15 @@ use std::collections::BTreeMap;
 use skein_data::ShardId;
 use skein_protocol::NodeId;
 
-pub(crate) use self::faults::Fault;
 use self::plots::{Clocks, Move, Plot};
 use self::workload::Kind;
 pub(crate) use self::workload::Workload;
 use crate::agenda::Agenda;
 use crate::check::Verdict;
 use crate::dice::Dice;
-use crate::world::{Disk, Moment, World};
+use crate::disk::Disk;
+use crate::fault::Fault;
+use crate::world::{Moment, World};
 
 /// Late enough for a clock to jump back by an hour.
 const EPOCH_US: u64 = 10_000_000_000;

@@ -7,9 +7,9 @@
 use skein_data::SlotMap;
 use skein_protocol::{Mark, Settings};
 
-use super::Fault::{self, *};
 use super::workload::Kind::{self, *};
 use crate::dice::Dice;
+use crate::fault::Fault::{self, *};
 use crate::world::{Moment, Step, Weather};
 
 /// What is done at a cue.

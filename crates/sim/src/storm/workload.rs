@@ -8,8 +8,8 @@ use skein_protocol::{NodeId, Settings};
 
 use super::shape::KEEP_TOKENS_LONG_MS;
 use crate::check::history::Call;
-use crate::coverage::listed;
 use crate::dice::Dice;
+use crate::listed::listed;
 use crate::world::World;
 
 listed! {

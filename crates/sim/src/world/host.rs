@@ -131,7 +131,12 @@ impl World {
         }
         let first = self.number(NodeId { replica: 0, ..node });
         let shard = &self.machines[first..][..self.settings.replicas.into()];
-        check::durability::check_committed(node, self.machine(node).disk.position(commit), shard)
+        let committed = self.machine(node).disk.position(commit);
+        // With a bad disk among them, there is no election before that replica has recovered.
+        if shard.iter().any(|machine| machine.suspect) {
+            return Ok(());
+        }
+        check::durability::check_committed(node, committed, shard.iter().map(|machine| &machine.disk))
     }
 
     fn carry_out(&mut self, node: NodeId, effect: Effect) -> Verdict {

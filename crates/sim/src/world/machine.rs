@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use skein_protocol::{Checkpoint, Delivery, Generation, Index, Mark, NodeId, Now, Replica, Save, Settings};
 
 use super::predecessor::Predecessor;
-use super::{Disk, Image, Input, Topic, World};
+use super::{Input, Topic, World};
 use crate::coverage::Sight;
+use crate::disk::{Disk, Image};
 
 #[derive(Default)]
 pub(crate) struct Machine {

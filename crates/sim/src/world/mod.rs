@@ -4,7 +4,6 @@
 //! shows them to the checkers. It has no will of its own. The adversary, or a test's script, submits requests and
 //! breaks things between calls of [`World::step`].
 
-mod disk;
 mod host;
 mod machine;
 mod moment;
@@ -16,7 +15,6 @@ mod weather;
 use skein_data::{Answer, ShardId, Transaction};
 use skein_protocol::{Index, Leg, Message, NodeId, Receipt, Refusal, Role, Settings, Status, Ticket};
 
-pub(crate) use self::disk::{Disk, Image};
 pub use self::machine::Device;
 pub(crate) use self::machine::Machine;
 pub(crate) use self::moment::{Moment, Step};

@@ -2,7 +2,7 @@
 
 use skein_protocol::{Effect, Event, Evidence, Mark, Message, Request};
 
-use crate::coverage::listed;
+use crate::listed::listed;
 
 listed! {
     /// An ordinary step of a replica's.

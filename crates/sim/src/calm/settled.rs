@@ -1,10 +1,11 @@
 //! What must come to hold once the faults have stopped.
 
 use skein_data::Space;
-use skein_protocol::Role;
+use skein_protocol::{NodeId, Role, Status};
 
-use super::{Invariant, Verdict, ensure};
-use crate::world::{Image, World};
+use crate::check::{Invariant, Verdict, ensure};
+use crate::disk::Image;
+use crate::world::World;
 
 /// Every request whose node has stayed up is answered.
 pub(crate) fn check_answered(world: &World) -> Verdict {
@@ -52,12 +53,46 @@ pub(crate) fn check_converged(world: &World) -> Verdict {
             .filter(|(key, _)| key.space == Space::Data)
     };
     for node in world.nodes() {
-        let first = skein_protocol::NodeId { replica: 0, ..node };
+        let first = NodeId { replica: 0, ..node };
         ensure!(data(node).eq(data(first)), Invariant::Replication, "{node:?} and {first:?} have other data");
     }
     Ok(())
 }
 
-fn store(world: &World, node: skein_protocol::NodeId) -> Option<&Image> {
+fn store(world: &World, node: NodeId) -> Option<&Image> {
     Some(&world.machine(node).process.as_ref()?.store)
+}
+
+/// All that has ended is forgotten, and the log is trimmed.
+pub(crate) fn check_forgotten(world: &World) -> Verdict {
+    let limits = &world.settings.limits;
+    for (node, status) in world.nodes().filter_map(|node| Some((node, world.status(node)?))) {
+        let Status { remembered_transactions: remembered, log_bytes, .. } = status;
+        ensure!(
+            remembered == 0,
+            Invariant::BoundedMemory,
+            "{node:?} remembers {remembered} transactions for good"
+        );
+        let trimmed = log_bytes <= limits.checkpoint_bytes;
+        ensure!(
+            trimmed,
+            Invariant::BoundedMemory,
+            "{node:?} keeps {log_bytes} bytes of log that nobody needs"
+        );
+    }
+    Ok(())
+}
+
+/// No key with a lifetime is left, for the simulator's lifetimes are short.
+pub(crate) fn check_reaped(world: &World) -> Verdict {
+    for (node, process) in
+        world.nodes().filter_map(|node| Some((node, world.machine(node).process.as_ref()?)))
+    {
+        for (key, record) in &process.store.data {
+            let is_left =
+                key.space == Space::Deadline || (key.space == Space::Data && record.deadline_ms.is_some());
+            ensure!(!is_left, Invariant::Lifetimes, "{node:?} keeps {key:?} for good");
+        }
+    }
+    Ok(())
 }

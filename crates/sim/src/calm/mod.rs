@@ -1,9 +1,11 @@
 //! The end of a run: the faults have stopped, and everything must finish.
 
+mod settled;
+
 use skein_data::{Answer, Transaction};
 use skein_protocol::NodeId;
 
-use crate::check::{Invariant, Verdict, ensure, lifetimes, liveness, memory};
+use crate::check::{Invariant, Verdict, ensure};
 use crate::storm::Storm;
 use crate::world::{Topic, World};
 
@@ -26,18 +28,18 @@ pub(crate) fn settle(world: &mut World, storm: &Storm) -> Verdict {
 
     // No new request helps it along until it has finished the old ones.
     calm.wait_for(|world| {
-        liveness::check_answered(world)?;
-        liveness::check_settled(world)?;
-        lifetimes::check_reaped(world)
+        settled::check_answered(world)?;
+        settled::check_settled(world)?;
+        settled::check_reaped(world)
     })?;
-    liveness::check_converged(calm.world)?;
+    settled::check_converged(calm.world)?;
     if let Some(request) = calm.left_in_doubt() {
         calm.insist(auditor, &request, |_| true)?;
     }
     calm.insist(auditor, &storm.workload.audit(), |answer| matches!(answer, Answer::Committed(_)))?;
     // Forgetting takes almost as long to watch as all the rest of a run.
     if calm.world.dice.percent(25) {
-        calm.wait_for(memory::check_forgotten)?;
+        calm.wait_for(settled::check_forgotten)?;
     }
     calm.world.check_history()
 }
@@ -66,7 +68,7 @@ impl Calm<'_> {
     fn insist(&mut self, node: NodeId, request: &Transaction, will_do: fn(&Answer) -> bool) -> Verdict {
         loop {
             let ticket = self.world.submit(node, request.clone());
-            self.wait_for(liveness::check_answered)?;
+            self.wait_for(settled::check_answered)?;
             match ticket.and_then(|ticket| self.world.reply(ticket)) {
                 Some(Ok(answer)) if will_do(answer) => return Ok(()),
                 reply => {

@@ -1,0 +1,15 @@
+//! Enums that can be counted and drawn from.
+
+/// Declares an enum of plain names, with a list of them all.
+macro_rules! listed {
+    ($(#[$doc:meta])* $vis:vis enum $name:ident { $($(#[$variant_doc:meta])* $variant:ident,)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        $vis enum $name { $($(#[$variant_doc])* $variant,)* }
+
+        impl $name {
+            pub(crate) const ALL: &[$name] = &[$($name::$variant,)*];
+        }
+    };
+}
+pub(crate) use listed;
