@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::node::Node;
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);

@@ -11,7 +11,7 @@
 //! The event loop is the only thread that touches the replica. It takes all the input there is, lets the replica
 //! work once, and then writes once to each socket that has something to say. So batches grow by themselves with
 //! the load, and cost nothing when the node is idle. Whatever can block is done by other threads, which report
-//! back through the loop's `mailbox`. What they all share is the `node`. The first door shares the loop's thread, and
+//! back by `mail`. What they all share is the `node`. The first door shares the loop's thread, and
 //! further doors take `turns` as that does. So does the thread to which a loop near its limit lends its `net::links`.
 
 mod clock;
@@ -23,6 +23,7 @@ mod event_loop;
 mod http;
 mod insight;
 mod interrupts;
+mod mail;
 mod mailbox;
 mod net;
 mod node;

@@ -4,40 +4,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 
-use skein_data::{Due, Walked};
-use skein_protocol::{Checkpoint, Index, Inspection, Message, NodeId, Receipt, TxnId};
-use tokio::sync::oneshot;
-
-use crate::net::{Errand, Token};
-
-/// News for the event loop. Each answers something that it asked for, or stands for a connection or a request
-/// that is waiting, so the mailbox cannot grow without bound.
-pub(crate) enum Mail {
-    Saved(Receipt),
-    Checkpointed(Index),
-    /// The store wants a checkpoint sooner than the log calls for one.
-    CheckpointWanted,
-    /// A snapshot has been installed, or its transfer has failed.
-    Snapshot(Option<Checkpoint>),
-    /// A peer's message whose keys have been fetched from the disk.
-    Warmed(NodeId, Message),
-    Due(Vec<Due>),
-    Walked(TxnId, Walked),
-    /// A client wants to know who leads each shard.
-    Survey,
-    Links(Errand),
-    /// An operator vouches for the disk, and is told whether the replica was recovering.
-    Vouch(oneshot::Sender<bool>),
-    /// Asks how the followers keep up, and which transactions have waited for longer than this.
-    Inspect {
-        patience_us: u64,
-        reply: oneshot::Sender<Inspection>,
-    },
-    /// These cores are kept busy by interrupts.
-    AvoidCores(Vec<usize>),
-    /// The node is about to stop.
-    Leave,
-}
+use crate::net::Token;
 
 /// The senders' end.
 pub(crate) struct Mailbox<M> {

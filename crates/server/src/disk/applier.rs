@@ -11,7 +11,7 @@ use skein_protocol::{Checkpoint, Delivery, Index};
 use skein_storage::{Error, Staged, Writer};
 
 use super::{PREFETCHED_PARTS, Store};
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 
 /// No client waits for this thread, so it lets work gather instead of being woken for every block. A replica
 /// that does wait for it cuts the nap short, and so does a full batch.

@@ -20,7 +20,7 @@ use skein_storage::{Log, Reader, Writer};
 use self::applier::Job;
 use self::walker::Errand;
 pub(crate) use self::warmer::Warmer;
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::node::Node;
 
 /// How many parts' keys are brought into the processor's cache together: enough to overlap the misses, and few enough

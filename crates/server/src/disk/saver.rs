@@ -8,7 +8,7 @@ use std::time::Duration;
 use skein_protocol::Save;
 use skein_storage::{Error, Log};
 
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::node::Node;
 
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);

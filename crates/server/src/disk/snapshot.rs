@@ -11,7 +11,7 @@ use skein_trust::Channel;
 use tokio::task::spawn_blocking;
 
 use super::{Job, Store};
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::net::handshake::{self, Purpose};
 use crate::node::Node;
 

@@ -6,7 +6,7 @@ use skein_data::{Key, View};
 use skein_protocol::Leg;
 
 use super::Store;
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 
 /// With this many errands waiting, a leg is dropped. Its delegate asks again, or refuses.
 pub(super) const MAX_ERRANDS: usize = 16;

@@ -10,7 +10,7 @@ use skein_data::{Key, Op, Step, View};
 use skein_protocol::{Message, NodeId, Prepared, Request, Share, Ticket};
 
 use super::{PREFETCHED_PARTS, Store};
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::node::Node;
 
 /// Requests that one thread fetches for in a row. Fewer cost more wake-ups; more make each wait for the others.

@@ -16,7 +16,7 @@ use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 
 use crate::insight::{status, stuck};
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::node::Node;
 
 type Shared = State<Arc<Node>>;

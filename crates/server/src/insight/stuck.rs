@@ -5,7 +5,7 @@ use skein_data::ShardId;
 use skein_protocol::Inspection;
 use tokio::sync::oneshot;
 
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::node::Node;
 
 /// A transaction is listed once it has waited this long.

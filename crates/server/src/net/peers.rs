@@ -17,7 +17,7 @@ use super::delay::DelayLine;
 use super::frame::{Deframer, Framer};
 use super::handshake::{self, Purpose};
 use super::socket::{READ_BYTES, Socket};
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::node::Node;
 
 /// The most that waits for one peer.

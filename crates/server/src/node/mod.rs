@@ -20,7 +20,8 @@ use self::roster::Roster;
 use crate::clock::Clock;
 use crate::door::{Admission, Doors};
 use crate::insight::Insight;
-use crate::mailbox::{Mail, Mailbox};
+use crate::mail::Mail;
+use crate::mailbox::Mailbox;
 use crate::turns::Nap;
 use crate::{Config, Error, NodeConfig, Place};
 

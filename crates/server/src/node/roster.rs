@@ -14,7 +14,7 @@ use parking_lot::RwLock;
 use skein_protocol::NodeId;
 use skein_storage::DataDir;
 
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::net::Errand;
 use crate::net::handshake::{self, Purpose};
 use crate::node::Node;

@@ -15,7 +15,7 @@ use self::ports::listen;
 use crate::disk::Disk;
 use crate::event_loop::EventLoop;
 use crate::insight::monitor;
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::node::{Node, roster};
 use crate::turns::Poller;
 use crate::{Config, Error, Security, http, interrupts};

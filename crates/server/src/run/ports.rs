@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use crate::disk::snapshot;
 use crate::insight::overview;
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::net::Errand;
 use crate::net::handshake::{PATIENCE, Purpose, greet, is_replaced, ready};
 use crate::net::lobby;

@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use crate::door::Closing;
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::node::Node;
 
 /// How long a leader stays on after handing over, besides the network's delay. It votes for its heir, and Skein's own

@@ -18,7 +18,7 @@ pub(super) use self::moving::{Forwarded, Mover};
 use super::doors::{self, Report};
 use super::eviction::{Conduct, Evictor, Sighting};
 use super::{ClientTraffic, Closing, Reply};
-use crate::mailbox::Mail;
+use crate::mail::Mail;
 use crate::net::Token;
 use crate::net::delay::DelayLine;
 use crate::net::socket::{READ_BYTES, Socket};
