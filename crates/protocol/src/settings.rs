@@ -73,7 +73,7 @@ impl Settings {
     }
 }
 
-/// The timers. Wrong values cost time, never a right answer.
+/// The timers. Wrong values cost time, never a right answer. `group/lead/rounds.rs` shows how the first four work together.
 #[derive(Clone, Debug)]
 pub struct Timing {
     /// While one block is still unacknowledged, a leader collects entries this long before it sends the next.
@@ -105,7 +105,7 @@ pub struct Timing {
     /// How long a shard's first replica must have kept up before it is given back the lead.
     pub homing_us: u64,
     /// A leader gives way to a follower if its saves take twice as long as that one's, and at least this much longer.
-    /// `None` on a crowded machine, where every node is slow at times and none is to blame.
+    /// `None` where nodes share cores, for there every node is slow at times and none is to blame.
     pub starved_us: Option<u64>,
 }
 

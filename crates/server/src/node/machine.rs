@@ -1,4 +1,12 @@
 //! How a node shares its machine, as far as the config tells.
+//!
+//! Nobody sets any of this, and it changes only how fast the node is.
+//!
+//! | If it | Then |
+//! | --- | --- |
+//! | has its own cores | Its [rounds are quicker](skein_protocol::Timing::with_own_cores), and it gives up the lead if its machine is slow |
+//! | is crowded | Its threads [nap](crate::turns) sooner and longer |
+//! | has spare cores | Its event loop may lend its [links](crate::net::Links) to another thread, and [keeps clear of interrupts](crate::interrupts) |
 
 use skein_protocol::NodeId;
 

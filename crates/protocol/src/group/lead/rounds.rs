@@ -3,9 +3,49 @@
 //! The leader pushes each block to each follower once. A follower that missed something asks for it (see
 //! [`catch_up`](crate::group::catch_up)), so a slow or dead one costs the leader nothing.
 //!
-//! A round costs each replica a few wake-ups and a sync, however little it carries. So when the shard is busy, only the
-//! followers that make up a majority get every round: those that have acked most. The others **stand by**, and get
-//! several rounds' blocks at a time. If a prompt follower falters, the next such batch lets one of them overtake it.
+//! A round costs each replica a few wake-ups and a sync, however little it carries. So a lone client gets the fewest
+//! message delays, and a crowd gets the fewest packets. Three choices make it so. All are about speed alone: whichever is
+//! made, nothing is concluded before a majority has acked.
+//!
+//! # When a round goes
+//!
+//! By how many wait for it; see [`Leader::round_due_us`]. The first row that fits counts.
+//!
+//! | Waiting | It goes |
+//! | --- | --- |
+//! | Nobody | `heartbeat_us` after the last |
+//! | [`FULL_ROUND`], or a full block | At once |
+//! | Some, and a majority has acked all that was waited for | When the rest is over |
+//! | Some, and it has not | When the rest is over, and `pace_us` after the last |
+//!
+//! The **rest** spares the disk. It follows any round for which more than one waited, and lasts [`SAVES_IN_A_REST`]
+//! saves, or twice `pace_us` if that is less.
+//!
+//! # Whether it is quiet or busy
+//!
+//! A round is **busy** if [`BUSY_ROUND`] waited for it, or if it follows a busy one and rounds still overlap.
+//!
+//! | | Quiet | Busy |
+//! | --- | --- | --- |
+//! | It is sent to | Every follower | Those that have acked most, enough for a majority. The others **stand by**, and get what they missed every `standby_us`. That lets them overtake one that falters |
+//! | Listeners get | Each replica's ack | One [summary](super::summaries) from the leader, a message delay later |
+//! | Votes, and the proposal for the delegate, go | At once | With that summary where it is still to come, or else after `linger_us` |
+//! | A leader that is the delegate | Has the acks sent like any other | **Withholds** the summary until the others' proposals are in, so that its vote can go with it |
+//!
+//! The last two rows are the scheduler's doing, in `delivery/proposing.rs`.
+//!
+//! # Whose cores it runs on
+//!
+//! The host chooses once, at the start: see [`Timing::with_own_cores`](crate::Timing::with_own_cores).
+//!
+//! | | Shared cores | Its own |
+//! | --- | --- | --- |
+//! | `pace_us` | 4 ms | 1 ms |
+//! | `standby_us` | 20 ms | 0, so nobody stands by, for rounds or for [polls](super::polls) |
+//! | A leader on a slow machine | Stays | [Gives way](crate::group::save_time) |
+//!
+//! A loaded host also naps between its turns (the server's `turns.rs`). The protocol knows nothing of that, and only
+//! finds more waiting each time.
 
 use super::{Leader, Progress, add_listeners};
 use crate::context::Context;
