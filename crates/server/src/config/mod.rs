@@ -15,6 +15,7 @@
 
 mod address;
 mod cluster_id;
+mod generation;
 mod security;
 #[cfg(test)]
 mod tests;
@@ -27,8 +28,7 @@ use std::{fs, io};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use skein_data::{SLOTS, ShardId, SlotMap};
-use skein_protocol::Order;
-use skein_protocol::{Generation, NodeId};
+use skein_protocol::{Generation, NodeId, Order};
 
 pub use address::Address;
 pub use cluster_id::ClusterId;
@@ -88,12 +88,8 @@ pub struct NodeConfig {
     /// Where it serves status, metrics and health.
     pub http: Address,
     /// Set by `skein replace`, to tell this server from those that held its place before.
-    #[serde(default, skip_serializing_if = "is_first")]
+    #[serde(default, with = "generation", skip_serializing_if = "generation::is_first")]
     pub generation: Generation,
-}
-
-fn is_first(generation: &Generation) -> bool {
-    *generation == 0
 }
 
 /// A node's position in the config. The protocol knows a node by this alone, whichever server holds it.

@@ -19,6 +19,18 @@ fn a_config_survives_being_written_and_read() {
 }
 
 #[test]
+fn a_generation_is_never_written_as_a_number_that_would_be_rounded() {
+    for written in ["9007199254740993", "'9007199254740993'"] {
+        let config = Config::parse(&GOOD.replace("{ id", &format!("{{ generation = {written}, id"))).unwrap();
+        assert_eq!(config.shards[0].nodes[0].generation, (1 << 53) + 1);
+        let json = serde_json::to_value(&config).unwrap();
+        assert_eq!(json["shards"][0]["nodes"][0]["generation"], "9007199254740993");
+        assert_eq!(serde_json::from_value::<Config>(json).unwrap(), config);
+        assert_eq!(Config::parse(&toml::to_string(&config).unwrap()).unwrap(), config);
+    }
+}
+
+#[test]
 fn who_names_a_replaced_node_is_told_of_its_successor() {
     let config = Config::parse(&GOOD.replace("s1a", "s1a-4f09c2e")).unwrap();
     for (id, example) in [("s1a", "s1a-4f09c2e"), ("s1a-0000001", "s1a-4f09c2e"), ("s1", "s0a")] {
@@ -41,6 +53,7 @@ fn each_mistake_is_met_with_advice() {
         (GOOD.replace("s1a", "../x"), "use up to 64 letters"),
         (GOOD.replace("db2:3", "db1:1"), "both s0a's `client` and s1a's `http`"),
         (GOOD.replace("db2:3", "db2"), "write host:port"),
+        (GOOD.replace("{ id", "{ generation = 'new', id"), "as `skein replace` wrote it"),
         (GOOD.replace("9f2c", "prod"), "16 hexadecimal digits"),
         (format!("memory = '1KiB'{GOOD}"), "at least 8MiB"),
         (format!("keep_token = '1h'{GOOD}"), "`keep_tokens`"),
