@@ -3,6 +3,8 @@
 mod event;
 mod observed;
 mod series;
+#[cfg(test)]
+mod tests;
 mod waits;
 
 use std::ops::Range;

@@ -68,20 +68,40 @@ fn describe(setup: &mut Setup, config: &Config, statuses: &HashMap<String, NodeS
 fn infer(before: &ShardStatus, now: &ShardStatus, from_us: Micros, to_us: Micros) -> Vec<Event> {
     let changes = before.nodes.iter().zip(&now.nodes).filter_map(|(was, is)| {
         let handovers = |node: &NodeReport| node.status.as_ref().map(|status| status.handovers);
-        let (what, demand) = match (was.role, is.role) {
-            (Some(Role::Leader), Some(Role::Leader)) | (None, None) => return None,
-            (Some(Role::Leader), Some(_)) if handovers(is) > handovers(was) => {
-                (format!("leader {} gave way", was.id), Demand::Handover)
-            }
-            (Some(Role::Leader), _) => (format!("leader {} lost", was.id), Demand::Failover),
-            (Some(_), None) => (format!("follower {} lost", was.id), Demand::Unnoticed),
-            (None, Some(_)) => (format!("{} back", was.id), Demand::Failover),
-            (Some(_), Some(_)) => return None,
-        };
+        let (what, demand) = change(&was.id, was.role, is.role, handovers(is) > handovers(was))?;
         let event = Event::new(what, Some(now.id), from_us, demand);
         let event = Event { until_us: to_us + AFTERMATH, ..event };
         let stalls = was.role == Some(Role::Leader);
         Some(if stalls { Event { surely_us: to_us, starts_with_stall: true, ..event } } else { event })
     });
     changes.collect()
+}
+
+/// What it means that the node `id` has gone from one role to another. It has none while it does not answer.
+fn change(id: &str, was: Option<Role>, is: Option<Role>, has_handed_over: bool) -> Option<(String, Demand)> {
+    match (was, is) {
+        (Some(Role::Leader), Some(Role::Leader)) | (None, None) => None,
+        (Some(Role::Leader), Some(_)) if has_handed_over => {
+            Some((format!("leader {id} gave way"), Demand::Handover))
+        }
+        (Some(Role::Leader), _) => Some((format!("leader {id} lost"), Demand::Failover)),
+        (Some(_), None) => Some((format!("follower {id} lost"), Demand::Unnoticed)),
+        (None, Some(_)) => Some((format!("{id} back"), Demand::Failover)),
+        (Some(_), Some(_)) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_that_stops_leading_is_an_event_whatever_the_reason() {
+        let demand =
+            |is, has_handed_over| change("s0a", Some(Role::Leader), is, has_handed_over).map(|it| it.1);
+        assert_eq!(demand(Some(Role::Follower), true), Some(Demand::Handover));
+        assert_eq!(demand(Some(Role::Follower), false), Some(Demand::Failover));
+        assert_eq!(demand(None, false), Some(Demand::Failover));
+        assert_eq!(demand(Some(Role::Leader), false), None);
+    }
 }
