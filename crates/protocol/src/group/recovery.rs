@@ -165,7 +165,6 @@ impl Group {
         let (trustworthy, newborn) = (self.is_trustworthy(recovery, cx), self.is_newborn(recovery));
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let timing = cx.settings.timing.clone();
-        let stuck = cx.now_us - recovery.progress_us > 2 * timing.quorum_us && !self.awaiting_snapshot;
 
         if !recovery.has_heard_enough(cx) {
             if recovery.witnesses.is_some() && cx.now_us - recovery.progress_us > timing.quorum_us {
@@ -186,31 +185,43 @@ impl Group {
             recovery.next_round(recovery.fence, cx);
             self.tick_recovery(cx);
         } else if let Some(fence) = recovery.fence {
-            match recovery.source(self.log.tail(), cx) {
-                // Where no peer has saved the fence, only this disk keeps the next incarnation above this one.
-                None if !self.awaiting_snapshot && self.saving.promised() >= fence => {
-                    self.finish_recovery(fence.round, cx);
-                }
-                Some(_) if stuck => recovery.next_round(Some(fence), cx),
-                Some(peer) if recovery.is_due(2 * timing.retry_us, cx) => {
-                    let shared =
-                        self.log.position(recovery.matched.max(self.commit).min(self.log.tail().index));
-                    cx.send(
-                        peer,
-                        GroupMessage::Fetch { after: [self.log.tail(), shared], nonce: Some(recovery.nonce) },
-                    );
-                }
-                _ => {}
-            }
+            self.copy_log(fence, cx);
         } else {
-            let highest =
-                recovery.states().map(|peer| peer.hard.promised).fold(self.hard.promised, Ballot::max);
-            // Where the disks may know nothing of earlier rounds, the wall clock keeps this incarnation apart
-            // from those that other shards remember.
-            let floor = if newborn || recovery.vouched { (cx.wall_us / 1_000_000) as u32 } else { 0 };
-            self.hard.promised = Ballot { round: floor.max(highest.round + 1), owner: None };
-            recovery.next_round(Some(self.hard.promised), cx);
-            self.tick_recovery(cx);
+            self.raise_fence(newborn, cx);
+        }
+    }
+
+    /// Promises a ballot above all that it has heard of, and starts to ask its peers to do the same.
+    fn raise_fence(&mut self, newborn: bool, cx: &mut Context) {
+        let Phase::Recovering(recovery) = &mut self.phase else { return };
+        let highest = recovery.states().map(|peer| peer.hard.promised).fold(self.hard.promised, Ballot::max);
+        // Where the disks may know nothing of earlier rounds, the wall clock keeps this incarnation apart
+        // from those that other shards remember.
+        let floor = if newborn || recovery.vouched { (cx.wall_us / 1_000_000) as u32 } else { 0 };
+        self.hard.promised = Ballot { round: floor.max(highest.round + 1), owner: None };
+        recovery.next_round(Some(self.hard.promised), cx);
+        self.tick_recovery(cx);
+    }
+
+    /// Fetches the best log behind the fence, and finishes once it has that.
+    fn copy_log(&mut self, fence: Ballot, cx: &mut Context) {
+        let Phase::Recovering(recovery) = &mut self.phase else { return };
+        let timing = &cx.settings.timing;
+        let stuck = cx.now_us - recovery.progress_us > 2 * timing.quorum_us && !self.awaiting_snapshot;
+        match recovery.source(self.log.tail(), cx) {
+            // Where no peer has saved the fence, only this disk keeps the next incarnation above this one.
+            None if !self.awaiting_snapshot && self.saving.promised() >= fence => {
+                self.finish_recovery(fence.round, cx);
+            }
+            Some(_) if stuck => recovery.next_round(Some(fence), cx),
+            Some(peer) if recovery.is_due(2 * timing.retry_us, cx) => {
+                let shared = self.log.position(recovery.matched.max(self.commit).min(self.log.tail().index));
+                cx.send(
+                    peer,
+                    GroupMessage::Fetch { after: [self.log.tail(), shared], nonce: Some(recovery.nonce) },
+                );
+            }
+            _ => {}
         }
     }
 
