@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use crate::joint::Findings;
+use crate::guess::Findings;
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
 use crate::planted::{Bug, planted};
 use crate::record::{counter, string};

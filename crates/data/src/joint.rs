@@ -8,17 +8,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
+use crate::guess::Guess;
 use crate::planted::{Bug, planted};
 use crate::{Blob, Key, Op, Output, Part, Value, View};
-
-/// What is supposed of the keys of one command.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Guess {
-    /// Tells the command from others in its transaction.
-    pub command: u32,
-    /// The number of a key that exists, or `None` if none does.
-    pub taken: Option<u32>,
-}
 
 /// One step of such a command.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,14 +25,6 @@ enum Deed {
     Look(u32),
     /// Outputs 1 if it has set the key, else 0.
     Set(Blob),
-}
-
-/// What a draft has found out about guesses.
-#[derive(Default)]
-pub(crate) struct Findings {
-    pub is_whole: bool,
-    /// A better guess for each that was wrong. In a whole transaction it is the truth, and is acted on at once.
-    corrections: Vec<Guess>,
 }
 
 impl JointOp {
@@ -68,17 +52,6 @@ impl Part {
                 op.guess = guesses[at];
             }
         }
-    }
-}
-
-impl Findings {
-    /// The better guesses, if the part has run on wrong ones.
-    pub fn mistakes(self) -> Option<Box<[Guess]>> {
-        (!self.is_whole && !self.corrections.is_empty()).then(|| self.corrections.into())
-    }
-
-    fn correction(&self, command: u32) -> Option<Guess> {
-        self.corrections.last().copied().filter(|guess| guess.command == command)
     }
 }
 
