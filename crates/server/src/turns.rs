@@ -1,46 +1,11 @@
-//! The life of a thread that waits on a poller: take a turn, and sleep until there is input or a timer is due.
-//!
-//! A wake-up costs as much as several transactions, and more in a virtual machine. So a node with many requests under
-//! way takes a short **nap** after each turn, deaf to input, and then serves all that has gathered. A nap is a small
-//! share of what requests wait anyway, so a lone client, or a fast network, gets none.
+//! The life of a thread that waits on a poller: take a turn, perhaps nap, and sleep until there is input or a timer is due.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{io, thread};
 
 use crate::mailbox::{Inbox, Mailbox, Sleeper};
 use crate::node::Node;
-
-/// A request meets about a dozen naps, and sleeps through half of each.
-const NAPS_IN_A_WAIT: u64 = 10;
-
-/// A shorter nap saves nothing.
-const SHORTEST_NAP_US: u64 = 100;
-
-/// The least time from one turn's start to the next.
-pub(crate) struct Nap {
-    /// With fewer requests under way than this, too little would gather in a nap.
-    least_requests: usize,
-    longest_us: u64,
-    length_us: AtomicU64,
-}
-
-impl Nap {
-    /// On a machine with more nodes than cores, what one node spares shortens the waits at all the others.
-    pub fn new(is_crowded: bool) -> Self {
-        let (least_requests, longest_us) = if is_crowded { (4, 600) } else { (8, 300) };
-        Self { least_requests, longest_us, length_us: 0.into() }
-    }
-
-    /// Fits the nap to how many requests are under way, and how long they have waited lately.
-    pub fn fit(&self, requests: usize, wait_us: u64) {
-        let nap_us = (wait_us / NAPS_IN_A_WAIT).min(self.longest_us);
-        let pays = requests >= self.least_requests && nap_us >= SHORTEST_NAP_US;
-        self.length_us.store(if pays { nap_us } else { 0 }, Relaxed);
-    }
-}
 
 /// The work of one thread.
 pub(crate) trait Worker {
@@ -89,7 +54,7 @@ impl Poller {
             let began_us = node.clock.monotonic_us();
             let wake_us = worker.turn(&events);
             let took_us = node.note_if_slow(what, began_us);
-            if let Some(left_us) = node.nap.length_us.load(Relaxed).checked_sub(took_us + 1)
+            if let Some(left_us) = node.nap.length_us().checked_sub(took_us + 1)
                 && wake_us > began_us + took_us
             {
                 thread::sleep(Duration::from_micros(left_us));

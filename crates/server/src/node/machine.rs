@@ -5,7 +5,7 @@
 //! | If it | Then |
 //! | --- | --- |
 //! | has its own cores | Its [rounds are quicker](skein_protocol::Timing::with_own_cores), and it gives up the lead if its machine is slow |
-//! | is crowded | Its threads [nap](crate::turns) sooner and longer |
+//! | is crowded | Its threads [nap](super::nap) sooner and longer |
 //! | has spare cores | Its event loop may lend its [links](crate::net::Links) to another thread, and [keeps clear of interrupts](crate::interrupts) |
 
 use skein_protocol::NodeId;

@@ -4,6 +4,7 @@
 
 mod info;
 mod machine;
+mod nap;
 pub(crate) mod roster;
 mod settings;
 
@@ -16,13 +17,13 @@ use skein_trust::Keys;
 use tokio::sync::mpsc::UnboundedSender;
 
 use self::machine::Machine;
+use self::nap::Nap;
 use self::roster::Roster;
 use crate::clock::Clock;
 use crate::door::{Admission, Doors};
 use crate::insight::Insight;
 use crate::mail::Mail;
 use crate::mailbox::Mailbox;
-use crate::turns::Nap;
 use crate::{Config, Error, NodeConfig, Place};
 
 const SLOW_US: u64 = 15_000;
