@@ -18,7 +18,7 @@ use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Save};
 use skein_storage::{Log, Reader, Writer};
 
 use self::applier::Job;
-use self::walker::Errand;
+use self::walker::Scan;
 pub(crate) use self::warmer::Warmer;
 use crate::mail::Mail;
 use crate::node::Node;
@@ -34,7 +34,7 @@ pub(crate) struct Disk {
     /// The deliveries that the applier has been given since it was last hurried.
     gathered: usize,
     jobs: mpsc::Sender<Job>,
-    errands: mpsc::SyncSender<Errand>,
+    scans: mpsc::SyncSender<Scan>,
 }
 
 /// The store as certifying sees it. A read that fails stops the node, for it has no right answer.
@@ -79,9 +79,9 @@ impl Disk {
         let applier = thread::Builder::new()
             .name("applier".into())
             .spawn(move || applier::run(&view, writer, &job_queue))?;
-        let (view, (errands, errand_queue)) = (store.clone(), mpsc::sync_channel(walker::MAX_ERRANDS));
-        thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &errand_queue))?;
-        Ok(Self { store, saves, applier: applier.thread().clone(), gathered: 0, jobs, errands })
+        let (view, (scans, scan_queue)) = (store.clone(), mpsc::sync_channel(walker::MAX_SCANS));
+        thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &scan_queue))?;
+        Ok(Self { store, saves, applier: applier.thread().clone(), gathered: 0, jobs, scans })
     }
 
     pub fn warmer(&self) -> Warmer {
@@ -121,13 +121,13 @@ impl Disk {
     }
 
     pub fn find_due(&self, now_ms: u64, most: usize) {
-        if self.errands.try_send(Errand::FindDue { now_ms, most }).is_err() {
+        if self.scans.try_send(Scan::FindDue { now_ms, most }).is_err() {
             self.store.node.mailbox.post(Mail::Due(Vec::new()));
         }
     }
 
     pub fn walk(&self, leg: Leg) {
-        drop(self.errands.try_send(Errand::Walk(leg)));
+        drop(self.scans.try_send(Scan::Walk(leg)));
     }
 
     fn give(&self, job: Job) {

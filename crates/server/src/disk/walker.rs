@@ -8,24 +8,24 @@ use skein_protocol::Leg;
 use super::Store;
 use crate::mail::Mail;
 
-/// With this many errands waiting, a leg is dropped. Its delegate asks again, or refuses.
-pub(super) const MAX_ERRANDS: usize = 16;
+/// With this many scans waiting, a leg is dropped. Its delegate asks again, or refuses.
+pub(super) const MAX_SCANS: usize = 16;
 
-pub(super) enum Errand {
+pub(super) enum Scan {
     FindDue { now_ms: u64, most: usize },
     Walk(Leg),
 }
 
-pub(super) fn run(store: &Store, errands: &mpsc::Receiver<Errand>) {
+pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
     let Store { node, reader, .. } = store;
-    for errand in errands {
-        let mail = match errand {
-            Errand::FindDue { now_ms, most } => reader.due(now_ms, most).map(|due| {
+    for scan in scans {
+        let mail = match scan {
+            Scan::FindDue { now_ms, most } => reader.due(now_ms, most).map(|due| {
                 // The event loop is about to look them up, and should not wait for the disk.
                 due.iter().for_each(|due| drop(store.get(&Key::data(due.name.clone()))));
                 Mail::Due(due)
             }),
-            Errand::Walk(Leg { id, walk, end, now_ms }) => {
+            Scan::Walk(Leg { id, walk, end, now_ms }) => {
                 reader.walk(&walk, end, now_ms).map(|walked| Mail::Walked(id, walked))
             }
         };

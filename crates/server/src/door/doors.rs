@@ -31,14 +31,14 @@ pub(super) fn split_ticket(ticket: Ticket) -> (usize, usize) {
 
 pub(crate) struct Doors {
     /// One for each door that the node may have. A door is opened when it is first needed, and then stays.
-    places: Box<[Place]>,
+    handles: Box<[Handle]>,
     opening: Mutex<()>,
     /// Each connection holds a clone, so that it is counted even while it is between two doors.
     seats: Arc<()>,
 }
 
 #[derive(Default)]
-struct Place {
+struct Handle {
     mailbox: OnceLock<Mailbox<DoorMail>>,
     report: Mutex<Report>,
 }
@@ -56,9 +56,9 @@ pub(super) struct Report {
 impl Default for Doors {
     fn default() -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let places =
-            (0..(1 + cores / CORES_PER_DOOR).clamp(2, MAX_DOORS)).map(|_| Place::default()).collect();
-        Self { places, opening: Mutex::default(), seats: Arc::default() }
+        let handles =
+            (0..(1 + cores / CORES_PER_DOOR).clamp(2, MAX_DOORS)).map(|_| Handle::default()).collect();
+        Self { handles, opening: Mutex::default(), seats: Arc::default() }
     }
 }
 
@@ -66,19 +66,19 @@ impl Doors {
     /// Makes the door that shares the event loop's thread. It must be made before anything else is called.
     pub fn first_door(&self, node: &Arc<Node>, warmer: &Warmer, poller: &Poller) -> io::Result<Door> {
         let (mailbox, inbox) = poller.mailbox();
-        self.places[0].mailbox.get_or_init(|| mailbox);
+        self.handles[0].mailbox.get_or_init(|| mailbox);
         Ok(Door::new(0, node.clone(), warmer.clone(), poller.registry()?, inbox))
     }
 
     /// Starts a thread for the door with this number, unless it runs already.
     pub(super) fn open(&self, number: usize, node: &Arc<Node>, warmer: &Warmer) -> io::Result<()> {
         let _alone = self.opening.lock();
-        if self.places[number].mailbox.get().is_none() {
+        if self.handles[number].mailbox.get().is_none() {
             let poller = Poller::new()?;
             let (mailbox, inbox) = poller.mailbox();
             let door = Door::new(number, node.clone(), warmer.clone(), poller.registry()?, inbox);
             poller.spawn(format!("door-{number}"), node.clone(), door)?;
-            self.places[number].mailbox.get_or_init(|| mailbox);
+            self.handles[number].mailbox.get_or_init(|| mailbox);
         }
         Ok(())
     }
@@ -112,12 +112,12 @@ impl Doors {
     }
 
     pub fn traffic(&self) -> ClientTraffic {
-        self.places.iter().map(|place| place.report.lock().traffic.clone()).sum()
+        self.handles.iter().map(|handle| handle.report.lock().traffic.clone()).sum()
     }
 
     /// How many doors have clients, or one if none has.
     pub fn doors_in_use(&self) -> usize {
-        self.places.iter().filter(|place| place.report.lock().traffic.connections > 0).count().max(1)
+        self.handles.iter().filter(|handle| handle.report.lock().traffic.connections > 0).count().max(1)
     }
 
     pub(super) fn seat(&self) -> Arc<()> {
@@ -125,24 +125,24 @@ impl Doors {
     }
 
     pub(super) fn post(&self, door: usize, mail: DoorMail) {
-        self.places[door].mailbox.get().expect("mail is only for open doors").post(mail);
+        self.handles[door].mailbox.get().expect("mail is only for open doors").post(mail);
     }
 
     pub(super) fn loads_percent(&self) -> Vec<u64> {
-        self.places.iter().map(|place| place.report.lock().load_percent).collect()
+        self.handles.iter().map(|handle| handle.report.lock().load_percent).collect()
     }
 
     pub(super) fn report(&self, door: usize, report: Report) {
-        *self.places[door].report.lock() = report;
+        *self.handles[door].report.lock() = report;
     }
 
     /// The requests under way at the door that has the most, and their usual wait.
     pub(super) fn busiest(&self) -> (usize, u64) {
-        let reports = self.places.iter().map(|place| place.report.lock());
+        let reports = self.handles.iter().map(|handle| handle.report.lock());
         reports.map(|report| (report.requests, report.usual_wait_us)).max().unwrap_or_default()
     }
 
     fn mailboxes(&self) -> impl Iterator<Item = &Mailbox<DoorMail>> {
-        self.places.iter().filter_map(|place| place.mailbox.get())
+        self.handles.iter().filter_map(|handle| handle.mailbox.get())
     }
 }

@@ -35,10 +35,10 @@ pub(crate) struct Overview(Mutex<Watch>);
 struct Watch {
     looked: Option<Instant>,
     /// One entry for each node that is being asked.
-    sightings: HashMap<NodeId, Sighting>,
+    last_heard: HashMap<NodeId, LastHeard>,
 }
 
-enum Sighting {
+enum LastHeard {
     Awaited,
     Down,
     Up(Box<NodeStatus>),
@@ -46,15 +46,15 @@ enum Sighting {
 
 impl Overview {
     pub fn is_watched(&self) -> bool {
-        !self.0.lock().sightings.is_empty()
+        !self.0.lock().last_heard.is_empty()
     }
 }
 
 pub(crate) async fn look(node: &Arc<Node>) -> Value {
     let began = Instant::now();
     keep_asking(node);
-    let is_awaited = |sighting: &Sighting| matches!(sighting, Sighting::Awaited);
-    while began.elapsed() < PATIENCE && node.insight.overview.0.lock().sightings.values().any(is_awaited) {
+    let is_awaited = |heard: &LastHeard| matches!(heard, LastHeard::Awaited);
+    while began.elapsed() < PATIENCE && node.insight.overview.0.lock().last_heard.values().any(is_awaited) {
         sleep(Duration::from_millis(10)).await;
     }
     describe(node)
@@ -64,9 +64,9 @@ fn keep_asking(node: &Arc<Node>) {
     let mut watch = node.insight.overview.0.lock();
     watch.looked = Some(Instant::now());
     for other in node.config.nodes().map(|(place, _)| place) {
-        watch.sightings.entry(other).or_insert_with(|| {
+        watch.last_heard.entry(other).or_insert_with(|| {
             tokio::spawn(follow(node.clone(), other));
-            Sighting::Awaited
+            LastHeard::Awaited
         });
     }
 }
@@ -75,13 +75,13 @@ async fn follow(node: Arc<Node>, other: NodeId) {
     let mut connection = None;
     loop {
         let answer = timeout(PATIENCE, ask(&node, other, &mut connection)).await;
-        let sighting = answer.ok().and_then(Result::ok).map_or(Sighting::Down, |it| Sighting::Up(it.into()));
+        let heard = answer.ok().and_then(Result::ok).map_or(LastHeard::Down, |it| LastHeard::Up(it.into()));
         {
             let mut watch = node.insight.overview.0.lock();
             if watch.looked.is_none_or(|looked| looked.elapsed() > LINGER) {
-                return drop(watch.sightings.remove(&other));
+                return drop(watch.last_heard.remove(&other));
             }
-            watch.sightings.insert(other, sighting);
+            watch.last_heard.insert(other, heard);
         }
         sleep(INTERVAL).await;
     }
@@ -116,8 +116,8 @@ pub(crate) async fn answer(node: Arc<Node>, mut stream: Stream) -> io::Result<()
 
 fn describe(node: &Node) -> Value {
     let (config, watch) = (node.roster.config(), node.insight.overview.0.lock());
-    let status_of = |shard, replica| match watch.sightings.get(&NodeId { shard, replica }) {
-        Some(Sighting::Up(status)) => Some(status),
+    let status_of = |shard, replica| match watch.last_heard.get(&NodeId { shard, replica }) {
+        Some(LastHeard::Up(status)) => Some(status),
         _ => None,
     };
     let waits_of = |shard| -> Waits {

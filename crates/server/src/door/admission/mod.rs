@@ -3,7 +3,7 @@
 //! The event loop serves other nodes first, and takes only so many new requests in a turn. So when it has too much
 //! to do, the excess gathers here, where it has cost almost nothing yet, and what was admitted finishes at full speed.
 //!
-//! Each shard has a [`line`] of its own, and the lines take turns. So it is the work for a hot shard that waits and is
+//! Each shard has a [`line`](mod@line) of its own, and the lines take turns. So it is the work for a hot shard that waits and is
 //! refused, and not whatever else comes through the same node. A request that touches the node's own shard stands in that
 //! shard's line, since it costs the most there; any other in that of its first shard.
 
