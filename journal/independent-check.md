@@ -175,5 +175,8 @@ On 3b96679, on a shared machine, the check ran its seven clusters and an eighth 
 Reading 31d8c0f, the interrupts, the link thread and the memory holder found no way to a wrong answer, but one lost wake-up in 15ccf46: the link thread could be told of a ready socket before it had the links, and what waited there stayed unread
 until that peer sent more. Staged with 181 connections, it happened in 19 of 20 loans, and in none with the link thread's lock held during the move (c6450d5). And 3b52c7b is stricter on the whole run, but looser on the 5 s after a handover, which it no longer judges by themselves.
 
-09932d8 judges the time after a handover by itself again. A further reader found that quick bookings in that time could still dilute a failing calm, so 7a7742f judges the calm without it too. That last step has
-no test, and nobody else has read it. The black-box check was repeated after the link thread's mend, and was clean.
+09932d8 judges the time after a handover by itself again. A further reader found that quick bookings in that time could still dilute a failing calm, so 7a7742f judges the calm without it too. The black-box check was repeated after the link thread's mend, and was clean.
+
+Somebody who wrote neither commit then read both. A run now holds only if it would have held both before 3b52c7b and after it: the old checks of the event and of the time outside all events are
+back unchanged, beside the new one. Five tests pin this, and some of them failed for each of five ways of undoing a step. As ever, handovers are events only with `--fault outside`. In other runs their
+time is plain calm, and is not judged by itself.

@@ -19,7 +19,7 @@ Imports between crates pointed down, as intended. Within crates there were eight
 | "Flush" meant both `FLUSHALL` and writing rows to disk, within one file of the store. "Parts" meant both those of a transaction and those of a replica, on the same lines of the leader. | Renamed. |
 | The design's one diagram did not draw: a semicolon ends a statement in Mermaid. | Mended, and drawn in a browser this time. |
 
-Two of the eight circles remain. In the server, the shared struct holds the mailboxes of threads that hold it in turn. Breaking that means handing each
+Two of the eight circles remained. In the server, the shared struct holds the mailboxes of threads that hold it in turn. Breaking that means handing each
 thread its own list of handles, which is longer and says no more. In the simulator, the world shows everything to the checkers, and some
 checkers look into the world.
 
@@ -34,3 +34,29 @@ The `skein` binary was built from 163 crates. Each candidate was added with its 
 
 Neither was built, so the last column is reasoning. The [request parser](resp-parser.md) and the [store](storage-engine.md) have
 measurements of their own.
+
+## A second reading
+
+Later work had added a circle, and many names that needed a glossary. Older commits and logs use the names on the left.
+
+| Was | Is |
+| --- | --- |
+| Two types called `Leader` | The one that orders transactions is the `Scheduler`. `Leader` is only the Paxos leader. |
+| Three called `Role` | One. A replica's state within Paxos is its `Phase`. |
+| Two called `Ticket` | A session's own number for a request is a `RequestId`. |
+| `is_busy`, both of a kind of round and of having anything to do | The second is `needs_sweeping`. |
+| Hall, bouncer, watchman, saboteur | `Doors`, `Evictor`, `Monitor`, `FaultInjector` |
+| Vigour, grievances, roll call, an ack's `brisk` | `SaveTime`, `MissingLeaders`, `Promises`, `can_lead` |
+| Courier, undertaker | The link thread (`links`), and the memory holder (`skein-memory` in `ps`) |
+
+- **Circles.** The simulator's is gone: the checks that look the whole world over run only in the calm, and now live there. So is the new one,
+  in `data`. The server's stays, for the reason above: connections travel in the doors' mail, so whoever holds a mailbox knows the doors.
+  The event loop's mail and the naps did get files of their own.
+- **A leader's rounds** had their modes explained in many files. [`rounds.rs`](../crates/protocol/src/group/lead/rounds.rs) now has all of them, in three
+  tables. No knob went: an operator sets none of them, and the host works them out from the network's delay and from whose cores it has.
+- **Generations** take 59 bits, and `/config` gave them as numbers, which browsers and `jq` round. They are now written as strings, and read
+  either way. Nodes tell each other of successors in the same form, so the version of the wire format went up.
+- **Kept.** A search for repeated code found only shapes, such as three short macros that each list an enum's variants. The few functions of over 50 lines
+  are flat matches, one struct literal and one test.
+
+Simulator seeds 0 to 1,999 gave the same counts of events, branches and faults before and after the moves, which came after the renames.
