@@ -51,6 +51,14 @@ bugs! {
     SolitaryToldEarly,
     /// A read is answered without confirming the ballot.
     ReadUnconfirmed,
+    /// A leader takes a witness of another ballot for one of its own.
+    AnyWitnessWillDo,
+    /// A leader bears witness to itself.
+    LeaderIsItsOwnWitness,
+    /// A leader and one witness are taken for a majority of five.
+    OneWitnessOfFive,
+    /// A witnessed read shows a delivery that may have come after the next election.
+    WitnessCoversLateDelivery,
     /// A follower tells a deposed leader that it still leads.
     PollIgnoresPromise,
     /// Adds pass each other if the voter's own conditions are settled, whatever the others' are.
