@@ -62,6 +62,13 @@ pub(super) struct Clients {
     traffic: ClientTraffic,
 }
 
+/// A request as it was read.
+pub(super) struct Asked {
+    pub ticket: Ticket,
+    pub transaction: Transaction,
+    pub witnessed: Option<u64>,
+}
+
 struct Pending {
     destination: Destination,
     request_id: RequestId,
@@ -213,7 +220,7 @@ impl Clients {
     }
 
     /// Reads what has come in, and returns the requests in it. Each must in time get its [`Clients::reply`].
-    pub fn receive(&mut self, now_us: u64) -> Vec<(Ticket, Transaction)> {
+    pub fn receive(&mut self, now_us: u64) -> Vec<Asked> {
         let mut requests = Vec::new();
         while let Some((address, bytes)) = self.delayed_input.pop(now_us) {
             if let Some(client) = self.find(address) {
@@ -260,16 +267,17 @@ impl Clients {
         Ok(bytes.len())
     }
 
-    fn poll(&mut self, key: usize, now_us: u64, requests: &mut Vec<(Ticket, Transaction)>) {
+    fn poll(&mut self, key: usize, now_us: u64, requests: &mut Vec<Asked>) {
         let Client { socket, session, recent_requests, .. } = &mut self.clients[key];
         let address = (key, socket.serial);
         while let Some((request_id, request)) = session.poll_request(&*self.node) {
             match request {
-                Request::Run(transaction) => {
+                Request::Run(transaction, witnessed) => {
                     *recent_requests += 1;
                     let destination = Destination::Here(address);
                     let pending = Pending { destination, request_id, came_us: now_us, _transaction: None };
-                    requests.push((doors::ticket(self.door, self.tickets.insert(pending)), transaction));
+                    let ticket = doors::ticket(self.door, self.tickets.insert(pending));
+                    requests.push(Asked { ticket, transaction, witnessed });
                 }
                 Request::FindLeaders => {
                     if self.surveys.is_empty() {
