@@ -131,7 +131,7 @@ async fn probe(
     }
 }
 
-async fn ask(
+pub(crate) async fn ask(
     address: &str,
     credentials: Option<&Credentials>,
     kept: Option<Connection>,
