@@ -59,6 +59,8 @@ bugs! {
     OneWitnessOfFive,
     /// A witnessed read shows a delivery that may have come after the next election.
     WitnessCoversLateDelivery,
+    /// A replica that an operator has vouched for waits for the silent peer anew after each block that it copies.
+    VouchedWaitsAfterEachBlock,
     /// A follower tells a deposed leader that it still leads.
     PollIgnoresPromise,
     /// Adds pass each other if the voter's own conditions are settled, whatever the others' are.

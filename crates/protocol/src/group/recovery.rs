@@ -38,7 +38,9 @@ pub(super) struct Recovery {
     confirming: bool,
     /// When the next question or fetch is due.
     ask_us: u64,
-    /// When this round began, or the copying last made progress.
+    /// When this round began.
+    began_us: u64,
+    /// That, or when the copying last made progress.
     progress_us: u64,
     /// The log matches that of the peer being copied up to here.
     matched: Index,
@@ -58,6 +60,7 @@ impl Recovery {
             witnesses: None,
             confirming: false,
             ask_us: 0,
+            began_us: 0,
             progress_us: 0,
             matched: 0,
             lender: None,
@@ -71,6 +74,7 @@ impl Recovery {
         let witnesses = self.witnesses.unwrap_or(answerers);
         *self = Self {
             fence,
+            began_us: cx.now_us,
             progress_us: cx.now_us,
             vouched: self.vouched,
             witnesses: (fence.is_some() && cx.settings.can_overlook_a_peer()).then_some(witnesses),
@@ -96,7 +100,9 @@ impl Recovery {
 
     fn has_heard_enough(&self, cx: &Context) -> bool {
         let silent = self.silent_peers(cx).len();
-        let waited = cx.now_us - self.progress_us > cx.settings.timing.quorum_us;
+        let since_us =
+            if planted(Bug::VouchedWaitsAfterEachBlock) { self.progress_us } else { self.began_us };
+        let waited = cx.now_us - since_us > cx.settings.timing.quorum_us;
         let sound = self.states().filter(|peer| peer.recovered || planted(Bug::RestartTrustsRecoveringPeers));
         silent == 0
             || sound.count() >= cx.settings.majority()

@@ -190,7 +190,8 @@ impl World {
         self.input(0, node, Input::Leave);
     }
 
-    pub(crate) fn vouch(&mut self, node: NodeId) {
+    /// Has an operator tell the node to go on without the peers that do not answer.
+    pub fn vouch(&mut self, node: NodeId) {
         self.input(0, node, Input::Vouch);
     }
 

@@ -46,6 +46,7 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::ForgetsBeingStarved => {
             Some(starving::the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow)
         }
+        Bug::VouchedWaitsAfterEachBlock => Some(laggards::one_that_is_vouched_for_copies_a_long_log),
         Bug::LenderHandsOver => Some(laggards::a_slow_leader_stays_while_its_snapshot_is_copied),
         Bug::SummaryStaysWithheld => Some(packets::two_busy_leaders_commit_with_three_packets),
         Bug::VoteWaitsForPastSummary => Some(packets::a_vote_that_comes_after_the_summary_goes_at_once),
