@@ -20,6 +20,7 @@ A few words come up everywhere:
 - [When does a shard vote?](votes-beside-acks.md)
 - [Reads that neither starve nor throttle](reads.md)
 - [Reads that wait for no disk](polls.md)
+- [A read in two delays, and why no rate holds at 5 ms](witnesses.md)
 - [Convoys](convoys.md)
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)

@@ -14,7 +14,7 @@ were the network. And the read's time counts twice for a booking that a change o
 | A follower acks a round once on arrival and again after the sync | 4 | It spares the sync, and not the wait for the round, which is longer. |
 | **A poll of its own, which a follower answers from memory** | 4 | Chosen (f83cbed). |
 
-Only the last was built. A follower may answer without saving anything because it only says what it has *not* done: promised a higher ballot. One that
+At the time only the last was built; the second [came later](witnesses.md), and went again. A follower may answer without saving anything because it only says what it has *not* done: promised a higher ballot. One that
 has restarted, and may have forgotten, answers nothing until it has recovered.
 
 The old rule had a second tie to the disk. A read waited until a majority held the last transaction that the leader had run at once, whichever keys that had.

@@ -77,7 +77,7 @@ impl<'a> Client<'a> {
     /// Reads one node's own shard from it, whatever befalls it. Roaming clients get stuck on a node as soon
     /// as it is paused or cut off. But a read can be provably stale only if it is sent later, when a new leader
     /// has committed something; so this one asks again and again, and at times waits for the node to return.
-    pub fn keep_watch(mut self, place: Place) -> Vec<Operation> {
+    pub fn witness(mut self, place: Place) -> Vec<Operation> {
         self.post = Some((place, self.stage.holder(place)));
         while !self.stage.winding_down.load(Relaxed) {
             let patience = if self.rng.u8(..4) == 0 { LONG_PATIENCE } else { Duration::from_millis(100) };
@@ -154,20 +154,12 @@ impl<'a> Client<'a> {
             return sleep(RETRY_PAUSE);
         };
         let began_us = self.stage.clock.now_us();
-        let witnessed = self.find_witness();
-        let prefix = witnessed.map(|ballot| format!("ASYNC 0 WITNESSED {ballot}"));
-        let lines: Vec<_> = prefix.iter().chain(commands).cloned().collect();
-        let untag = |reply| match reply {
-            Reply::Array(mut pair) if witnessed.is_some() && pair.len() == 2 => pair.remove(1),
-            other => other,
-        };
-        let got = match connection.set_patience(patience).and_then(|()| connection.send(&lines)) {
-            Ok(()) => commands.iter().map_while(|_| connection.receive().ok()).map(untag).collect(),
+        let got = match connection.set_patience(patience).and_then(|()| connection.send(commands)) {
+            Ok(()) => commands.iter().map_while(|_| connection.receive().ok()).collect(),
             Err(_) => Vec::new(),
         };
         let ended_us = self.stage.clock.now_us();
-        let exchange =
-            Exchange { node: node.id.clone(), began_us, ended_us, witnessed, sent: commands.to_vec(), got };
+        let exchange = Exchange { node: node.id.clone(), began_us, ended_us, sent: commands.to_vec(), got };
         match exchange.answer() {
             Answer::Lost => {}
             Answer::Refused | Answer::Unexpected(_) => sleep(RETRY_PAUSE),
@@ -176,21 +168,7 @@ impl<'a> Client<'a> {
         operation.exchanges.push(exchange);
     }
 
-    /// Now and then a client that keeps watch asks some replica of its shard, perhaps the same, which ballot it follows.
-    /// It may then dawdle for as long as an election takes, which a true testimony must survive.
-    fn find_witness(&mut self) -> Option<i64> {
-        let shard = self.post.as_ref().filter(|_| self.rng.u8(..3) == 0)?.0.shard;
-        let address = self.rng.choice(&self.stage.config().shards[usize::from(shard)].nodes)?.client.clone();
-        let mut witness = Connection::open(&address, RETRY_PAUSE).ok()?;
-        witness.send(&[format!("WITNESS {shard}")]).ok()?;
-        let Reply::Integer(ballot) = witness.receive().ok()? else { return None };
-        if self.rng.u8(..8) == 0 {
-            sleep(Duration::from_millis(self.rng.u64(..300)));
-        }
-        Some(ballot)
-    }
-
-    /// A client that keeps watch stays with a node that has been replaced for as long as that takes connections.
+    /// A witness stays with a node that has been replaced for as long as that takes connections.
     fn connect(&mut self) -> Option<(NodeConfig, Connection)> {
         let node = match &self.post {
             Some((_, node)) => node.clone(),

@@ -14,7 +14,7 @@ use crate::workload::Workload;
 use crate::{Violation, judge};
 
 const ROAMING_CLIENTS: usize = 32;
-const WATCHERS_PER_NODE: usize = 2;
+const WITNESSES_PER_NODE: usize = 2;
 const FINAL_READERS: usize = 8;
 
 /// Recorded traffic. A [`Round`](crate::Round) runs it under random faults; a test can bring its own.
@@ -40,7 +40,7 @@ impl Load {
             load.add_client(|client| client.roam());
         }
         for (place, _) in config.nodes() {
-            (0..WATCHERS_PER_NODE).for_each(|_| load.add_client(move |client| client.keep_watch(place)));
+            (0..WITNESSES_PER_NODE).for_each(|_| load.add_client(move |client| client.witness(place)));
         }
         load
     }

@@ -42,9 +42,6 @@ pub struct Exchange {
     pub began_us: u64,
     /// Taken after the last reply was read, or the client gave up on it.
     pub ended_us: u64,
-    /// The ballot that a witness had named by then, if the client said so.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub witnessed: Option<i64>,
     pub sent: Vec<String>,
     /// Shorter than `sent` if the connection broke or the client's patience ran out.
     pub got: Vec<Reply>,

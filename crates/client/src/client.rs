@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 
 use crate::budget::Budget;
 use crate::route::{Request, Route};
-use crate::witness::{Question, Witness};
 use crate::{Command, Credentials, Error, Map, Outcome, Reply, Token, Transaction};
 
 /// How long a client keeps trying a request that is being refused: several failovers' worth, yet short
@@ -21,8 +20,7 @@ pub const DEFAULT_PATIENCE: Duration = Duration::from_millis(800);
 const FIRST_BACKOFF: Duration = Duration::from_millis(4);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(256);
 
-/// A handle on a cluster. Clones share their connections: one to the leader of each shard that has been used,
-/// and one to a follower of each that has been read.
+/// A handle on a cluster. Clones share their connections: one to each shard that has been used.
 ///
 /// A write that may have reached the cluster is pursued until its outcome is known, however long the shard
 /// is down. To stop waiting, use [`commit_as`](Self::commit_as), drop the future, and
@@ -45,17 +43,7 @@ struct Shared {
 #[derive(Debug)]
 struct Shard {
     route: OnceLock<Route>,
-    witness: OnceLock<Witness>,
     budget: Budget,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Kind {
-    Write,
-    /// It may be sent twice, and given up at any time.
-    Harmless,
-    /// That too, and a witness can speed it up.
-    ReadOfOneShard,
 }
 
 impl Client {
@@ -74,11 +62,7 @@ impl Client {
 
     /// A client with connections of its own, opened on the runtime that first needs them.
     pub fn new(map: Map) -> Self {
-        let shards = (0..map.shards()).map(|_| Shard {
-            route: OnceLock::new(),
-            witness: OnceLock::new(),
-            budget: Budget::full(),
-        });
+        let shards = (0..map.shards()).map(|_| Shard { route: OnceLock::new(), budget: Budget::full() });
         // The standard hasher's keys come from the system, whereas `fastrand` starts from the clock.
         let random = || u128::from(std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0));
         let name = random() << 64 | random();
@@ -125,9 +109,7 @@ impl Client {
     pub async fn read(&self, command: Command) -> Result<Reply, Error> {
         let mut encoded = Vec::new();
         command.encode(&mut encoded);
-        let shards = self.shards_of(command.footprint.slots);
-        let kind = if shards.len() == 1 { Kind::ReadOfOneShard } else { Kind::Harmless };
-        match self.request(encoded, kind, shards).await {
+        match self.request(encoded, false, self.shards_of(command.footprint.slots)).await {
             error @ Reply::Error(_) => Err(Error::of(error)),
             reply => Ok(reply),
         }
@@ -156,14 +138,14 @@ impl Client {
         let mut encoded = Vec::new();
         transaction.encode(token, &mut encoded);
         let slots = transaction.footprint.slots.iter().copied().chain([slot_of(token.name())]);
-        Outcome::of(self.request(encoded, Kind::Write, self.shards_of(slots)).await)
+        Outcome::of(self.request(encoded, true, self.shards_of(slots)).await)
     }
 
     /// Whether the transaction under `token` committed. If it has not, it now never will.
     pub async fn settle(&self, token: &Token) -> Result<bool, Error> {
         let mut encoded = Vec::new();
         token.encode(b"OUTCOME", &mut encoded);
-        match self.request(encoded, Kind::Harmless, self.shards_of([slot_of(token.name())])).await {
+        match self.request(encoded, false, self.shards_of([slot_of(token.name())])).await {
             Reply::Status(status) if status == "COMMITTED" => Ok(true),
             Reply::Status(status) if status == "ABORTED" => Ok(false),
             other => Err(Error::of(other)),
@@ -189,28 +171,18 @@ impl Client {
     }
 
     /// Sends a request by way of `shards[0]` until it is answered, or may truthfully be called refused.
-    async fn request(&self, encoded: Vec<u8>, kind: Kind, shards: SmallVec<[ShardId; 8]>) -> Reply {
-        let (encoded, writes, home) = (Bytes::from(encoded), kind == Kind::Write, self.shard(shards[0]));
+    async fn request(&self, encoded: Vec<u8>, writes: bool, shards: SmallVec<[ShardId; 8]>) -> Reply {
+        let encoded = Bytes::from(encoded);
         let spawn =
             || Route::spawn(self.map().replicas(shards[0]).clone(), self.map().credentials().cloned());
-        let route = home.route.get_or_init(spawn);
-        let mut witness = (kind == Kind::ReadOfOneShard)
-            .then(|| home.witness.get_or_init(|| Witness::spawn(shards[0], self.map())));
+        let route = self.shard(shards[0]).route.get_or_init(spawn);
         let budgets = || shards.iter().map(|&shard| &self.shard(shard).budget);
         let deadline = Instant::now() + self.patience;
         let mut in_doubt = false;
         let mut backoff = FIRST_BACKOFF;
         loop {
-            let question = witness.take().and_then(Witness::ask);
-            let witnessed = question.as_ref().map(Question::ballot);
-            let response =
-                route.send(Request { encoded: encoded.clone(), writes, witnessed, deadline }).await;
+            let response = route.send(Request { encoded: encoded.clone(), writes, deadline }).await;
             if !response.reply.is_refusal() {
-                if let Some(question) = question
-                    && !question.stands().await
-                {
-                    continue;
-                }
                 budgets().for_each(Budget::earn);
                 return response.reply;
             }

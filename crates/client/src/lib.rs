@@ -40,8 +40,7 @@
 //! one *link* to that shard's leader and every request in flight on it; routes share nothing, so one that is
 //! stuck delays no other. When the link closes or falls silent, the route *searches* the shard's replicas for
 //! the new leader and sends everything unanswered again. A `TRYAGAIN` comes back to [`Client`], which backs
-//! off and retries as long as the *budgets* of the request's shards allow. A read of one shard also goes to that
-//! shard's *witness*, a follower whose word spares the leader a round trip.
+//! off and retries as long as the *budgets* of the request's shards allow.
 
 mod budget;
 mod client;
@@ -58,7 +57,6 @@ pub mod stand_in;
 #[cfg(test)]
 mod tests;
 mod transaction;
-mod witness;
 
 pub use client::{Client, DEFAULT_PATIENCE};
 pub use command::Command;

@@ -60,13 +60,8 @@ impl Link {
     }
 
     /// Queues a request. Everything queued before the next [`transfer`](Self::transfer) leaves in one write.
-    pub fn queue(&mut self, id: u64, witnessed: Option<u64>, request: &[u8]) {
-        let (mut id_digits, mut ballot_digits) = (itoa::Buffer::new(), itoa::Buffer::new());
-        let id = id_digits.format(id).as_bytes();
-        match witnessed.map(|ballot| ballot_digits.format(ballot).as_bytes()) {
-            Some(ballot) => put_command(&mut self.output, &[b"ASYNC", id, b"WITNESSED", ballot]),
-            None => put_command(&mut self.output, &[b"ASYNC", id]),
-        }
+    pub fn queue(&mut self, id: u64, request: &[u8]) {
+        put_command(&mut self.output, &[b"ASYNC", itoa::Buffer::new().format(id).as_bytes()]);
         self.output.extend_from_slice(request);
     }
 

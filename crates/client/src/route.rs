@@ -39,8 +39,6 @@ pub(crate) struct Request {
     pub encoded: Bytes,
     /// A request that writes cannot be refused here once it has been sent.
     pub writes: bool,
-    /// The ballot for which the caller is getting a [witness](crate::witness).
-    pub witnessed: Option<u64>,
     /// When to refuse it, if that is still possible and the shard is not answering.
     pub deadline: Instant,
 }
@@ -188,7 +186,7 @@ impl Carrier {
         {
             if let Some(pending) = self.pending.get_mut(&id) {
                 pending.copies_sent += 1;
-                link.queue(id, pending.request.witnessed, &pending.request.encoded);
+                link.queue(id, &pending.request.encoded);
             }
         }
     }

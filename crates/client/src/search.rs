@@ -131,7 +131,7 @@ async fn probe(
     }
 }
 
-pub(crate) async fn ask(
+async fn ask(
     address: &str,
     credentials: Option<&Credentials>,
     kept: Option<Connection>,

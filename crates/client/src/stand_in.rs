@@ -75,7 +75,6 @@ pub struct StandIn {
 struct Shared {
     ports: Vec<u16>,
     accepted: Vec<AtomicUsize>,
-    witnessed: AtomicUsize,
     state: Mutex<(Store, Hook)>,
 }
 
@@ -94,7 +93,6 @@ impl StandIn {
                 .map(|listener| Ok(listener.local_addr()?.port()))
                 .collect::<io::Result<_>>()?,
             accepted: nodes.clone().map(|_| AtomicUsize::new(0)).collect(),
-            witnessed: 0.into(),
             state: Mutex::new((Store::default(), Box::new(hook))),
         });
         let at_first = |node| if node % REPLICAS == 0 { Health::Leading(1) } else { Health::Following };
@@ -115,11 +113,6 @@ impl StandIn {
     /// Changes how a node is.
     pub fn set(&self, node: usize, health: Health) {
         self.health.send_modify(|nodes| nodes[node] = health);
-    }
-
-    /// How many requests have claimed to have a witness.
-    pub fn witnessed(&self) -> usize {
-        self.shared.witnessed.load(Relaxed)
     }
 
     /// How many connections a node has accepted.
@@ -173,11 +166,10 @@ impl Node {
     /// Runs all that can be run, and says whether there is anything to write.
     fn work(&self, session: &mut Session) -> io::Result<bool> {
         while let Some((ticket, request)) = session.poll_request(self) {
-            let Request::Run(transaction, witnessed) = request else {
+            let Request::Run(transaction) = request else {
                 session.leaders_found(ticket, self);
                 continue;
             };
-            self.shared.witnessed.fetch_add(witnessed.is_some().into(), Relaxed);
             let (store, hook) = &mut *self.shared.state.lock().expect("the hook has not panicked");
             match hook(self.number, store, transaction) {
                 Response::Answer(answer) => session.complete(ticket, Ok::<_, &str>(answer)),
@@ -201,14 +193,6 @@ impl NodeInfo for Node {
 
     fn ballot(&self) -> u64 {
         if let Health::Leading(ballot) = self.health.borrow()[self.number] { ballot } else { 0 }
-    }
-
-    fn testimony(&self, shard: ShardId) -> Option<u64> {
-        let (health, first) = (self.health.borrow(), usize::from(shard) * REPLICAS);
-        let follows =
-            self.number / REPLICAS == usize::from(shard) && health[self.number] == Health::Following;
-        let ballot = |node: &Health| if let Health::Leading(ballot) = node { Some(*ballot) } else { None };
-        health.get(first..first + REPLICAS)?.iter().filter_map(ballot).max().filter(|_| follows)
     }
 
     fn http_address(&self) -> String {

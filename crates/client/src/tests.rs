@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use skein_data::{Answer, Output};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -169,37 +168,4 @@ async fn shards_that_are_not_used_get_no_connection() {
     let cluster = StandIn::start(2, correct).unwrap();
     connect(&cluster).await.mget(["{b}", "{a}"]).await.unwrap();
     assert_eq!((3..6).map(|node| cluster.accepted(node)).sum::<usize>(), 0);
-}
-
-/// A cluster whose every read gives the number of reads so far, and a client that has found a witness in it.
-async fn with_a_witness() -> (StandIn, Client, Arc<AtomicUsize>) {
-    let reads = Arc::new(AtomicUsize::new(0));
-    let counted = reads.clone();
-    let cluster = StandIn::start(1, move |_, _, _| {
-        let count = Output::String((counted.fetch_add(1, Relaxed) + 1).to_string().into());
-        Response::Answer(Answer::Committed(vec![(0, count)]))
-    });
-    let cluster = cluster.unwrap();
-    let client = connect(&cluster).await;
-    loop {
-        let (witnessed, before) = (cluster.witnessed(), reads.load(Relaxed));
-        client.get("k").await.unwrap();
-        if cluster.witnessed() > witnessed && reads.load(Relaxed) == before + 1 {
-            return (cluster, client, reads);
-        }
-    }
-}
-
-#[tokio::test]
-async fn an_answer_that_no_witness_confirms_is_thrown_away() {
-    let (deposed, silent, gone) =
-        ([Health::Leading(2), Health::Following], [Health::Paused; 2], [Health::Dead; 2]);
-    for followers in [deposed, silent, gone] {
-        let (cluster, client, reads) = with_a_witness().await;
-        let (witnessed, before) = (cluster.witnessed(), reads.load(Relaxed));
-        (1..).zip(followers).for_each(|(node, health)| cluster.set(node, health));
-        let answer = client.get("k").await.unwrap().unwrap();
-        assert_eq!(cluster.witnessed(), witnessed + 1, "{followers:?}");
-        assert_eq!(answer, (before + 2).to_string(), "{followers:?}");
-    }
 }

@@ -76,7 +76,7 @@ fn booking() -> Vec<u8> {
 fn serve(session: &mut Session, input: &[u8]) -> usize {
     session.receive(input);
     let mut requests = 0;
-    while let Some((id, Request::Run(transaction, _))) = session.poll_request(&Nobody) {
+    while let Some((id, Request::Run(transaction))) = session.poll_request(&Nobody) {
         let reads = transaction.steps.iter().filter(|step| step.op == Op::Get);
         let outputs = reads.map(|step| (step.position, Output::String("120".into())));
         session.complete(id, Ok::<_, &str>(Answer::Committed(outputs.collect())));

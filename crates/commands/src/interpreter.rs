@@ -53,39 +53,19 @@ impl Work {
     }
 }
 
-/// What `ASYNC` says of its unit.
-#[derive(Clone, Copy)]
-pub(crate) struct Tag {
-    pub id: u64,
-    /// The ballot that the client has a witness for.
-    pub witnessed: Option<u64>,
-}
-
-impl Tag {
-    fn parse(args: Args) -> Option<Self> {
-        let number = |word| u64::try_from(parse_integer(word)?).ok();
-        match *args {
-            [id] => Some(Self { id: number(id)?, witnessed: None }),
-            [id, word, ballot] if is(word, "WITNESSED") => {
-                Some(Self { id: number(id)?, witnessed: Some(number(ballot)?) })
-            }
-            _ => None,
-        }
-    }
-}
-
 /// Work, and how its reply is to be sent.
 pub(crate) struct Unit {
     pub work: Work,
-    pub tag: Option<Tag>,
+    /// The id given with `ASYNC`.
+    pub tag: Option<u64>,
     pub protocol: Protocol,
 }
 
 pub(crate) struct Interpreter {
     client: Client,
     block: Option<Block>,
-    /// That of the `ASYNC` unit that is being read.
-    tag: Option<Tag>,
+    /// The id of the `ASYNC` unit that is being read.
+    tag: Option<u64>,
     commands_before_login: usize,
 }
 
@@ -187,8 +167,9 @@ impl Interpreter {
     fn control(&mut self, control: Control, args: Args) -> Result<Option<Work>, Error> {
         Ok(Some(match (control, &mut self.block) {
             (Control::Async, block) => {
-                let tag = Tag::parse(args).filter(|_| block.is_none() && self.tag.is_none());
-                self.tag = Some(tag.ok_or(ProtocolError::Async)?);
+                let id = parse_integer(args[0]).and_then(|id| u64::try_from(id).ok());
+                self.tag =
+                    Some(id.filter(|_| block.is_none() && self.tag.is_none()).ok_or(ProtocolError::Async)?);
                 return Ok(None);
             }
             (Control::Multi, None) => {

@@ -21,10 +21,6 @@ pub trait NodeInfo {
     fn role(&self) -> &str;
     /// The highest ballot that this node has promised.
     fn ballot(&self) -> u64;
-    /// The ballot of the leader that this node follows at this very moment, if it is a follower of `shard`.
-    fn testimony(&self, _shard: ShardId) -> Option<u64> {
-        None
-    }
     /// This node's HTTP address, as `host:port`.
     fn http_address(&self) -> String;
     /// Which shard owns which slots.

@@ -51,14 +51,6 @@ bugs! {
     SolitaryToldEarly,
     /// A read is answered without confirming the ballot.
     ReadUnconfirmed,
-    /// A leader takes a witness of another ballot for one of its own.
-    AnyWitnessWillDo,
-    /// A leader bears witness to itself.
-    LeaderIsItsOwnWitness,
-    /// A leader and one witness are taken for a majority of five.
-    OneWitnessOfFive,
-    /// A witnessed read shows a delivery that may have come after the next election.
-    WitnessCoversLateDelivery,
     /// A replica that an operator has vouched for waits for the silent peer anew after each block that it copies.
     VouchedWaitsAfterEachBlock,
     /// A follower tells a deposed leader that it still leads.

@@ -58,8 +58,6 @@ marks! {
     ReadQueued,
     /// A read gave up its place to writers.
     ReadYielded,
-    /// A read needed no poll, because its client had a witness.
-    ReadWitnessed,
     /// A leader chased a transaction.
     Chased,
     /// A leader abandoned a transaction of which it had no record.

@@ -28,18 +28,6 @@ impl Prepared {
         Self { shares: shares.collect(), writes, bytes }
     }
 
-    /// As [`Prepared::new`], for a client that has a follower of `home` [witness](crate::Replica::testimony) that the
-    /// ballot of this number still stood after the request was made. That matters only to a read of `home` alone.
-    pub fn witnessed(transaction: Transaction, slots: &SlotMap, home: ShardId, ballot: u64) -> Self {
-        let mut prepared = Self::new(transaction, slots);
-        if let [(shard, share)] = &mut prepared.shares[..]
-            && *shard == home
-        {
-            Arc::make_mut(share).witnessed = Some(ballot);
-        }
-        prepared
-    }
-
     /// What `shard` is to do, if anything.
     pub fn share(&self, shard: ShardId) -> Option<&Share> {
         self.shares.iter().find(|(other, _)| *other == shard).map(|(_, share)| &**share)
@@ -66,9 +54,8 @@ impl Prepared {
 pub struct Share {
     part: Part,
     packed: Packed,
-    /// These two mean something only on this node, and are not sent.
+    /// It means something only on this node, and is not sent.
     fetched: OnceLock<Fetched>,
-    pub(crate) witnessed: Option<u64>,
 }
 
 /// A part as the log holds it. Only whoever runs it unpacks it, which on a follower is not the thread that acks.
@@ -94,7 +81,7 @@ impl Share {
     }
 
     fn new(part: Part, packed: Packed) -> Self {
-        Self { part, packed, fetched: OnceLock::new(), witnessed: None }
+        Self { part, packed, fetched: OnceLock::new() }
     }
 
     pub(crate) fn packed(&self) -> &Packed {

@@ -2,9 +2,9 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 
-use skein_protocol::{Ballot, Effect, Event, Replica};
+use skein_protocol::{Effect, Event, Replica};
 
 use crate::disk::Disk;
 use crate::door::Door;
@@ -87,8 +87,6 @@ impl EventLoop {
             self.node.admission.take(|ticket, request| self.replica.handle_request(ticket, request));
 
         let replica_us = self.replica.advance(self.node.clock.now(), &self.disk);
-        // Before any promise can leave: a door must not go on naming the ballot that it ends.
-        self.node.testimony.store(self.replica.testimony().map_or(0, Ballot::number), SeqCst);
         self.carry_out_effects(now_us);
 
         let now_us = self.node.clock.monotonic_us();

@@ -64,14 +64,7 @@ impl Story {
         got[sent.len() - 1] = last;
         self.now_us += 10;
         let (began_us, ended_us) = (self.now_us, self.now_us + 5);
-        self.last().exchanges.push(Exchange {
-            node: "s0a".into(),
-            began_us,
-            ended_us,
-            witnessed: None,
-            sent,
-            got,
-        });
+        self.last().exchanges.push(Exchange { node: "s0a".into(), began_us, ended_us, sent, got });
         self
     }
 

@@ -4,7 +4,7 @@
 
 use std::fmt::Write;
 
-use skein_data::{SLOTS, ShardId, parse_integer, slot_of};
+use skein_data::{SLOTS, ShardId, slot_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::{Context, Subcommands};
@@ -24,16 +24,6 @@ const CLUSTER: Subcommands = Subcommands {
         ("cluster|keyslot", "<key>"),
     ],
 };
-
-/// `WITNESS shard`: the ballot that this node follows, or nil if it is no follower of that shard.
-pub fn witness(context: &mut Context, args: Args) -> Result<(), Error> {
-    let shard = parse_integer(args[0]).and_then(|shard| ShardId::try_from(shard).ok());
-    match context.node.testimony(shard.ok_or(Error::Invalid("WITNESS takes a shard's number"))?) {
-        Some(ballot) => context.out.integer(ballot),
-        None => context.out.null(),
-    };
-    Ok(())
-}
 
 /// A reply that names leaders, and so is worth a moment's wait for the node to find them.
 #[derive(Clone, Copy)]

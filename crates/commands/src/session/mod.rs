@@ -11,7 +11,7 @@ use self::ordered::Ordered;
 use crate::NodeInfo;
 use crate::error::{Error, ProtocolError};
 use crate::family::cluster::Chart;
-use crate::interpreter::{Interpreter, Tag, Unit, Work};
+use crate::interpreter::{Interpreter, Unit, Work};
 use crate::limits::{
     MAX_ASYNC_UNITS, MAX_PENDING_BYTES, MAX_REQUEST_BYTES_BEFORE_LOGIN, MAX_UNREAD_OUTPUT_BYTES,
     MAX_WAITING_COMMANDS, PAUSE_OUTPUT_BYTES,
@@ -27,9 +27,8 @@ pub struct RequestId(pub u64);
 /// What a session asks of its node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
-    /// Run this transaction, which is never empty, and call [`Session::complete`]. With it comes the ballot for which
-    /// the client says that it has a witness, if it does.
-    Run(Transaction, Option<u64>),
+    /// Run this transaction, which is never empty, and call [`Session::complete`].
+    Run(Transaction),
     /// Take a moment to learn who leads each shard, and call [`Session::leaders_found`].
     FindLeaders,
 }
@@ -270,12 +269,11 @@ impl Session {
     }
 
     /// Starts an `ASYNC` unit, which waits for nothing and has nothing to do with the watched keys.
-    fn launch(&mut self, work: Work, tag: Tag, protocol: Protocol) -> Option<(RequestId, Request)> {
-        let Tag { id: tag, witnessed } = tag;
+    fn launch(&mut self, work: Work, tag: u64, protocol: Protocol) -> Option<(RequestId, Request)> {
         let size_bytes = work.size_bytes();
         let (request, awaited) = match work {
             Work::Run(plan, form) if !plan.is_empty() => {
-                (Request::Run(plan.transaction, witnessed), Awaited::Answer(form))
+                (Request::Run(plan.transaction), Awaited::Answer(form))
             }
             Work::Draw(chart) => (Request::FindLeaders, Awaited::Leaders(chart)),
             local => {

@@ -115,11 +115,11 @@ impl Ordered {
     fn start(&mut self) -> Request {
         if let Some((entries, merged)) = self.merge() {
             self.running = entries;
-            return Request::Run(merged.transaction, None);
+            return Request::Run(merged.transaction);
         }
         self.running = 1;
         match &mut self.queue[0].work {
-            Work::Run(plan, _) => Request::Run(std::mem::take(plan).transaction, None),
+            Work::Run(plan, _) => Request::Run(std::mem::take(plan).transaction),
             _ => Request::FindLeaders,
         }
     }

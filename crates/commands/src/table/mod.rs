@@ -194,7 +194,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             control("outcome", -2, Outcome, "Settles how a token ended.").writes(First).only(OutsideBlock),
         ]),
         ("connection", &[
-            control("async", -2, Async, "Lets the next command or transaction be answered out of order."),
+            control("async", 2, Async, "Lets the next command or transaction be answered out of order."),
             control("reset", 1, Reset, "Makes the connection as new.").only(InOrder).for_anybody(),
             control("quit", -1, Quit, "Closes the connection.").only(InOrder).for_anybody(),
             local("auth", -2, connection::auth, "Logs in.").only(Alone).for_anybody(),
@@ -214,7 +214,6 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
         ]),
         ("cluster", &[
             local("cluster", -2, cluster::cluster, "Tells which nodes hold which keys."),
-            local("witness", 2, cluster::witness, "Names the ballot that this follower of a shard follows."),
             local("readonly", 1, connection::accept, "Changes nothing: every node serves fresh reads."),
             local("readwrite", 1, connection::accept, "Changes nothing: every node serves writes."),
         ]),

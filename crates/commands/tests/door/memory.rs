@@ -59,7 +59,7 @@ impl Memory {
 
     pub fn answer(&mut self, session: &mut Session, id: RequestId, request: Request) {
         match request {
-            Request::Run(transaction, _) => session.complete(id, self.run(transaction)),
+            Request::Run(transaction) => session.complete(id, self.run(transaction)),
             Request::FindLeaders => session.leaders_found(id, self),
         }
     }
@@ -90,10 +90,6 @@ impl NodeInfo for Memory {
 
     fn ballot(&self) -> u64 {
         7
-    }
-
-    fn testimony(&self, shard: ShardId) -> Option<u64> {
-        (shard == 1).then_some(7)
     }
 
     fn http_address(&self) -> String {

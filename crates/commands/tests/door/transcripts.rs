@@ -82,14 +82,10 @@ impl Stage {
 }
 
 fn describe(request: &Request) -> String {
-    let Request::Run(transaction, witnessed) = request else { return "find the leaders".into() };
+    let Request::Run(transaction) = request else { return "find the leaders".into() };
     let token = transaction.token.iter().map(|token| format!("{:?} {:?}", token.key, token.purpose));
     let steps = transaction.steps.iter().map(|step| format!("{:?} {:?}", step.key, step.op));
-    token
-        .chain(steps)
-        .chain(witnessed.map(|ballot| format!("witnessed {ballot}")))
-        .collect::<Vec<_>>()
-        .join(", ")
+    token.chain(steps).collect::<Vec<_>>().join(", ")
 }
 
 macro_rules! transcripts {

@@ -57,8 +57,6 @@ struct Row {
     record: OnceCell<Option<Record>>,
     /// Until a majority holds this block, the record shows a write that may yet come to nothing.
     rests_on: Index,
-    /// The block that delivered the last write, tentative or not.
-    written_in: Index,
 }
 
 impl Overlay {
@@ -97,7 +95,6 @@ impl Overlay {
                     pins: 0,
                     record: OnceCell::new(),
                     rests_on: 0,
-                    written_in: 0,
                 });
                 vacant.insert((hash, row)).get().1
             }
@@ -143,7 +140,7 @@ impl Overlay {
         }
         for (&(_, row), (_, record)) in self.written.range(first..).zip(writes) {
             let row = &mut self.rows[row];
-            (row.pins, row.record, row.written_in) = (row.pins + 1, OnceCell::from(record), index);
+            (row.pins, row.record) = (row.pins + 1, OnceCell::from(record));
             if is_tentative {
                 row.rests_on = index;
             }
@@ -193,8 +190,7 @@ impl Overlay {
     }
 
     pub fn over<'a, V: View>(&'a self, store: &'a V) -> Layered<'a, V> {
-        let (rests_on, written_in) = (self.all_rest_on.into(), self.flushed.unwrap_or(0).into());
-        Layered { overlay: self, store, rests_on, written_in }
+        Layered { overlay: self, store, rests_on: self.all_rest_on.into() }
     }
 }
 
@@ -203,7 +199,6 @@ pub(super) struct Layered<'a, V> {
     overlay: &'a Overlay,
     store: &'a V,
     rests_on: Cell<Index>,
-    written_in: Cell<Index>,
 }
 
 impl<V> Layered<'_, V> {
@@ -211,19 +206,12 @@ impl<V> Layered<'_, V> {
     pub fn rests_on(&self) -> Index {
         self.rests_on.get()
     }
-
-    /// What it has shown so far is in the store, or was delivered in this block or before.
-    pub fn written_in(&self) -> Index {
-        self.written_in.get()
-    }
 }
 
 impl<V: View> View for Layered<'_, V> {
     fn get(&self, key: &Key) -> Option<Record> {
         let Some(row) = self.overlay.find(key) else { return self.overlay.stored(key, self.store) };
-        let Row { rests_on, written_in, .. } = self.overlay.rows[row];
-        self.rests_on.update(|index| index.max(rests_on));
-        self.written_in.update(|index| index.max(written_in));
+        self.rests_on.update(|index| index.max(self.overlay.rows[row].rests_on));
         self.overlay.record(row, self.store).cloned()
     }
 }

@@ -8,12 +8,6 @@
 //!
 //! Only *after* that does a majority confirm that the leader still leads. The other way round would not do: a
 //! deposed leader goes on learning outcomes from other shards, so what it has is not even an old truth.
-//!
-//! A **witnessed** read saves that round trip. Its client asks a follower, beside the leader, which ballot it follows.
-//! The two are a majority of three, so no other leader had been elected when the client began. One may have been by the
-//! time of the evaluation. So the leader answers without a poll only if a majority holds, under its own ballot, every
-//! delivery that the read has seen. Those all took effect before any later election, and all that it has missed took
-//! effect after the client began. So the read fits in between.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -148,21 +142,9 @@ impl Scheduler {
         let store = self.overlay.shortcut(part, store);
         let view = self.overlay.over(&store);
         let verdict = skein_data::certify(part, window, &view);
-        if self.is_witnessed(part, env)
-            && (view.written_in() <= env.group.commit() || planted(Bug::WitnessCoversLateDelivery))
-        {
-            env.cx.mark(Mark::ReadWitnessed);
-            return env.cx.send(id.delegate, Message::ReadReply(id, verdict));
-        }
         let poll = if planted(Bug::ReadUnconfirmed) { 0 } else { env.group.poll() };
         let needs = if planted(Bug::ReadSeesUnheldWrite) { 0 } else { view.rests_on() };
         self.reads.evaluated.push_back((poll, Evaluated { id, verdict, needs }));
-    }
-
-    fn is_witnessed(&self, part: &Share, env: &Env) -> bool {
-        let is_own = |ballot| ballot == self.ballot.number() || planted(Bug::AnyWitnessWillDo);
-        part.witnessed.is_some_and(is_own)
-            && (env.cx.settings.majority() <= 2 || planted(Bug::OneWitnessOfFive))
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {

@@ -4,7 +4,6 @@ mod wiring;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Due, Output, ShardId, Verdict, View, Walked};
 
 use crate::context::Context;
@@ -14,10 +13,10 @@ use crate::group::Group;
 use crate::multicast::{Directory, Learner};
 use crate::reaper::Reaper;
 use crate::time::Stopwatch;
-use crate::{Ballot, Inspection, Pending, Status, Stored, Stuck, Ticket, TxnId, Waiting};
 use crate::{
     Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Prepared, Receipt, Request, Role, Settings,
 };
+use crate::{Inspection, Pending, Status, Stored, Stuck, Ticket, TxnId, Waiting};
 
 /// One replica of one shard, which is also the delegate of its own clients.
 ///
@@ -234,12 +233,6 @@ impl Replica {
     /// Whether it leads, and serves.
     pub fn leads(&self) -> bool {
         self.scheduler.is_some()
-    }
-
-    /// What it tells a client that wants a [witness](Prepared::witnessed): the ballot of the leader whom it follows.
-    /// The host may pass this on from any thread, provided that it has the latest before it sends any more messages.
-    pub fn testimony(&self) -> Option<Ballot> {
-        self.group.known_leader().filter(|_| self.group.follows() || planted(Bug::LeaderIsItsOwnWitness))
     }
 
     /// The replica's best guess at a shard's leader.

@@ -18,12 +18,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::time::{ClockId, clock_gettime};
-use skein_data::Answer;
+use skein_data::{Answer, Transaction};
 use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
 
 pub(crate) use self::admission::Admission;
-use self::clients::{Asked, Clients, Forwarded, Mover};
+use self::clients::{Clients, Forwarded, Mover};
 pub(crate) use self::doors::Doors;
 pub(crate) use self::traffic::ClientTraffic;
 use crate::disk::Warmer;
@@ -152,16 +152,13 @@ impl Door {
         }
     }
 
-    fn pass_on(&mut self, requests: Vec<Asked>, now_us: u64) {
-        for Asked { transaction, .. } in requests.iter().filter(|_| self.sampler.picks()) {
+    fn pass_on(&mut self, requests: Vec<(Ticket, Transaction)>, now_us: u64) {
+        for (_, transaction) in requests.iter().filter(|_| self.sampler.picks()) {
             self.node.insight.key_samples.note(transaction, self.node.config.slot_map(), now_us);
         }
         let slots = self.node.config.slot_map();
-        let prepare = |Asked { ticket, transaction, witnessed }| {
-            let prepared = match witnessed {
-                Some(ballot) => Prepared::witnessed(transaction, &slots, self.node.me.shard, ballot),
-                None => Prepared::new(transaction, &slots),
-            };
+        let prepare = |(ticket, transaction)| {
+            let prepared = Prepared::new(transaction, &slots);
             self.clients.keep(ticket, prepared.clone());
             (ticket, prepared)
         };

@@ -1,7 +1,5 @@
 //! What the commands that need no shard, such as `INFO` and `CLUSTER SLOTS`, are told of the node.
 
-use std::sync::atomic::Ordering::SeqCst;
-
 use skein_commands::{Member, NodeInfo};
 use skein_data::{Rights, ShardId, SlotMap};
 
@@ -18,10 +16,6 @@ impl NodeInfo for Node {
 
     fn ballot(&self) -> u64 {
         self.insight.readings.lock().status.as_ref().map_or(0, |status| status.ballot.number())
-    }
-
-    fn testimony(&self, shard: ShardId) -> Option<u64> {
-        Some(self.testimony.load(SeqCst)).filter(|&ballot| ballot != 0 && shard == self.me.shard)
     }
 
     fn http_address(&self) -> String {

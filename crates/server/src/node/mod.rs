@@ -8,8 +8,8 @@ mod nap;
 pub(crate) mod roster;
 mod settings;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use skein_protocol::{NodeId, Waiting};
 use skein_storage::DataDir;
@@ -48,8 +48,6 @@ pub(crate) struct Node {
     ending: UnboundedSender<Result<(), Error>>,
 
     pub leads: AtomicBool,
-    /// The number of the replica's [testimony](skein_protocol::Replica::testimony), or else 0.
-    pub testimony: AtomicU64,
     pub stopping: AtomicBool,
     /// Its traffic with other nodes is being dropped, as an injected fault.
     pub cut: AtomicBool,
@@ -81,7 +79,6 @@ impl Node {
             doors: Doors::default(),
             admission: Admission::new(place.shard),
             leads: false.into(),
-            testimony: 0.into(),
             runtime: tokio::runtime::Handle::current(),
             cut: false.into(),
             secluded: false.into(),

@@ -43,7 +43,6 @@ pub(crate) struct Storm {
     /// By then every fault has ended.
     over_us: u64,
     fault_mix: Vec<Fault>,
-    has_witnesses: bool,
     aimed_faults: Aim,
     aimed_requests: Aim,
     /// The moves still to be made against one shard, the next one last.
@@ -126,7 +125,6 @@ impl Storm {
             ends_us,
             over_us: ends_us,
             fault_mix: dice.mix(Fault::ALL),
-            has_witnesses: seed % 2 == 1,
             aimed_faults: Aim::draw(&[0, 0, 0, 10, 50], &[0, 1, 2, 4, 8], &mut dice),
             aimed_requests: Aim::draw(&[0, 0, 20, 80], &[0, 4, 8, 14], &mut dice),
             moves: plot.moves.into_iter().rev().collect(),
@@ -227,19 +225,6 @@ impl Storm {
         }
     }
 
-    /// A request with a witness comes on top of the plain one, so that it takes no run from the polls.
-    fn ask(&mut self, kind: Kind, home: ShardId, delegate: NodeId, world: &mut World) {
-        let request = self.workload.request(kind, home, world, &mut self.dice);
-        if self.has_witnesses && !request.writes() {
-            let node = if delegate.shard == home { Some(delegate) } else { world.leader(home) };
-            let witness = self.dice.pick(&world.replicas_of(home).collect::<Vec<_>>());
-            let lag_us = self.ticks(&[0, 0, 3, 20]);
-            self.over_us = self.over_us.max(world.now_us() + lag_us);
-            node.map(|node| world.submit_witnessed(node, request.clone(), witness, lag_us));
-        }
-        world.submit(delegate, request);
-    }
-
     fn commit(&mut self, deed: Deed, world: &mut World) {
         let dice = &mut self.dice;
         match deed {
@@ -247,9 +232,11 @@ impl Storm {
                 let anywhere = dice.up_to(u64::from(world.settings.slots.shards()) - 1) as ShardId;
                 let home = near.filter(|_| dice.percent(70)).map_or(anywhere, |node| node.shard);
                 let delegate = near.filter(|_| dice.percent(40)).unwrap_or(self.workload.delegate(dice));
-                self.ask(kind, home, delegate, world);
+                world.submit(delegate, self.workload.request(kind, home, world, dice));
             }
-            Deed::AskAt(kind, node) => self.ask(kind, node.shard, node, world),
+            Deed::AskAt(kind, node) => {
+                _ = world.submit(node, self.workload.request(kind, node.shard, world, dice))
+            }
             Deed::Open => {
                 _ = self.workload.opening().map(|first| world.submit(self.workload.delegate(dice), first))
             }

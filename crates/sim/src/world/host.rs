@@ -36,12 +36,8 @@ impl World {
         };
         match input {
             Input::Alarm => return self.ring(node),
-            Input::Request(ticket, transaction, witnessed) => {
-                let slots = &replica.settings().slots;
-                let request = match witnessed {
-                    Some(ballot) => Prepared::witnessed(transaction, slots, node.shard, ballot.number()),
-                    None => Prepared::new(transaction, slots),
-                };
+            Input::Request(ticket, transaction) => {
+                let request = Prepared::new(transaction, &replica.settings().slots);
                 request.share(node.shard).into_iter().for_each(fetch);
                 replica.handle_request(ticket, request);
             }

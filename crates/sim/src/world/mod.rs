@@ -13,7 +13,7 @@ mod predecessor;
 mod weather;
 
 use skein_data::{Answer, ShardId, Transaction};
-use skein_protocol::{Ballot, Index, Leg, Message, NodeId, Receipt, Refusal, Role, Settings, Status, Ticket};
+use skein_protocol::{Index, Leg, Message, NodeId, Receipt, Refusal, Role, Settings, Status, Ticket};
 
 pub use self::machine::Device;
 pub(crate) use self::machine::Machine;
@@ -65,8 +65,7 @@ enum Local {
 /// Something for a replica's attention.
 enum Input {
     Alarm,
-    /// With the ballot that its witness named, if it has one.
-    Request(Ticket, Transaction, Option<Ballot>),
+    Request(Ticket, Transaction),
     Message(NodeId, Message),
     Unsent(NodeId, Message),
     PeerLost(NodeId),
@@ -78,10 +77,7 @@ enum Input {
     Leave,
     Vouch,
     RequestCheckpoint,
-    FindDue {
-        now_ms: u64,
-        most: usize,
-    },
+    FindDue { now_ms: u64, most: usize },
     Walk(Leg),
 }
 
@@ -166,36 +162,12 @@ impl World {
 
     /// A client sends a request to `node`. `None` if that is down.
     pub fn submit(&mut self, node: NodeId, transaction: Transaction) -> Option<Ticket> {
-        self.send_request(node, transaction, None, 0)
-    }
-
-    /// A client asks `witness`, of the same shard, whom it follows. Its request to `node` is `lag_us` on the way. In
-    /// that order the two are worth least.
-    pub fn submit_witnessed(
-        &mut self,
-        node: NodeId,
-        transaction: Transaction,
-        witness: NodeId,
-        lag_us: u64,
-    ) -> Option<Ticket> {
-        let witness = self.answerer(witness, true);
-        let ballot = self.machine(witness).process.as_ref().and_then(|process| process.replica.testimony());
-        self.send_request(node, transaction, ballot, lag_us)
-    }
-
-    fn send_request(
-        &mut self,
-        node: NodeId,
-        transaction: Transaction,
-        witnessed: Option<Ballot>,
-        lag_us: u64,
-    ) -> Option<Ticket> {
         let (replica, node) = (node, self.answerer(node, true));
         self.machine(node).process.as_ref()?;
         let ticket = self.checkers.on_request(replica, &transaction, self.true_wall_us());
         self.checkers.history.calls[ticket as usize].node = node;
         self.narrate(node, Topic::Client, || narration::request(ticket, &transaction));
-        self.input(lag_us, node, Input::Request(ticket, transaction, witnessed));
+        self.input(0, node, Input::Request(ticket, transaction));
         Some(ticket)
     }
 

@@ -17,10 +17,6 @@ fn script_for(bug: Bug) -> Option<&'static str> {
     match bug {
         Bug::CampaignWithoutCanvass => Some(include_str!("../transcripts/rejoin")),
         Bug::ReadSeesUnheldWrite => Some(include_str!("../transcripts/run_at_once")),
-        Bug::WitnessCoversLateDelivery
-        | Bug::AnyWitnessWillDo
-        | Bug::LeaderIsItsOwnWitness
-        | Bug::OneWitnessOfFive => Some(include_str!("../transcripts/witness")),
         Bug::NeverLetsGo => Some(include_str!("../transcripts/letting_go")),
         Bug::WaitersStayInTheWay => Some(include_str!("../transcripts/convoy")),
         Bug::ReadsNeverYield | Bug::WritersPassWaitingReads => Some(include_str!("../transcripts/hot_reads")),

@@ -23,16 +23,12 @@ pub enum Command {
         total_order: bool,
         #[arg(key, optional)]
         no_reservation: bool,
-        #[arg(key, optional)]
-        five: bool,
     },
     /// Chooses what `run` tells of besides the clients: `steps`, `marks`, `elections`, or kinds of message.
     Show(#[arg(many, optional)] Vec<String>),
     /// Has `run` tell of these nodes only, or else of all.
     Follow(#[arg(many, optional)] Vec<String>),
     Ask(String, String),
-    /// Asks the second node to bear witness now. The request reaches the first after this long.
-    AskWitnessed(String, String, f64, String),
     Run(f64),
     Crash(String),
     Start(String),
@@ -79,12 +75,11 @@ impl Runner for Script {
 
     fn run(&mut self, command: &Command, _: &Context) -> Outcome<String> {
         match command {
-            &Command::Cluster { shards, total_order, no_reservation, five } => {
+            &Command::Cluster { shards, total_order, no_reservation } => {
                 self.end_script()?;
                 let mut settings = settings(shards);
                 settings.order = if total_order { Order::Total } else { Order::ConflictAware };
                 settings.reservation_us *= u64::from(!no_reservation);
-                settings.replicas = if five { 5 } else { 3 };
                 self.stage = Some(Stage::new(settings)?);
             }
             Command::Show(topics) => self.shown = topics.clone(),
@@ -106,10 +101,6 @@ fn direct(command: &Command, stage: &mut Stage) -> Outcome {
     let world = &mut stage.world;
     match command {
         Command::Ask(delegate, text) => _ = stage.ask(delegate, text)?,
-        Command::AskWitnessed(delegate, witness, delays, text) => {
-            let request = stage.transaction(text)?;
-            stage.world.submit_witnessed(node(delegate)?, request, node(witness)?, us(delays));
-        }
         Command::Crash(name) => world.crash(node(name)?, 0),
         Command::Start(name) => world.start(node(name)?),
         Command::Pause(name, delays) => world.pause(node(name)?, us(delays)),
@@ -211,6 +202,5 @@ transcripts!(
     letting_go,
     hot_reads,
     run_at_once,
-    witness,
     rejoin
 );

@@ -72,12 +72,9 @@ impl Stage {
 
     /// Submits steps such as `require n0 >= 2, add n0 -2, set x1 a`. A key's last digit is its shard.
     pub fn ask(&mut self, delegate: &str, text: &str) -> Outcome<Ticket> {
-        Ok(self.world.submit(node(delegate)?, self.transaction(text)?).ok_or("the delegate is down")?)
-    }
-
-    pub fn transaction(&self, text: &str) -> Outcome<Transaction> {
         let steps = text.split(", ").zip(0..).map(|(step, position)| self.step(step, position));
-        Ok(Transaction { steps: steps.collect::<Outcome<_>>()?, token: None })
+        let transaction = Transaction { steps: steps.collect::<Outcome<_>>()?, token: None };
+        Ok(self.world.submit(node(delegate)?, transaction).ok_or("the delegate is down")?)
     }
 
     fn step(&self, text: &str, position: u32) -> Outcome<Step> {

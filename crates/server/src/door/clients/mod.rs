@@ -62,13 +62,6 @@ pub(super) struct Clients {
     traffic: ClientTraffic,
 }
 
-/// A request as it was read.
-pub(super) struct Asked {
-    pub ticket: Ticket,
-    pub transaction: Transaction,
-    pub witnessed: Option<u64>,
-}
-
 struct Pending {
     destination: Destination,
     request_id: RequestId,
@@ -220,7 +213,7 @@ impl Clients {
     }
 
     /// Reads what has come in, and returns the requests in it. Each must in time get its [`Clients::reply`].
-    pub fn receive(&mut self, now_us: u64) -> Vec<Asked> {
+    pub fn receive(&mut self, now_us: u64) -> Vec<(Ticket, Transaction)> {
         let mut requests = Vec::new();
         while let Some((address, bytes)) = self.delayed_input.pop(now_us) {
             if let Some(client) = self.find(address) {
@@ -267,17 +260,16 @@ impl Clients {
         Ok(bytes.len())
     }
 
-    fn poll(&mut self, key: usize, now_us: u64, requests: &mut Vec<Asked>) {
+    fn poll(&mut self, key: usize, now_us: u64, requests: &mut Vec<(Ticket, Transaction)>) {
         let Client { socket, session, recent_requests, .. } = &mut self.clients[key];
         let address = (key, socket.serial);
         while let Some((request_id, request)) = session.poll_request(&*self.node) {
             match request {
-                Request::Run(transaction, witnessed) => {
+                Request::Run(transaction) => {
                     *recent_requests += 1;
                     let destination = Destination::Here(address);
                     let pending = Pending { destination, request_id, came_us: now_us, _transaction: None };
-                    let ticket = doors::ticket(self.door, self.tickets.insert(pending));
-                    requests.push(Asked { ticket, transaction, witnessed });
+                    requests.push((doors::ticket(self.door, self.tickets.insert(pending)), transaction));
                 }
                 Request::FindLeaders => {
                     if self.surveys.is_empty() {
