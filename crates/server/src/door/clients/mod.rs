@@ -34,7 +34,7 @@ const IN_TRANSIT_BYTES: usize = 1 << 20;
 const TURN_BYTES: usize = 512 << 10;
 
 /// A connection's key, and its socket's serial number.
-type Address = (usize, u64);
+type ClientId = (usize, u64);
 
 pub(super) struct Clients {
     door: usize,
@@ -48,10 +48,10 @@ pub(super) struct Clients {
     to_poll: VecDeque<usize>,
     to_flush: Vec<usize>,
     /// Empty input is the end of the stream.
-    delayed_input: DelayLine<(Address, Vec<u8>)>,
-    delayed_output: DelayLine<(Address, Vec<u8>)>,
+    delayed_input: DelayLine<(ClientId, Vec<u8>)>,
+    delayed_output: DelayLine<(ClientId, Vec<u8>)>,
     /// Requests for the map. They share the survey that is under way.
-    surveys: Vec<(Address, RequestId)>,
+    surveys: Vec<(ClientId, RequestId)>,
     /// Replies for connections that have moved, by door.
     forwarded: HashMap<usize, Vec<Forwarded>>,
     /// Connections that their last door still owes replies, by serial number: their key, and how many.
@@ -72,7 +72,7 @@ struct Pending {
 
 #[derive(Clone, Copy)]
 enum Destination {
-    Here(Address),
+    Here(ClientId),
     Moved { door: usize, serial: u64 },
 }
 
@@ -186,7 +186,7 @@ impl Clients {
         }
     }
 
-    fn find(&mut self, (key, serial): Address) -> Option<&mut Client> {
+    fn find(&mut self, (key, serial): ClientId) -> Option<&mut Client> {
         self.clients.get_mut(key).filter(|client| client.socket.serial == serial)
     }
 
@@ -204,10 +204,10 @@ impl Clients {
 
     pub fn on_surveyed(&mut self) {
         let node = self.node.clone();
-        for (address, request_id) in std::mem::take(&mut self.surveys) {
-            if let Some(client) = self.find(address) {
+        for (id, request_id) in std::mem::take(&mut self.surveys) {
+            if let Some(client) = self.find(id) {
                 client.session.leaders_found(request_id, &*node);
-                self.poll_soon(address.0);
+                self.poll_soon(id.0);
             }
         }
     }
@@ -215,11 +215,11 @@ impl Clients {
     /// Reads what has come in, and returns the requests in it. Each must in time get its [`Clients::reply`].
     pub fn receive(&mut self, now_us: u64) -> Vec<(Ticket, Transaction)> {
         let mut requests = Vec::new();
-        while let Some((address, bytes)) = self.delayed_input.pop(now_us) {
-            if let Some(client) = self.find(address) {
+        while let Some((id, bytes)) = self.delayed_input.pop(now_us) {
+            if let Some(client) = self.find(id) {
                 client.delayed_input_bytes -= bytes.len();
                 client.take_input(&bytes);
-                self.poll_soon(address.0);
+                self.poll_soon(id.0);
             }
         }
         let mut read_bytes = 0;
@@ -262,12 +262,12 @@ impl Clients {
 
     fn poll(&mut self, key: usize, now_us: u64, requests: &mut Vec<(Ticket, Transaction)>) {
         let Client { socket, session, recent_requests, .. } = &mut self.clients[key];
-        let address = (key, socket.serial);
+        let id = (key, socket.serial);
         while let Some((request_id, request)) = session.poll_request(&*self.node) {
             match request {
                 Request::Run(transaction) => {
                     *recent_requests += 1;
-                    let destination = Destination::Here(address);
+                    let destination = Destination::Here(id);
                     let pending = Pending { destination, request_id, came_us: now_us, _transaction: None };
                     requests.push((doors::ticket(self.door, self.tickets.insert(pending)), transaction));
                 }
@@ -275,7 +275,7 @@ impl Clients {
                     if self.surveys.is_empty() {
                         self.node.mailbox.post(Mail::Survey);
                     }
-                    self.surveys.push((address, request_id));
+                    self.surveys.push((id, request_id));
                 }
             }
         }
@@ -293,29 +293,29 @@ impl Clients {
         self.traffic.waits.record(wait_us);
         self.usual_wait_us = (63 * self.usual_wait_us + wait_us) / 64;
         match destination {
-            Destination::Here(address) => self.complete(address, request_id, reply),
+            Destination::Here(id) => self.complete(id, request_id, reply),
             Destination::Moved { door, serial } => {
                 self.forwarded.entry(door).or_default().push(Forwarded { serial, request_id, reply });
             }
         }
     }
 
-    fn complete(&mut self, address: Address, request_id: RequestId, reply: Reply) {
-        if let Some(client) = self.find(address) {
+    fn complete(&mut self, id: ClientId, request_id: RequestId, reply: Reply) {
+        if let Some(client) = self.find(id) {
             client.session.complete(request_id, reply);
-            self.poll_soon(address.0);
-            self.flush_soon(address.0);
+            self.poll_soon(id.0);
+            self.flush_soon(id.0);
         }
     }
 
     /// Writes what has gathered, and returns when there is next something to do.
     pub fn flush(&mut self, now_us: u64) -> u64 {
-        while let Some((address, bytes)) = self.delayed_output.pop(now_us) {
-            let Some(client) = self.find(address) else { continue };
+        while let Some((id, bytes)) = self.delayed_output.pop(now_us) {
+            let Some(client) = self.find(id) else { continue };
             client.socket.delayed_bytes -= bytes.len();
             match client.socket.write(&bytes) {
-                Ok(()) => self.flush_soon(address.0),
-                Err(_) => drop(self.clients.remove(address.0)),
+                Ok(()) => self.flush_soon(id.0),
+                Err(_) => drop(self.clients.remove(id.0)),
             }
         }
         while let Some(key) = self.to_flush.pop() {

@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 
 use skein_commands::RequestId;
 
-use super::{Address, Client, Clients, Destination};
+use super::{Client, ClientId, Clients, Destination};
 use crate::door::{Closing, Reply, balance};
 use crate::net::Token;
 
@@ -43,26 +43,26 @@ impl Clients {
 
     /// Lets go of connections, which door `to` must then [`take_in`](Self::take_in).
     pub fn hand_over(&mut self, keys: &[usize], to: usize) -> Vec<Mover> {
-        let mut movers = HashMap::<Address, Mover>::new();
+        let mut movers = HashMap::<ClientId, Mover>::new();
         for &key in keys {
             let mut client = self.clients.remove(key);
             self.evictor.part_with(&client.conduct);
             if client.socket.leave(&self.registry).is_ok() {
-                let address = (key, client.socket.serial);
-                movers.insert(address, Mover { client, delayed_input: vec![], delayed_output: vec![] });
+                let id = (key, client.socket.serial);
+                movers.insert(id, Mover { client, delayed_input: vec![], delayed_output: vec![] });
             }
         }
-        self.delayed_input.retain(|(address, bytes)| {
-            movers.get_mut(address).map(|mover| mover.delayed_input.push(std::mem::take(bytes))).is_none()
+        self.delayed_input.retain(|(id, bytes)| {
+            movers.get_mut(id).map(|mover| mover.delayed_input.push(std::mem::take(bytes))).is_none()
         });
-        self.delayed_output.retain(|(address, bytes)| {
-            movers.get_mut(address).map(|mover| mover.delayed_output.push(std::mem::take(bytes))).is_none()
+        self.delayed_output.retain(|(id, bytes)| {
+            movers.get_mut(id).map(|mover| mover.delayed_output.push(std::mem::take(bytes))).is_none()
         });
         for (_, pending) in &mut self.tickets {
-            if let Destination::Here(address) = pending.destination
-                && let Some(mover) = movers.get_mut(&address)
+            if let Destination::Here(id) = pending.destination
+                && let Some(mover) = movers.get_mut(&id)
             {
-                pending.destination = Destination::Moved { door: to, serial: address.1 };
+                pending.destination = Destination::Moved { door: to, serial: id.1 };
                 mover.client.owed_replies += 1;
             }
         }
@@ -99,13 +99,13 @@ impl Clients {
     pub fn on_forwarded(&mut self, Forwarded { serial, request_id, reply }: Forwarded) {
         let Some((key, owed)) = self.newcomers.get_mut(&serial) else { return };
         *owed -= 1;
-        let address = (*key, serial);
+        let id = (*key, serial);
         if *owed == 0 {
             self.newcomers.remove(&serial);
         }
-        if let Some(client) = self.find(address) {
+        if let Some(client) = self.find(id) {
             client.owed_replies -= 1;
         }
-        self.complete(address, request_id, reply);
+        self.complete(id, request_id, reply);
     }
 }
