@@ -53,7 +53,13 @@ impl Roster {
 
     /// Takes in another's [`successors`](Self::successors), and returns the places for which they were news.
     fn merge(&self, successors: &[u8]) -> Vec<NodeId> {
-        let successors: Vec<(NodeId, NodeConfig)> = serde_json::from_slice(successors).unwrap_or_default();
+        if successors.is_empty() {
+            return Vec::new();
+        }
+        let successors: Vec<(NodeId, NodeConfig)> = serde_json::from_slice(successors).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot read which servers have been replaced, and waits to be told again");
+            Vec::new()
+        });
         let (mut config, mut changed) = (self.config.write(), Vec::new());
         for (place, successor) in successors {
             let (shard, replica) = (usize::from(place.shard), usize::from(place.replica));
