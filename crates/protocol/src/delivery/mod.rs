@@ -30,6 +30,7 @@ mod ledger;
 mod overlay;
 mod proposing;
 mod reads;
+mod shelf;
 mod voting;
 mod walks;
 

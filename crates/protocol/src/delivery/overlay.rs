@@ -13,15 +13,15 @@
 
 use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Key, Record, Space, View, Write};
-use slab::Slab;
 
+use super::shelf::Shelf;
 use crate::fetched::Shortcut;
 use crate::{Index, Share};
 
@@ -30,8 +30,9 @@ pub(super) type RowId = usize;
 
 #[derive(Clone, Debug)]
 pub(super) struct Overlay {
-    rows: Slab<Row>,
-    by_key: HashTable<(u64, RowId)>,
+    rows: Shelf<Row>,
+    /// The rows' ids, in as few bytes as will do, so that the table stays in the processor's cache.
+    by_key: HashTable<u32>,
     hasher: FixedState,
     /// The rows written by each block that the store has yet to apply.
     written: VecDeque<(Index, RowId)>,
@@ -63,7 +64,7 @@ impl Overlay {
     /// For a leader whose log begins at `start`. Clients choose the keys, so they should not know the `seed`.
     pub fn new(start: Index, seed: u64) -> Self {
         Self {
-            rows: Slab::new(),
+            rows: Shelf::new(),
             by_key: HashTable::new(),
             hasher: FixedState::with_seed(seed),
             written: VecDeque::new(),
@@ -75,19 +76,23 @@ impl Overlay {
         }
     }
 
+    /// The name alone is hashed in one step, and the spaces are too few to crowd the table.
+    fn hash(&self, key: &Key) -> u64 {
+        let mut hasher = self.hasher.build_hasher();
+        hasher.write(&key.name);
+        hasher.finish()
+    }
+
     pub fn find(&self, key: &Key) -> Option<RowId> {
-        let hash = self.hasher.hash_one(key);
-        self.by_key
-            .find(hash, |&(other, row)| other == hash && self.rows[row].key == *key)
-            .map(|&(_, row)| row)
+        self.by_key.find(self.hash(key), |&row| self.rows[row as RowId].key == *key).map(|&row| row as RowId)
     }
 
     /// Finds or makes the key's row, which the caller must then pin.
     pub fn row(&mut self, key: &Key) -> RowId {
-        let hash = self.hasher.hash_one(key);
-        let is_it = |&(other, row): &(u64, RowId)| other == hash && self.rows[row].key == *key;
-        match self.by_key.entry(hash, is_it, |&(hash, _)| hash) {
-            Entry::Occupied(found) => found.get().1,
+        let hash = self.hash(key);
+        let is_it = |&row: &u32| self.rows[row as RowId].key == *key;
+        match self.by_key.entry(hash, is_it, |&row| self.rows[row as RowId].hash) {
+            Entry::Occupied(found) => *found.get() as RowId,
             Entry::Vacant(vacant) => {
                 let row = self.rows.insert(Row {
                     key: key.clone(),
@@ -96,7 +101,8 @@ impl Overlay {
                     record: OnceCell::new(),
                     rests_on: 0,
                 });
-                vacant.insert((hash, row)).get().1
+                vacant.insert(row.try_into().expect("memory runs out before ids do"));
+                row
             }
         }
     }
@@ -108,8 +114,12 @@ impl Overlay {
     pub fn unpin(&mut self, row: RowId) {
         self.rows[row].pins -= 1;
         if self.rows[row].pins == 0 {
-            let hash = self.rows.remove(row).hash;
-            self.by_key.find_entry(hash, |&(_, other)| other == row).expect("every row is indexed").remove();
+            let hash = self.rows[row].hash;
+            self.rows.remove(row);
+            self.by_key
+                .find_entry(hash, |&other| other as RowId == row)
+                .expect("every row is indexed")
+                .remove();
         }
     }
 
@@ -149,7 +159,7 @@ impl Overlay {
 
     fn flush(&mut self, index: Index) {
         self.flushed = Some(index);
-        for (_, row) in self.rows.iter_mut().filter(|(_, row)| row.key.space.is_flushed()) {
+        for row in self.rows.iter_mut().filter(|row| row.key.space.is_flushed()) {
             row.record = OnceCell::from(None);
         }
     }

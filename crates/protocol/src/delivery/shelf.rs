@@ -1,0 +1,79 @@
+//! Numbered slots, filled from the lowest that is vacant.
+//!
+//! A slab hands out whichever slot was vacated last, and so in time scatters what is inserted together all over its
+//! memory. Here such items are neighbours, which the processor fetches ahead, and which share a page.
+
+use std::ops::{Index, IndexMut};
+
+const GROUP: usize = u64::BITS as usize;
+
+#[derive(Clone, Debug)]
+pub(super) struct Shelf<T> {
+    slots: Vec<Option<T>>,
+    /// A bit for each slot, in groups.
+    taken: Vec<u64>,
+    /// The groups before this one are full.
+    first_with_room: usize,
+}
+
+impl<T> Shelf<T> {
+    pub fn new() -> Self {
+        Self { slots: Vec::new(), taken: Vec::new(), first_with_room: 0 }
+    }
+
+    #[inline]
+    pub fn insert(&mut self, item: T) -> usize {
+        let full = self.taken[self.first_with_room..].iter().take_while(|&&bits| bits == u64::MAX).count();
+        self.first_with_room += full;
+        if self.first_with_room == self.taken.len() {
+            self.taken.push(0);
+            self.slots.resize_with(self.taken.len() * GROUP, || None);
+        }
+        let bits = &mut self.taken[self.first_with_room];
+        let slot = self.first_with_room * GROUP + bits.trailing_ones() as usize;
+        *bits |= 1 << (slot % GROUP);
+        self.slots[slot] = Some(item);
+        slot
+    }
+
+    pub fn remove(&mut self, slot: usize) {
+        self.slots[slot] = None;
+        self.taken[slot / GROUP] &= !(1 << (slot % GROUP));
+        self.first_with_room = self.first_with_room.min(slot / GROUP);
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.slots.iter_mut().flatten()
+    }
+}
+
+impl<T> Index<usize> for Shelf<T> {
+    type Output = T;
+
+    fn index(&self, slot: usize) -> &T {
+        self.slots[slot].as_ref().expect("the slot is taken")
+    }
+}
+
+impl<T> IndexMut<usize> for Shelf<T> {
+    fn index_mut(&mut self, slot: usize) -> &mut T {
+        self.slots[slot].as_mut().expect("the slot is taken")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lowest_vacant_slot_is_filled_first() {
+        let mut shelf = Shelf::new();
+        (0..3 * GROUP).for_each(|slot| assert_eq!(shelf.insert(slot), slot));
+        [GROUP, 3, 3 * GROUP - 1, GROUP - 1].into_iter().for_each(|slot| shelf.remove(slot));
+        assert_eq!(shelf.iter_mut().count(), 3 * GROUP - 4);
+        for slot in [3, GROUP - 1, GROUP, 3 * GROUP - 1, 3 * GROUP] {
+            assert_eq!(shelf.insert(slot), slot);
+        }
+        assert!((0..=3 * GROUP).all(|slot| shelf[slot] == slot));
+    }
+}
