@@ -74,3 +74,27 @@ and so the backlog grew. Rows now stay for as long as requests that were fetched
 The rate that held rose far less than all this promised. The reason was [elsewhere](interrupts.md).
 
 What is left of the loop is flat: running the steps 12, rows 12, claims 9, peers 9, the ledger 5, the delegate 6.
+
+## The third pass: where the rows lie
+
+4 × 3 at 35,000 a second on 12 cores, in runs of 6 or 7 s. The machine was shared, and the data was in memory. One build's event loop took between 50 and 63% of a core from run to
+run, so each change was judged by its share of that thread's profile, which is steadier.
+
+The rows were 15% of the thread, and most of their samples fell on the first touch of a row or of its place in the index. A slab hands out the slot that was vacated last, so after
+a while one booking's rows lay anywhere.
+
+| Change | Effect |
+| --- | --- |
+| A new row takes the lowest vacant slot, so that a booking's rows are neighbours; and a key is hashed in one step. The two were not measured apart | The rows went from 14.8% of the profile (13.6 to 16.0 in seven runs) to 12.9% (12.3 to 14.3 in seven) |
+| The index holds 4 bytes for a row instead of 16 | 11.4% (10.8 to 12.3 in three) |
+| Searching the ended transactions from the newest backwards (not kept) | **Nothing**: a little over 1% with and without |
+
+In seven alternating pairs without the profiler, the loop was less busy with the two changes in six, and the medians were 57.1% and 53.4%. The profile accounts for about half of that gap, so
+3 or 4% is the figure to believe. Server CPU for a booking did not change by more than the noise (medians of 125 and 122 µs, lower in four pairs). The highest rate that holds was not measured.
+
+Looked at and not built:
+
+- Handing a transaction its rows instead of finding them again: the lookups made while its steps run are 2.4% of the thread, and most of that is the row's first touch, which would remain.
+- A shorter way from the delegate to its own scheduler: what shows there is the first touch of what the door's core has written, and not the queues in between.
+- Fewer copies of blocks: nearly all are made by the links, which a loop near its limit lends to another thread.
+- A decoder of our own for parts: unpacking is 17% of an applier, which is about 3% of all the servers' CPU, and only some of that could be saved.
