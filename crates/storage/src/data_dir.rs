@@ -22,7 +22,7 @@ use crate::error::{At, Error};
 use crate::{Log, Reader, Writer, files, store};
 
 /// The version of everything in the folder, and of snapshots.
-pub(crate) const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
 
 const IDENTITY: &str = "identity";
 const DISCARD: &str = "discard";

@@ -99,6 +99,12 @@ pub(crate) fn numbers(folder: &Path) -> Result<Vec<u64>, Error> {
     Ok(entries.into_iter().filter_map(number).collect())
 }
 
+/// The room that is left on the disk that holds `folder`.
+pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(folder)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
 /// Removes a file that nothing refers to. A failure only wastes space until the next start.
 pub(crate) fn remove(path: &Path) {
     match shrink(path).and_then(|()| fs::remove_file(path)) {

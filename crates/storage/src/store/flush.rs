@@ -20,6 +20,8 @@ const MAX_MERGES_PER_SPACE: usize = 3;
 /// With this many runs in a space, flushes wait for merges, so that reads cannot slow down without end.
 const MAX_RUNS: usize = 48;
 const ROWS_FETCHED_AT_ONCE: usize = 32;
+/// About what a table adds to a row: lengths, and a share of the locator and of a checksum.
+const ROW_OVERHEAD_BYTES: usize = 9;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(500);
 
 struct Flusher<'a> {
@@ -96,7 +98,9 @@ impl Flusher<'_> {
         let (seed, mut runs) = (self.store.catalog.layout().seed, Vec::new());
         for (space, mut rows) in SPACES.into_iter().zip(sorted).filter(|(_, rows)| !rows.is_empty()) {
             rows.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
-            let mut writer = RunWriter::new(&self.store.shelf, space, seed);
+            let bytes: usize =
+                rows.iter().map(|(_, name, value)| name.len() + value.len() + ROW_OVERHEAD_BYTES).sum();
+            let mut writer = RunWriter::new(&self.store.shelf, space, seed, bytes as u64);
             for some in rows.chunks(ROWS_FETCHED_AT_ONCE) {
                 // In this order the rows lie all over memory. These loads wait for their cache misses together.
                 let ends = some.iter().flat_map(|(_, name, value)| [name.first(), value.last()]);

@@ -54,8 +54,9 @@ impl Merge {
     /// Runs to the end, unless the store stops or is replaced first.
     pub fn run(mut self, store: &Store) -> Result<(), Error> {
         let Store { catalog, shelf, .. } = store;
+        let input_bytes = self.inputs.iter().map(Run::bytes).sum();
         let mut cursors = Cursors::new(std::mem::take(&mut self.inputs), self.space, Place::default())?;
-        let mut output = RunWriter::new(shelf, self.space, self.seed);
+        let mut output = RunWriter::new(shelf, self.space, self.seed, input_bytes);
         for count in 0.. {
             let Some(at) = cursors.least() else { break };
             let row = &cursors.0[at];

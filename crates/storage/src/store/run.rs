@@ -8,6 +8,9 @@ use super::encoding::{self, ABSENT, Place};
 use super::table::{Builder, Shelf, Table, fresh_number};
 use crate::Error;
 
+/// Where a table of small rows runs out of blocks.
+const USUAL_TABLE_BYTES: u64 = 48 << 20;
+
 /// Tables in order, with at most one record for each key. All keys of one place are in one table.
 #[derive(Clone)]
 pub(super) struct Run {
@@ -45,14 +48,15 @@ pub(super) struct RunWriter {
     shelf: Arc<Shelf>,
     space: Space,
     seed: u64,
+    expected_bytes: u64,
     builder: Option<Builder>,
     pub run: Run,
 }
 
 impl RunWriter {
     /// `seed` is that of the layout which the run will join.
-    pub fn new(shelf: &Arc<Shelf>, space: Space, seed: u64) -> Self {
-        Self { shelf: shelf.clone(), space, seed, builder: None, run: Run::new(Vec::new()) }
+    pub fn new(shelf: &Arc<Shelf>, space: Space, seed: u64, expected_bytes: u64) -> Self {
+        Self { shelf: shelf.clone(), space, seed, expected_bytes, builder: None, run: Run::new(Vec::new()) }
     }
 
     /// Adds a record, or [`ABSENT`] to hide an older one, in the order of places and then of names. Returns
@@ -64,7 +68,11 @@ impl RunWriter {
         }
         let builder = match &mut self.builder {
             Some(builder) => builder,
-            none => none.insert(Builder::new(self.shelf.new_file())?),
+            none => {
+                let full_bytes = self.run.tables.last().map_or(USUAL_TABLE_BYTES, |table| table.bytes());
+                let bytes = self.expected_bytes.saturating_sub(self.run.bytes()).min(full_bytes);
+                none.insert(Builder::new(self.shelf.file_for(bytes))?)
+            }
         };
         builder.add(place, encoding::locator_hash(name, self.seed), name, value)?;
         if self.space == Space::Token {

@@ -1,6 +1,7 @@
 //! Writes one table.
 
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Instant;
@@ -25,6 +26,7 @@ const TABLE_BYTES: usize = if cfg!(test) { 4 << 10 } else { 128 << 20 };
 pub(in crate::store) struct Builder {
     handle: File,
     file: TableFile,
+    salt: u64,
     /// What has not been written yet, and how much came before it.
     buffer: Vec<u8>,
     written_bytes: usize,
@@ -43,7 +45,13 @@ pub(in crate::store) struct Builder {
 impl Builder {
     pub fn new(file: TableFile) -> Result<Self, Error> {
         Ok(Self {
-            handle: File::create_new(&file.path).at(&file.path)?,
+            handle: File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(&file.path)
+                .at(&file.path)?,
+            salt: RandomState::new().hash_one(file.number),
             file,
             buffer: Vec::new(),
             written_bytes: 0,
@@ -90,13 +98,15 @@ impl Builder {
         if self.buffer.len() > self.block_start {
             self.end_block();
         }
-        let buckets = locator::build(&self.keys);
+        let buckets = locator::build(self.salt, &self.keys);
         for bucket in &buckets {
             self.buffer.extend_from_slice(&bucket.0);
             self.write_if_due()?;
         }
         let ends: Vec<_> = self.ends.iter().flat_map(|end| end.to_le_bytes()).collect();
         self.buffer.extend_from_slice(&ends);
+        // The file may have held a longer table. The last write syncs its size too.
+        self.handle.set_len((self.written_bytes + self.buffer.len()) as u64).at(&self.file.path)?;
         self.write()?;
         let facts = Facts {
             bytes: self.written_bytes as u64,
@@ -110,12 +120,13 @@ impl Builder {
             blocks: self.ends.len() as u32,
             buckets: buckets.len() as u32,
             ends_checksum: xxh3_64(&ends),
+            salt: self.salt,
         };
         Table::open(self.file, facts)
     }
 
     fn end_block(&mut self) {
-        let checksum = block_checksum(self.ends.len(), &self.buffer[self.block_start..]);
+        let checksum = block_checksum(self.salt, self.ends.len(), &self.buffer[self.block_start..]);
         self.buffer.extend_from_slice(&checksum);
         (self.block_start, self.block_rows) = (self.buffer.len(), 0);
         self.ends.push(u32::try_from(self.written_bytes + self.block_start).expect("a table is below 4 GiB"));

@@ -20,8 +20,8 @@ const NO_TAG: [u8; 2] = [0; 2];
 pub(super) struct Bucket(pub [u8; BUCKET_BYTES]);
 
 impl Bucket {
-    pub fn unseal(number: u32, bytes: [u8; BUCKET_BYTES]) -> Option<Self> {
-        Some(Self(bytes)).filter(|bucket| bucket.checksum(number) == bytes[CHECKED_BYTES..])
+    pub fn unseal(salt: u64, number: u32, bytes: [u8; BUCKET_BYTES]) -> Option<Self> {
+        Some(Self(bytes)).filter(|bucket| bucket.checksum(salt, number) == bytes[CHECKED_BYTES..])
     }
 
     pub fn is_full(&self) -> bool {
@@ -44,13 +44,13 @@ impl Bucket {
         self.0.as_chunks().0
     }
 
-    fn checksum(&self, number: u32) -> [u8; 4] {
-        (xxh3_64_with_seed(&self.0[..CHECKED_BYTES], number.into()) as u32).to_le_bytes()
+    fn checksum(&self, salt: u64, number: u32) -> [u8; 4] {
+        (xxh3_64_with_seed(&self.0[..CHECKED_BYTES], salt ^ u64::from(number)) as u32).to_le_bytes()
     }
 }
 
 /// Makes the locator for keys with these hashes and blocks.
-pub(super) fn build(keys: &[(u64, u16)]) -> Vec<Bucket> {
+pub(super) fn build(salt: u64, keys: &[(u64, u16)]) -> Vec<Bucket> {
     let count = keys.len() / MEAN_ENTRIES + 1;
     let (mut buckets, mut used) = (vec![Bucket([0; BUCKET_BYTES]); count], vec![0_u8; count]);
     for &(hash, block) in keys {
@@ -61,7 +61,7 @@ pub(super) fn build(keys: &[(u64, u16)]) -> Vec<Bucket> {
         used[number] += 1;
     }
     for (bucket, number) in buckets.iter_mut().zip(0..) {
-        let checksum = bucket.checksum(number);
+        let checksum = bucket.checksum(salt, number);
         bucket.0[CHECKED_BYTES..].copy_from_slice(&checksum);
     }
     buckets

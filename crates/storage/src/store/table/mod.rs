@@ -13,6 +13,7 @@ mod builder;
 mod cursor;
 mod locator;
 mod shelf;
+mod spares;
 
 use std::fs::File;
 use std::ops::Range;
@@ -47,6 +48,8 @@ pub(super) struct Facts {
     blocks: u32,
     buckets: u32,
     ends_checksum: u64,
+    /// Goes into the checksums of blocks and buckets, so that those of a table that had the file before fail.
+    salt: u64,
 }
 
 /// Whether a lookup may wait for the disk.
@@ -183,7 +186,7 @@ impl Table {
     /// The rows of the block numbered `block`, given its bytes.
     fn checked_rows<'a>(&self, block: usize, bytes: &'a [u8]) -> Result<&'a [u8], Error> {
         match bytes.split_last_chunk() {
-            Some((rows, checksum)) if *checksum == block_checksum(block, rows) => Ok(rows),
+            Some((rows, checksum)) if *checksum == block_checksum(self.facts.salt, block, rows) => Ok(rows),
             _ => Err(Error::corrupt(&self.file.path, format!("block {block} fails its checksum"))),
         }
     }
@@ -205,7 +208,7 @@ impl Table {
     }
 
     fn checked_bucket(&self, number: u32, bytes: [u8; BUCKET_BYTES]) -> Result<Bucket, Error> {
-        Bucket::unseal(number, bytes)
+        Bucket::unseal(self.facts.salt, number, bytes)
             .ok_or_else(|| Error::corrupt(&self.file.path, format!("bucket {number} fails its checksum")))
     }
 
@@ -232,6 +235,6 @@ impl Table {
 }
 
 /// Includes the block's number, so that a sound block in the wrong place fails too.
-fn block_checksum(block: usize, rows: &[u8]) -> [u8; 8] {
-    (xxh3_64(rows) ^ xxh3_64_with_seed(&[], block as u64)).to_le_bytes()
+fn block_checksum(salt: u64, block: usize, rows: &[u8]) -> [u8; 8] {
+    (xxh3_64(rows) ^ xxh3_64_with_seed(&[], salt ^ block as u64)).to_le_bytes()
 }

@@ -1,16 +1,16 @@
 //! The lives of table files.
 //!
-//! A file is removed when the last handle on it goes, unless the saved layout lists it. That one rule cleans
+//! A file dies when the last handle on it goes, unless the saved layout lists it. That one rule cleans
 //! up after merges, failed flushes and broken transfers, and lets a snapshot keep reading tables that have
-//! been merged away.
+//! been merged away. A dead file is removed, or joins the [`Spares`].
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
+use super::spares::{Dead, Spares};
 use crate::error::{At, Error};
-use crate::files;
 use crate::store::pace::Pace;
 
 /// Shared by all stores in the process, so that a handle that outlives its store cannot remove a file of
@@ -28,9 +28,10 @@ pub(in crate::store) struct Shelf {
     pub pace: Pace,
     reserved_bytes: AtomicU64,
     memory_bytes: u64,
+    spares: Arc<Spares>,
     /// Removing a file can take long, and the last handle may be the event loop's. The queue is bounded by
     /// the number of files.
-    doomed: mpsc::Sender<PathBuf>,
+    doomed: mpsc::Sender<Dead>,
     /// Declared after `doomed`, whose closing ends the thread.
     _reaper: Reaper,
 }
@@ -46,14 +47,19 @@ impl Drop for Reaper {
 
 impl Shelf {
     pub fn new(folder: &Path, memory_bytes: u64) -> Result<Arc<Self>, Error> {
-        let (doomed, paths) = mpsc::channel::<PathBuf>();
-        let reap = move || paths.iter().for_each(|path| files::remove(&path));
+        let (doomed, arrivals) = mpsc::channel();
+        let spares = Arc::new(Spares::new(folder));
+        let reap = {
+            let spares = spares.clone();
+            move || spares.tend(&arrivals)
+        };
         let reaper = thread::Builder::new().name("store-reap".into()).spawn(reap).at(folder)?;
         Ok(Arc::new(Self {
             folder: folder.to_owned(),
             pace: Pace::new(),
             reserved_bytes: 0.into(),
             memory_bytes,
+            spares,
             doomed,
             _reaper: Reaper(Some(reaper)),
         }))
@@ -68,6 +74,14 @@ impl Shelf {
         self.file(fresh_number(), false)
     }
 
+    /// A file for a table of about this size, which may still hold a dead one.
+    pub fn file_for(self: &Arc<Self>, bytes: u64) -> TableFile {
+        let spare = self.spares.take(bytes).map(|number| self.file(number, false));
+        // It may have been linked to since it died.
+        let spare = spare.filter(|file| self.spares.bytes_if_unshared(file.number).is_some());
+        spare.unwrap_or_else(|| self.new_file())
+    }
+
     /// A file that the saved layout lists.
     pub fn listed_file(self: &Arc<Self>, number: u64) -> TableFile {
         NEXT_NUMBER.fetch_max(number + 1, Relaxed);
@@ -75,8 +89,8 @@ impl Shelf {
     }
 
     fn file(self: &Arc<Self>, number: u64, listed: bool) -> TableFile {
-        let path = files::numbered(&self.folder, number, "table");
-        TableFile { shelf: self.clone(), number, path, listed: listed.into(), reserved_bytes: 0 }
+        let (shelf, path) = (self.clone(), self.spares.path(number));
+        TableFile { shelf, number, path, listed: listed.into(), reusable: false.into(), reserved_bytes: 0 }
     }
 }
 
@@ -86,12 +100,16 @@ pub(in crate::store) struct TableFile {
     pub number: u64,
     pub path: PathBuf,
     listed: AtomicBool,
+    /// Whether this store has saved a layout that lists it. No other file is kept as a spare: a stray may yet be
+    /// removed by a handle that has outlived its store, and what a failure left may be what filled the disk.
+    reusable: AtomicBool,
     reserved_bytes: u64,
 }
 
 impl TableFile {
     pub fn set_listed(&self, listed: bool) {
         self.listed.store(listed, Relaxed);
+        self.reusable.fetch_or(listed, Relaxed);
     }
 
     /// Asks for memory in which to hold the table's locator. Every lookup visits every run, so a byte saves
@@ -111,7 +129,7 @@ impl Drop for TableFile {
     fn drop(&mut self) {
         self.shelf.reserved_bytes.fetch_sub(self.reserved_bytes, Relaxed);
         if !self.listed.load(Relaxed) {
-            drop(self.shelf.doomed.send(std::mem::take(&mut self.path)));
+            drop(self.shelf.doomed.send(Dead { number: self.number, reusable: self.reusable.load(Relaxed) }));
         }
     }
 }

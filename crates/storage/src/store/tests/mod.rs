@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use super::*;
 
 mod in_order;
+mod reuse;
 
 const KEYS: u16 = 300;
 const PATIENCE: Duration = Duration::from_secs(120);

@@ -1,0 +1,96 @@
+//! New tables are written over dead ones.
+
+use std::collections::HashMap;
+
+use super::*;
+
+/// Rewrites the store until a file has held two tables.
+fn until_reused(rig: &mut Rig) {
+    let mut seen = HashMap::new();
+    for stamp in 1..1_000 {
+        rig.fill(stamp);
+        rig.check();
+        for table in rig.reader.store.catalog.layout().tables() {
+            if *seen.entry(table.file.number).or_insert(table.facts.checksum) != table.facts.checksum {
+                return;
+            }
+        }
+    }
+    panic!("no file was ever reused");
+}
+
+#[test]
+fn files_are_reused_and_none_is_left_over() {
+    let mut rig = Rig::new(0);
+    until_reused(&mut rig);
+    let only_listed = |folder: &Path| {
+        let before = paths(folder);
+        drop(Layout::load(&Shelf::new(folder, 0).unwrap()).unwrap());
+        assert_eq!(paths(folder), before);
+    };
+    rig.reopen(only_listed).unwrap().check();
+}
+
+#[test]
+fn a_file_with_a_second_link_is_never_written_over() {
+    let (mut rig, backup) = (Rig::new(0), TempDir::new().unwrap());
+    rig.fill(0);
+    let mut linked = Vec::new();
+    for table in rig.reader.store.catalog.layout().tables() {
+        let link = backup.path().join(table.file.path.file_name().unwrap());
+        fs::hard_link(&table.file.path, &link).unwrap();
+        linked.push((fs::read(&link).unwrap(), link));
+    }
+    until_reused(&mut rig);
+    assert!(linked.iter().all(|(bytes, link)| fs::read(link).unwrap() == *bytes));
+}
+
+#[test]
+fn a_spare_that_gains_a_link_is_passed_over() {
+    let folder = TempDir::new().unwrap();
+    let shelf = Shelf::new(folder.path(), 0).unwrap();
+    let (file, link) = (shelf.new_file(), folder.path().join("backup"));
+    let path = file.path.clone();
+    fs::write(&path, "rows").unwrap();
+    file.set_listed(true);
+    file.set_listed(false);
+    drop(file);
+    // Files are seen to in order, so once this one is gone the other is a spare.
+    let marker = shelf.new_file();
+    let marker_path = marker.path.clone();
+    fs::write(&marker_path, "").unwrap();
+    drop(marker);
+    eventually("a removal", || !marker_path.exists());
+
+    fs::hard_link(&path, &link).unwrap();
+    assert_ne!(shelf.file_for(4).path, path);
+    drop(shelf);
+    assert_eq!((paths(folder.path()), fs::read(&link).unwrap()), (vec![link], b"rows".to_vec()));
+}
+
+#[test]
+fn a_table_that_is_held_is_never_written_over() {
+    let mut rig = Rig::new(0);
+    rig.fill(0);
+    let layout = rig.reader.store.catalog.layout();
+    let contents = || layout.tables().map(|table| fs::read(&table.file.path).unwrap()).collect::<Vec<_>>();
+    let before = contents();
+    until_reused(&mut rig);
+    assert!(contents() == before);
+}
+
+#[test]
+fn a_write_that_the_disk_lost_does_not_bring_back_the_table_before() {
+    let mut rig = Rig::new(0);
+    let mut before = Vec::new();
+    for stamp in [1, 2] {
+        rig.write(key(1), Some(record(stamp, 40)));
+        rig.checkpoint(0);
+        rig.settle();
+        let path = rig.reader.store.catalog.layout().runs(Space::Data)[0].tables[0].file.path.clone();
+        before.push((fs::read(&path).unwrap(), path));
+    }
+    // The two tables are alike in all but the value.
+    let outcome = rig.reopen(|_| fs::write(&before[1].1, &before[0].0).unwrap());
+    assert!(matches!(outcome.and_then(|rig| rig.try_check()), Err(Error::Corrupt { .. })));
+}
