@@ -51,6 +51,7 @@ A few words come up everywhere:
 - [The storage engine](storage-engine.md)
 - [Cheaper lookups](lookups.md)
 - [The log on disk, and sharing a disk](log-on-disk.md)
+- [Stalls of the disk in long runs](long-runs.md)
 
 ## Commands and clients
 
