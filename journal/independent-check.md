@@ -180,3 +180,29 @@ until that peer sent more. Staged with 181 connections, it happened in 19 of 20 
 Somebody who wrote neither commit then read both. A run now holds only if it would have held both before 3b52c7b and after it: the old checks of the event and of the time outside all events are
 back unchanged, beside the new one. Five tests pin this, and some of them failed for each of five ways of undoing a step. As ever, handovers are events only with `--fault outside`. In other runs their
 time is plain calm, and is not judged by itself.
+
+## A fourth reviewer
+
+On e17d47e, on a shared machine, the check ran its eight clusters and a ninth for `skein vouch` and `skein replace`, whose old servers were alive, dead, paused or cut off while clients
+went on using them: 236 faults, 976,000 transactions, **no violation**, eleven planted lies caught, and 31 of 31 for the command line.
+
+A second client overwrote groups of keys whose values follow from a version, and at the end of each run made every replica lead and read all of it. A node that finds damage rebuilds
+in silence, so the logs were judged too. Six runs had 73 faults, 257,000 transactions and 13 GB of values, and **no violation**. With all disks rolled back it reported 467.
+
+| Promise | What the record had to show | Cases |
+| --- | --- | ---: |
+| Writing over dead tables loses nothing | Every value is right after kills of one node or all, also of the sender or the receiver of a rebuild. | 11,377 files written over; 44 faults, 21 amid a rebuild |
+| A hard-linked backup stays intact | Its tables are unchanged after the store has dropped them, and the restored cluster has exactly the old state. | 118 tables, 2 restores |
+| A full disk costs only time | Also when it is held full until writes stop, and when the nodes are killed and started on it. | 22, with 8 kills |
+| Spares are bounded | At most 512 MiB, and none after 70 idle seconds. | 476 MiB at most |
+| A replica that is vouched for copies a long log | With 60 MB to copy it is back in 1.4 s. A build from before 9fbfebe was not back after 20 s. | 2, and 6 in the ninth cluster |
+| Generations | `/config` has strings, and a cluster.toml with numbers loads to the same ones. | 4 replacements |
+
+A folder of format 2 and a peer of wire version 6 are turned away, with advice. *Still not covered:* `EXPIREAT`, power cuts and locked clusters.
+
+Reading all that changed since 1b29872 found no way to a wrong answer, and nothing left of witnessed reads. The moves in the benchmark's monitor and in the simulator's durability and
+end-of-run checkers judge exactly as before, and the tests of handovers only add. But four of 1.5 million fresh seeds (9,000,000 to 10,500,000) fail, as they do on a build from before these changes:
+
+| Finding | Done |
+| --- | --- |
+| **A replaced server with an empty log can make a shard that has lost two disks start anew.** The two have forgotten the replacement, and take its answer for that of the third replica. Three empty logs look like a new shard, so they do not wait for an operator, although the successor has data. Seeds 9048603, 9423711, 10074939 and 10495737. On real processes it takes the old cluster.toml on all three, and a successor that is silent meanwhile: an acknowledged key then read as missing, also at the successor once it was back, and `skein status` showed nothing wrong. | Open. |
