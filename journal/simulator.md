@@ -85,6 +85,19 @@ of its own to show it. Seed 276058 was the only one of its million that failed.
 - A shard takes its time from its first leader's clock, and never turns it back. If that clock is an hour ahead, tokens
   with `SENT` expire an hour early until real time catches up.
 
+## Two seeds in a later million
+
+At e17d47e, seeds 9,048,603 and 9,423,711 each lost committed data, after several clean millions. In both, two of three disks were wiped, which should
+stop the shard. But a replaced server was still running, with an empty log, and the wiped ones had forgotten that it was replaced. They took it for the third replica,
+saw three empty logs, and founded the shard anew.
+
+That is the limit in the list above, so I could have had the adversary leave such shards alone. But in both traces there was a sign that the shard was not new: in one a
+successor's generation, in the other a leader's ballot. Now either sign makes the shard wait. The second is sound only if an election proves that a majority's disks *were*
+whole, so a new replica now saves that it is before it takes part. That changes the timing of every seed, and so those two passing shows nothing: `tests/sim/founding.rs` plays both cases.
+
+What is left is a third replica that has never held a block or heard of an election, or whose promise a restart's fence has since replaced. Only an explicit act of founding would
+close that, and a first start would no longer be the same command as any other.
+
 ## Seeds that each planted bug takes
 
 The mean over eight catches, at 8bda30f; for PostponementSpendsToken and ReadIgnoresFlush, which took 15,000 and 10,000

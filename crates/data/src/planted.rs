@@ -53,6 +53,10 @@ bugs! {
     ReadUnconfirmed,
     /// A replica that an operator has vouched for waits for the silent peer anew after each block that it copies.
     VouchedWaitsAfterEachBlock,
+    /// Empty disks are taken for a new shard, although one of them is a successor's.
+    SuccessorFoundsShard,
+    /// Empty disks are taken for a new shard, although one of them tells of an election.
+    ShardIsFoundedAfterElection,
     /// A follower tells a deposed leader that it still leads.
     PollIgnoresPromise,
     /// Adds pass each other if the voter's own conditions are settled, whatever the others' are.

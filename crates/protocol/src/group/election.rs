@@ -106,7 +106,7 @@ impl Group {
     pub(super) fn tick_candidate(&mut self, cx: &mut Context) {
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
-        if candidate.promises.is_complete(cx) && self.saving.promised() >= self.hard.promised {
+        if candidate.promises.is_complete(cx) && self.saving.saved().promised >= self.hard.promised {
             self.lead(cx);
         } else if cx.now_us - candidate.since_us > cx.settings.timing.quorum_us {
             self.step_down(cx);

@@ -22,7 +22,8 @@ use skein_data::planted::{Bug, planted};
 use super::{Follower, Group, Phase};
 use crate::context::Context;
 use crate::{
-    Ballot, Block, Event, GroupMessage, Index, Life, MAX_REPLICAS, Mark, NodeId, Position, Standing, Waiting,
+    Ballot, Block, Event, Generations, GroupMessage, Index, Life, MAX_REPLICAS, Mark, NodeId, Position,
+    Standing, Waiting,
 };
 
 #[derive(Clone, Debug)]
@@ -154,7 +155,7 @@ impl Group {
         let whole = recovery.states().filter(|peer| peer.hard.whole).count() + usize::from(self.hard.whole);
         whole >= cx.settings.majority()
             || planted(Bug::RestartTrustsEmptyDisks)
-            || self.is_newborn(recovery)
+            || (self.is_newborn(recovery) && !self.shows_a_past(recovery))
             || recovery.vouched
     }
 
@@ -162,10 +163,23 @@ impl Group {
         self.log.tail().index == 0 && recovery.states().all(|peer| peer.tail.index == 0)
     }
 
+    /// Empty logs do not prove that a shard is new. If a server was replaced, or anybody has stood for election, then a
+    /// majority had whole disks once.
+    fn shows_a_past(&self, recovery: &Recovery) -> bool {
+        let had_election = recovery
+            .states()
+            .map(|peer| peer.hard)
+            .chain([self.hard])
+            .any(|hard| hard.promised.owner.is_some());
+        (self.hard.generations != Generations::default() && !planted(Bug::SuccessorFoundsShard))
+            || (had_election && !planted(Bug::ShardIsFoundedAfterElection))
+    }
+
     pub(super) fn tick_recovery(&mut self, cx: &mut Context) {
         let Phase::Recovering(recovery) = &self.phase else { return };
         if planted(Bug::RestartTrustsDisk) {
             let round = self.hard.promised.round + (recovery.nonce % 1_000) as u32;
+            self.become_whole();
             return self.finish_recovery(round, cx);
         }
         let (trustworthy, newborn) = (self.is_trustworthy(recovery, cx), self.is_newborn(recovery));
@@ -216,8 +230,12 @@ impl Group {
         let stuck = cx.now_us - recovery.progress_us > 2 * timing.quorum_us && !self.awaiting_snapshot;
         match recovery.source(self.log.tail(), cx) {
             // Where no peer has saved the fence, only this disk keeps the next incarnation above this one.
-            None if !self.awaiting_snapshot && self.saving.promised() >= fence => {
-                self.finish_recovery(fence.round, cx);
+            None if !self.awaiting_snapshot && self.saving.saved().promised >= fence => {
+                self.become_whole();
+                // It takes no part before a crash would leave it whole, or an election would prove nothing.
+                if self.saving.saved().whole {
+                    self.finish_recovery(fence.round, cx);
+                }
             }
             Some(_) if stuck => recovery.next_round(Some(fence), cx),
             Some(peer) if recovery.is_due(2 * timing.retry_us, cx) => {
@@ -231,11 +249,9 @@ impl Group {
         }
     }
 
-    fn finish_recovery(&mut self, incarnation: u32, cx: &mut Context) {
+    /// Takes the largest ballot and clock among the answers, now that it has the log.
+    fn become_whole(&mut self) {
         let Phase::Recovering(recovery) = &self.phase else { return };
-        if !recovery.vouched && !recovery.silent_peers(cx).is_empty() {
-            cx.mark(Mark::PeerOverlooked);
-        }
         for Standing { hard, .. } in recovery.states() {
             self.hard.promised = self.hard.promised.max(hard.promised);
             if !planted(Bug::RestartIgnoresClocks) {
@@ -244,6 +260,13 @@ impl Group {
         }
         self.hard.promised = self.hard.promised.max(self.log.tail().ballot);
         self.hard.whole = true;
+    }
+
+    fn finish_recovery(&mut self, incarnation: u32, cx: &mut Context) {
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        if !recovery.vouched && !recovery.silent_peers(cx).is_empty() {
+            cx.mark(Mark::PeerOverlooked);
+        }
         self.incarnation = Some(incarnation);
         let mut follower = Follower::new(cx);
         // With a head start the first replica leads a new shard, so the config decides where leaders begin.

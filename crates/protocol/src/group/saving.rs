@@ -7,14 +7,14 @@ use skein_data::planted::{Bug, planted};
 
 use super::{Group, Log, Phase};
 use crate::context::Context;
-use crate::{Ballot, Effect, HardState, Index, Message, NodeId, Receipt, Save};
+use crate::{Effect, HardState, Index, Message, NodeId, Receipt, Save};
 
 #[derive(Clone, Debug)]
 pub(super) struct Saving {
     /// The hard state last given to the disk.
     hard: HardState,
-    /// The promise that the disk is known to have.
-    promised: Ballot,
+    /// The one that the disk is known to have.
+    saved: HardState,
     /// What the disk was given matches the log up to here.
     handed: Index,
     /// What the disk was given is of no more use.
@@ -26,12 +26,12 @@ pub(super) struct Saving {
 
 impl Saving {
     pub fn new(log: &Log, hard: HardState) -> Self {
-        let (promised, handed) = (hard.promised, log.tail().index);
-        Self { hard, promised, handed, reset: false, busy_since_us: None, deferred: Vec::new() }
+        let handed = log.tail().index;
+        Self { hard, saved: hard, handed, reset: false, busy_since_us: None, deferred: Vec::new() }
     }
 
-    pub fn promised(&self) -> Ballot {
-        self.promised
+    pub fn saved(&self) -> &HardState {
+        &self.saved
     }
 
     pub fn handed(&self) -> Index {
@@ -100,7 +100,7 @@ impl Group {
         let took_us = cx.now_us - self.saving.busy_since_us.take().expect("a receipt comes only for a save");
         self.save_us = (7 * self.save_us + took_us) / 8;
         self.save_time.on_saved(took_us, self.start().is_some(), cx);
-        self.saving.promised = self.saving.hard.promised;
+        self.saving.saved = self.saving.hard;
         receipt.0.into_iter().for_each(|(to, message)| cx.send(to, message));
     }
 

@@ -24,7 +24,7 @@ pub(super) fn spare(shard: ShardId) -> NodeId {
 
 impl World {
     /// Gives `node` a new machine, which is yet to be started. The old one runs on if it ran.
-    pub(crate) fn replace(&mut self, node: NodeId, percents: [u64; 2]) {
+    pub fn replace(&mut self, node: NodeId, percents: [u64; 2]) {
         self.bury(node.shard);
         self.narrate(node, Topic::Fault, || format!("is replaced, and lives on as {:?}", spare(node.shard)));
         let Machine { generation, wall_offset_us, .. } = *self.machine(node);

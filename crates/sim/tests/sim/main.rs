@@ -6,6 +6,7 @@ mod delays;
 mod failover;
 mod fairness;
 mod five;
+mod founding;
 mod homing;
 mod laggards;
 mod packets;

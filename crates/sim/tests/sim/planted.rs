@@ -6,7 +6,7 @@ use skein_data::planted::{Bug, plant};
 
 use crate::script::Script;
 use crate::stage::Outcome;
-use crate::{complaints, failover, fairness, five, laggards, packets, rolling, starving};
+use crate::{complaints, failover, fairness, five, founding, laggards, packets, rolling, starving};
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
 /// lose it.
@@ -43,6 +43,8 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
             Some(starving::the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow)
         }
         Bug::VouchedWaitsAfterEachBlock => Some(laggards::one_that_is_vouched_for_copies_a_long_log),
+        Bug::SuccessorFoundsShard => Some(founding::two_lose_their_disks_beside_an_empty_successor),
+        Bug::ShardIsFoundedAfterElection => Some(founding::two_lose_their_disks_beside_one_that_only_voted),
         Bug::LenderHandsOver => Some(laggards::a_slow_leader_stays_while_its_snapshot_is_copied),
         Bug::SummaryStaysWithheld => Some(packets::two_busy_leaders_commit_with_three_packets),
         Bug::VoteWaitsForPastSummary => Some(packets::a_vote_that_comes_after_the_summary_goes_at_once),
