@@ -206,3 +206,19 @@ end-of-run checkers judge exactly as before, and the tests of handovers only add
 | Finding | Done |
 | --- | --- |
 | **A replaced server with an empty log can make a shard that has lost two disks start anew.** The two have forgotten the replacement, and take its answer for that of the third replica. Three empty logs look like a new shard, so they do not wait for an operator, although the successor has data. Seeds 9048603, 9423711, 10074939 and 10495737. On real processes it takes the old cluster.toml on all three, and a successor that is silent meanwhile: an acknowledged key then read as missing, also at the successor once it was back, and `skein status` showed nothing wrong. | Open. |
+
+## After the last fix
+
+Somebody who wrote none of 2f4745d read it, and repeated the check on it, on a shared machine. The eight clusters had 175 faults and 955,000 transactions, with **no violation** of the five
+promises, eleven planted lies caught, and 31 of 31 for the command line. The reading found no way to a wrong answer from saving `whole` earlier, and no test weakened.
+
+| Trial on real processes | Result |
+| --- | --- |
+| First starts of one, three and five replicas, with one to three rounds of `kill -9` in the first moments | All 329, 909 and 774 came to serve by themselves, on every replica. Of 4,012 rounds, 976 met a node that was still recovering or not yet listening. |
+| The other disks wiped beside an empty successor, three times of three replicas and once of five | It refuses, and serves once a majority has been vouched for. One `skein vouch` is not enough. |
+| `skein vouch` at birth for a majority, with the rest started later | Serves, and the rest join, of three and of five. |
+
+| Finding | Done |
+| --- | --- |
+| **A new shard whose server is replaced before its first start waits for an operator**, and says that most of its disks were lost. Start two of three, and run `skein replace` for the third, as their status suggests. The same goes for any first start from a cluster.toml that names a successor. Vouching for a majority ends it. The documents do not mention the case. | Open. |
+| From reading only: the promises say that two empty disks are noticed if the third has heard of an election. A restart's fence replaces that promise, and then they are not, as [the simulator's journal](simulator.md) admits. | Open. |
