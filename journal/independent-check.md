@@ -205,7 +205,7 @@ end-of-run checkers judge exactly as before, and the tests of handovers only add
 
 | Finding | Done |
 | --- | --- |
-| **A replaced server with an empty log can make a shard that has lost two disks start anew.** The two have forgotten the replacement, and take its answer for that of the third replica. Three empty logs look like a new shard, so they do not wait for an operator, although the successor has data. Seeds 9048603, 9423711, 10074939 and 10495737. On real processes it takes the old cluster.toml on all three, and a successor that is silent meanwhile: an acknowledged key then read as missing, also at the successor once it was back, and `skein status` showed nothing wrong. | Open. |
+| **A replaced server with an empty log can make a shard that has lost two disks start anew.** The two have forgotten the replacement, and take its answer for that of the third replica. Three empty logs look like a new shard, so they do not wait for an operator, although the successor has data. Seeds 9048603, 9423711, 10074939 and 10495737. On real processes it takes the old cluster.toml on all three, and a successor that is silent meanwhile: an acknowledged key then read as missing, also at the successor once it was back, and `skein status` showed nothing wrong. | Narrowed by 2f4745d ([how](simulator.md#two-seeds-in-a-later-million)). The case on real processes remains, since those three servers are exactly as at a first start. The promises and the manual now say so. |
 
 ## After the last fix
 
@@ -220,5 +220,5 @@ promises, eleven planted lies caught, and 31 of 31 for the command line. The rea
 
 | Finding | Done |
 | --- | --- |
-| **A new shard whose server is replaced before its first start waits for an operator**, and says that most of its disks were lost. Start two of three, and run `skein replace` for the third, as their status suggests. The same goes for any first start from a cluster.toml that names a successor. Vouching for a majority ends it. The documents do not mention the case. | Open. |
-| From reading only: the promises say that two empty disks are noticed if the third has heard of an election. A restart's fence replaces that promise, and then they are not, as [the simulator's journal](simulator.md) admits. | Open. |
+| **A new shard whose server is replaced before its first start waits for an operator**, and says that most of its disks were lost. Start two of three, and run `skein replace` for the third, as their status suggests. The same goes for any first start from a cluster.toml that names a successor. Vouching for a majority ends it. The documents do not mention the case. | The manual does now. The message is still wrong for it. |
+| From reading only: the promises say that two empty disks are noticed if the third has heard of an election. A restart's fence replaces that promise, and then they are not, as [the simulator's journal](simulator.md) admits. | The promises no longer say so. |

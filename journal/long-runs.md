@@ -46,7 +46,8 @@ with other work, and in the first and the last a compiler ran on some of those f
 the last two columns say little. The spares were an earlier form, without the salt and the look at free space that are described below.
 
 **The stalls are about halved, not gone**, and two pairs of runs are thin evidence for the size of the gain. A store that grows needs new
-blocks whatever it does, here 100 MiB/s in all, and stalls of 214 and 159 ms still came 35.6 s apart. The ten minutes have not been run again.
+blocks whatever it does, here 100 MiB/s in all, and stalls of 214 and 159 ms still came 35.6 s apart. Ten minutes of 8 × 3 have been run with spares only on another machine, whose host
+withheld too much for them to [tell](../docs/performance.md#ten-minutes).
 
 ## What keeps it safe
 

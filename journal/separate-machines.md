@@ -3,12 +3,11 @@
 Does 60 × 3 carry 150,000 bookings a second over a real network, does a booking's cost stay flat as shards are added,
 and does an acknowledged booking survive a loss of power?
 
-**It carries the rate with clean audits, and is at the edge of the 50 ms bound.** With 40 million riders and 240 GB, 150,000 a second held
-for 60 s **once**, without a fault (p99 43.2, cross-shard 49.5). Every other run at that rate missed, those with a kill or a pause included.
-The highest rate that held with both a kill and a pause was 60,000. The target's 180 separate servers and 2 TB were **not run**. The cost is
-flat, and no power loss lost a booking.
+**It carries the rate with clean audits, and is at the edge of the 50 ms bound.** With 40 million riders and 240 GB, 150,000 a second has held
+for 60 s without a fault and with a kill, but in no run with a pause. The highest rate that held with both is 130,000. The target's 180 separate servers and 2 TB
+were **not run**. The cost is flat, and no power loss lost a booking.
 
-The sections are in the order of the work, and [the latest runs](#60--3-again) are at the end.
+The sections are in the order of the work, and [the latest runs](#a-third-time) are at the end.
 [`machines-runs.csv`](../docs/data/machines-runs.csv) has the runs, with their commits; "run 7" means its rows.
 [`machines-faults.csv`](../docs/data/machines-faults.csv) has the waits around the kills and pauses, and
 `scripts/plot` draws both. Waits are in milliseconds.
@@ -188,8 +187,6 @@ share one cluster, whose 240 GB took 237 s to load. Every audit was clean, and e
 | 78 | 60,000 | kill | 12.2 | 29.0 | 32.3 | 25.7 / 33.2 | 62 | 41 | 0.4, 3.2 | **yes** |
 | 79 | 60,000 | pause | 12.6 | 45.0 | 49.2 | 29.5 / 28.1 | 258 | 226 | 0.4, 3.5 | **yes** |
 
-![Waits around a kill and a pause](../docs/machines-faults.svg)
-
 Run 73 held by half a millisecond, beside a machine that lost half its cores. It shows that the rate can hold here, and not that it usually does. Runs 74 and 75
 missed outside their faults too. In run 74 the bystanders had two bursts, 0.6 and 2 s after the kill. The longer one began when every save on a machine with no replica of
 the killed shard started to take 20 to 38 ms. I found no cause for the other. In run 75 the pause itself kept its bounds.
@@ -236,3 +233,28 @@ election, the dialling and the client's search.
 
 The price is some unsafe code, and a second line in `ps` that seems to have the node's memory. Huge pages should be freed faster, but [they stall](hot-leader.md). So that
 was not tried.
+
+## A third time
+
+We asked for 196 machines six more times, and could have had 119, 0, 17, 46, 0 and 55. So it is 45 of 8 cores again, with 2f4745d. They were the 45 of 48 that lost least
+to their hosts in a probe of 5 s, and likewise six generators of seven; none was changed afterwards. The hosts were kinder: in run 84 the typical machine lost under a tenth of a core and the worst 1.3,
+averaged over a time that includes the audit. The code that a booking runs had hardly changed, so that is the likely reason for the better figures. These are all the runs, in their order, on one cluster.
+
+| run | offered | | median | p99 | cross-shard | bystanders | affected | commits again | handovers | held |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 84 | 150,000 | | 16.2 | 41.7 | 48.1 | | | | 72 | **yes** |
+| 85 | 150,000 | kill | 15.7 | 37.7 | 43.4 | 34.0 / 36.5 | 39 | 20 | 32 | **yes** |
+| 86 | 150,000 | pause | 17.2 | 46.4 | 52.4 | 42.8 / 39.8 | 255 | 199 | 62 | no |
+| 87 | 150,000 | pause | 16.0 | 47.3 | 52.4 | 42.9 / 46.6 | 294 | 202 | 36 | no |
+| 88 | 150,000 | kill | 14.0 | 43.6 | 48.0 | 32.9 / 32.9 | 109 | 62 | 33 | no |
+| 89 | 130,000 | pause | 13.8 | 36.6 | 40.9 | 40.1 / 36.3 | 167 | 164 | 34 | **yes** |
+| 90 | 130,000 | kill | 14.5 | 38.5 | 42.8 | 30.2 / 35.8 | 83 | 49 | 40 | **yes** |
+| 91 | 150,000 | pause | 16.8 | 40.9 | 46.1 | 42.4 / 38.8 | 278 | 250 | 24 | no |
+
+![Waits around a kill and a pause](../docs/machines-faults.svg)
+
+**Every kill and pause kept its own bounds.** Runs 86 and 87 missed outside their faults, by 2.6 and 1.2 ms on the cross-shard bookings. Runs 88 and 91 kept the bound over the whole minute too. They
+missed only the benchmark's further rule, which judges the 5 s after each voluntary handover as it would a failover: 50.9 after one in run 88, and 61.5 in run 91 after one that was dated to the run's last instant. That rule
+was left as it is, and so they count as not held.
+
+There is about one handover a second, as machines' speeds change. Whether so many do good is not known: runs 70 to 72 could not tell.
