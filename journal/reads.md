@@ -20,6 +20,9 @@ a message delay. So reads of the same keys *share* a place. However many come, a
 If the writer ahead is stuck on a dead shard, the reads must wait, but the writers behind them need not. The reads then
 give up their place and take a new one a little later ([convoys.md](convoys.md)).
 
+That has a price where everything is slow. At 60 × 3 on one disk a sound booking often takes longer than the 17 ms after which it counts as stalled, and the reads of a hot counter give way again and
+again: their p99 was 145 to 351 ms, beside 45 for the writers. A patience of 35 ms gave 74 and 132 in two runs. The patience should follow what votes have lately taken, and does not yet.
+
 ## Confirming
 
 After it is evaluated, a read waits for a majority to ack the leader's next round. That is the round that carries
