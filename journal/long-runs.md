@@ -46,8 +46,10 @@ with other work, and in the first and the last a compiler ran on some of those f
 the last two columns say little. The spares were an earlier form, without the salt and the look at free space that are described below.
 
 **The stalls are about halved, not gone**, and two pairs of runs are thin evidence for the size of the gain. A store that grows needs new
-blocks whatever it does, here 100 MiB/s in all, and stalls of 214 and 159 ms still came 35.6 s apart. Ten minutes of 8 × 3 have been run with spares only on another machine, whose host
-withheld too much for them to [tell](../docs/performance.md#ten-minutes).
+blocks whatever it does, here 100 MiB/s in all, and stalls of 214 and 159 ms still came 35.6 s apart.
+
+The ten minutes at 85,000 were later run once more on the same machine, with spares (2f4745d). The p99 was 26 ms instead of 34 and the longest wait 181 instead of 557, and 13 tenths of a second had a
+p99 over 50 ms, against 79. The two runs were over two hours apart, so some of that may be the machine. On [another](../docs/performance.md#ten-minutes), whose host withheld much, no such run has held.
 
 ## What keeps it safe
 
