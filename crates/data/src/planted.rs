@@ -143,6 +143,8 @@ bugs! {
     CounterIgnoresOverflow,
     /// The shard's time follows a wall clock that jumps ahead.
     TimeFollowsJumps,
+    /// A delegate sends a write to a leader that it has not heard for long, and so cannot refuse it.
+    WritesToUnverifiedLeader,
     /// A delegate never says what may be forgotten.
     NeverReleases,
     /// A leader logs refusals however long its log has grown.

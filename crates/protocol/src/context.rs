@@ -6,7 +6,7 @@ use skein_data::ShardId;
 
 use crate::outbox::Outbox;
 use crate::time::Stalls;
-use crate::{Effect, Event, Generations, Mark, Message, NodeId, Settings};
+use crate::{Effect, Event, Generations, Mark, Message, NodeId, Now, Settings};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Context {
@@ -14,6 +14,8 @@ pub(crate) struct Context {
     pub settings: Settings,
     /// The time awake; see [`Stopwatch`](crate::time::Stopwatch).
     pub now_us: u64,
+    /// The host's monotonic clock, which also counts the time that the process was paused.
+    pub monotonic_us: u64,
     pub wall_us: u64,
     pub stalls: Stalls,
     /// A copy of those in the hard state, for the messages that go out.
@@ -32,13 +34,14 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(me: NodeId, settings: Settings, wall_us: u64) -> Self {
+    pub fn new(me: NodeId, settings: Settings, now: Now) -> Self {
         let (generations, leaving, effects, loopback) = Default::default();
         Self {
             me,
             settings,
             now_us: 0,
-            wall_us,
+            monotonic_us: now.monotonic_us,
+            wall_us: now.wall_us,
             stalls: Stalls::default(),
             generations,
             leaving,

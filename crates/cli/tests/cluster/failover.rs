@@ -77,3 +77,36 @@ fn a_leader_that_only_other_shards_cannot_reach_gives_way() {
     commit_on(&load);
     cluster.audit(load);
 }
+
+#[test]
+fn the_first_write_to_a_shard_that_has_long_had_no_majority_is_refused() {
+    let cluster = Cluster::start(4);
+    let keys = [0, 1, 2].map(|shard| cluster.key(shard, "seat"));
+    // s3c has never dealt with these shards, and the others think that they know the leaders.
+    for (id, key) in ["s3a", "s3b"].into_iter().flat_map(|id| keys.iter().map(move |key| (id, key))) {
+        assert_eq!(cluster.ask(id, &[format!("SET {key} ann")]), ok());
+    }
+    let [[a0, b0, c0], [a1, b1, c1], [a2, b2, c2]] = [0, 1, 2].map(|shard| cluster.replicas(shard));
+    // The survivor is the leader, a follower, and a follower whose peers' connections stay open.
+    [&b0, &c0, &a1, &b1].into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    [&a2, &b2].into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
+    cluster.wait_until(|status| (0..3).all(|shard| status.leader(shard).is_none()));
+    thread::sleep(std::time::Duration::from_secs(3));
+
+    thread::scope(|scope| {
+        for id in [&a0, &c1, &c2, "s3a", "s3b", "s3c"] {
+            for key in &keys {
+                let mut client = cluster.connect(id);
+                scope.spawn(move || {
+                    let answer = client.call(&format!("SET {key} bob"));
+                    assert!(matches!(&answer, Ok(reply) if reply.is_error("TRYAGAIN")), "{id}: {answer:?}");
+                });
+            }
+        }
+    });
+    [&a2, &b2].into_iter().for_each(|id| cluster.fault(Fault::Resume, id));
+    [&b0, &c0, &a1, &b1].into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    for key in keys {
+        assert_eq!(cluster.ask("s3c", &[format!("GETSET {key} cy")]), text("ann"));
+    }
+}

@@ -87,6 +87,11 @@ impl Job {
         self.parts.iter().map(|(shard, _)| *shard)
     }
 
+    /// Whether it is harmless, or all its shards are known to have leaders. Those that are not are all asked at once.
+    fn may_be_sent(&self, directory: &mut Directory, cx: &mut Context) -> bool {
+        self.is_harmless() || self.shards().filter(|&shard| !directory.verify(shard, cx)).count() == 0
+    }
+
     /// The shard that has been in doubt for longest, and for how long.
     fn doubted(&self, directory: &Directory, cx: &Context) -> Option<(u64, ShardId)> {
         self.shards().filter_map(|shard| Some((directory.doubted_us(shard, cx)?, shard))).max()
@@ -181,6 +186,7 @@ impl Delegate {
             }
             None if overdue => self.reply(job, Err(Refusal::Blocked), cx),
             None if self.incarnation.is_none() || cx.now_us < job.not_before_us => self.held.push(job),
+            None if !job.may_be_sent(directory, cx) => self.held.push(job),
             None if self.fits_windows(&job, cx) => self.attempt(job, directory, cx),
             None if self.held.len() >= cx.settings.limits.held => {
                 self.reply(job, Err(Refusal::Overloaded), cx)
@@ -261,6 +267,10 @@ impl Delegate {
             attempt.send(TxnId { sequence, ..first }, |other| other == shard, directory, cx);
         }
         self.dispatch_held(directory, cx);
+    }
+
+    pub fn on_leader_verified(&mut self) {
+        self.resumed |= !self.held.is_empty();
     }
 
     /// Sends what has become ready since the last call.

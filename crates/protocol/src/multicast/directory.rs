@@ -2,10 +2,14 @@
 //!
 //! Nothing is broadcast. A node learns leaders from the messages that it gets anyway, and asks a shard's
 //! replicas only when it is waiting for that shard and has come to **doubt** its leader.
+//!
+//! A write cannot be refused once it may have reached a leader. So before a node sends one to a shard whose leader it has
+//! not heard lately, it **verifies** that there still is one.
 
 use std::collections::BTreeSet;
 
 use skein_data::ShardId;
+use skein_data::planted::{Bug, planted};
 
 use super::missing::MissingLeaders;
 use crate::context::Context;
@@ -13,6 +17,9 @@ use crate::{Ballot, Mark, Message, NodeId};
 
 /// How many shards a node probes at the full rate. More than that share it.
 const SHARDS_PER_PROBE: u64 = 2;
+
+/// For how long a word from a leader counts as proof that it leads, in `quorum_us`.
+const VERIFIED_QUORUMS: u64 = 2;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Directory {
@@ -29,6 +36,8 @@ struct Listing {
     /// The highest ballot known to have had a leader.
     ballot: Ballot,
     state: State,
+    /// When that leader was last heard acting as one, on the host's monotonic clock.
+    verified_us: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,6 +80,32 @@ impl Directory {
             listing.state = State::Awaited { since_us: cx.now_us };
             self.watched.insert(shard);
         }
+    }
+
+    /// Whether the shard's leader has been heard lately. If not, the shard is asked who leads it.
+    pub fn verify(&mut self, shard: ShardId, cx: &mut Context) -> bool {
+        let Listing { state, verified_us, .. } = self.shards[usize::from(shard)];
+        let valid_us = VERIFIED_QUORUMS * cx.settings.timing.quorum_us;
+        let is_verified = verified_us.is_some_and(|at_us| cx.monotonic_us - at_us < valid_us)
+            || planted(Bug::WritesToUnverifiedLeader);
+        if !is_verified && matches!(state, State::Trusted) {
+            cx.replicas_of(shard).for_each(|node| cx.send(node, Message::WhoLeads));
+            self.expect(shard, cx);
+        }
+        is_verified
+    }
+
+    /// Takes note that `node` has just done something that only a leader does.
+    pub fn saw_leading(&mut self, node: NodeId, cx: &Context) {
+        if node == self.leader(node.shard) {
+            self.shards[usize::from(node.shard)].verified_us = Some(cx.monotonic_us);
+        }
+    }
+
+    /// Takes note of the leader that this replica is or follows, if any.
+    pub fn set_own_leader(&mut self, ballot: Option<Ballot>, cx: &Context) {
+        self.learn(cx.me.shard, ballot.unwrap_or_default());
+        self.shards[usize::from(cx.me.shard)].verified_us = ballot.map(|_| cx.monotonic_us);
     }
 
     /// For how long the shard has been without a leader that answers, if it is.
@@ -116,7 +151,7 @@ impl Directory {
     pub fn hear_follower(&mut self, from: NodeId, ballot: Ballot, cx: &Context) {
         let is_same_leader = ballot.owner == Some(self.leader(from.shard).replica);
         // A new ballot of the replica that is in doubt is no reason to trust it. It may have dropped what it was sent.
-        if let Listing { ballot: known, state: State::Doubted { lost, .. } } =
+        if let Listing { ballot: known, state: State::Doubted { lost, .. }, .. } =
             &mut self.shards[usize::from(from.shard)]
             && is_same_leader
             && ballot > *known
@@ -134,7 +169,7 @@ impl Directory {
     pub fn learn(&mut self, shard: ShardId, ballot: Ballot) {
         let listing = &mut self.shards[usize::from(shard)];
         if ballot > listing.ballot {
-            *listing = Listing { ballot, state: State::Trusted };
+            *listing = Listing { ballot, state: State::Trusted, ..*listing };
             self.found.push(shard);
         }
     }
@@ -178,7 +213,7 @@ impl Directory {
             {
                 self.doubt(shard, false, cx);
             }
-            let Listing { ballot, state } = &mut self.shards[usize::from(shard)];
+            let Listing { ballot, state, .. } = &mut self.shards[usize::from(shard)];
             match state {
                 State::Trusted => continue,
                 State::Doubted { since_us, probe_us, .. } if cx.now_us >= *probe_us => {

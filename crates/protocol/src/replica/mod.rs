@@ -68,7 +68,7 @@ impl Replica {
     ) -> Self {
         let shards = settings.slots.shards();
         let applying = Applying::new(checkpoint);
-        let mut cx = Context::new(me, settings, now.wall_us);
+        let mut cx = Context::new(me, settings, now);
         Self {
             group: Group::new(stored, applying.ledger().position, nonce, &mut cx),
             cx,
@@ -176,6 +176,7 @@ impl Replica {
     /// further along. Returns the monotonic time at which to call this again if nothing comes in before.
     pub fn advance(&mut self, now: Now, store: &impl View) -> u64 {
         (self.cx.now_us, self.cx.wall_us) = (self.stopwatch.read(now), now.wall_us);
+        self.cx.monotonic_us = self.cx.monotonic_us.max(now.monotonic_us);
         self.cx.stalls = self.stopwatch.stalls();
         let unapplied_bytes = self.group.log().bytes_between(self.applying.applied(), self.group.commit());
         self.cx.store_lags = unapplied_bytes > self.cx.settings.limits.backlog_bytes / 32;

@@ -58,6 +58,7 @@ impl Replica {
             Message::Evidence(evidence) => {
                 if let Some(ballot) = evidence.ballot() {
                     self.directory.hear_from(from.shard, ballot);
+                    self.directory.saw_leading(from, cx);
                     if is_peer {
                         self.group.observe(ballot, cx);
                     }
@@ -74,6 +75,7 @@ impl Replica {
             }
             Message::ReadReply(id, verdict) => {
                 self.directory.hear(from);
+                self.directory.saw_leading(from, cx);
                 self.delegate.on_read_reply(id, verdict, cx);
             }
             Message::AskRelease => self.delegate.on_ask_release(from.shard),
@@ -94,7 +96,11 @@ impl Replica {
                     cx.send(from, Message::Leading(scheduler.ballot()));
                 }
             }
-            Message::Leading(ballot) => self.directory.confirm(from.shard, ballot),
+            Message::Leading(ballot) => {
+                self.directory.confirm(from.shard, ballot);
+                self.directory.saw_leading(from, cx);
+                self.delegate.on_leader_verified();
+            }
             Message::NotLeader(followed) => {
                 self.directory.learn(from.shard, followed.unwrap_or_default());
                 self.directory.lose(from, cx);
@@ -161,9 +167,7 @@ impl Replica {
             let mut env = Env { group, written, ledger: applying.ledger(), learner, directory, cx };
             self.scheduler = Some(Scheduler::new(start, applying.time_seen_us(), &mut env));
         }
-        if let Some(ballot) = group.known_leader() {
-            directory.learn(cx.me.shard, ballot);
-        }
+        directory.set_own_leader(group.known_leader(), cx);
         if group.follows() {
             self.seekers.clear();
         }

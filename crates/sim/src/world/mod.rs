@@ -160,6 +160,16 @@ impl World {
         self.replicas_of(shard).filter_map(|node| Some((leading(node)?.ballot, node))).max().map(|(_, n)| n)
     }
 
+    /// Has every node hear that the other shards' first replicas lead, though not under which ballots. Its first
+    /// writes then go out without verifying that, as they would under steady traffic.
+    pub fn introduce_leaders(&mut self) {
+        for leader in self.nodes().filter(|node| node.replica == 0) {
+            for node in self.nodes().filter(|node| node.shard != leader.shard) {
+                self.input(0, node, Input::Message(leader, Message::Leading(Default::default())));
+            }
+        }
+    }
+
     /// A client sends a request to `node`. `None` if that is down.
     pub fn submit(&mut self, node: NodeId, transaction: Transaction) -> Option<Ticket> {
         let (replica, node) = (node, self.answerer(node, true));

@@ -153,7 +153,8 @@ pub fn a_fence_is_forgotten_by_one_peer_after_another() -> Outcome {
     five.connect(&["abc", "de"])?;
     five.0.run_until("s0e", "from s0d: promised")?;
     five.run(50)?;
-    five.0.ask("s0e", "set x0 a")?;
+    // A write would not be sent, for s0e knows of no leader.
+    five.0.ask("s0e", "get x0")?;
     five.run(50)?;
     let sent = five.0.lines.iter().find_map(|line| line.text.strip_prefix("multicasts #0 as s0e/"));
     let before: u32 = sent.and_then(|id| id.split('/').next()).unwrap_or("0").parse()?;

@@ -11,6 +11,7 @@ mod homing;
 mod laggards;
 mod packets;
 mod planted;
+mod refusing;
 mod rolling;
 mod script;
 mod seeds;

@@ -32,6 +32,7 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::RestartTrustsRecoveringPeers => Some(five::two_lose_their_disks_while_the_last_witness_is_away),
         Bug::RestartIgnoresClocks => Some(failover::a_clock_is_acked_and_then_lost_with_its_disk),
         Bug::StandbyAwaitsItsBatch => Some(rolling::a_shards_nodes_restart_in_turn),
+        Bug::WritesToUnverifiedLeader => Some(crate::refusing::a_shard_has_long_had_no_majority),
         Bug::PromisesUnconfirmed => Some(five::a_promise_is_forgotten_on_its_way),
         Bug::FenceUnconfirmed => Some(five::a_fence_is_forgotten_by_one_peer_after_another),
         Bug::OneRouteTakesAllRoom => Some(fairness::a_crowd_for_a_stalled_shard_leaves_room),

@@ -48,6 +48,8 @@ impl Stage {
         let slots = settings.slots;
         let mut world = World::new(settings, Weather::exact(DELAY_US), 0, 0);
         world.run_until(CURTAIN_US)?;
+        world.introduce_leaders();
+        world.run_until(CURTAIN_US)?;
         world.take_lines();
         Ok(Self { world, slots, lines: Vec::new() })
     }
