@@ -34,7 +34,8 @@ pub enum Error {
     Keys(#[from] skein_trust::Error),
     /// Another server has taken its place.
     #[error(
-        "this server has been replaced by {by} at {at}, for good; disable its service, and delete its data"
+        "this server has been replaced by {by} at {at}, for good; disable its service, and keep its data \
+         until that has caught up"
     )]
     Replaced {
         /// The successor's id.

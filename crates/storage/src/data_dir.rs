@@ -2,14 +2,17 @@
 //!
 //! ```text
 //! identity    whose folder this is, and in which format; plain text, never changed
-//! discard     if present, the log and the store count as empty, whatever is left of them
-//! *.note      whatever else the node wants to remember, and can do without
 //! log/
 //! store/
+//! *.note      whatever else the node wants to remember, and can do without
+//! quarantine/ earlier logs and stores
+//! rebuild     if present, the next start swaps the log and the store for empty ones
+//! restore/    if present, the next start swaps them for the ones in here; an operator's doing
 //! ```
 //!
-//! The log and the store are only ever made and thrown away together, under cover of `discard`. So a
-//! folder that has one without the other has been damaged.
+//! The log and the store are only ever swapped together, so a folder that has one without the other has been damaged.
+//! A swap deletes nothing. It moves the old pair to the [`Quarantine`], renames the folder with the new pair to
+//! `incoming`, which is its commit point, and moves that pair into place. Each start finishes what a crash has left.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -19,15 +22,21 @@ use std::sync::Arc;
 use skein_protocol::{Checkpoint, Stored};
 
 use crate::error::{At, Error};
-use crate::{Log, Reader, Writer, files, store};
+use crate::{Log, Quarantine, Reader, Writer, files, store};
 
 /// The version of everything in the folder, and of snapshots.
 pub(crate) const FORMAT: u32 = 3;
 
 const IDENTITY: &str = "identity";
-const DISCARD: &str = "discard";
 const LOG: &str = "log";
 const STORE: &str = "store";
+const PARTS: [&str; 2] = [LOG, STORE];
+const QUARANTINE: &str = "quarantine";
+const REBUILD: &str = "rebuild";
+const RESTORE: &str = "restore";
+/// Where an empty log and store are made.
+const DRAFT: &str = "draft";
+const INCOMING: &str = "incoming";
 
 /// A node's folder, locked against other processes until the last clone is dropped.
 #[derive(Clone, Debug)]
@@ -67,7 +76,7 @@ impl DataDir {
         match fs::read(path.join(IDENTITY)) {
             Ok(text) => check_identity(&String::from_utf8_lossy(&text), cluster, node).map_err(refused)?,
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error).at(path),
-            Err(_) if path.join(LOG).exists() || path.join(STORE).exists() => {
+            Err(_) if [LOG, STORE, QUARANTINE, RESTORE].iter().any(|name| path.join(name).exists()) => {
                 return Err(refused(format!("it has data but no `{IDENTITY}` file; {START_AFRESH}")));
             }
             Err(_) => dir.claim(cluster, node)?,
@@ -80,40 +89,35 @@ impl DataDir {
     /// `on_checkpoint` is called from a background thread with the index of each checkpoint that has become
     /// durable, or with an error after which the store saves nothing more. It must not block, nor call the
     /// store.
+    ///
+    /// After [`Error::DiskFull`] it may be called again.
     pub fn load(
         &self,
         memory_bytes: u64,
         on_checkpoint: impl Fn(Result<u64, Error>) + Send + Sync + 'static,
     ) -> Result<Loaded, Error> {
-        if self.path.join(DISCARD).try_exists().at(&self.path)? {
-            self.start_afresh()?;
-        }
+        self.swap_if_asked()?;
         let (log, stored) = Log::open(&self.path.join(LOG))?;
         let (reader, writer, checkpoint) =
-            store::open(&self.path.join(STORE), memory_bytes, Box::new(on_checkpoint))?;
-        let (base, saved) = (stored.base.index, checkpoint.position.index);
-        if base > saved {
-            let what = format!("the log begins after block {base}, but the store ends at block {saved}");
-            return Err(Error::corrupt(&self.path, what));
-        }
+            store::open(&self.path.join(STORE), stored.base.index, memory_bytes, Box::new(on_checkpoint))?;
         Ok(Loaded { log, stored, reader, writer, checkpoint })
     }
 
-    /// Has the next [`load`](Self::load) start from nothing. May be called while the log and store are open.
+    /// Has the next [`load`](Self::load) quarantine the log and the store, and start with empty ones. May be called
+    /// while they are open.
     pub fn mark_damaged(&self) -> Result<(), Error> {
         // An empty file, so that there is room for it on a full disk.
-        let marker = self.path.join(DISCARD);
+        let marker = self.path.join(REBUILD);
         File::create(&marker).and_then(|file| file.sync_all()).at(&marker)?;
         files::sync_folder(&self.path)
     }
 
-    /// Empties the log and the store, which must be closed. A crash leaves both or neither.
-    pub fn discard_damaged(&self) -> Result<(), Error> {
-        self.mark_damaged()?;
-        self.start_afresh()
+    /// Its earlier logs and stores.
+    pub fn quarantine(&self) -> Quarantine {
+        Quarantine { folder: self.path.join(QUARANTINE) }
     }
 
-    /// Saves a text under `name`, durably. It outlasts the discarding of the log and the store.
+    /// Saves a text under `name`, durably. It outlasts the log and the store.
     pub fn keep_note(&self, name: &str, text: &str) -> Result<(), Error> {
         files::replace(&self.path, &format!("{name}.note"), &files::seal(&text))
     }
@@ -130,23 +134,68 @@ impl DataDir {
         files::sync_folder(&self.path.join(".."))
     }
 
-    fn start_afresh(&self) -> Result<(), Error> {
-        let (log, store) = (self.path.join(LOG), self.path.join(STORE));
-        for folder in [&log, &store] {
-            if folder.exists() {
-                fs::remove_dir_all(folder).at(folder)?;
-            }
-            fs::create_dir(folder).at(folder)?;
+    fn swap_if_asked(&self) -> Result<(), Error> {
+        self.finish_swap()?;
+        let (quarantine, restore) = (self.quarantine(), self.path.join(RESTORE));
+        let replacement = if files::exists(&restore)? {
+            check_restorable(&restore)?;
+            quarantine.admit(&self.path, &PARTS)?;
+            // What comes back is no copy from the peers, so it replaces none of the others.
+            quarantine.keep_all()?;
+            tracing::warn!("putting back the log and the store in `{RESTORE}`");
+            restore
+        } else if files::exists(&self.path.join(REBUILD))? {
+            quarantine.admit(&self.path, &PARTS)?;
+            self.draft_empty_parts()?
+        } else {
+            return Ok(());
+        };
+        files::rename(&replacement, &self.path.join(INCOMING))?;
+        self.finish_swap()
+    }
+
+    fn draft_empty_parts(&self) -> Result<PathBuf, Error> {
+        let draft = self.path.join(DRAFT);
+        if files::exists(&draft)? {
+            files::remove_tree(&draft)?;
         }
-        Log::create(&log)?;
-        store::create(&store)?;
+        PARTS.iter().try_for_each(|part| fs::create_dir_all(draft.join(part)).at(&draft))?;
+        Log::create(&draft.join(LOG))?;
+        store::create(&draft.join(STORE))?;
+        files::sync_folder(&draft).map(|()| draft)
+    }
+
+    fn finish_swap(&self) -> Result<(), Error> {
+        let (incoming, marker) = (self.path.join(INCOMING), self.path.join(REBUILD));
+        if !files::exists(&incoming)? {
+            return Ok(());
+        }
+        if files::exists(&marker)? {
+            fs::remove_file(&marker).at(&marker)?;
+        }
         files::sync_folder(&self.path)?;
-        fs::remove_file(self.path.join(DISCARD)).at(&self.path)?;
+        for part in PARTS {
+            if files::exists(&incoming.join(part))? {
+                files::rename(&incoming.join(part), &self.path.join(part))?;
+            }
+        }
+        fs::remove_dir(&incoming).at(&incoming)?;
         files::sync_folder(&self.path)
     }
 }
 
 const START_AFRESH: &str = "give this node its own folder, or an empty one to rebuild it from its peers";
+
+fn check_restorable(folder: &Path) -> Result<(), Error> {
+    let entries: Vec<_> = fs::read_dir(folder).and_then(Iterator::collect).at(folder)?;
+    let mut names: Vec<_> = entries.iter().map(fs::DirEntry::file_name).collect();
+    names.sort_unstable();
+    if names != PARTS {
+        let why = format!("it must hold `{LOG}` and `{STORE}` and nothing else, as a quarantined copy does");
+        return Err(Error::Refused { path: folder.to_owned(), why });
+    }
+    Ok(())
+}
 
 fn check_identity(text: &str, cluster: &str, node: &str) -> Result<(), String> {
     let field = |name: &str| {
@@ -157,7 +206,7 @@ fn check_identity(text: &str, cluster: &str, node: &str) -> Result<(), String> {
     if format != FORMAT.to_string() {
         return Err(format!(
             "it is in format {format}, and this version of Skein reads format {FORMAT}; \
-             run the version that wrote it, or empty it to rebuild the node from its peers"
+             run the version that wrote it, or move it aside to rebuild the node from its peers"
         ));
     }
     for (name, ours) in [("cluster", cluster), ("node", node)] {

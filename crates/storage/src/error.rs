@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 /// A failure of storage.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// Something saved earlier is missing or fails its checksum. Discard the folder and rebuild from peers.
-    #[error("{path} is damaged ({what}); this node must discard its data and rebuild from its peers")]
+    /// Something saved earlier is missing or fails its checksum. Quarantine the data and rebuild from peers.
+    #[error("{path} is damaged ({what}); this node must quarantine its data and rebuild from its peers")]
     Corrupt {
         /// The file or folder.
         path: PathBuf,

@@ -36,6 +36,20 @@ pub(crate) fn replace(folder: &Path, name: &str, contents: &[u8]) -> Result<(), 
     sync_folder(folder)
 }
 
+/// Moves a file or a folder, durably. The system refuses to put a folder in the place of one that is not empty.
+pub(crate) fn rename(from: &Path, to: &Path) -> Result<(), Error> {
+    fs::rename(from, to).at(from)?;
+    [to, from].into_iter().filter_map(Path::parent).try_for_each(sync_folder)
+}
+
+/// Whether the name is taken, if only by a link that leads nowhere.
+pub(crate) fn exists(path: &Path) -> Result<bool, Error> {
+    match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        found => found.map(|_| true).at(path),
+    }
+}
+
 /// Encodes `value`, followed by a checksum.
 pub(crate) fn seal(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(value).expect("plain data can be encoded");
@@ -113,6 +127,21 @@ pub(crate) fn remove(path: &Path) {
         }
         _ => {}
     }
+}
+
+/// Removes a folder and all that is in it, as gently as [`remove`] does. Links are not followed.
+pub(crate) fn remove_tree(folder: &Path) -> Result<(), Error> {
+    if fs::symlink_metadata(folder).at(folder)?.is_dir() {
+        for entry in fs::read_dir(folder).at(folder)? {
+            let entry = entry.at(folder)?;
+            match entry.file_type().at(folder)? {
+                kind if kind.is_dir() => remove_tree(&entry.path())?,
+                kind if kind.is_file() => remove(&entry.path()),
+                _ => {}
+            }
+        }
+    }
+    fs::remove_dir_all(folder).at(folder)
 }
 
 /// Frees a file's blocks a few at a time. A file system that tells the disk of freed blocks holds up every

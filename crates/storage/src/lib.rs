@@ -9,16 +9,18 @@
 //!   checkpoint, and the node applies the log again from there.
 //!
 //! Both live in a [`DataDir`]. Everything that is read from it is checked against a checksum, and nothing
-//! is ever repaired by guessing: on [`Error::Corrupt`] the node throws the folder away, and its peers send
-//! it a snapshot ([`Reader::export`], [`Reader::stage`], [`Writer::install`]).
+//! is ever repaired by guessing: on [`Error::Corrupt`] the node moves both to its [`Quarantine`], and its
+//! peers send it a snapshot ([`Reader::export`], [`Reader::stage`], [`Writer::install`]).
 
 mod data_dir;
 mod error;
 mod files;
 mod log;
+mod quarantine;
 mod store;
 
 pub use data_dir::{DataDir, Loaded};
 pub use error::Error;
 pub use log::Log;
+pub use quarantine::{Quarantine, Quarantined};
 pub use store::{Reader, Staged, Stock, Writer};

@@ -1,7 +1,9 @@
 //! A node's folder is its own, and is whole or empty.
 
+#![allow(clippy::unwrap_used, reason = "a test may panic")]
+
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use skein_protocol::{HardState, Position, Save, Stored};
 use skein_storage::{DataDir, Error, Loaded};
@@ -53,7 +55,7 @@ fn half_a_folder_is_damaged() {
         save_base(&dir, 0);
         fs::remove_dir_all(folder.path().join(lost)).unwrap();
         assert!(matches!(load(&dir), Err(Error::Corrupt { .. })));
-        dir.discard_damaged().unwrap();
+        dir.mark_damaged().unwrap();
         assert_eq!(load(&dir).unwrap().stored, Stored::default());
     }
 }
@@ -74,4 +76,102 @@ fn a_folder_marked_as_damaged_is_emptied_once() {
     assert_eq!(load(&open(folder.path())).unwrap().stored, Stored::default());
     save_base(&open(folder.path()), 0);
     assert_eq!(load(&open(folder.path())).unwrap().stored.hard.clock, 7);
+}
+
+/// Every file under `folder`, with its contents.
+fn contents(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let mut files = Vec::new();
+    for part in ["log", "store"] {
+        for entry in fs::read_dir(folder.join(part)).unwrap().map(Result::unwrap) {
+            files.push((Path::new(part).join(entry.file_name()), fs::read(entry.path()).unwrap()));
+        }
+    }
+    files.sort();
+    files
+}
+
+fn copies(dir: &DataDir) -> Vec<String> {
+    let copies = dir.quarantine().copies().unwrap();
+    copies.iter().map(|copy| copy.path.file_name().unwrap().to_string_lossy().into_owned()).collect()
+}
+
+#[test]
+fn each_damaged_copy_is_quarantined_untouched_beside_the_earlier_ones() {
+    let folder = TempDir::new().unwrap();
+    let (dir, mut damaged) = (open(folder.path()), Vec::new());
+    for _ in 0..3 {
+        save_base(&dir, 1);
+        // As if the layout were an old one, which does not list the newest table.
+        fs::write(folder.path().join("store/00000099.table"), "rows").unwrap();
+        damaged.push(contents(folder.path()));
+        assert!(matches!(load(&dir), Err(Error::Corrupt { .. })));
+        dir.mark_damaged().unwrap();
+        assert_eq!(load(&dir).unwrap().stored, Stored::default());
+    }
+    let quarantined = dir.quarantine().copies().unwrap();
+    assert!(quarantined.iter().map(|copy| contents(&copy.path)).eq(damaged));
+}
+
+/// Each state that a crash can leave a swap in, as the renames that lead there. `next` is the new log and store.
+const SWAP: [(&str, &str); 6] = [
+    ("log", "quarantine/partial/log"),
+    ("store", "quarantine/partial/store"),
+    ("quarantine/partial", "quarantine/1"),
+    ("next", "incoming"),
+    ("incoming/log", "log"),
+    ("incoming/store", "store"),
+];
+
+#[test]
+fn a_swap_that_a_crash_interrupts_anywhere_is_finished() {
+    for (next, clock) in [("draft", 0), ("restore", 7)] {
+        for steps in 0..=SWAP.len() {
+            let (folder, other) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+            let path = |name: &str| folder.path().join(if name == "next" { next } else { name });
+            let dir = open(folder.path());
+            save_base(&dir, 0);
+            let old = contents(folder.path());
+            if clock > 0 {
+                save_base(&open(other.path()), 0)
+            } else {
+                drop(load(&open(other.path())))
+            }
+            fs::remove_file(other.path().join("identity")).unwrap();
+            fs::rename(other.path(), path("next")).unwrap();
+
+            dir.mark_damaged().unwrap();
+            fs::create_dir_all(path("quarantine/partial")).unwrap();
+            SWAP[..steps].iter().for_each(|(from, to)| fs::rename(path(from), path(to)).unwrap());
+            if steps > 4 {
+                fs::remove_file(path("rebuild")).unwrap();
+            }
+            for _ in 0..2 {
+                assert_eq!(load(&dir).unwrap().stored.hard.clock, clock, "{next}, after {steps} steps");
+                let [copy] = &dir.quarantine().copies().unwrap()[..] else { panic!("{:?}", copies(&dir)) };
+                assert!(contents(&copy.path) == old, "{next}, after {steps} steps");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_is_put_back_releases_no_other() {
+    let folder = TempDir::new().unwrap();
+    let dir = open(folder.path());
+    let quarantine_anew = || dir.mark_damaged().and_then(|()| load(&dir)).map(drop).unwrap();
+    save_base(&dir, 0);
+    (0..2).for_each(|_| quarantine_anew());
+
+    let (quarantine, restore) = (folder.path().join("quarantine"), folder.path().join("restore"));
+    fs::rename(&quarantine, &restore).unwrap();
+    assert!(matches!(load(&dir), Err(Error::Refused { .. })));
+    fs::rename(&restore, &quarantine).unwrap();
+
+    fs::rename(quarantine.join("1"), &restore).unwrap();
+    assert_eq!(load(&dir).unwrap().stored.hard.clock, 7);
+    quarantine_anew();
+    assert_eq!(copies(&dir), ["2.keep", "3.keep", "4"]);
+    dir.quarantine().release().unwrap();
+    assert_eq!(copies(&dir), ["2.keep", "3.keep"]);
+    assert_eq!(fs::read_dir(quarantine).unwrap().count(), 2);
 }

@@ -21,7 +21,7 @@ pub struct Args {
     /// Its client port; it takes the next two as well [default: the next free on that host, or the old node's]
     #[arg(long)]
     port: Option<u16>,
-    /// Go ahead although too few of the node's peers answer from here, one is on that host, or they know newer servers
+    /// Go ahead although too few of the node's peers answer from here or have their data, one is on that host, or they know newer servers
     #[arg(long)]
     force: bool,
 }
@@ -89,6 +89,16 @@ fn check_peers(cluster: &RemoteCluster, place: Place) -> anyhow::Result<()> {
         "no answer from {}, and without {}'s disk too the shard may lack commits; bring back what you can first. \
          If they are only out of reach from here, or all are gone for good, add --force",
         silent.join(" or "),
+        old.id,
+    );
+    // A node that has been replaced is turned away for good, and its copy with it.
+    let lost = replicas.iter().filter(|peer| peer.id != old.id && peer.has_lost_disk());
+    let lost: Vec<_> = lost.map(|peer| peer.id.as_str()).collect();
+    ensure!(
+        old.has_lost_disk() || silent.len() + lost.len() < replicas.len() / 2,
+        "the disk of {} is empty or in quarantine, so {} may have the last copy of some commits; let the shard \
+         catch up first. If that server is gone for good, add --force",
+        lost.join(" and "),
         old.id,
     );
     Ok(())

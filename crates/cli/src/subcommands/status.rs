@@ -87,7 +87,18 @@ fn summary(status: &ClusterStatus) -> String {
     let stalled = status.shards.iter().filter(|shard| !shard.is_serving());
     let stalled: Vec<_> = stalled.map(|shard| shard.id.to_string()).collect();
     let absent = status.nodes().filter(|node| !node.takes_part()).count();
-    if stalled.len() == status.shards.len() {
+    let has_lost_most = |shard: &&ShardStatus| {
+        shard.nodes.iter().filter(|node| node.has_lost_disk()).count() > shard.nodes.len() / 2
+    };
+    let lost: Vec<_> = status.shards.iter().filter(has_lost_most).map(|shard| shard.id.to_string()).collect();
+    if !lost.is_empty() {
+        format!(
+            "Not serving: shard {}. Most disks of shard {} are empty or in quarantine, and it waits for an operator. \
+             Delete nothing, and see \"When a shard loses more than it can bear\" in docs/operations.md.",
+            stalled.join(", "),
+            lost.join(", ")
+        )
+    } else if stalled.len() == status.shards.len() {
         "No shard serves. Bring back the nodes that are down; the rest follows by itself.".to_owned()
     } else if !stalled.is_empty() {
         format!(

@@ -191,6 +191,11 @@ impl NodeReport {
         }
     }
 
+    /// Whether it answered that its disk was found empty or damaged, and that it has not caught up since.
+    pub fn has_lost_disk(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.lost_disk)
+    }
+
     /// Whether it answered, and has finished recovering.
     pub fn takes_part(&self) -> bool {
         matches!(self.role, Some(Role::Leader | Role::Follower))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use skein_protocol::Inspection;
-use skein_storage::Reader;
+use skein_storage::{Quarantine, Quarantined, Reader};
 use tokio::time::{sleep, timeout};
 
 use super::concerns::{Concern, Concerns, Remark};
@@ -43,6 +43,7 @@ pub(crate) struct Findings {
     pub oldest_stuck_us: u64,
     pub store_bytes: u64,
     pub disk_free_bytes: u64,
+    pub quarantined: Vec<Quarantined>,
     pub concerns: Vec<String>,
 }
 
@@ -50,14 +51,16 @@ struct Monitor {
     node: Arc<Node>,
     reader: Reader,
     data: PathBuf,
+    quarantine: Quarantine,
     concerns: Concerns,
     /// The counts at the last round, and its time.
     last: (ClientTraffic, u64, u64),
 }
 
-pub(crate) async fn run(node: Arc<Node>, reader: Reader, data: PathBuf) {
+pub(crate) async fn run(node: Arc<Node>, reader: Reader, data: PathBuf, quarantine: Quarantine) {
     let last = (ClientTraffic::default(), 0, node.clock.monotonic_us());
-    let mut monitor = Monitor { node: node.clone(), reader, data, concerns: Concerns::default(), last };
+    let mut monitor =
+        Monitor { node: node.clone(), reader, data, quarantine, concerns: Concerns::default(), last };
     let mut inspection = Inspection::default();
     loop {
         let mut answer = stuck::inspect(&node, STUCK_US + 24 * node.delay_us());
@@ -89,6 +92,7 @@ impl Monitor {
             oldest_stuck_us: inspection.stuck.first().map_or(0, |oldest| oldest.age_us),
             store_bytes: self.reader.disk_bytes(),
             disk_free_bytes: free_bytes(&self.data),
+            quarantined: self.quarantine.copies().unwrap_or_default(),
             concerns: Vec::new(),
         };
         let mut present = of_shard(&self.node, &findings);
@@ -177,6 +181,15 @@ fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
             "disk_filling",
             format!("has only {free} of disk left; make room, or replace it with a larger server"),
         );
+    }
+    if !findings.quarantined.is_empty() {
+        let paths: Vec<_> = findings.quarantined.iter().map(|copy| copy.path.to_string_lossy()).collect();
+        let fate = if findings.quarantined.iter().any(|copy| copy.is_kept) {
+            "what ends in `.keep` may hold commits that the shard lacks, and stays until you delete it"
+        } else {
+            "it goes once the node has a verified copy from its peers"
+        };
+        note("quarantine", format!("has data in quarantine, in {}; {fate}", paths.join(" and ")));
     }
     concerns
 }

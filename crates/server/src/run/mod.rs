@@ -5,6 +5,7 @@ mod stopping;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use skein_protocol::Replica;
 use skein_storage::{DataDir, Loaded};
@@ -22,6 +23,8 @@ use crate::{Config, Error, Security, http, interrupts};
 
 /// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
 const BLOCKING_THREADS: usize = 32;
+
+const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
 
 /// Runs the node `id` on the folder `data`, until it gets SIGTERM or SIGINT or cannot go on. The process must end
 /// when this returns: the node's threads stop where they are, as in a crash, which it is built to survive.
@@ -41,7 +44,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let dir = DataDir::open(data, &config.cluster.to_string(), id)?;
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
-    let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    let mut signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
     let poller = Poller::new()?;
     let (mailbox, inbox) = poller.mailbox();
@@ -50,7 +53,12 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
 
     roster::check_own_place(&node)?;
 
-    let Loaded { log, stored, reader, writer, checkpoint } = load(&dir, &node)?;
+    let Loaded { log, stored, reader, writer, checkpoint } = tokio::select! {
+        biased;
+        loaded = load(&dir, &node) => loaded?,
+        () = stopping::signalled(&mut signals) => return Ok(()),
+    };
+    *node.insight.saved.lock() = stored.hard;
     tracing::info!(id, checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), "started");
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
@@ -59,7 +67,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     EventLoop::start(&node, replica, disk, poller, inbox)?;
 
     let accepting = tokio::spawn(ports::accept_clients(node.clone(), clients));
-    tokio::spawn(monitor::run(node.clone(), reader.clone(), data.to_owned()));
+    tokio::spawn(monitor::run(node.clone(), reader.clone(), data.to_owned(), dir.quarantine()));
     tokio::spawn(ports::accept_peers(node.clone(), peers, reader));
     tokio::spawn(interrupts::watch(node.clone()));
     tokio::spawn(http::serve(node.clone(), http));
@@ -74,8 +82,8 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     result
 }
 
-/// Opens the log and the store. If they are damaged the node starts empty, and its peers fill it.
-fn load(dir: &DataDir, node: &Arc<Node>) -> Result<Loaded, Error> {
+/// Opens the log and the store. If they are damaged the node quarantines them and starts empty, and its peers fill it.
+async fn load(dir: &DataDir, node: &Arc<Node>) -> Result<Loaded, Error> {
     let load = || {
         let node = node.clone();
         dir.load(node.config.memory.as_u64(), move |result| match result {
@@ -83,12 +91,30 @@ fn load(dir: &DataDir, node: &Arc<Node>) -> Result<Loaded, Error> {
             Err(error) => node.end(Err(error.into())),
         })
     };
-    match load() {
+    match when_there_is_room(load).await {
         Err(error @ skein_storage::Error::Corrupt { .. }) => {
             tracing::error!("{error}");
-            dir.discard_damaged()?;
-            Ok(load()?)
+            when_there_is_room(|| dir.mark_damaged()).await?;
+            Ok(when_there_is_room(load).await?)
         }
         result => Ok(result?),
+    }
+}
+
+/// A quarantined copy is never deleted to make room, so on a full disk the node waits for an operator to make some.
+async fn when_there_is_room<T>(
+    attempt: impl Fn() -> Result<T, skein_storage::Error>,
+) -> Result<T, skein_storage::Error> {
+    let mut has_told = false;
+    loop {
+        match attempt() {
+            Err(error @ skein_storage::Error::DiskFull { .. }) => {
+                if !std::mem::replace(&mut has_told, true) {
+                    tracing::error!("{error}");
+                }
+                tokio::time::sleep(RETRY_WHEN_FULL).await;
+            }
+            result => return result,
+        }
     }
 }

@@ -24,17 +24,17 @@ const GRACE: Duration = Duration::from_secs(1);
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 
 /// Waits for a signal, and then ends the node. `accepting` is the task that lets clients in.
-pub(super) async fn on_signal(
-    node: Arc<Node>,
-    [mut terminate, mut interrupt]: [Signal; 2],
-    accepting: JoinHandle<()>,
-) {
+pub(super) async fn on_signal(node: Arc<Node>, mut signals: [Signal; 2], accepting: JoinHandle<()>) {
+    signalled(&mut signals).await;
+    wind_down(&node, accepting).await;
+    node.end(Ok(()));
+}
+
+pub(super) async fn signalled([terminate, interrupt]: &mut [Signal; 2]) {
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
-    wind_down(&node, accepting).await;
-    node.end(Ok(()));
 }
 
 /// Returns when the process may end.

@@ -49,9 +49,14 @@ impl Layout {
         Self { seed: RandomState::new().hash_one(()), ..Self::default() }
     }
 
-    /// Reads the saved layout, opens its tables, and has all others removed.
-    pub fn load(shelf: &Arc<Shelf>) -> Result<Self, Error> {
+    /// Reads the saved layout, opens its tables, and has all others removed. Nothing is removed from a damaged store.
+    pub fn load(shelf: &Arc<Shelf>, log_base: u64) -> Result<Self, Error> {
         let listing: Listing = files::read_sealed(&shelf.folder().join(FILE))?;
+        let saved = listing.checkpoint.position.index;
+        if log_base > saved {
+            let what = format!("it ends at block {saved}, but the log begins after block {log_base}");
+            return Err(Error::corrupt(shelf.folder(), what));
+        }
         // The layout that we read may be newer than the one that a power cut would leave.
         files::sync_folder(shelf.folder())?;
         let layout =

@@ -66,15 +66,16 @@ pub(crate) fn create(folder: &Path) -> Result<(), Error> {
     Layout::empty().save(folder)
 }
 
-/// Opens the store in `folder` at its last checkpoint.
+/// Opens the store in `folder` at its last checkpoint, which must not be before `log_base`.
 pub(crate) fn open(
     folder: &Path,
+    log_base: u64,
     memory_bytes: u64,
     listener: Listener,
 ) -> Result<(Reader, Writer, Checkpoint), Error> {
     let row_cache_bytes = memory_bytes / ROW_CACHE_SHARE;
     let shelf = Shelf::new(folder, memory_bytes - row_cache_bytes)?;
-    let layout = Layout::load(&shelf)?;
+    let layout = Layout::load(&shelf, log_base)?;
     let checkpoint = layout.checkpoint.clone();
     let catalog = Catalog::new(folder, layout, listener);
     let store =
@@ -142,6 +143,11 @@ impl Reader {
     /// Has the disk start on `key`, without waiting for it. So one thread can keep many reads under way.
     pub fn read_ahead(&self, key: &Key) {
         drop(self.look(key, Patience::ReadAhead, |_| ()));
+    }
+
+    /// The log index of the last durable checkpoint.
+    pub fn checkpointed(&self) -> u64 {
+        self.store.catalog.layout().checkpoint.position.index
     }
 
     /// The size of the store's tables.

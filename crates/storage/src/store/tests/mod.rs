@@ -58,7 +58,7 @@ impl Rig {
     ) -> Result<Self, Error> {
         let (report, reports) = mpsc::channel();
         let listener = Box::new(move |outcome| drop(report.send(outcome)));
-        let (reader, writer, checkpoint) = open(folder.path(), memory_bytes, listener)?;
+        let (reader, writer, checkpoint) = open(folder.path(), 0, memory_bytes, listener)?;
         let durable = checkpoint.position.index;
         history.truncate(durable as usize + 1);
         let (asked, model) = history[durable as usize].clone();

@@ -25,7 +25,7 @@ fn files_are_reused_and_none_is_left_over() {
     until_reused(&mut rig);
     let only_listed = |folder: &Path| {
         let before = paths(folder);
-        drop(Layout::load(&Shelf::new(folder, 0).unwrap()).unwrap());
+        drop(Layout::load(&Shelf::new(folder, 0).unwrap(), 0).unwrap());
         assert_eq!(paths(folder), before);
     };
     rig.reopen(only_listed).unwrap().check();

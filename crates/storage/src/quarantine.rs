@@ -1,0 +1,97 @@
+//! Copies of the log and the store that have been taken out of use.
+//!
+//! ```text
+//! 1/        a log and a store, as they were; numbers rise, so a later copy never overwrites an earlier one
+//! 2.keep/   one that only an operator may delete
+//! partial/  one that is being moved in
+//! trash/    one that is being deleted
+//! ```
+//!
+//! A copy is only ever renamed, so it needs no room, and nothing here depends on how the log and the store lay out
+//! their files.
+
+use std::fs;
+use std::io::ErrorKind::NotFound;
+use std::path::{Path, PathBuf};
+
+use crate::error::{At, Error};
+use crate::files;
+
+const KEEP: &str = "keep";
+const PARTIAL: &str = "partial";
+const TRASH: &str = "trash";
+
+/// A node's quarantine folder, which exists only once it has been needed.
+#[derive(Clone, Debug)]
+pub struct Quarantine {
+    pub(crate) folder: PathBuf,
+}
+
+/// One quarantined copy.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Quarantined {
+    number: u64,
+    /// The folder that holds its log and its store.
+    pub path: PathBuf,
+    /// Whether it stays until an operator deletes it.
+    pub is_kept: bool,
+}
+
+impl Quarantine {
+    /// The copies, oldest first.
+    pub fn copies(&self) -> Result<Vec<Quarantined>, Error> {
+        let entries: Vec<_> = match fs::read_dir(&self.folder).and_then(Iterator::collect) {
+            Err(error) if error.kind() == NotFound => Vec::new(),
+            entries => entries.at(&self.folder)?,
+        };
+        let copy = |path: PathBuf| {
+            let number = path.file_stem()?.to_str()?.parse().ok()?;
+            Some(Quarantined { number, is_kept: path.extension().is_some(), path })
+        };
+        let mut copies: Vec<_> = entries.iter().map(fs::DirEntry::path).filter_map(copy).collect();
+        copies.sort_unstable();
+        Ok(copies)
+    }
+
+    /// Leaves every copy that is there now to an operator, durably.
+    pub fn keep_all(&self) -> Result<(), Error> {
+        let mut copies = self.copies()?.into_iter().filter(|copy| !copy.is_kept);
+        copies.try_for_each(|copy| files::rename(&copy.path, &copy.path.with_extension(KEEP)))
+    }
+
+    /// Deletes the copies that are not kept. The caller has made sure that the node has everything that they held.
+    pub fn release(&self) -> Result<(), Error> {
+        for copy in self.copies()?.into_iter().filter(|copy| !copy.is_kept) {
+            // So that a crash leaves no half of a copy that could be taken for a whole one.
+            self.empty_trash()?;
+            files::rename(&copy.path, &self.folder.join(TRASH))?;
+        }
+        self.empty_trash()
+    }
+
+    /// Finishes a deletion that a crash has interrupted.
+    pub fn empty_trash(&self) -> Result<(), Error> {
+        let trash = self.folder.join(TRASH);
+        if files::exists(&trash)? { files::remove_tree(&trash) } else { Ok(()) }
+    }
+
+    /// Moves whichever of `parts` exist in `from` into a new copy. After a failure or a crash, the same call finishes the job.
+    pub(crate) fn admit(&self, from: &Path, parts: &[&str]) -> Result<(), Error> {
+        let partial = self.folder.join(PARTIAL);
+        for part in parts {
+            if files::exists(&from.join(part))? {
+                fs::create_dir_all(&partial).at(&partial)?;
+                files::sync_folder(&self.folder)?;
+                files::sync_folder(from)?;
+                files::rename(&from.join(part), &partial.join(part))?;
+            }
+        }
+        if files::exists(&partial)? {
+            let number = self.copies()?.last().map_or(1, |last| last.number + 1);
+            let path = self.folder.join(number.to_string());
+            files::rename(&partial, &path)?;
+            tracing::warn!(copy = %path.display(), "moved its log and its store to quarantine");
+        }
+        Ok(())
+    }
+}
