@@ -5,13 +5,14 @@
 //! ```
 //!
 //! All before the body are little-endian `u64`s. The checksums are seeded with a random salt of the log's
-//! own, so that no client can store a value that recovery would take for a frame.
+//! own, so that no client can store a value that recovery would take for a frame. On disk it is cut into [`sector`]s.
 
 use serde::{Deserialize, Serialize};
 use skein_protocol::{Block, HardState, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::segment::{PAGE_BYTES, Pages};
+use super::sector;
+use super::segment::Pages;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"skeinlg1");
 const WORDS: usize = 10;
@@ -46,10 +47,19 @@ pub(super) struct Body<Blocks = Vec<Block>> {
 }
 
 /// A frame whose header is sound. Its body may not be.
-pub(super) struct Frame<'a> {
+pub(super) struct Frame {
     pub header: Header,
-    /// The body, unless it is cut short or fails its checksum.
-    pub body: Option<&'a [u8]>,
+    /// The room that it takes.
+    pub bytes: usize,
+    pub body: Result<Vec<u8>, Flaw>,
+}
+
+/// Why a header or a body cannot be read.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Flaw {
+    /// It was never written, or only in part, or has been written over.
+    Incomplete,
+    Damaged,
 }
 
 /// Lays out a frame in `buffer`. The body's blocks must take no more than `blocks_bytes`.
@@ -60,7 +70,7 @@ pub(super) fn encode<'a>(
     body: &Body<impl Serialize>,
     blocks_bytes: usize,
 ) -> &'a [u8] {
-    let pages = buffer.get(HEADER_BYTES + BODY_OVERHEAD + blocks_bytes);
+    let pages = buffer.get(sector::room_for(HEADER_BYTES + BODY_OVERHEAD + blocks_bytes));
     let body =
         postcard::to_slice(body, &mut pages[HEADER_BYTES..]).expect("the buffer has room for the body");
     let (body_bytes, body_checksum) = (body.len(), xxh3_64_with_seed(body, salt));
@@ -79,14 +89,15 @@ pub(super) fn encode<'a>(
     let (checked, checksum) = pages[..HEADER_BYTES].split_at_mut(HEADER_BYTES - 8);
     checked.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
     checksum.copy_from_slice(&xxh3_64_with_seed(checked, salt).to_le_bytes());
-    let frame = &mut pages[..frame_bytes(body_bytes)];
-    frame[HEADER_BYTES + body_bytes..].fill(0);
+    let frame = &mut pages[..sector::room_for(HEADER_BYTES + body_bytes)];
+    sector::seal(frame, HEADER_BYTES + body_bytes, salt);
     frame
 }
 
-/// The frame that `bytes` begin with, if any.
-pub(super) fn decode(bytes: &[u8], salt: u64) -> Option<Frame<'_>> {
-    let (head, rest) = bytes.split_at_checked(HEADER_BYTES)?;
+/// The frame that `pages` begin with.
+pub(super) fn decode(pages: &[u8], salt: u64) -> Result<Frame, Flaw> {
+    let flaw = |bytes| if sector::is_damaged(pages, bytes, salt) { Flaw::Damaged } else { Flaw::Incomplete };
+    let head = pages.get(..HEADER_BYTES).ok_or(Flaw::Incomplete)?;
     let words: [u64; WORDS] = std::array::from_fn(|at| u64::from_le_bytes(head.as_chunks().0[at]));
     let [
         magic,
@@ -101,14 +112,13 @@ pub(super) fn decode(bytes: &[u8], salt: u64) -> Option<Frame<'_>> {
         checksum,
     ] = words;
     if magic != MAGIC || checksum != xxh3_64_with_seed(&head[..HEADER_BYTES - 8], salt) {
-        return None;
+        return Err(flaw(HEADER_BYTES));
     }
     let header = Header { number, is_edit: is_edit != 0, first_edit, end_edit, base_index, last_index };
-    let body = rest.get(..length as usize).filter(|body| xxh3_64_with_seed(body, salt) == body_checksum);
-    Some(Frame { header, body })
-}
-
-/// The room that a frame takes.
-pub(super) fn frame_bytes(body_bytes: usize) -> usize {
-    (HEADER_BYTES + body_bytes).next_multiple_of(PAGE_BYTES)
+    let content_bytes = HEADER_BYTES + length as usize;
+    let mut body = sector::content(pages, content_bytes);
+    body.drain(..HEADER_BYTES.min(body.len()));
+    let body =
+        if xxh3_64_with_seed(&body, salt) == body_checksum { Ok(body) } else { Err(flaw(content_bytes)) };
+    Ok(Frame { header, bytes: sector::room_for(content_bytes), body })
 }

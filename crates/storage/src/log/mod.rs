@@ -15,6 +15,7 @@ mod filling;
 mod frame;
 mod pool;
 mod recover;
+mod sector;
 mod segment;
 #[cfg(test)]
 mod tests;
@@ -28,7 +29,7 @@ use skein_protocol::{Block, Save, Stored};
 use self::frame::{Body, Header};
 use self::pool::Pool;
 use self::segment::{Pages, Segment};
-use crate::Error;
+use crate::{Error, files};
 
 /// A replica's log on disk.
 pub struct Log {
@@ -70,6 +71,9 @@ impl Log {
     pub(crate) fn open(folder: &Path) -> Result<(Self, Stored), Error> {
         let (pool, mut segments) = Pool::open(folder)?;
         let found = recover::recover(folder, pool.salt(), &mut segments)?;
+        let strays = pool.strays()?;
+        strays.iter().try_for_each(|stray| recover::check_stray(stray, pool.salt(), found.newest))?;
+        strays.iter().for_each(|stray| files::remove(stray));
         let current = segments.swap_remove(found.segment_at);
         let mut log = Self {
             folder: folder.to_owned(),

@@ -2,8 +2,9 @@
 //!
 //! The pool starts with one small segment, and doubles while the log outgrows it. The file `segments` lists
 //! those that exist: a segment is listed before it is used and struck off before it is removed, so a listed
-//! segment that is missing has been lost.
+//! segment that is missing, or shorter than it was made, is damage.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
@@ -25,7 +26,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 #[derive(Clone, Serialize, Deserialize)]
 struct List {
     salt: u64,
-    numbers: Vec<u64>,
+    /// The number of each segment, and the size that it was made with.
+    sizes: BTreeMap<u64, u64>,
 }
 
 impl List {
@@ -51,7 +53,7 @@ impl Pool {
     pub fn create(folder: &Path) -> Result<(u64, Segment), Error> {
         let mut segment = Segment::create(folder, 0)?;
         segment.write(0, Pages::default().get(FIRST_SEGMENT_BYTES as usize))?;
-        let list = List { salt: RandomState::new().hash_one(folder), numbers: vec![0] };
+        let list = List { salt: RandomState::new().hash_one(folder), sizes: [(0, segment.bytes())].into() };
         list.save(folder)?;
         Ok((list.salt, segment))
     }
@@ -61,14 +63,14 @@ impl Pool {
         let list: List = files::read_sealed(&folder.join(LIST))?;
         // The list that we read may be newer than the one that a power cut would leave.
         files::sync_folder(folder)?;
-        for stray in files::numbers(folder)?.into_iter().filter(|number| !list.numbers.contains(number)) {
-            files::remove(&Segment::path(folder, stray));
-        }
-        let segments: Vec<_> =
-            list.numbers.iter().map(|&number| Segment::open(folder, number)).collect::<Result<_, _>>()?;
+        let open = |(&number, &bytes)| match Segment::open(folder, number)? {
+            segment if segment.bytes() >= bytes => Ok(segment),
+            _ => Err(Error::corrupt(&Segment::path(folder, number), "it is cut short")),
+        };
+        let segments = list.sizes.iter().map(open).collect::<Result<_, _>>()?;
         let pool = Self {
             folder: folder.to_owned(),
-            next_number: list.numbers.iter().max().map_or(0, |number| number + 1),
+            next_number: list.sizes.keys().max().map_or(0, |number| number + 1),
             list,
             spares: Vec::new(),
             chore: None,
@@ -76,6 +78,13 @@ impl Pool {
             failed_at: None,
         };
         Ok((pool, segments))
+    }
+
+    /// The segments that exist and are not listed, as a crash may leave them. They must be removed before the first save.
+    pub fn strays(&self) -> Result<Vec<PathBuf>, Error> {
+        let numbers = files::numbers(&self.folder)?.into_iter();
+        let strays = numbers.filter(|number| !self.list.sizes.contains_key(number));
+        Ok(strays.map(|number| Segment::path(&self.folder, number)).filter(|path| path.exists()).collect())
     }
 
     pub fn salt(&self) -> u64 {
@@ -121,12 +130,12 @@ impl Pool {
 
     fn grow(&mut self) {
         let (number, mut list) = (self.next_number, self.list.clone());
-        let bytes = (FIRST_SEGMENT_BYTES << list.numbers.len().min(16)).min(MAX_SEGMENT_BYTES);
+        let bytes = (FIRST_SEGMENT_BYTES << list.sizes.len().min(16)).min(MAX_SEGMENT_BYTES);
         self.next_number += 1;
         self.filling = Filling::default();
         let filling = self.filling.clone();
         self.start_chore(move |folder| {
-            list.numbers.push(number);
+            list.sizes.insert(number, bytes);
             let made = Segment::create(folder, number).and_then(|mut segment| {
                 filling.fill(&mut segment, bytes)?;
                 files::sync_folder(folder)?;
@@ -142,7 +151,7 @@ impl Pool {
     /// Removes the smallest spare.
     fn shrink(&mut self) {
         let number = self.spares.remove(0).number();
-        self.list.numbers.retain(|&listed| listed != number);
+        self.list.sizes.remove(&number);
         let list = self.list.clone();
         self.start_chore(move |folder| {
             list.save(folder)?;
@@ -164,7 +173,7 @@ impl Pool {
         match thread.join().expect("a chore does not panic") {
             Ok(None) => {}
             Ok(Some(segment)) => {
-                self.list.numbers.push(segment.number());
+                self.list.sizes.insert(segment.number(), segment.bytes());
                 self.spares.push(segment);
             }
             Err(error) => self.fail(&error),

@@ -3,18 +3,19 @@
 //! Every page of every segment is looked at. The sound frame with the highest number is the log's end.
 //! Saves happen one at a time, so only the frame right after it can have been torn by a crash; that one was
 //! never acknowledged, and is ignored. A trace of any later frame, or the lack of any edit that the end
-//! depends on, is damage.
+//! depends on, is damage. So is a damaged [`sector`](super::sector) where that next frame is or would begin, for it may
+//! have been complete, and acknowledged.
 //!
-//! Damage to the very last frames that leaves no such trace looks like a crash that came earlier. No disk
+//! Last frames that vanish without a trace, as when a disk drops a write, look like a crash that came earlier. No disk
 //! can rule that out, which is why a restarted replica asks its peers before it takes part.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
 use std::path::Path;
 
 use skein_protocol::Stored;
 
-use super::frame::{self, Body, Header};
+use super::frame::{self, Body, Flaw, Frame, Header};
 use super::segment::{PAGE_BYTES, Segment};
 use crate::error::{At, Error};
 
@@ -44,6 +45,10 @@ struct Survey {
     sound: BTreeMap<u64, Found>,
     /// The highest number in any header, whatever the state of its body.
     highest_number: u64,
+    /// The numbers of the frames whose bodies are damaged.
+    damaged_bodies: BTreeSet<u64>,
+    /// The segment and the offset of each page that is damaged where a header would be.
+    damaged_headers: Vec<(usize, u64)>,
 }
 
 /// Reads the log, and tells each segment which edits it holds.
@@ -57,23 +62,31 @@ pub(super) fn recover(folder: &Path, salt: u64, segments: &mut [Segment]) -> Res
     survey.replay().map_err(|what| Error::corrupt(folder, what))
 }
 
+/// Fails if a segment that the pool does not list holds a frame after the log's end. Then the list is an old one.
+pub(super) fn check_stray(path: &Path, salt: u64, newest: Header) -> Result<(), Error> {
+    let mut survey = Survey::default();
+    survey.scan(&fs::read(path).at(path)?, salt, 0).map_err(|what| Error::corrupt(path, what))?;
+    if survey.highest_number > newest.number {
+        return Err(Error::corrupt(path, "it is in use, and not on the list of segments"));
+    }
+    Ok(())
+}
+
 impl Survey {
     /// Collects a segment's frames. Returns a number above that of all its edits.
     fn scan(&mut self, bytes: &[u8], salt: u64, segment_at: usize) -> Result<u64, String> {
         let (mut offset, mut end_edit) = (0, 0);
         while offset < bytes.len() {
-            let frame = frame::decode(&bytes[offset..], salt);
-            self.highest_number = self.highest_number.max(frame.as_ref().map_or(0, |f| f.header.number));
-            let Some((header, body)) = frame.and_then(|frame| Some((frame.header, frame.body?))) else {
+            let Some((header, frame_bytes, body)) = self.read(bytes, salt, segment_at, offset) else {
                 offset += PAGE_BYTES;
                 continue;
             };
-            offset += frame::frame_bytes(body.len());
+            offset += frame_bytes;
             if header.is_edit {
                 end_edit = end_edit.max(header.end_edit);
             }
             let number = header.number;
-            let body = postcard::from_bytes(body).map_err(|_| format!("frame {number} makes no sense"))?;
+            let body = postcard::from_bytes(&body).map_err(|_| format!("frame {number} makes no sense"))?;
             let found = Found { header, body, segment_at, end_offset: offset as u64 };
             if self.sound.insert(number, found).is_some() {
                 return Err(format!("frame {number} is there twice"));
@@ -82,11 +95,38 @@ impl Survey {
         Ok(end_edit)
     }
 
+    /// The header, the size and the body of the frame at `offset`, if it is sound. Otherwise it notes what is there.
+    fn read(
+        &mut self,
+        bytes: &[u8],
+        salt: u64,
+        segment_at: usize,
+        offset: usize,
+    ) -> Option<(Header, usize, Vec<u8>)> {
+        let frame = frame::decode(&bytes[offset..], salt);
+        if matches!(frame, Err(Flaw::Damaged)) {
+            self.damaged_headers.push((segment_at, offset as u64));
+        }
+        let Frame { header, bytes, body } = frame.ok()?;
+        self.highest_number = self.highest_number.max(header.number);
+        if body == Err(Flaw::Damaged) {
+            self.damaged_bodies.insert(header.number);
+        }
+        Some((header, bytes, body.ok()?))
+    }
+
     fn replay(self) -> Result<Recovered, String> {
         let (_, end) = self.sound.last_key_value().ok_or("it has no sound frame")?;
         let (newest, segment_at, end_offset) = (end.header, end.segment_at, end.end_offset);
         if self.highest_number > newest.number + 1 {
             return Err(format!("frame {} is lost, and was not the last", newest.number + 1));
+        }
+        // A frame follows the one before it, or else begins a segment.
+        let may_be_next =
+            |&(at, offset): &(usize, u64)| offset == 0 || (at, offset) == (segment_at, end_offset);
+        if self.damaged_bodies.contains(&(newest.number + 1)) || self.damaged_headers.iter().any(may_be_next)
+        {
+            return Err(format!("a sector fails its checksum where frame {} may be", newest.number + 1));
         }
         let mut stored = Stored { hard: end.body.hard, base: end.body.base, blocks: Vec::new() };
         let mut edits = VecDeque::new();

@@ -152,6 +152,82 @@ fn damage_before_a_torn_tail_is_noticed_too() {
 }
 
 #[test]
+fn a_save_that_is_torn_between_any_sectors_of_a_reused_segment_is_undone() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut rig = Rig::new();
+    for _ in 0..100 {
+        rig.try_save(rig.last(), rig.last(), &[rng.usize(..100_000)], false).unwrap();
+        rig.log.pool.settle();
+        let (model, before) = (rig.model.clone(), segments(rig.folder.path()));
+        let save =
+            Save::new(model.hard, model.base, position(rig.last()), vec![block_of(3 * PAGE_BYTES)], false);
+        rig.log.save(&save).unwrap();
+        let tear = |_: &Path| {
+            for (path, old) in before {
+                let mut new = fs::read(&path).unwrap();
+                let changed =
+                    new.chunks_mut(512).zip(old.chunks(512).chain(std::iter::repeat(&[0; 512][..])));
+                let mut changed: Vec<_> = changed.filter(|(new, old)| new != old).take(3 * 8).collect();
+                rng.shuffle(&mut changed);
+                changed.into_iter().take(rng.usize(1..24)).for_each(|(new, old)| new.copy_from_slice(old));
+                fs::write(path, new).unwrap();
+            }
+        };
+        rig = rig.reopen(tear).unwrap();
+    }
+}
+
+fn block_of(bytes: usize) -> Block {
+    Block { ballot: Ballot::default(), payload: vec![0xab; bytes].into() }
+}
+
+fn segments(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let paths = files::numbers(folder).unwrap().into_iter().map(|number| Segment::path(folder, number));
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+#[test]
+fn a_flipped_bit_in_the_last_save_is_not_taken_for_a_torn_write() {
+    // After a large save the last frame begins a segment.
+    for (earlier_bytes, segment, start) in [(100, 0, 2 * PAGE_BYTES), (244_000, 1, 0)] {
+        for offset in [0, 8, 79, 120, 600, PAGE_BYTES, 2 * PAGE_BYTES + 50] {
+            let mut rig = Rig::new();
+            [earlier_bytes, 2 * PAGE_BYTES + 100].into_iter().for_each(|bytes| rig.append(&[bytes]));
+            assert_eq!(rig.log.current.number(), segment);
+            let flip = |folder: &Path| {
+                let byte = fs::read(Segment::path(folder, segment)).unwrap()[start + offset];
+                overwrite(folder, segment, start + offset, &[byte ^ 1]);
+            };
+            assert!(is_corrupt(rig.reopen(flip)), "byte {offset} of segment {segment}");
+        }
+    }
+}
+
+#[test]
+fn a_segment_that_is_cut_short_is_noticed() {
+    let mut rig = Rig::new();
+    (0..3).for_each(|_| rig.append(&[100]));
+    let cut = |folder: &Path| {
+        let file = File::options().write(true).open(Segment::path(folder, 0)).unwrap();
+        file.set_len(3 * PAGE_BYTES as u64).unwrap();
+    };
+    assert!(is_corrupt(rig.reopen(cut)));
+}
+
+#[test]
+fn an_old_list_of_segments_is_noticed_and_no_segment_is_removed() {
+    let mut rig = Rig::new();
+    let list = rig.folder.path().join("segments");
+    let old = fs::read(&list).unwrap();
+    (0..6).for_each(|_| rig.append(&[100_000]));
+    drop(rig.log);
+    fs::write(list, old).unwrap();
+    let before = segments(rig.folder.path());
+    assert!(matches!(Log::open(rig.folder.path()), Err(Error::Corrupt { .. })));
+    assert!(segments(rig.folder.path()) == before);
+}
+
+#[test]
 fn the_loss_of_any_file_is_noticed() {
     for lost in 0..5 {
         let mut rig = Rig::new();
