@@ -89,6 +89,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} takes more than 25 ms to sync its log."
 
+      - alert: SkeinDataQuarantined
+        expr: skein_quarantined_copies > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has damaged data in quarantine."
+
       - alert: SkeinDiskFilling
         expr: |
           skein_disk_free_bytes < clamp_min(skein_store_bytes / 4, 2 ^ 30)

@@ -42,7 +42,12 @@ pub fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
 pub fn flip_bit(path: &Path, rng: &mut Rng) -> io::Result<usize> {
     let bytes = fs::read(path)?;
     let offset = rng.usize(..=bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0));
-    let flipped = bytes.get(offset).ok_or(io::ErrorKind::UnexpectedEof)? ^ (1 << rng.u8(..8));
-    File::options().write(true).open(path)?.write_all_at(&[flipped], offset as u64)?;
-    Ok(offset)
+    flip_bit_at(path, offset, rng.u8(..8)).map(|()| offset)
+}
+
+/// Flips a given bit of the byte at `offset`.
+pub fn flip_bit_at(path: &Path, offset: usize, bit: u8) -> io::Result<()> {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+    file.read_exact_at(&mut byte, offset as u64)?;
+    file.write_all_at(&[byte[0] ^ (1 << bit)], offset as u64)
 }

@@ -61,18 +61,18 @@ fn an_old_disk_and_a_sleeper_wait_for_the_leader() {
 /// Enough for several checkpoints, so that most of it is in tables and no longer in any log.
 const ARCHIVE_KEYS: u64 = 256;
 
-fn archive_value(number: u64) -> String {
+pub fn archive_value(number: u64) -> String {
     let mut rng = fastrand::Rng::with_seed(number);
     (0..64 << 10).map(|_| rng.alphanumeric()).collect()
 }
 
-fn fill_archive(cluster: &Cluster) {
+pub fn fill_archive(cluster: &Cluster) {
     for number in 0..ARCHIVE_KEYS {
         assert_eq!(cluster.ask("s0a", &[format!("SET past:{number} {}", archive_value(number))]), ok());
     }
 }
 
-fn check_archive(cluster: &Cluster, through: &str) {
+pub fn check_archive(cluster: &Cluster, through: &str) {
     for number in 0..ARCHIVE_KEYS {
         let found = cluster.ask(through, &[format!("GET past:{number}")]);
         assert!(found == text(archive_value(number)), "past:{number} has changed");

@@ -13,6 +13,7 @@ mod harness;
 mod like_redis;
 mod locked;
 mod operations;
+mod quarantine;
 mod strangers;
 mod transactions;
 mod types;

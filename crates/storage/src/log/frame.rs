@@ -18,7 +18,7 @@ const MAGIC: u64 = u64::from_le_bytes(*b"skeinlg1");
 const WORDS: usize = 10;
 const HEADER_BYTES: usize = WORDS * 8;
 /// The most that a body takes beside its blocks.
-const BODY_OVERHEAD: usize = 128;
+const BODY_OVERHEAD: usize = 512;
 /// The most that a block takes beside its payload.
 pub(super) const BLOCK_OVERHEAD: usize = 32;
 

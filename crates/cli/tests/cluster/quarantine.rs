@@ -1,0 +1,131 @@
+//! Damaged copies are kept until they have been replaced, and can be put back.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::Duration;
+
+use skein_check::disk;
+use skein_cluster::{ClusterStatus, Fault};
+
+use crate::disks::{archive_value, check_archive, fill_archive};
+use crate::harness::{Cluster, eventually, fails_saying, ok, skein, succeeds, text};
+
+/// The tables in a data folder or a quarantined copy, by name.
+fn tables(copy: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let files = disk::files(&copy.join("store")).unwrap_or_default().into_iter();
+    let files = files.filter(|file| file.extension().is_some_and(|extension| extension == "table"));
+    files.filter_map(|file| Some((file.strip_prefix(copy).ok()?.into(), fs::read(&file).ok()?))).collect()
+}
+
+/// A shard whose stores are at rest, and hold no dead tables.
+fn archive() -> Cluster {
+    let cluster = Cluster::start(1);
+    fill_archive(&cluster);
+    for id in cluster.ids() {
+        wait_for_merges(&cluster, id);
+        cluster.fault(Fault::Restart, id);
+        cluster.wait_until(ClusterStatus::is_whole);
+    }
+    cluster.ids().into_iter().for_each(|id| wait_for_merges(&cluster, id));
+    cluster
+}
+
+fn wait_for_merges(cluster: &Cluster, id: &str) {
+    eventually("the store to come to rest", || {
+        let before = tables(&cluster.local.data_dir(id));
+        sleep(Duration::from_millis(500));
+        before == tables(&cluster.local.data_dir(id))
+    });
+}
+
+/// A node's store, and the bits that were flipped in it.
+struct Damage {
+    data: PathBuf,
+    tables: BTreeMap<PathBuf, Vec<u8>>,
+    flipped: Vec<(PathBuf, usize)>,
+}
+
+impl Damage {
+    /// Flips a bit in each table that holds the key `past:{number}`, at the offset that `aim` picks, given the table's size
+    /// and the value's offset.
+    fn new(cluster: &Cluster, id: &str, number: u64, aim: fn(usize, usize) -> usize) -> Self {
+        let (data, value) = (cluster.local.data_dir(id), archive_value(number));
+        let flipped = tables(&data).into_iter().filter_map(|(name, bytes)| {
+            let at = bytes.windows(32).position(|window| window == &value.as_bytes()[..32])?;
+            Some((name, aim(bytes.len(), at)))
+        });
+        let mut damage = Self { flipped: flipped.collect(), tables: BTreeMap::new(), data };
+        assert!(!damage.flipped.is_empty(), "past:{number} is in no table of {id}");
+        damage.flip(&damage.data);
+        damage.tables = tables(&damage.data);
+        damage
+    }
+
+    fn flip(&self, copy: &Path) {
+        self.flipped.iter().for_each(|(name, at)| disk::flip_bit_at(&copy.join(name), *at, 0).unwrap());
+    }
+
+    fn copy(&self) -> PathBuf {
+        self.data.join("quarantine/1")
+    }
+
+    /// The damaged tables are in quarantine, every byte of them.
+    fn assert_quarantined(&self) {
+        eventually("the quarantine", || self.copy().exists());
+        let kept = tables(&self.copy());
+        assert!(kept.iter().all(|(name, bytes)| self.tables.get(name) == Some(bytes)));
+        assert!(self.flipped.iter().any(|(name, _)| kept.contains_key(name)));
+    }
+
+    /// Undoes the damage, and follows the manual.
+    fn put_back(&self, cluster: &Cluster, id: &str) {
+        let kept = tables(&self.copy());
+        for (name, at) in self.flipped.iter().filter(|(name, _)| kept.contains_key(name)) {
+            disk::flip_bit_at(&self.copy().join(name), *at, 0).unwrap();
+        }
+        fs::rename(self.copy(), self.data.join("restore")).unwrap();
+        cluster.fault(Fault::Restart, id);
+    }
+}
+
+/// The shard answers nothing, and every way of looking at it says why.
+fn assert_waits(cluster: &Cluster, quarantined: &[&str]) {
+    for id in quarantined {
+        cluster.wait_until_waiting(id);
+        let copy = cluster.local.data_dir(id).join("quarantine/1").display().to_string();
+        eventually("a line in the status", || {
+            succeeds(&mut skein(cluster.local.dir(), "status")).contains(&copy)
+        });
+        assert_eq!(cluster.metric(id, "skein_quarantined_copies", |_| true), 1);
+        assert!(cluster.log(id).contains(&copy));
+    }
+    for id in cluster.ids() {
+        let answer = cluster.connect(id).call("GET past:9").unwrap();
+        assert!(answer.is_error("TRYAGAIN"), "{id} answered {answer:?}");
+    }
+    assert!(!cluster.local.status().unwrap().is_serving());
+    assert!(succeeds(&mut skein(cluster.local.dir(), "status")).contains("waits for an operator"));
+}
+
+#[test]
+fn two_replicas_damaged_in_different_keys_keep_their_data() {
+    let cluster = archive();
+    cluster.make_leader("s0a");
+    // The intact replica misses a commit, so that the first to be rebuilt copies from the other damaged one.
+    cluster.fault(Fault::Pause, "s0b");
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let damages = [("s0a", 1), ("s0c", 2)].map(|(id, key)| Damage::new(&cluster, id, key, |_, value| value));
+    assert!(cluster.connect("s0a").call("GET past:1").map_or(true, |answer| answer.is_error("TRYAGAIN")));
+    cluster.fault(Fault::Resume, "s0b");
+
+    damages.iter().for_each(Damage::assert_quarantined);
+    assert_waits(&cluster, &["s0a", "s0c"]);
+    fails_saying(&mut skein(cluster.local.dir(), "replace s0b"), "may have the last copy");
+
+    damages[1].put_back(&cluster, "s0c");
+    cluster.make_leader("s0a");
+    check_archive(&cluster, "s0a");
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
+}
