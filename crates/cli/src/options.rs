@@ -1,5 +1,6 @@
 //! The options that several subcommands share.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use skein_cluster::{Address, Credentials, LocalCluster, Order, RemoteCluster, Ta
 pub struct TargetArgs {
     /// The folder of a cluster on this machine
     #[arg(long)]
-    dir: Option<PathBuf>,
+    pub dir: Option<PathBuf>,
     /// The client address of any node
     #[arg(long, value_name = "HOST:PORT")]
     connect: Option<Address>,
@@ -42,6 +43,11 @@ pub struct QueryArgs {
     /// Print everything, as JSON
     #[arg(long)]
     pub json: bool,
+}
+
+pub fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
+    let bounds = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    bounds.filter(|range| !range.is_empty()).ok_or("give two numbers, the smaller first, as in 0..10000")
 }
 
 pub fn delivery_parser() -> impl TypedValueParser<Value = Order> {

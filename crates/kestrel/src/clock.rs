@@ -21,7 +21,11 @@ pub(crate) struct Clock {
 impl Clock {
     /// The clock of a run that starts once the lanes have had time to get ready.
     pub fn starting_soon() -> Self {
-        Self { start: Instant::now() + RUN_UP }
+        Self::starting_in(RUN_UP)
+    }
+
+    pub fn starting_in(run_up: Duration) -> Self {
+        Self { start: Instant::now() + run_up }
     }
 
     pub fn now(self) -> Micros {

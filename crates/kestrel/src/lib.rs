@@ -8,7 +8,8 @@
 //! 4. `audit` checks the record against itself and against the database.
 //! 5. `numbers` turns it into a [`Report`], which `report` writes as text or as a web page.
 //!
-//! [`bench_peer`] does the same to another database.
+//! [`bench_peer`] does the same to another database. [`transfers`] is a family of other workloads, made to provoke
+//! convoys and overload.
 //!
 //! `docs/benchmark.md` defines the workload and the number.
 
@@ -24,6 +25,7 @@ mod run;
 #[cfg(test)]
 mod tests;
 mod threads;
+pub mod transfers;
 mod words;
 mod workload;
 

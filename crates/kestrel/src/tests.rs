@@ -16,7 +16,7 @@ fn plan() -> Plan {
 }
 
 /// Nothing answers on the HTTP ports, so the report has no figures from the nodes.
-fn target(cluster: &StandIn, shards: usize) -> Target {
+pub(crate) fn target(cluster: &StandIn, shards: usize) -> Target {
     let node = |node: usize| NodeConfig {
         id: node.to_string(),
         client: cluster.address(node).parse().unwrap(),
@@ -38,7 +38,7 @@ fn run(
     bench(&target(&cluster, shards), &plan, None, &|_| ()).unwrap().unwrap()
 }
 
-fn correct(store: &mut Store, transaction: Transaction) -> Response {
+pub(crate) fn correct(store: &mut Store, transaction: Transaction) -> Response {
     Response::Answer(store.run(&transaction))
 }
 
@@ -65,12 +65,12 @@ fn once(mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'stati
     })
 }
 
-fn without(mut transaction: Transaction, dropped: impl Fn(&Step) -> bool) -> Transaction {
+pub(crate) fn without(mut transaction: Transaction, dropped: impl Fn(&Step) -> bool) -> Transaction {
     transaction.steps.retain(|step| !dropped(step));
     transaction
 }
 
-fn declined(position: u32) -> Response {
+pub(crate) fn declined(position: u32) -> Response {
     Response::Answer(Answer::Rejected(Rejection::Declined { position }))
 }
 
@@ -81,7 +81,7 @@ fn assert_finds(report: &Report, violation: Violation) {
 }
 
 /// Runs the cases side by side, as each spends most of its time waiting.
-fn each<T: Send>(cases: impl IntoIterator<Item = T>, test: impl Fn(T) + Sync) {
+pub(crate) fn each<T: Send>(cases: impl IntoIterator<Item = T>, test: impl Fn(T) + Sync) {
     thread::scope(|scope| cases.into_iter().for_each(|case| drop(scope.spawn(|| test(case)))));
 }
 

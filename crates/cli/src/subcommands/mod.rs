@@ -50,8 +50,8 @@ pub enum Command {
     Replace(replace::Args),
     /// Let a recovering replica go on without peers that are gone for good (can lose data)
     Vouch(vouch::Args),
-    /// Run the booking workload against a cluster, and audit it
-    Bench(bench::Args),
+    /// Run the booking workload, or one of a family of transfer workloads, against a cluster, and audit it
+    Bench(Box<bench::Args>),
     /// Record what clients see while real nodes fail, and check it against the promises
     Check(check::Args),
     /// Run the protocol on a simulated network, disk and clock, under faults drawn from seeds
@@ -74,7 +74,7 @@ impl Command {
             Self::Node(args) => node::run(args),
             Self::Replace(args) => replace::run(args),
             Self::Vouch(args) => vouch::run(args),
-            Self::Bench(args) => bench::run(args),
+            Self::Bench(args) => bench::run(*args),
             Self::Check(args) => check::run(args),
             Self::Sim(args) => sim::run(args),
         }

@@ -8,6 +8,8 @@ use std::time::Instant;
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 
+use crate::options::parse_range;
+
 #[derive(clap::Args)]
 #[group(skip)]
 #[command(group = clap::ArgGroup::new("which").required(true))]
@@ -27,11 +29,6 @@ pub struct Args {
     /// Fail if some branch or fault was never reached
     #[arg(long, conflicts_with = "seed")]
     reach_all: bool,
-}
-
-fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
-    let bounds = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
-    bounds.filter(|range| !range.is_empty()).ok_or("give two numbers, the smaller first, as in 0..10000")
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

@@ -53,6 +53,36 @@ fn bookings_survive_a_rolling_restart() {
 }
 
 #[test]
+fn transfers_survive_each_of_their_faults() {
+    let cluster = Cluster::start(2);
+    let cases = [
+        ("tight-accounts", "shard-down"),
+        ("cross-shard-reads --optimistic 0.2", "shard-pause"),
+        ("random --seed 1", "cut"),
+        ("random --seed 2", "pause-all"),
+        ("random --seed 3", "crash-all"),
+    ];
+    for (workload, fault) in cases {
+        let timing = "--fault-at 500ms --fault-for 700ms --duration 2s --drain 60s";
+        let report = bench(&cluster, &format!("--workload {workload} --fault {fault} {timing}"));
+        assert_eq!(report["plan"]["fault"]["kind"], fault);
+        assert!(report["recovery"]["ended_s"].as_f64() >= Some(1.2));
+        assert!(report["checked"]["tokens_compared"].as_u64() > Some(0));
+    }
+}
+
+#[test]
+fn a_range_of_seeds_gets_a_line_each_and_leaves_only_the_reports() {
+    let scratch = TempDir::new().unwrap();
+    let options =
+        "--workload random --seeds 4..6 --shards 1 --rate 100 --fault none --duration 1s --drain 60s";
+    let output = succeeds(&mut skein(scratch.path(), &format!("bench {options}")));
+    assert_eq!(output.lines().filter(|line| line.contains("100/s  no fault")).count(), 2, "{output}");
+    assert_eq!(fs::read_dir(&scratch).unwrap().count(), 2);
+    assert!(fs::read_to_string(scratch.path().join("seed-5.txt")).unwrap().contains("clean"));
+}
+
+#[test]
 fn an_interrupted_demo_leaves_nothing_behind() {
     let scratch = TempDir::new().unwrap();
     let mut command = Command::new(SKEIN);

@@ -20,7 +20,7 @@ pub(crate) use event::{Demand, Event};
 pub(crate) use observed::Observed;
 pub use observed::Setup;
 pub use series::Bucket;
-use waits::ms;
+pub(crate) use waits::ms;
 pub use waits::{Waits, wait};
 
 /// Everything that a run found. It serializes to what `skein bench --json` writes.

@@ -23,7 +23,7 @@ impl Waits {
     /// Longer than any run.
     pub const NO_ANSWER_MS: f64 = NEVER as f64 / 1e3;
 
-    pub(super) fn of(waits_us: impl IntoIterator<Item = Micros>) -> Self {
+    pub(crate) fn of(waits_us: impl IntoIterator<Item = Micros>) -> Self {
         let mut waits_us: Vec<_> = waits_us.into_iter().collect();
         let count = waits_us.len();
         let mut percentile = |percent: usize| match count {
@@ -50,7 +50,7 @@ pub fn wait(ms: f64) -> String {
     }
 }
 
-pub(super) fn ms(micros: Micros) -> f64 {
+pub(crate) fn ms(micros: Micros) -> f64 {
     f64::from(micros) / 1e3
 }
 

@@ -31,10 +31,21 @@ pub enum Violation {
     UnknownOutcome,
     /// An error or a value that no request of this workload should get.
     WrongReply,
+    /// The accounts together hold more or less than they opened with.
+    MoneyNotConserved,
+    /// An account does not hold what its committed transfers add up to, so one was lost, doubled or partly applied.
+    WrongBalance,
+    /// An account is or was below zero.
+    NegativeBalance,
+    /// `OUTCOME` contradicts the answer that a client got.
+    ChangedOutcome,
+    /// A read saw a transfer on one of its accounts and not on another.
+    TornRead,
 }
 
 impl Violation {
-    pub(crate) const ALL: [Self; 9] = [
+    /// Those that the audit of bookings looks for.
+    pub(crate) const OF_BOOKINGS: [Self; 9] = [
         Self::SeatSoldTwice,
         Self::NegativeWallet,
         Self::LostBooking,
@@ -59,6 +70,11 @@ impl fmt::Display for Violation {
             Self::StaleRead => "stale read",
             Self::UnknownOutcome => "unknown outcome",
             Self::WrongReply => "wrong reply",
+            Self::MoneyNotConserved => "money not conserved",
+            Self::WrongBalance => "wrong balance",
+            Self::NegativeBalance => "negative balance",
+            Self::ChangedOutcome => "changed outcome",
+            Self::TornRead => "torn read",
         })
     }
 }

@@ -74,7 +74,7 @@ impl Report {
                 format!(r#"<li class="check bad">{violation}: {number}{examples}</li>"#)
             }
         };
-        Violation::ALL.map(check).concat()
+        Violation::OF_BOOKINGS.map(check).concat()
     }
 }
 

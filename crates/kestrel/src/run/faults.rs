@@ -84,24 +84,24 @@ impl<'a> FaultInjector<'a> {
     }
 }
 
-struct Scene<'a> {
-    cluster: &'a LocalCluster,
-    shard: ShardId,
-    clock: Clock,
-    tell: Tell<'a>,
+pub(crate) struct Scene<'a> {
+    pub cluster: &'a LocalCluster,
+    pub shard: ShardId,
+    pub clock: Clock,
+    pub tell: Tell<'a>,
 }
 
-struct Victim {
+pub(crate) struct Victim {
     name: String,
-    nodes: Vec<String>,
+    pub nodes: Vec<String>,
     shard: Option<ShardId>,
     demand: Demand,
 }
 
 impl Scene<'_> {
-    /// The busiest shard's leader, or one of its followers, as of shortly before `at_us`.
-    fn aim(&self, at_leader: bool, at_us: Micros) -> Result<Victim, Error> {
-        self.clock.block_until(at_us - AIMING);
+    /// The shard's leader, or one of its followers, as of shortly before `at_us`.
+    pub fn aim(&self, at_leader: bool, at_us: Micros) -> Result<Victim, Error> {
+        self.clock.block_until(at_us.saturating_sub(AIMING));
         let shard = self.only(&self.cluster.config().shards[usize::from(self.shard)..][..1]);
         let (role, demand) =
             if at_leader { (Role::Leader, Demand::Failover) } else { (Role::Follower, Demand::Unnoticed) };
@@ -124,13 +124,19 @@ impl Scene<'_> {
     }
 
     /// Every node of a shard, or of the cluster.
-    fn all_of(&self, shard: Option<ShardId>, demand: Demand) -> Victim {
+    pub fn all_of(&self, shard: Option<ShardId>, demand: Demand) -> Victim {
         let nodes = self.cluster.config().nodes().filter(|(place, _)| shard.is_none_or(|s| s == place.shard));
         let name = shard.map_or("every node".into(), |shard| format!("all of shard {shard}"));
         Victim { name, nodes: nodes.map(|(_, node)| node.id.clone()).collect(), shard, demand }
     }
 
-    fn blow(&self, at_us: Micros, victim: &Victim, actions: &[Action], verb: &str) -> Result<Event, Error> {
+    pub fn blow(
+        &self,
+        at_us: Micros,
+        victim: &Victim,
+        actions: &[Action],
+        verb: &str,
+    ) -> Result<Event, Error> {
         self.clock.block_until(at_us);
         let at_us = self.clock.now();
         self.apply(&victim.nodes, &actions[..1])?;

@@ -3,7 +3,7 @@
 //! After [`load()`] has filled the database, three things go on at once: the lanes offer the traffic, [`faults`] breaks
 //! what the plan says, and [`monitor`] notes what the nodes use. Several machines share a run as [`workers`].
 
-mod faults;
+pub(crate) mod faults;
 mod load;
 mod monitor;
 mod workers;

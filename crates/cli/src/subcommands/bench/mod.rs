@@ -1,5 +1,8 @@
 //! `skein bench`
 
+mod sweep;
+mod transfers;
+
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -7,31 +10,37 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
+use clap::ValueEnum;
+use clap::builder::{PossibleValue, PossibleValuesParser};
 use humantime::parse_duration;
-use skein_kestrel::{Fault, Plan, Progress, Report, Style, Team, Traffic, Worker};
+use skein_kestrel::transfers::FaultKind;
+use skein_kestrel::{Fault, Findings, Plan, Progress, Report, Style, Team, Traffic, Worker};
 
 use crate::options::TargetArgs;
+
+const FIND_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     target: TargetArgs,
-    /// Bookings to offer each second, by all workers together
-    #[arg(long, value_name = "N")]
-    rate: u32,
-    /// For how long
-    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "60s")]
-    duration: Duration,
+    /// Bookings to offer each second, by all workers together; or the requests of a --workload
+    #[arg(long, value_name = "N", required_unless_present = "workload")]
+    rate: Option<u32>,
+    /// For how long [default: 60s, or with --workload until 5 s after the fault]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    duration: Option<Duration>,
     /// What the riders do
     #[arg(long, value_name = "KIND", value_enum, default_value_t)]
     traffic: Traffic,
     /// How they talk to the cluster
     #[arg(long, value_name = "KIND", value_enum, default_value_t)]
     client: Style,
-    /// What goes wrong, a third into the run. It strikes the busiest shard, and is mended afterwards
-    #[arg(long, value_name = "KIND", value_enum)]
-    fault: Option<Fault>,
-    /// Decides every arrival. The busiest shard is this modulo the number of shards
+    /// What goes wrong, a third into the run. It strikes the busiest shard, and is mended afterwards. A --workload has
+    /// a fault of its own, which shard-down, shard-pause, cut, pause-all, overload, crash-all or none can replace
+    #[arg(long, value_name = "KIND", value_parser = fault_names())]
+    fault: Option<String>,
+    /// Decides every arrival, and a random --workload. The busiest shard is this modulo the number of shards
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
     /// How many riders have accounts [default: one for every four bookings]
@@ -55,14 +64,33 @@ pub struct Args {
     /// Write the results as a web page with charts
     #[arg(long, value_name = "FILE.html")]
     report: Option<PathBuf>,
+    #[command(flatten)]
+    transfers: transfers::Options,
+}
+
+const NO_FAULT: &str = "none";
+
+/// The faults of the bookings, and those that only a `--workload` has.
+fn fault_names() -> PossibleValuesParser {
+    let of_bookings = Fault::value_variants().iter().filter_map(ValueEnum::to_possible_value);
+    let of_transfers = FaultKind::value_variants().iter().filter_map(ValueEnum::to_possible_value);
+    let others = of_transfers.filter(|value| Fault::from_str(value.get_name(), false).is_err());
+    PossibleValuesParser::new(of_bookings.chain(others).chain([PossibleValue::new(NO_FAULT)]))
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { rate, duration, traffic, client: style, fault, seed, riders, archive_reads, .. } = args;
+    if args.transfers.workload.is_some() {
+        return transfers::run(&args);
+    }
+    let Args { traffic, client: style, seed, riders, archive_reads, .. } = args;
+    let (rate, duration) = (args.rate.unwrap_or_default(), args.duration.unwrap_or(Duration::from_secs(60)));
+    let fault = args.fault.filter(|name| name != NO_FAULT);
+    let fault = fault.map(|name| Fault::from_str(&name, false).ok().context("this fault needs a --workload"));
+    let fault = fault.transpose()?;
     let archive_bytes = args.archive.map_or(0, |size| size.as_u64());
     let plan = Plan { rate, duration, seed, riders, archive_bytes, archive_reads, traffic, style, fault };
     let team = args.worker.zip(args.gather).map(|(worker, gather)| Team { worker, gather });
-    let target = args.target.find(Duration::from_secs(10))?;
+    let target = args.target.find(FIND_PATIENCE)?;
     match skein_kestrel::bench(&target, &plan, team.as_ref(), &show)? {
         Some(report) => publish(&report, args.json.as_deref(), args.report.as_deref()),
         None => {
@@ -75,12 +103,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 /// Prints and writes the report, and fails if the audit did. A rate that did not hold is a result.
 pub fn publish(report: &Report, json: Option<&Path>, html: Option<&Path>) -> anyhow::Result<()> {
     say!("\n{}", report.to_string().trim_end());
-    let files = [(json, serde_json::to_string_pretty(report)?), (html, report.to_html())];
-    for (path, contents) in files.into_iter().filter_map(|(path, contents)| Some((path?, contents))) {
+    write(json, &serde_json::to_string_pretty(report)?)?;
+    write(html, &report.to_html())?;
+    require_clean(&report.findings)
+}
+
+fn write(path: Option<&Path>, contents: &str) -> anyhow::Result<()> {
+    if let Some(path) = path {
         std::fs::write(path, contents).with_context(|| format!("cannot write {}", path.display()))?;
         say!("Wrote {}", path.display());
     }
-    ensure!(report.findings.violations.is_empty(), "the audit failed; keep the cluster's data and logs");
+    Ok(())
+}
+
+fn require_clean(findings: &Findings) -> anyhow::Result<()> {
+    ensure!(findings.violations.is_empty(), "the audit failed; keep the cluster's data and logs");
     Ok(())
 }
 

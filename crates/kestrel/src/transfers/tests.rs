@@ -1,0 +1,206 @@
+//! Whole runs against a stand-in for a cluster: a correct one, and one with each kind of bug planted.
+
+use std::time::Duration;
+
+use skein_client::stand_in::{Response, StandIn, Store};
+use skein_data::{Answer, Op, Rejection, TokenUse, Transaction};
+
+use super::*;
+use crate::Violation;
+use crate::tests::{correct, declined, each, target, without};
+
+const SHARDS: usize = 2;
+
+fn plan(workload: Workload) -> Plan {
+    Plan { connections: 64, ..Plan::new(workload, 500, Duration::from_secs(1)) }
+}
+
+fn optimistic(guard: Guard) -> Workload {
+    Workload { optimistic: 0.5, guard, rounds: 3, width: 3, reads: 0.2, ..Workload::tight_accounts() }
+}
+
+fn run_with(
+    plan: &Plan,
+    mut hook: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static,
+) -> Report {
+    let cluster = StandIn::start(SHARDS, move |_, store, transaction| hook(store, transaction)).unwrap();
+    run(&target(&cluster, SHARDS), plan, &|_| ()).unwrap()
+}
+
+/// The loading has a token too, but sends it with `SENT`.
+fn is_transfer(transaction: &Transaction) -> bool {
+    !transaction.steps.is_empty() && transaction.token.as_ref().is_some_and(|token| token.sent_ms.is_none())
+}
+
+fn is_read(transaction: &Transaction) -> bool {
+    transaction.token.is_none() && transaction.steps.len() == 2
+}
+
+/// A cluster that is correct but for what `bug` does with its hundredth transfer. No transfer lacks money.
+fn once(mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
+    let mut seen = 0;
+    run_with(&plan(Workload::cross_shard_reads()), move |store, transaction| {
+        seen += usize::from(is_transfer(&transaction));
+        if seen == 100 && is_transfer(&transaction) {
+            bug(store, transaction)
+        } else {
+            correct(store, transaction)
+        }
+    })
+}
+
+#[track_caller]
+fn assert_finds(report: &Report, violation: Violation) {
+    assert!(report.checked.findings.violations.contains_key(&violation), "no {violation} in:\n{report}");
+    assert!(!report.held && report.audit != "clean");
+}
+
+#[test]
+fn a_correct_cluster_is_clean_though_it_refuses_hangs_up_and_loses_replies() {
+    let impatient = |mut workload: Workload| {
+        workload.patience.give_up = Some(Duration::from_millis(1));
+        workload
+    };
+    let workloads = [
+        Workload::tight_accounts(),
+        Workload::cross_shard_reads(),
+        optimistic(Guard::Watch),
+        optimistic(Guard::Require),
+        impatient(optimistic(Guard::Watch)),
+    ];
+    each(workloads, |workload| {
+        let mut seen = 0;
+        let report = run_with(&plan(workload), move |store, transaction| {
+            let is_of_clients = is_transfer(&transaction) || (1..=3).contains(&transaction.steps.len());
+            seen += usize::from(is_of_clients);
+            match if is_of_clients { seen % 60 } else { 0 } {
+                1 | 2 => Response::Refuse,
+                3 => Response::HangUp,
+                lost @ (4 | 5) => {
+                    store.run(&transaction);
+                    if lost == 4 { Response::Withhold } else { Response::HangUp }
+                }
+                _ => correct(store, transaction),
+            }
+        });
+        assert_eq!(report.audit, "clean", "{report}");
+        let gives_up = report.plan.workload.patience.give_up.is_some();
+        assert_eq!(
+            (report.given_up > 0, report.checked.tokens_settled > 0),
+            (gives_up, gives_up),
+            "{report}"
+        );
+        assert!(report.committed > 0 && report.checked.findings.keys_checked == 40, "{report}");
+    });
+}
+
+#[test]
+fn the_audit_finds_one_transfer_that_is_lost_doubled_or_partial() {
+    let without_token = |transaction| Transaction { token: None, ..transaction };
+    let lost =
+        once(|_, transaction| correct(&mut Store::default(), without(transaction, |step| !step.op.writes())));
+    assert_finds(&lost, Violation::WrongBalance);
+    assert_finds(&lost, Violation::ChangedOutcome);
+
+    let doubled = once(move |store, transaction| {
+        store.run(&without_token(transaction.clone()));
+        correct(store, transaction)
+    });
+    assert_finds(&doubled, Violation::WrongBalance);
+
+    let refused_but_applied = once(move |store, transaction| {
+        store.run(&without_token(transaction));
+        Response::Refuse
+    });
+    assert_finds(&refused_but_applied, Violation::WrongBalance);
+
+    let partial = once(|store, transaction| {
+        correct(store, without(transaction, |step| matches!(step.op, Op::Add(1..))))
+    });
+    assert_finds(&partial, Violation::MoneyNotConserved);
+}
+
+#[test]
+fn the_audit_finds_a_false_decline_and_a_reply_that_cannot_be() {
+    assert_finds(&once(|_, _| declined(0)), Violation::FalseDecline);
+    assert_finds(
+        &once(|_, _| Response::Answer(Answer::Rejected(Rejection::Conflict))),
+        Violation::WrongReply,
+    );
+}
+
+#[test]
+fn the_audit_finds_conditions_that_are_ignored_or_always_false() {
+    let unchecked =
+        |store: &mut Store, it| correct(store, without(it, |step| matches!(step.op, Op::Require(_))));
+    assert_finds(&run_with(&plan(Workload::tight_accounts()), unchecked), Violation::NegativeBalance);
+
+    let workload = Workload { optimistic: 1.0, ..Workload::cross_shard_reads() };
+    let report = run_with(&plan(workload), |store, transaction| match is_transfer(&transaction) {
+        true => Response::Answer(Answer::Rejected(Rejection::Conflict)),
+        false => correct(store, transaction),
+    });
+    assert_finds(&report, Violation::FalseDecline);
+}
+
+#[test]
+fn the_audit_finds_reads_from_a_replica_that_has_stopped_following() {
+    let mut stale = Store::default();
+    let report = run_with(&plan(Workload::cross_shard_reads()), move |store, transaction| {
+        if is_read(&transaction) {
+            return correct(&mut stale, transaction);
+        } else if !is_transfer(&transaction) {
+            stale.run(&transaction);
+        }
+        correct(store, transaction)
+    });
+    assert_finds(&report, Violation::StaleRead);
+}
+
+#[test]
+fn the_audit_finds_an_outcome_that_stays_unknown() {
+    let mut plan = Plan { drain: Duration::from_millis(300), ..plan(Workload::tight_accounts()) };
+    plan.duration = Duration::from_millis(200);
+    let report = run_with(&plan, |store, transaction| {
+        let asks = transaction.token.as_ref().is_some_and(|token| token.purpose == TokenUse::Outcome);
+        if asks || is_transfer(&transaction) { Response::Withhold } else { correct(store, transaction) }
+    });
+    assert_finds(&report, Violation::UnknownOutcome);
+}
+
+#[test]
+fn overload_raises_the_rate_and_a_full_backlog_sheds_requests() {
+    let fault = Fault {
+        at: Duration::ZERO,
+        overload: 10.0,
+        ..Fault::new(FaultKind::Overload, Duration::from_millis(500))
+    };
+    let plan = Plan { fault: Some(fault), connections: 1, backlog: 1, ..plan(Workload::tight_accounts()) };
+    let report = run_with(&plan, correct);
+    assert_eq!(report.audit, "clean", "{report}");
+    assert!((4_500.0..5_500.0).contains(&report.overload.as_ref().unwrap().offered_per_s), "{report}");
+    assert!(report.shed > 0, "{report}");
+}
+
+#[test]
+fn seeds_draw_valid_members_and_every_fault_but_the_crash() {
+    let mut kinds = Vec::new();
+    for seed in 0..100 {
+        let fault = Fault::random(seed, 8);
+        let plan =
+            Plan { fault: Some(fault), ..Plan::new(Workload::random(seed), 1, Duration::from_secs(40)) };
+        plan.validate(8).unwrap();
+        assert!((1..=30).contains(&fault.length.as_secs()));
+        kinds.extend((!kinds.contains(&fault.kind)).then_some(fault.kind));
+    }
+    assert_eq!(kinds.len(), 5);
+}
+
+#[test]
+fn a_transfer_of_any_width_moves_money_and_makes_none() {
+    for width in 2..=8 {
+        let operation = traffic::Operation::new(traffic::Kind::Transfer, &Vec::from_iter(0..width), 7);
+        assert_eq!(operation.changes().map(|(_, change)| change).sum::<i64>(), 0);
+        assert_eq!(operation.debits().count() as u32, width / 2);
+    }
+}
