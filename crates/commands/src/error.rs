@@ -1,7 +1,7 @@
 //! Every error that a client can be told. Where Redis has the same error, the words are Redis's.
 
 use skein_data::limits::{
-    MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
+    MAX_COST_BYTES, MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
 };
 use skein_data::{Fault, Rights};
 
@@ -65,6 +65,11 @@ pub(crate) enum Error {
         "ERR reply is too large: the limit is {MAX_OUTPUT_BYTES} bytes; read fewer keys at once, or use HSCAN"
     )]
     OutputTooLarge,
+    #[error(
+        "ERR transaction is too expensive: the limit is {MAX_COST_BYTES} bytes of keys and values read and written \
+         on one shard; split it"
+    )]
+    TooExpensive,
 
     #[error("EXECABORT Transaction discarded because of previous errors.")]
     AbortedEarlier,
@@ -133,6 +138,10 @@ impl From<Fault> for Error {
             Fault::Overflow => Self::Overflow,
             Fault::ValueTooLarge => Self::ValueTooLarge,
             Fault::OutputTooLarge => Self::OutputTooLarge,
+            Fault::TooExpensive => Self::TooExpensive,
+            Fault::FieldsCollide => {
+                Self::Invalid("too many of the hash's field names collide; use another name")
+            }
         }
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES};
-use crate::{Blob, Due, Guess, Kind, Page, Version, Walked};
+use crate::{Blob, Due, Fields, Guess, Kind, Version, Walked};
 
 /// What a step found.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,13 +23,20 @@ pub enum Output {
         /// The cursor from which to go on, or 0 at the end.
         next: u32,
         /// The fields.
-        fields: Page,
+        fields: Fields,
     },
     /// What a walk has found.
     Walked(Box<Walked>),
 }
 
+/// About what an output takes besides its strings.
+const OUTPUT_BYTES: usize = 8;
+
 impl Output {
+    pub(crate) fn size_bytes_of(outputs: &[(u32, Self)]) -> usize {
+        outputs.iter().map(|(_, output)| OUTPUT_BYTES + output.payload_bytes()).sum()
+    }
+
     pub(crate) fn payload_bytes(&self) -> usize {
         match self {
             Self::String(value) => value.len(),
@@ -56,6 +63,10 @@ pub enum Fault {
     OutputTooLarge,
     /// The field does not spell a 64-bit integer.
     FieldNotAnInteger,
+    /// The part would cost more than [`MAX_COST_BYTES`](crate::limits::MAX_COST_BYTES).
+    TooExpensive,
+    /// A hash has too many fields whose names were chosen to hash alike.
+    FieldsCollide,
 }
 
 /// Why a transaction changed nothing. Of several reasons the client is told the least, in this order.
@@ -121,6 +132,21 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    /// About what it takes in a message or in the log.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Yes(outputs) => Output::size_bytes_of(outputs),
+            Self::Overruled(answer) => match &**answer {
+                Answer::Committed(outputs) => Output::size_bytes_of(outputs),
+                _ => 0,
+            },
+            Self::Due(keys) => keys.iter().map(|due| OUTPUT_BYTES + due.name.len()).sum(),
+            Self::Bulky(sizes) => OUTPUT_BYTES * sizes.len(),
+            Self::Mistaken(guesses) => OUTPUT_BYTES * guesses.len(),
+            Self::No(_) => 0,
+        }
+    }
+
     /// The position and the size of each output, whether it is shown or not.
     fn sizes(&self) -> impl Iterator<Item = (u32, usize)> {
         let (shown, withheld) = match self {

@@ -23,6 +23,8 @@ pub struct Blob(Repr);
 enum Repr {
     Inline(u8, [u8; INLINE_BYTES]),
     Shared(Arc<[u8]>),
+    /// It has been appended to, and may have room for more.
+    Growing(Arc<Vec<u8>>),
 }
 
 impl Blob {
@@ -38,6 +40,17 @@ impl Blob {
             None => Self(Repr::Shared(bytes.into())),
         }
     }
+
+    /// Appends `tail`. A run of appends copies the head only once, unless the blob is cloned in between.
+    pub(crate) fn append(&mut self, tail: &[u8]) {
+        match &mut self.0 {
+            Repr::Growing(bytes) => Arc::make_mut(bytes).extend_from_slice(tail),
+            _ => match [self, tail].concat() {
+                bytes if bytes.len() <= INLINE_BYTES => *self = bytes.into(),
+                bytes => self.0 = Repr::Growing(Arc::new(bytes)),
+            },
+        }
+    }
 }
 
 impl Deref for Blob {
@@ -48,6 +61,7 @@ impl Deref for Blob {
         match &self.0 {
             Repr::Inline(length, bytes) => &bytes[..usize::from(*length)],
             Repr::Shared(bytes) => bytes,
+            Repr::Growing(bytes) => bytes,
         }
     }
 }

@@ -5,6 +5,9 @@ use smallvec::SmallVec;
 use crate::planted::{Bug, planted};
 use crate::{Condition, Key, Op, Part};
 
+/// A leader keeps the thresholds of all pending claims on a key in one sorted list, so a part may add only a few.
+const MAX_THRESHOLDS: usize = 4;
+
 /// What a part does to one key, as far as other transactions can tell.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Claim {
@@ -45,7 +48,7 @@ impl Claim {
     fn widen(&mut self, other: Self) {
         match (&mut *self, other) {
             (Self::Read, Self::Read) => {}
-            (Self::Count(swing), Self::Count(more)) => {
+            (Self::Count(swing), Self::Count(more)) if swing.thresholds.len() < MAX_THRESHOLDS => {
                 swing.down += more.down;
                 swing.up += more.up;
                 swing.thresholds.extend(more.thresholds);

@@ -1,23 +1,34 @@
 //! A part's steps, run one after another on a view with their own writes laid over it.
 
-use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use crate::guess::Findings;
-use crate::limits::{MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
+use crate::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
 use crate::planted::{Bug, planted};
 use crate::record::{counter, string};
-use crate::{Blob, Due, Fault, Key, Map, Op, Output, Part, Record, Rejection, Stamp, Step};
+use crate::{Blob, Cost, Due, Fault, Key, Op, Output, Part, Record, Rejection, Stamp, Step};
 use crate::{Value, Version, View, Write};
+
+/// A record larger than this is read from the view, and paid for, only once.
+const REREAD_BYTES: usize = 512;
 
 pub(crate) struct Draft<'a, V> {
     view: &'a V,
     pub stamp: Stamp,
     pub now_ms: u64,
     pub written: Written,
+    /// The larger records that the view has shown. Clients choose the keys, so this is no hash table.
+    read: BTreeMap<Key, Record>,
+    /// Of the reads, and of the writes that a flush has discarded.
+    spent: Cost,
+    /// A step fails once the cost passes this.
+    allowance_bytes: u64,
+    /// A step has failed for that reason.
+    pub is_exhausted: bool,
     /// A step has removed all that the view holds.
     flushed: bool,
     /// The keys that were found past their deadlines. If there are any, nothing else that was found counts.
-    pub due: RefCell<Vec<Due>>,
+    pub due: Vec<Due>,
     pub findings: Findings,
     pub output_bytes: usize,
 }
@@ -26,7 +37,9 @@ pub(crate) struct Draft<'a, V> {
 #[derive(Default)]
 pub(crate) struct Written {
     pub writes: Vec<Write>,
-    index: Option<Map<Key, usize>>,
+    index: Option<BTreeMap<Key, usize>>,
+    /// Of their keys and values.
+    bytes: u64,
 }
 
 impl Written {
@@ -41,8 +54,10 @@ impl Written {
 
     #[inline]
     pub fn insert(&mut self, key: &Key, record: Option<Record>) {
+        self.bytes += Cost::of(key, record.as_ref()).bytes;
         if let Some(at) = self.find(key) {
-            self.writes[at].1 = record;
+            let old = std::mem::replace(&mut self.writes[at].1, record);
+            self.bytes -= Cost::of(key, old.as_ref()).bytes;
             return;
         }
         if self.writes.len() >= Self::FEW {
@@ -58,10 +73,41 @@ impl Written {
     }
 }
 
+/// Looks up a key, unless its record is large and the allowance is not.
+#[inline]
+pub(crate) fn look(view: &impl View, key: &Key, allowance_bytes: u64) -> Option<Option<Record>> {
+    if allowance_bytes <= CHEAP_COST_BYTES { view.get_if_small(key) } else { Some(view.get(key)) }
+}
+
 impl<'a, V: View> Draft<'a, V> {
-    pub fn new(view: &'a V, stamp: Stamp, now_ms: u64) -> Self {
-        let (written, due, findings) = Default::default();
-        Self { view, stamp, now_ms, written, flushed: false, due, findings, output_bytes: 0 }
+    pub fn new(view: &'a V, stamp: Stamp, now_ms: u64, allowance_bytes: u64) -> Self {
+        Self {
+            view,
+            stamp,
+            now_ms,
+            written: Written::default(),
+            read: BTreeMap::new(),
+            spent: Cost::default(),
+            allowance_bytes: allowance_bytes.min(MAX_COST_BYTES),
+            is_exhausted: false,
+            flushed: false,
+            due: Vec::new(),
+            findings: Findings::default(),
+            output_bytes: 0,
+        }
+    }
+
+    /// What the steps so far have cost. A key that was written several times counts once, as it is now.
+    #[inline]
+    pub fn cost(&self) -> Cost {
+        self.spent + Cost { records: self.written.writes.len() as u64, bytes: self.written.bytes }
+    }
+
+    /// Fails if the allowance does not cover the cost so far and this much more.
+    #[inline]
+    pub fn afford(&mut self, bytes: u64) -> Result<(), Fault> {
+        self.is_exhausted |= self.cost().total_bytes() + bytes > self.allowance_bytes;
+        if self.is_exhausted { Err(Fault::TooExpensive) } else { Ok(()) }
     }
 
     pub fn run(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
@@ -71,7 +117,9 @@ impl<'a, V: View> Draft<'a, V> {
         let mut outputs = Vec::new();
         for Step { position, key, op } in &part.steps {
             let failed = |fault| Rejection::Failed { position: *position, fault };
-            if let Some(output) = self.step(key, op).map_err(failed)? {
+            let output = self.step(key, op).map_err(failed)?;
+            self.afford(0).map_err(failed)?;
+            if let Some(output) = output {
                 self.output_bytes += output.payload_bytes();
                 if self.output_bytes > MAX_OUTPUT_BYTES {
                     return Err(failed(Fault::OutputTooLarge));
@@ -85,30 +133,30 @@ impl<'a, V: View> Draft<'a, V> {
     fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, Fault> {
         Ok(Some(match op {
             Op::Guard(_) | Op::Require(_) => return Ok(None),
-            Op::Get => string(self.get(key).as_ref())?.cloned().map_or(Output::Nil, Output::String),
-            Op::GetIfString => match self.get(key).map(|record| record.value) {
+            Op::Get => string(self.get(key)?.as_ref())?.cloned().map_or(Output::Nil, Output::String),
+            Op::GetIfString => match self.get(key)?.map(|record| record.value) {
                 Some(Value::String(value)) => Output::String(value),
                 _ => Output::Nil,
             },
-            Op::Exists => Output::Integer(self.get(key).is_some().into()),
-            Op::Kind => self.get(key).map_or(Output::Nil, |record| Output::Kind(record.value.kind())),
-            Op::Length => Output::Integer(string(self.get(key).as_ref())?.map_or(0, |s| s.len() as i64)),
-            Op::Version => Output::Version(self.get_before(key).map(|record| record.version)),
+            Op::Exists => Output::Integer(self.get(key)?.is_some().into()),
+            Op::Kind => self.get(key)?.map_or(Output::Nil, |record| Output::Kind(record.value.kind())),
+            Op::Length => Output::Integer(string(self.get(key)?.as_ref())?.map_or(0, |s| s.len() as i64)),
+            Op::Version => Output::Version(self.get_before(key)?.map(|record| record.version)),
             Op::Set(value) => {
                 self.overwrite(key, Value::String(value.clone()), None);
                 return Ok(None);
             }
             Op::SetIf(condition, value) => {
-                let holds = condition.holds(self.get(key).as_ref())?;
+                let holds = condition.holds(self.get(key)?.as_ref())?;
                 if holds {
                     self.overwrite(key, Value::String(value.clone()), None);
                 }
                 Output::Integer(holds.into())
             }
-            Op::Delete => Output::Integer(self.get(key).map(|old| self.delete(key, &old)).is_some().into()),
+            Op::Delete => Output::Integer(self.get(key)?.map(|old| self.delete(key, &old)).is_some().into()),
             Op::Append(tail) => Output::Integer(self.append(key, tail)? as i64),
             Op::Increment(n) => {
-                let old = self.get(key);
+                let old = self.get(key)?;
                 let sum = counter(old.as_ref())?.checked_add(*n).ok_or(Fault::Overflow)?;
                 self.overwrite(key, Value::String(spell(sum)), old.and_then(|old| old.deadline_ms));
                 Output::Integer(sum)
@@ -119,9 +167,9 @@ impl<'a, V: View> Draft<'a, V> {
             }
             Op::Lifetime(op) => self.lifetime_step(key, op)?,
             Op::Hash(op) => self.hash_step(key, op)?,
-            Op::Joint(op) => return Ok(self.joint_step(key, op)),
+            Op::Joint(op) => return self.joint_step(key, op),
             Op::Flush => {
-                (self.flushed, self.written) = (true, Written::default());
+                (self.flushed, self.spent, self.written) = (true, self.cost(), Written::default());
                 self.written.insert(key, None);
                 return Ok(None);
             }
@@ -129,41 +177,57 @@ impl<'a, V: View> Draft<'a, V> {
         }))
     }
 
+    #[inline]
+    fn read_view(&mut self, key: &Key) -> Result<Option<Record>, Fault> {
+        if let Some(record) = self.read.get(key) {
+            return Ok(Some(record.clone()));
+        }
+        let found = look(self.view, key, self.allowance_bytes);
+        self.is_exhausted |= found.is_none();
+        let record = found.flatten();
+        self.spent += Cost::of(key, record.as_ref());
+        self.afford(0)?;
+        if let Some(record) = record.as_ref().filter(|record| record.size_bytes() > REREAD_BYTES) {
+            self.read.insert(key.clone(), record.clone());
+        }
+        Ok(record)
+    }
+
     /// What is stored under `key`, even if it is past its deadline.
     #[inline]
-    pub fn stored(&self, key: &Key) -> Option<Record> {
+    pub fn stored(&mut self, key: &Key) -> Result<Option<Record>, Fault> {
         match self.written.find(key) {
-            Some(at) => self.written.writes[at].1.clone(),
-            None if self.flushed => None,
-            None => self.view.get(key),
+            Some(at) => Ok(self.written.writes[at].1.clone()),
+            None if self.flushed => Ok(None),
+            None => self.read_view(key),
         }
     }
 
     /// The key as the steps so far have left it.
     #[inline]
-    pub fn get(&self, key: &Key) -> Option<Record> {
-        let mut record = self.stored(key);
+    pub fn get(&mut self, key: &Key) -> Result<Option<Record>, Fault> {
+        let mut record = self.stored(key)?;
         self.note_if_due(key, &mut record);
-        record
+        Ok(record)
     }
 
     /// The key as it was before the transaction.
     #[inline]
-    pub fn get_before(&self, key: &Key) -> Option<Record> {
-        let mut record = self.view.get(key);
+    pub fn get_before(&mut self, key: &Key) -> Result<Option<Record>, Fault> {
+        let mut record = self.read_view(key)?;
         self.note_if_due(key, &mut record);
-        record
+        Ok(record)
     }
 
     #[inline]
-    fn note_if_due(&self, key: &Key, record: &mut Option<Record>) {
+    fn note_if_due(&mut self, key: &Key, record: &mut Option<Record>) {
         if let Some(Record { deadline_ms: Some(deadline_ms), .. }) = *record
             && deadline_ms <= self.now_ms
         {
             if planted(Bug::DueKeyLooksAbsent) {
                 *record = None;
             } else {
-                self.due.borrow_mut().push(Due { deadline_ms, name: key.name.clone() });
+                self.due.push(Due { deadline_ms, name: key.name.clone() });
             }
         }
     }
@@ -181,18 +245,21 @@ impl<'a, V: View> Draft<'a, V> {
     }
 
     fn append(&mut self, key: &Key, tail: &[u8]) -> Result<usize, Fault> {
-        let old = self.get(key);
-        let value = [string(old.as_ref())?.map_or(&[][..], |head| head), tail].concat();
-        let length = value.len();
+        let old = self.get(key)?;
+        let mut value = string(old.as_ref())?.cloned().unwrap_or_default();
+        let (length, deadline_ms) = (value.len() + tail.len(), old.and_then(|old| old.deadline_ms));
         if length > MAX_VALUE_BYTES {
             return Err(Fault::ValueTooLarge);
         }
-        self.overwrite(key, Value::String(value.into()), old.and_then(|old| old.deadline_ms));
+        // With no other copy left, the value grows in place.
+        self.written.insert(key, None);
+        value.append(tail);
+        self.overwrite(key, Value::String(value), deadline_ms);
         Ok(length)
     }
 
     fn add(&mut self, key: &Key, n: i64) -> Result<(), Fault> {
-        let old = self.get(key);
+        let old = self.get(key)?;
         let sum = counter(old.as_ref())?.checked_add(n).ok_or(Fault::Overflow)?;
         let (before, deadline_ms) = old.map(|old| (old.version, old.deadline_ms)).unwrap_or_default();
         let version = if planted(Bug::VersionIsLastWriter) {

@@ -1,13 +1,20 @@
 //! Certifying and applying a part. Both run the same steps, so they cannot disagree about their meaning.
 
-use crate::draft::Draft;
+use crate::draft::{Draft, look};
+use crate::limits::MAX_COST_BYTES;
 use crate::planted::{Bug, planted};
-use crate::{Answer, Key, Op, Part, Record, Rejection, Stamp, Step, TokenWindow, Verdict};
+use crate::{Answer, Cost, Key, Op, Output, Part, Record, Rejection, Stamp, Step, TokenWindow, Verdict};
 
 /// A shard's data at one point in its history.
 pub trait View {
     /// What is stored under `key`.
     fn get(&self, key: &Key) -> Option<Record>;
+
+    /// The same, except that it may give up instead of copying a record larger than
+    /// [`CHEAP_COST_BYTES`](crate::limits::CHEAP_COST_BYTES).
+    fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
+        Some(self.get(key))
+    }
 }
 
 /// A key and its new record; `None` removes it. To remove [`Key::all`] is to flush the shard.
@@ -20,6 +27,8 @@ pub struct Applied {
     pub verdict: Verdict,
     /// The changes to make, in order, at most one for each key.
     pub writes: Vec<Write>,
+    /// What was read and written, the token included.
+    pub cost: Cost,
 }
 
 /// Judges a part against `view`, and changes nothing.
@@ -36,21 +45,34 @@ pub fn apply(
     view: &impl View,
 ) -> Applied {
     let mut applied = run(part, window, stamp, view);
-    settle(&mut applied.writes, part, window, verdicts);
+    applied.settle(part, window, verdicts);
     applied
 }
 
 /// Certifies and applies a part that is a whole transaction, so that its own verdict is the only one.
 pub fn apply_alone(part: &Part, window: TokenWindow, stamp: Stamp, view: &impl View) -> Applied {
     let mut applied = run(part, window, stamp, view);
-    settle(&mut applied.writes, part, window, std::slice::from_ref(&applied.verdict));
+    applied.settle_alone(part, window);
     applied
 }
 
-/// Keeps the steps' writes if the transaction commits, and saves its answer under its token.
-fn settle(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &[Verdict]) {
+impl Applied {
+    /// Turns the writes of a part that was run into those to make, given the verdicts of all its shards.
+    pub fn settle(&mut self, part: &Part, window: TokenWindow, verdicts: &[Verdict]) {
+        self.cost += settle(&mut self.writes, part, window, verdicts);
+    }
+
+    /// The same for a part that is a whole transaction.
+    pub fn settle_alone(&mut self, part: &Part, window: TokenWindow) {
+        self.cost += settle(&mut self.writes, part, window, std::slice::from_ref(&self.verdict));
+    }
+}
+
+/// Keeps the steps' writes if the transaction commits, and saves its answer under its token. Returns the cost of that.
+fn settle(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &[Verdict]) -> Cost {
     if verdicts.iter().any(|verdict| matches!(verdict, Verdict::Overruled(_))) {
-        return writes.clear();
+        writes.clear();
+        return Cost::default();
     }
     let answer = Answer::of(verdicts);
     let committed = matches!(answer, Answer::Committed(_));
@@ -58,27 +80,64 @@ fn settle(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &
         writes.clear();
     }
     if matches!(answer, Answer::Postponed(_)) && !planted(Bug::PostponementSpendsToken) {
-        return;
+        return Cost::default();
     }
-    if let Some(token) = part.token.as_ref().filter(|_| committed || !planted(Bug::TokenSavedOnlyOnCommit)) {
-        writes.push((token.key.clone(), Some(token.record(answer, window))));
-    }
+    let Some(token) = part.token.as_ref().filter(|_| committed || !planted(Bug::TokenSavedOnlyOnCommit))
+    else {
+        return Cost::default();
+    };
+    let record = token.record(answer, window);
+    let cost = Cost::of(&token.key, Some(&record));
+    writes.push((token.key.clone(), Some(record)));
+    cost
 }
 
 fn run(part: &Part, window: TokenWindow, stamp: Stamp, view: &impl View) -> Applied {
-    let without_effect = |verdict| Applied { verdict, writes: Vec::new() };
-    if let Some(verdict) = part.token.as_ref().and_then(|token| token.verdict(window, view)) {
-        return without_effect(verdict);
+    run_within(MAX_COST_BYTES, part, window, stamp, view)
+        .expect("a part with the full allowance has a verdict")
+}
+
+/// Runs a part, whose writes must then be [settled](Applied::settle). With an allowance below [`MAX_COST_BYTES`] it
+/// gives up as soon as that proves too little. Whatever it returns does not depend on the allowance.
+pub fn run_within(
+    allowance_bytes: u64,
+    part: &Part,
+    window: TokenWindow,
+    stamp: Stamp,
+    view: &impl View,
+) -> Option<Applied> {
+    // A store may or may not still have a forgotten token, so this must not count toward the limit.
+    let mut token_cost = Cost::default();
+    if let Some(token) = &part.token {
+        let stored = look(view, &token.key, allowance_bytes)?;
+        token_cost = Cost::of(&token.key, stored.as_ref());
+        if token_cost.total_bytes() > allowance_bytes {
+            return None;
+        }
+        if let Some(verdict) = token.verdict(window, stored) {
+            return Some(Applied { verdict, writes: Vec::new(), cost: token_cost });
+        }
     }
-    let mut draft = Draft::new(view, stamp, window.now_ms);
-    let ran = match part.steps.iter().filter_map(|step| unmet_condition(step, &draft)).min() {
-        Some(failure @ Rejection::Failed { .. }) => {
+    let mut draft = Draft::new(view, stamp, window.now_ms, allowance_bytes);
+    let ran = match part.steps.iter().filter_map(|step| unmet_condition(step, &mut draft)).min() {
+        Some(failure @ Rejection::Failed { .. }) if !draft.is_exhausted => {
             Err(draft.run(part).err().map_or(failure, |own| own.min(failure)))
         }
         Some(rejection) => Err(rejection),
         None => draft.run(part),
     };
-    let mut due = draft.due.into_inner();
+    let gave_up = draft.is_exhausted && allowance_bytes < MAX_COST_BYTES;
+    (!gave_up).then(|| conclude(part, ran, draft.cost() + token_cost, draft))
+}
+
+fn conclude(
+    part: &Part,
+    ran: Result<Vec<(u32, Output)>, Rejection>,
+    cost: Cost,
+    draft: Draft<impl View>,
+) -> Applied {
+    let without_effect = |verdict| Applied { verdict, writes: Vec::new(), cost };
+    let mut due = draft.due;
     if !due.is_empty() {
         due.sort_unstable();
         due.dedup();
@@ -94,18 +153,19 @@ fn run(part: &Part, window: TokenWindow, stamp: Stamp, view: &impl View) -> Appl
             let sizes = outputs.iter().map(|(position, output)| (*position, output.payload_bytes() as u32));
             without_effect(Verdict::Bulky(sizes.collect()))
         }
-        Ok(outputs) => Applied { verdict: Verdict::Yes(outputs), writes: draft.written.writes },
+        Ok(outputs) => Applied { verdict: Verdict::Yes(outputs), writes: draft.written.writes, cost },
     }
 }
 
-fn unmet_condition(step: &Step, draft: &Draft<impl View>) -> Option<Rejection> {
+fn unmet_condition(step: &Step, draft: &mut Draft<impl View>) -> Option<Rejection> {
     let position = step.position;
     let (condition, rejection) = match &step.op {
+        _ if draft.is_exhausted => return None,
         Op::Guard(condition) => (condition, Rejection::Conflict),
         Op::Require(condition) => (condition, Rejection::Declined { position }),
         _ => return None,
     };
-    match condition.holds(draft.get_before(&step.key).as_ref()) {
+    match draft.get_before(&step.key).and_then(|record| condition.holds(record.as_ref())) {
         Ok(holds) => (!holds).then_some(rejection),
         Err(fault) => Some(Rejection::Failed { position, fault }),
     }

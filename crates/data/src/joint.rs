@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::draft::Draft;
 use crate::guess::Guess;
 use crate::planted::{Bug, planted};
-use crate::{Blob, Key, Op, Output, Part, Value, View};
+use crate::{Blob, Fault, Key, Op, Output, Part, Value, View};
 
 /// One step of such a command.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,17 +57,24 @@ impl Part {
 
 impl<V: View> Draft<'_, V> {
     #[cold]
-    pub(crate) fn joint_step(&mut self, key: &Key, &JointOp { guess, ref deed }: &JointOp) -> Option<Output> {
+    pub(crate) fn joint_step(
+        &mut self,
+        key: &Key,
+        &JointOp { guess, ref deed }: &JointOp,
+    ) -> Result<Option<Output>, Fault> {
         let correction = self.findings.correction(guess.command);
-        match *deed {
+        Ok(match *deed {
             Deed::Look(number) => {
                 let is_checked = match guess.taken {
                     None => correction.is_none(),
                     Some(taken) => taken == number && !planted(Bug::SecondGuessUnchecked),
                 };
-                let taken =
-                    is_checked.then(|| self.get(key).map(|_| number)).filter(|&found| found != guess.taken);
-                self.findings.corrections.extend(taken.map(|taken| Guess { taken, ..guess }));
+                if is_checked {
+                    let taken = self.get(key)?.map(|_| number);
+                    self.findings
+                        .corrections
+                        .extend((taken != guess.taken).then_some(Guess { taken, ..guess }));
+                }
                 None
             }
             Deed::Set(ref value) => {
@@ -77,6 +84,6 @@ impl<V: View> Draft<'_, V> {
                 }
                 Some(Output::Integer(sets.into()))
             }
-        }
+        })
     }
 }

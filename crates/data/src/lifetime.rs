@@ -12,6 +12,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
+use crate::limits::MAX_COST_BYTES;
 use crate::planted::{Bug, planted};
 use crate::{Blob, Condition, Fault, Key, Op, Output, Part, Space, Step, Transaction, Value, View};
 
@@ -52,7 +53,7 @@ pub enum LifetimeOp {
     /// Takes the key's deadline away. Outputs 1 if it had one, else 0.
     Persist,
     /// Strikes this deadline, once it has passed, from the timetable, and deletes the key if it still has it.
-    /// Outputs 1 if it deleted the key, else 0.
+    /// Outputs 1 if it deleted the key, else 0. It does nothing if the steps before it have used half of the cost limit.
     Expire(u64),
 }
 
@@ -129,13 +130,14 @@ impl<V: View> Draft<'_, V> {
     pub(crate) fn lifetime_step(&mut self, key: &Key, op: &LifetimeOp) -> Result<Output, Fault> {
         let done = match *op {
             LifetimeOp::Left => {
+                let old = self.get(key)?;
                 let left = |deadline_ms: u64| deadline_ms.saturating_sub(self.now_ms) as i64;
-                return Ok(Output::Integer(self.get(key).map_or(-2, |old| old.deadline_ms.map_or(-1, left))));
+                return Ok(Output::Integer(old.map_or(-2, |old| old.deadline_ms.map_or(-1, left))));
             }
             LifetimeOp::Set { ref value, ref condition, deadline } => {
                 // If nothing of the old record is to count, it does not matter whether it is due.
                 let is_blind = condition.is_none() && deadline.is_some();
-                let old = if is_blind { self.stored(key) } else { self.get(key) };
+                let old = if is_blind { self.stored(key)? } else { self.get(key)? };
                 let holds = condition.as_ref().map_or(Ok(true), |condition| condition.holds(old.as_ref()))?;
                 if holds {
                     let old_ms = old.and_then(|old| old.deadline_ms);
@@ -146,14 +148,18 @@ impl<V: View> Draft<'_, V> {
             }
             LifetimeOp::Limit(deadline, only) => {
                 let new_ms = self.time_of(deadline);
-                let old = self.get(key).filter(|old| only.allows(old.deadline_ms, new_ms));
+                let old = self.get(key)?.filter(|old| only.allows(old.deadline_ms, new_ms));
                 old.map(|old| self.limit(key, old.value, old.deadline_ms, Some(new_ms))).is_some()
             }
             LifetimeOp::Persist => {
-                let old = self.get(key).filter(|old| old.deadline_ms.is_some());
+                let old = self.get(key)?.filter(|old| old.deadline_ms.is_some());
                 old.map(|old| self.limit(key, old.value, old.deadline_ms, None)).is_some()
             }
-            LifetimeOp::Expire(deadline_ms) => deadline_ms <= self.now_ms && self.expire(key, deadline_ms),
+            LifetimeOp::Expire(deadline_ms) => {
+                // A batch of large keys must not fail as a whole, again and again. What is left stays due.
+                let has_room = self.cost().total_bytes() < MAX_COST_BYTES / 2;
+                has_room && deadline_ms <= self.now_ms && self.expire(key, deadline_ms)?
+            }
         };
         Ok(Output::Integer(done.into()))
     }
@@ -177,14 +183,14 @@ impl<V: View> Draft<'_, V> {
         }
     }
 
-    fn expire(&mut self, key: &Key, deadline_ms: u64) -> bool {
+    fn expire(&mut self, key: &Key, deadline_ms: u64) -> Result<bool, Fault> {
         self.reschedule(key, Some(deadline_ms), None);
         let still_has_it = |kept_ms| kept_ms == deadline_ms || planted(Bug::ExpiryIgnoresRenewal);
-        let ends = self.stored(key).and_then(|record| record.deadline_ms).is_some_and(still_has_it);
+        let ends = self.stored(key)?.and_then(|record| record.deadline_ms).is_some_and(still_has_it);
         if ends {
             self.written.insert(key, None);
         }
-        ends
+        Ok(ends)
     }
 
     /// Moves the key's entry in the timetable. The claim on the key covers its entries.

@@ -12,3 +12,10 @@ pub const MAX_TRANSACTION_BYTES: usize = 8 << 20;
 pub const MAX_OUTPUT_BYTES: usize = 8 << 20;
 /// What each field of a hash counts for besides its name and its value.
 pub const FIELD_OVERHEAD_BYTES: usize = 48;
+/// The most that a transaction may [cost](crate::Cost) on one shard. Only running it shows that, so it is the one limit
+/// besides the outputs' that shards check.
+pub const MAX_COST_BYTES: u64 = 32 << 20;
+/// What reading or writing a record costs besides its key and its value.
+pub const RECORD_COST_BYTES: u64 = 256;
+/// Work up to this cost is cheap enough to do on any thread at any time, and a record up to this size is *small*.
+pub const CHEAP_COST_BYTES: u64 = 16 << 10;

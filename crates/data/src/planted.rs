@@ -161,6 +161,8 @@ bugs! {
     PostponementSpendsToken,
     /// A key that one attempt has found to exist is taken to exist in the next.
     SecondGuessUnchecked,
+    /// A read that has waited in the throttle's queue does not look for writers again.
+    ThrottledReadSkipsWriters,
     /// A step that writes a hash's field claims the key only for reading.
     FieldWritesPassEachOther,
     /// A flush does not wait for the transactions before it.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cost::MAX_INTEGER_BYTES;
 use crate::{Blob, Fault, Hash, Page, ShardId, TokenRecord};
 
 /// A place in the one agreed order. The shard makes stamps from different shards distinct.
@@ -48,6 +49,10 @@ pub enum Value {
     Hash(Arc<Hash>),
     /// Some fields of a large hash.
     Page(Arc<Page>),
+    /// The name and the value of a hash's large field.
+    LargeField(Box<(Blob, Blob)>),
+    /// An overflow record of a hash that is not in use, and the next such.
+    FreeSlot(Option<u32>),
 }
 
 /// The types of value that clients know.
@@ -112,6 +117,7 @@ pub(crate) fn counter(record: Option<&Record>) -> Result<i64, Fault> {
 pub fn parse_integer(text: &[u8]) -> Option<i64> {
     match text {
         b"0" => Some(0),
+        _ if text.len() > MAX_INTEGER_BYTES => None,
         [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => std::str::from_utf8(text).ok()?.parse().ok(),
         _ => None,
     }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Key, Record, Rejection, Value, Verdict, Version, View};
+use crate::{Answer, Key, Record, Rejection, Value, Verdict, Version};
 
 /// A token, as it travels in a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,9 +49,9 @@ pub struct TokenWindow {
 }
 
 impl Token {
-    /// The verdict, if the token leaves nothing for the steps to decide.
-    pub(crate) fn verdict(&self, window: TokenWindow, view: &impl View) -> Option<Verdict> {
-        let kept = view.get(&self.key).filter(|record| record.deadline_ms >= Some(window.floor_ms));
+    /// The verdict, if the token leaves nothing for the steps to decide. `stored` is the record under its key.
+    pub(crate) fn verdict(&self, window: TokenWindow, stored: Option<Record>) -> Option<Verdict> {
+        let kept = stored.filter(|record| record.deadline_ms >= Some(window.floor_ms));
         let answer = match (kept.map(|record| record.value), self.purpose) {
             (Some(Value::Token(saved)), TokenUse::Once { fingerprint })
                 if saved.fingerprint.is_some_and(|saved| saved != fingerprint) =>

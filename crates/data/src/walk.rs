@@ -12,6 +12,9 @@ use crate::{Blob, Key, Kind, Op, Part, SLOTS, Step, Transaction};
 /// survive in clients whose numbers are floats.
 pub const CURSOR_BITS_IN_SLOT: u32 = 39;
 
+/// A walk that has found this much of names ends, however few they are.
+const ENOUGH_NAME_BYTES: usize = 1 << 20;
+
 /// The first cursor in `slot`, or with [`SLOTS`] the end of all walks.
 pub const fn cursor_at(slot: u16) -> u64 {
     (slot as u64) << CURSOR_BITS_IN_SLOT
@@ -51,7 +54,8 @@ impl Walk {
 
     /// What is left of it after it has found this much.
     pub fn after(&self, walked: &Walked) -> Option<Self> {
-        let has_enough = self.names_wanted.is_some_and(|wanted| walked.count >= wanted.into());
+        let has_enough = self.names_wanted.is_some_and(|wanted| walked.count >= wanted.into())
+            || walked.keys.iter().map(|(name, _)| name.len()).sum::<usize>() >= ENOUGH_NAME_BYTES;
         (walked.next < cursor_at(SLOTS) && !has_enough).then_some(Self { cursor: walked.next, ..*self })
     }
 }

@@ -70,4 +70,12 @@ impl<V: View> View for Shortcut<'_, V> {
             None => self.store.get(key),
         }
     }
+
+    #[inline]
+    fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
+        match self.fetched.and_then(|fetched| fetched.find(self.part, key)) {
+            Some(record) => Some(record.clone()),
+            None => self.store.get_if_small(key),
+        }
+    }
 }

@@ -72,6 +72,8 @@ marks! {
     AbandonedOverloaded,
     /// A leader ignored a transaction, because its log had no room even for a refusal.
     Swamped,
+    /// A leader made an expensive request wait, so that cheap ones could pass.
+    Throttled,
     /// A part arrived that its delegate was already done with.
     LatePartIgnored,
     /// A delegate sent a part again.

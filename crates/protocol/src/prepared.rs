@@ -63,6 +63,10 @@ pub struct Share {
 pub struct Packed(Blob);
 
 impl Packed {
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
     /// The part.
     pub fn unpack(&self) -> Part {
         postcard::from_bytes(&self.0).expect("a checksummed block holds whole parts")

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use skein_data::SlotMap;
+use skein_data::limits::CHEAP_COST_BYTES;
 
 use crate::Generation;
 
@@ -157,7 +158,13 @@ pub struct Limits {
     pub block_bytes: u64,
     /// How far the log may run ahead of the disk, the majority or the store before new work is refused.
     pub backlog_bytes: u64,
-    /// The log between two checkpoints.
+    /// The [cost](skein_data::Cost) up to which a request is never throttled.
+    pub cheap_bytes: u64,
+    /// The cost of the cheap work after which a leader ends its turn.
+    pub turn_bytes: u64,
+    /// After more expensive work, a leader rests from such work for one microsecond per this much cost.
+    pub expensive_bytes_per_us: u64,
+    /// The log between two checkpoints. One comes sooner if the deliveries have read and written three times as much.
     pub checkpoint_bytes: u64,
     /// The log kept for a replica that lags. Beyond this it needs a snapshot.
     pub retained_bytes: u64,
@@ -177,6 +184,9 @@ impl Default for Limits {
             forget_batch: 2_048,
             block_bytes: 1 << 20,
             backlog_bytes: 64 << 20,
+            cheap_bytes: CHEAP_COST_BYTES,
+            turn_bytes: 8 << 20,
+            expensive_bytes_per_us: 512,
             checkpoint_bytes: 32 << 20,
             retained_bytes: 256 << 20,
             retained_checkpoints: 8,

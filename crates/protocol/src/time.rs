@@ -71,9 +71,10 @@ impl Stopwatch {
         Stalls { debt_us: self.debt_us }
     }
 
-    /// Notes when the next timer is due, and returns that moment on the host's clock.
-    pub fn set_alarm(&mut self, wake_us: u64) -> u64 {
-        self.wake_us = wake_us;
+    /// Notes when the next timer is due, and returns that moment on the host's clock. The work just done may take
+    /// `busy_us`, and that is no stall.
+    pub fn set_alarm(&mut self, wake_us: u64, busy_us: u64) -> u64 {
+        self.wake_us = wake_us.max(self.awake_us + busy_us);
         self.host_us + wake_us.saturating_sub(self.awake_us)
     }
 }

@@ -66,7 +66,7 @@ impl EventLoop {
         poller: Poller,
         inbox: Inbox<Mail>,
     ) -> io::Result<()> {
-        let warmer = disk.warmer();
+        let warmer = disk.start_warmer()?;
         let links = Links::new(node.clone(), warmer.clone(), poller.registry()?)?;
         let door = node.doors.first_door(node, &warmer, &poller)?;
         let (survey_us, publish_us) = (u64::MAX, 0);

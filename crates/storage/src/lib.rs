@@ -23,4 +23,4 @@ pub use data_dir::{DataDir, Loaded};
 pub use error::Error;
 pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};
-pub use store::{Reader, Staged, Stock, Writer};
+pub use store::{Reader, Skipped, Staged, Stock, Writer};

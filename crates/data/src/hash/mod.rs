@@ -1,20 +1,25 @@
 //! Hashes, whose fields are read and written without the rest.
 //!
-//! A small hash lies whole in its key's record. A larger one has only its counts there, and its fields in [`pages`]
-//! that are records of their own. Every change also writes the key's record, so the claim on the key covers the
+//! A small hash lies whole in its key's record. A larger one has only its counts there, and its fields in pages
+//! that are records of their own ([`table`]). Every change also writes the key's record, so the claim on the key covers the
 //! pages, and `WATCH`, deadlines and `DEL` need know nothing of them.
 
-mod pages;
+mod page;
+mod table;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use self::pages::Opened;
-pub use self::pages::{Hash, Page};
+pub use self::page::Page;
+pub use self::table::Hash;
+use self::table::Opened;
 use crate::draft::{Draft, spell};
 use crate::limits::MAX_OUTPUT_BYTES;
 use crate::{Blob, Fault, Key, Op, Output, Record, Value, View, parse_integer};
+
+/// Fields and their values, in the order of their names.
+pub type Fields = Vec<(Blob, Blob)>;
 
 /// An operation on a hash. A missing key counts as an empty hash, and a hash that is emptied is deleted. This is a
 /// stored format: add variants only at the end.
@@ -59,20 +64,29 @@ impl HashOp {
         matches!(self, Self::Set(..) | Self::SetIfAbsent(..) | Self::Delete(_) | Self::Increment(..))
     }
 
-    /// The pages that it is likely to read, if `record` is under `key`. This is for fetching them ahead of time.
-    pub fn pages(&self, key: &Key, record: &Record) -> Vec<Key> {
-        let Value::Hash(hash) = &record.value else { return Vec::new() };
+    /// Shows `look` the keys of the other records that it is likely to read, if `record` is under `key`. This is for
+    /// fetching them ahead of time, from a store that may be changing. If `look` gives up, so does this.
+    pub fn prefetch(
+        &self,
+        key: &Key,
+        record: &Record,
+        look: &mut impl FnMut(&Key) -> Option<Option<Record>>,
+    ) -> Option<()> {
+        let Value::Hash(hash) = &record.value else { return Some(()) };
         match self {
-            Self::Length => Vec::new(),
-            Self::All if hash.bytes > MAX_OUTPUT_BYTES as u64 => Vec::new(),
-            Self::All => hash.pages_from(key, 0, hash.fields),
-            Self::Scan { cursor, count } => hash.pages_from(key, *cursor, (*count).into()),
+            Self::Length => Some(()),
+            Self::All if hash.bytes > MAX_OUTPUT_BYTES as u64 => Some(()),
+            Self::All => hash.prefetch(key, 0, hash.fields, look),
+            Self::Scan { cursor, count } => {
+                let fitting = 1 + (SCAN_BYTES as u64).saturating_mul(hash.fields) / hash.bytes.max(1);
+                hash.prefetch(key, *cursor, fitting.min((*count).into()), look)
+            }
             Self::Get(name)
             | Self::Exists(name)
             | Self::Delete(name)
             | Self::Increment(name, _)
             | Self::Set(name, _)
-            | Self::SetIfAbsent(name, _) => hash.pages_from(key, pages::cursor_of(key, name), 0),
+            | Self::SetIfAbsent(name, _) => hash.prefetch(key, table::cursor_of(key, name), 0, look),
         }
     }
 
@@ -90,7 +104,7 @@ impl HashOp {
 impl<V: View> Draft<'_, V> {
     #[inline(never)]
     pub(crate) fn hash_step(&mut self, key: &Key, op: &HashOp) -> Result<Output, Fault> {
-        let old = self.get(key);
+        let old = self.get(key)?;
         let hash = match old.as_ref().map(|old| &old.value) {
             Some(Value::Hash(hash)) => Hash::clone(hash),
             Some(_) => return Err(Fault::WrongType),
@@ -112,19 +126,22 @@ impl<V: View> Opened<'_, '_, V> {
     fn step(&mut self, op: &HashOp) -> Result<Output, Fault> {
         let flag = |yes: bool| Output::Integer(yes.into());
         Ok(match op {
-            HashOp::Get(name) => self.get(name).map_or(Output::Nil, Output::String),
-            HashOp::Exists(name) => flag(self.get(name).is_some()),
+            HashOp::Get(name) => self.get(name)?.map_or(Output::Nil, Output::String),
+            HashOp::Exists(name) => flag(self.get(name)?.is_some()),
             HashOp::Length => Output::Integer(self.hash.fields as i64),
             HashOp::All if self.hash.bytes > MAX_OUTPUT_BYTES as u64 => return Err(Fault::OutputTooLarge),
-            HashOp::All => self.scan(0, usize::MAX, usize::MAX),
-            HashOp::Scan { cursor, count } => self.scan(*cursor, *count as usize, SCAN_BYTES),
+            HashOp::All => {
+                self.draft.afford(self.hash.bytes)?;
+                self.scan(0, usize::MAX, usize::MAX)?
+            }
+            HashOp::Scan { cursor, count } => self.scan(*cursor, *count as usize, SCAN_BYTES)?,
             HashOp::Set(name, value) => flag(!self.put(name, Some(value.clone()))?),
             HashOp::SetIfAbsent(name, value) => {
-                flag(self.get(name).is_none() && !self.put(name, Some(value.clone()))?)
+                flag(self.get(name)?.is_none() && !self.put(name, Some(value.clone()))?)
             }
-            HashOp::Delete(name) => flag(self.get(name).is_some() && self.put(name, None)?),
+            HashOp::Delete(name) => flag(self.put(name, None)?),
             HashOp::Increment(name, n) => {
-                let old = self.get(name).map_or(Some(0), |value| parse_integer(&value));
+                let old = self.get(name)?.map_or(Some(0), |value| parse_integer(&value));
                 let sum = old.ok_or(Fault::FieldNotAnInteger)?.checked_add(*n).ok_or(Fault::Overflow)?;
                 self.put(name, Some(spell(sum)))?;
                 Output::Integer(sum)

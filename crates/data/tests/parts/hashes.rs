@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
-use skein_data::{Answer, Blob, HashOp, MapStore, Op, Output, Page, Part, Space, apply_alone};
+use skein_data::{Answer, Blob, Fields, HashOp, MapStore, Op, Output, Part, Space, apply_alone};
 
 use crate::{Database, set, transaction};
 
@@ -23,7 +23,7 @@ impl Database {
         ));
     }
 
-    fn scan(&mut self, cursor: u32) -> (u32, Page) {
+    fn scan(&mut self, cursor: u32) -> (u32, Fields) {
         let Output::Fields { next, fields } = self.on_hash(HashOp::Scan { cursor, count: 1 }) else {
             panic!()
         };
@@ -106,9 +106,19 @@ fn a_scan_returns_large_values_one_at_a_time() {
 fn a_read_needs_no_pages_but_those_that_it_names_beforehand() {
     let mut database = Database::default();
     database.fill(0..500, 20);
-    for op in [HashOp::Get(field(7)), HashOp::All, HashOp::Scan { cursor: 1 << 30, count: 1 }] {
-        let named = op.pages(&skein_data::Key::data("a"), database.record("a").unwrap());
-        assert_eq!(named.len(), if op == HashOp::All { database.pages() } else { 1 });
+    database.fill(500..520, 2_000);
+    for op in [
+        HashOp::Get(field(7)),
+        HashOp::Get(field(507)),
+        HashOp::All,
+        HashOp::Scan { cursor: 1 << 30, count: 1 },
+    ] {
+        let mut named = Vec::new();
+        op.prefetch(&skein_data::Key::data("a"), database.record("a").unwrap(), &mut |key| {
+            named.push(key.clone());
+            Some(database.records.get(key).cloned())
+        });
+        assert!(if op == HashOp::All { named.len() == database.pages() } else { named.len() <= 3 });
         let mut fetched = database.clone();
         fetched.records.retain(|key, _| key.space == Space::Data || named.contains(key));
         assert_eq!(fetched.on_hash(op.clone()), database.on_hash(op));

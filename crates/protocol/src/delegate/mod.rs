@@ -240,7 +240,10 @@ impl Delegate {
     pub fn on_outcome(&mut self, id: TxnId, outcome: &Outcome, cx: &mut Context) {
         let Some(mut job) = self.finish(id, cx) else { return };
         match outcome {
-            Outcome::Decided(decision) => self.conclude(job, Answer::of(&decision.verdicts), cx),
+            Outcome::Decided(decision) => {
+                self.unreleased += decision.weight() - 1;
+                self.conclude(job, Answer::of(&decision.verdicts), cx);
+            }
             Outcome::Refused => {
                 // Whatever was in its way is likely still there, so each retry waits twice as long as the last.
                 let pause_us = cx.settings.timing.patience_us * ((1 << job.refusals.min(4)) - 1);

@@ -56,7 +56,7 @@ impl Scheduler {
             self.recount(id, from, env);
         } else if env.ledger.is_released(id) {
             env.cx.send(from, Request::TooOld(id));
-        } else {
+        } else if !self.throttle.holds(id) {
             // The delegate may have died before it sent this shard's part, and nothing must depend on it.
             self.turn_away(id, from, Mark::AbandonedUnknown, env);
         }

@@ -1,4 +1,7 @@
 //! Feeding the committed log to the ledger and the store, at the pace that the store can take.
+//!
+//! A short entry can make the store read and write megabytes. So both that pace and the checkpoints, which free the
+//! store's memory and bound the replay after a restart, go by what deliveries cost as well as by the size of the log.
 
 use std::collections::VecDeque;
 
@@ -27,8 +30,11 @@ pub(crate) struct Applying {
     applied: Index,
     /// The end of the last `Apply` that the host was given.
     handed: Index,
-    /// Where the last checkpoint was asked for.
+    /// The end and the cost of each `Apply` that the store has yet to finish.
+    unapplied: VecDeque<(Index, u64)>,
+    /// Where the last checkpoint was asked for, and the cost of the deliveries since.
     checkpoint: Index,
+    unsaved_bytes: u64,
     checkpoint_wanted: bool,
     /// When the ledger's time last moved, if it has since the checkpoint.
     time_seen_us: Option<u64>,
@@ -42,7 +48,9 @@ impl Applying {
             ledger,
             applied: index,
             handed: index,
+            unapplied: VecDeque::new(),
             checkpoint: index,
+            unsaved_bytes: 0,
             checkpoint_wanted: false,
             time_seen_us: None,
         }
@@ -63,6 +71,12 @@ impl Applying {
 
     pub fn on_applied(&mut self, index: Index) {
         self.applied = self.applied.max(index);
+        while self.unapplied.pop_front_if(|(end, _)| *end <= index).is_some() {}
+    }
+
+    /// The cost of what the store was given and has yet to apply.
+    pub fn unapplied_bytes(&self) -> u64 {
+        self.unapplied.iter().map(|(_, bytes)| bytes).sum()
     }
 
     pub fn want_checkpoint(&mut self) {
@@ -73,12 +87,14 @@ impl Applying {
     pub fn advance(&mut self, group: &Group, written: &mut Written, cx: &mut Context) {
         let (log, limits) = (group.log(), &cx.settings.limits);
         let (applied, window) = (self.applied(), self.ledger.window);
-        let mut deliveries = Vec::new();
+        let (mut deliveries, mut cost_bytes) = (Vec::new(), 0);
         while self.ledger.position.index < group.commit()
             && !group.awaits_snapshot()
             && (deliveries.is_empty() && self.applied >= self.handed
-                || log.bytes_between(applied, self.ledger.position.index) < 4 * limits.block_bytes)
+                || log.bytes_between(applied, self.ledger.position.index) < 4 * limits.block_bytes
+                    && self.unapplied_bytes() + cost_bytes < limits.backlog_bytes / 2)
         {
+            let first = deliveries.len();
             let position = log.position(self.ledger.position.index + 1);
             if written.0.front().is_some_and(|(first, _)| *first == position) {
                 let entries = std::iter::from_fn(|| written.0.pop_front_if(|(at, _)| *at == position));
@@ -91,19 +107,23 @@ impl Applying {
                     &mut deliveries,
                 );
             }
+            cost_bytes += deliveries[first..].iter().map(|delivery| delivery.cost_bytes).sum::<u64>();
         }
         if self.ledger.window != window {
             self.time_seen_us = Some(cx.now_us);
         }
         let index = self.ledger.position.index;
-        let due =
-            self.checkpoint_wanted || log.bytes_between(self.checkpoint, index) >= limits.checkpoint_bytes;
+        self.unsaved_bytes += cost_bytes;
+        let due = self.checkpoint_wanted
+            || self.unsaved_bytes >= 3 * limits.checkpoint_bytes
+            || log.bytes_between(self.checkpoint, index) >= limits.checkpoint_bytes;
         if !deliveries.is_empty() {
             (self.applied, self.handed) = (applied, index);
+            self.unapplied.push_back((index, cost_bytes));
             cx.emit(Effect::Apply { index, deliveries });
         }
         if due && index > self.checkpoint && !group.awaits_snapshot() {
-            (self.checkpoint, self.checkpoint_wanted) = (index, false);
+            (self.checkpoint, self.checkpoint_wanted, self.unsaved_bytes) = (index, false, 0);
             cx.emit(Effect::Checkpoint(self.ledger.checkpoint()));
         }
     }

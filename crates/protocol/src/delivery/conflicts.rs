@@ -269,7 +269,9 @@ impl Conflicts {
                 Claim::Write => ahead(&queue.counters).or_else(|| ahead(&queue.readers)),
                 Claim::Count(own) => ahead(&queue.readers).or_else(|| {
                     let blocker = ahead(&queue.counters)?;
-                    let is_settled = |reach: &Reach| reach.is_settled(overlay.record(row, store), own);
+                    let is_settled = |reach: &Reach| {
+                        overlay.record(row, store).is_some_and(|record| reach.is_settled(record, own))
+                    };
                     let earlier = || queue.counters.up_to(stamp).map(|other| self.places[other].swing(row));
                     // All counters together are known without looking at each, and nearly always suffice.
                     let passes =

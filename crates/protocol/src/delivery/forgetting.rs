@@ -37,7 +37,7 @@ pub(super) struct Forgetting {
     unlogged: Vec<NodeId>,
     /// The other destinations that have confirmed each transaction's end.
     confirmed: Map<TxnId, Destinations>,
-    /// The transactions that have ended since the last sweep.
+    /// The transactions that have ended since the last sweep, each by its [weight](crate::Decision::weight).
     pub ends: u64,
     due_us: u64,
     time_us: u64,

@@ -16,8 +16,9 @@ use crate::{Block, Checkpoint, Decision, Destinations, Horizon, NodeId, Outcome,
 pub enum Entry {
     /// The shard bids a stamp for a transaction.
     Propose(TxnId, Proposed),
-    /// The transaction takes effect here, after all that were delivered before it.
-    Deliver(TxnId, Arc<Decision>),
+    /// The transaction takes effect here, after all that were delivered before it. Applying it reads and writes this
+    /// many bytes.
+    Deliver(TxnId, Arc<Decision>, u64),
     /// The transaction is refused.
     Abandon(TxnId),
     /// Some ended transactions need no longer be remembered; see `forgetting`.
@@ -68,6 +69,8 @@ pub struct Delivery {
     pub proposed: Proposed,
     /// What was decided.
     pub decision: Arc<Decision>,
+    /// About how much applying it reads and writes.
+    pub cost_bytes: u64,
 }
 
 impl Delivery {
@@ -82,7 +85,7 @@ impl Delivery {
 
     /// As [`apply`](Self::apply), for a host that has unpacked the part already.
     pub fn apply_unpacked(&self, part: &skein_data::Part, store: &impl View) -> Vec<Write> {
-        let Self { id, proposed, decision } = self;
+        let Self { id, proposed, decision, .. } = self;
         let applied = skein_data::apply(part, proposed.window, decision.stamp, &decision.verdicts, store);
         let own = proposed.destinations.iter().position(|&shard| shard == proposed.stamp.shard);
         let voted = own.map(|own| &decision.verdicts[own]);
@@ -144,7 +147,7 @@ impl Ledger {
         let mut latest = None;
         for entry in entries {
             let is_delivered =
-                |(id, _): &mut (TxnId, _)| matches!(&entry, Entry::Deliver(other, _) if other == id);
+                |(id, _): &mut (TxnId, _)| matches!(&entry, Entry::Deliver(other, ..) if other == id);
             let delivered = latest.take_if(is_delivered).map(|(_, proposed)| proposed);
             self.open.extend(latest.take());
             match entry {
@@ -154,14 +157,14 @@ impl Ledger {
                     assert!(!self.open.contains_key(&id), "{id:?} was proposed twice");
                     latest = Some((id, proposed));
                 }
-                Entry::Deliver(id, decision) => {
+                Entry::Deliver(id, decision, cost_bytes) => {
                     let proposed = delivered.or_else(|| self.open.remove(&id));
                     let proposed = proposed.expect("only what was proposed is delivered");
                     self.highest = self.highest.max(decision.stamp.counter);
                     let others =
                         proposed.destinations.iter().copied().filter(|&other| other != shard).collect();
                     self.end(id, &Outcome::Decided(decision.clone()), others);
-                    deliveries.push(Delivery { id, proposed, decision });
+                    deliveries.push(Delivery { id, proposed, decision, cost_bytes });
                 }
                 Entry::Abandon(id) => {
                     self.open.remove(&id);

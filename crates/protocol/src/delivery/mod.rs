@@ -12,7 +12,8 @@
 //!
 //! Every replica then applies the deliveries in the order of the log ([`ledger`], [`applying`]). A transaction
 //! that makes no progress is chased or abandoned ([`abandoning`]); one that has ended is in time forgotten
-//! ([`forgetting`]). Reads of one shard bypass the log ([`reads`]), and so do [`walks`].
+//! ([`forgetting`]). Reads of one shard bypass the log ([`reads`]), and so do [`walks`]. Expensive work is
+//! rate-limited ([`throttle`]).
 //!
 //! This is strictly serializable for the reason that two-phase locking is. A vote keeps conflicting
 //! transactions from voting until it is delivered, so at the moment of a transaction's last vote it holds all
@@ -31,6 +32,7 @@ mod overlay;
 mod proposing;
 mod reads;
 mod shelf;
+mod throttle;
 mod voting;
 mod walks;
 
@@ -47,6 +49,7 @@ use self::conflicts::{Conflicts, Holder, PlaceId};
 use self::forgetting::Forgetting;
 use self::overlay::Overlay;
 use self::reads::Reads;
+use self::throttle::Throttle;
 use self::walks::WaitingLeg;
 use crate::context::Context;
 use crate::group::Group;
@@ -83,6 +86,7 @@ pub(crate) struct Scheduler {
     reads: Reads,
     legs: Vec<WaitingLeg>,
     forgetting: Forgetting,
+    throttle: Throttle,
 }
 
 /// A logged end that the ledger does not have yet.
@@ -137,6 +141,7 @@ impl Scheduler {
             reads: Reads::default(),
             legs: Vec::new(),
             forgetting: Forgetting::new(env.ledger.window, time_seen_us, env.cx),
+            throttle: Throttle::default(),
         };
         for (&id, proposed) in &env.ledger.open {
             leader.inherit(id, proposed.clone(), start, env);
@@ -163,7 +168,7 @@ impl Scheduler {
 
     /// Whether anything is waiting that [`Scheduler::sweep`] should look at.
     pub fn needs_sweeping(&self) -> bool {
-        !self.open.is_empty() || !self.reads.is_empty() || self.has_waiting_legs()
+        !self.open.is_empty() || !self.reads.is_empty() || self.has_waiting_legs() || !self.throttle.is_idle()
     }
 
     pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, env: &mut Env) {
@@ -184,14 +189,16 @@ impl Scheduler {
     /// Takes every step that has become possible, and returns whether there was any.
     pub fn run(&mut self, store: &impl View, env: &mut Env) -> bool {
         let mut ran = false;
-        while let Some((place, holder)) = self.conflicts.poll_woken() {
+        while self.has_time(env.cx)
+            && let Some((place, holder)) = self.conflicts.poll_woken()
+        {
             match holder {
                 Holder::Transaction(id) => self.step(id, store, env),
                 Holder::Reads => self.step_reads(place, store, env),
             }
             ran = true;
         }
-        ran
+        ran || self.serve_throttled(store, env)
     }
 
     /// Acts on what the majority, the ledger and the store have taken in since the last call.
@@ -203,6 +210,7 @@ impl Scheduler {
                 self.announce(id, outcome, env);
             }
         }
+        self.throttle.on_applied(applied);
         self.answer_confirmed_reads(env);
         self.start_legs(applied, env);
     }
@@ -212,6 +220,7 @@ impl Scheduler {
         self.chase_overdue(env);
         self.clear_the_way(env);
         self.sweep_reads(env);
+        self.shed_throttled(env);
         self.forgetting.sweep(env);
     }
 

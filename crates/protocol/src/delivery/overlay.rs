@@ -1,7 +1,8 @@
 //! The keys that a leader is working on, laid over its store.
 //!
 //! A key has a **row** for as long as an undelivered transaction claims it, or a delivered write to it has not
-//! reached the store. So a key is looked up in the store once, however often it is certified.
+//! reached the store. So a key is looked up in the store once, however often it is certified, unless its record is too
+//! large to keep for every claim that may be waiting.
 //!
 //! A leader acts on a delivery at once, before a majority holds it. The rows are the only place where such writes
 //! live, so stepping down undoes them. They also let the store apply on another thread: any key that the store is
@@ -123,15 +124,19 @@ impl Overlay {
         }
     }
 
-    pub fn record(&self, row: RowId, store: &impl View) -> Option<&Record> {
+    /// The row's record, unless that is large and only the store has it.
+    pub fn record(&self, row: RowId, store: &impl View) -> Option<Option<&Record>> {
         let Row { key, record, .. } = &self.rows[row];
-        record.get_or_init(|| self.stored(key, store)).as_ref()
+        if record.get().is_none() {
+            let found = if self.hides(key) { None } else { store.get_if_small(key)? };
+            return Some(record.get_or_init(|| found).as_ref());
+        }
+        record.get().map(Option::as_ref)
     }
 
-    fn stored(&self, key: &Key, store: &impl View) -> Option<Record> {
-        let is_gone =
-            self.flushed.is_some() && key.space.is_flushed() && !planted(Bug::FlushedStoreShowsThrough);
-        if is_gone { None } else { store.get(key) }
+    /// Whether a flush has removed what the store has under `key`.
+    fn hides(&self, key: &Key) -> bool {
+        self.flushed.is_some() && key.space.is_flushed() && !planted(Bug::FlushedStoreShowsThrough)
     }
 
     /// Takes the writes of a delivery in the block `index`. Tentative ones count only if a majority comes to hold that.
@@ -218,10 +223,22 @@ impl<V> Layered<'_, V> {
     }
 }
 
+impl<V: View> Layered<'_, V> {
+    /// `None` if it is for the store to say.
+    #[inline]
+    fn shadowed(&self, key: &Key) -> Option<Option<Record>> {
+        let Some(row) = self.overlay.find(key) else { return self.overlay.hides(key).then_some(None) };
+        self.rests_on.update(|index| index.max(self.overlay.rows[row].rests_on));
+        self.overlay.record(row, self.store).map(Option::<&Record>::cloned)
+    }
+}
+
 impl<V: View> View for Layered<'_, V> {
     fn get(&self, key: &Key) -> Option<Record> {
-        let Some(row) = self.overlay.find(key) else { return self.overlay.stored(key, self.store) };
-        self.rests_on.update(|index| index.max(self.overlay.rows[row].rests_on));
-        self.overlay.record(row, self.store).cloned()
+        self.shadowed(key).unwrap_or_else(|| self.store.get(key))
+    }
+
+    fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
+        self.shadowed(key).or_else(|| self.store.get_if_small(key))
     }
 }

@@ -14,7 +14,7 @@ use super::overlay::RowId;
 use super::{Ending, Entry, Env, Holder, Open, PlaceId, Proposed, Scheduler};
 use crate::context::Context;
 use crate::time::Backoff;
-use crate::{Ballot, Destinations, Evidence, Held, Index, Mark, NodeId, Proposal, Share, TxnId};
+use crate::{Ballot, Destinations, Evidence, Held, Index, Mark, NodeId, Proposal, Request, Share, TxnId};
 
 impl Env<'_> {
     /// The other nodes that draw conclusions about a transaction: its delegate, and its other leaders.
@@ -112,15 +112,18 @@ impl Scheduler {
         store: &impl View,
         env: &mut Env,
     ) {
-        if self.has_record(id, env) {
-            return self.recount(id, id.delegate, env);
+        if !self.is_new(id, env) || self.throttle.holds(id) {
+            return;
         }
-        if self.forgetting.is_released(id, env.ledger) && !planted(Bug::ProposeBelowHorizon) {
-            return env.cx.mark(Mark::LatePartIgnored);
-        }
-        if self.is_overloaded(env) {
+        let (allowance, handling_bytes) = (self.allowance(env), part.handling_bytes());
+        let must_wait = handling_bytes > allowance;
+        if self.is_overloaded(env) || (must_wait && !self.throttle.has_room(env.cx)) {
             return self.turn_away(id, id.delegate, Mark::AbandonedOverloaded, env);
         }
+        if must_wait {
+            return self.throttle.defer(id, Some(Request::Part { id, destinations, part }), false, env.cx);
+        }
+        self.throttle.charge(handling_bytes, env.cx);
         let stamp = self.next_stamp(env);
         let window = self.forgetting.window(env.cx);
         // A client's Unix time means what this leader's clock says it does, also while the shard's time is off.
@@ -132,12 +135,28 @@ impl Scheduler {
         let proposed = Proposed { stamp, destinations, part: part.packed().clone(), window };
         let index = env.log(Entry::Propose(id, proposed.clone()));
         let is_solitary = proposed.destinations.len() == 1 && id.delegate == env.cx.me;
-        if is_solitary && self.has_free_way(id, &part, stamp, store, env.cx) {
-            return self.run_at_once(id, &proposed, &part, store, env);
+        if is_solitary
+            && self.has_free_way(id, &part, stamp, store, env.cx)
+            && self.run_at_once(id, &proposed, &part, allowance, store, env)
+        {
+            return;
         }
         let place = self.take_place(id, &part, stamp);
         self.overlay.keep_fetched(&part, store);
         self.propose(id, Open { unshifted, ..Open::new(proposed, part, index, place, env.cx) }, env);
+    }
+
+    /// Whether a part that has come may still be proposed. If it has been, its delegate is told how it stands.
+    pub(super) fn is_new(&self, id: TxnId, env: &mut Env) -> bool {
+        if self.has_record(id, env) {
+            self.recount(id, id.delegate, env);
+            false
+        } else if self.forgetting.is_released(id, env.ledger) && !planted(Bug::ProposeBelowHorizon) {
+            env.cx.mark(Mark::LatePartIgnored);
+            false
+        } else {
+            true
+        }
     }
 
     /// Whether a part would wait for nobody at `stamp`. Most keys are claimed by nobody else, and need no more than a look.
@@ -208,7 +227,9 @@ impl Scheduler {
     }
 
     pub fn is_overloaded(&self, env: &Env) -> bool {
-        self.open.len() >= env.cx.settings.limits.open || env.group.is_backlogged(env.cx)
+        self.open.len() >= env.cx.settings.limits.open
+            || env.group.is_backlogged(env.cx)
+            || self.throttle.is_overloaded(env.cx)
     }
 
     pub(super) fn has_record(&self, id: TxnId, env: &Env) -> bool {

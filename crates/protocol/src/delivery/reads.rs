@@ -13,10 +13,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, Key, Map, Stamp, TokenWindow, Verdict, View};
+use skein_data::{Applied, Claim, Key, Map, Stamp, TokenWindow, Verdict, View, run_within};
 
 use super::{Env, Holder, PlaceId, Scheduler};
-use crate::{Index, Mark, Message, Share, TxnId};
+use crate::{Index, Mark, Message, Request, Share, TxnId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
@@ -29,6 +29,8 @@ pub(super) struct Reads {
     evaluated: VecDeque<(u64, Evaluated)>,
     /// Confirmed reads that have seen a write which no majority holds yet.
     confirmed: Vec<Evaluated>,
+    /// The size of the verdicts in both.
+    answer_bytes: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -52,6 +54,10 @@ impl Reads {
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
+
+    pub fn answer_bytes(&self) -> u64 {
+        self.answer_bytes
+    }
 }
 
 impl Scheduler {
@@ -59,12 +65,19 @@ impl Scheduler {
         // The delegate asks again, or refuses.
         if self.reads.waiting_count.max(self.reads.evaluated.len() + self.reads.confirmed.len())
             >= env.cx.settings.limits.open
+            || self.reads.answer_bytes > env.cx.settings.limits.backlog_bytes
+            || self.throttle.holds(id)
         {
             return;
         }
-        if !part.steps.iter().any(|step| self.conflicts.has_exposed_writer(&step.key, &self.overlay)) {
-            return self.evaluate(id, &part, store, env);
+        let handling_bytes = part.handling_bytes();
+        if handling_bytes > self.allowance(env) {
+            return self.defer_read(id, part, env);
         }
+        if !part.steps.iter().any(|step| self.conflicts.has_exposed_writer(&step.key, &self.overlay)) {
+            return self.evaluate(id, part, store, env);
+        }
+        self.throttle.charge(handling_bytes, env.cx);
         let keys: Vec<_> = part.claims().into_iter().map(|(key, _)| key).collect();
         if !self.reads.waiting.contains_key(&keys) {
             self.place_reads(keys.clone(), env);
@@ -104,7 +117,7 @@ impl Scheduler {
             }
             for (id, part, _) in reads {
                 self.reads.waiting_count -= 1;
-                self.evaluate(id, &part, store, env);
+                self.evaluate(id, part, store, env);
             }
         }
     }
@@ -133,27 +146,42 @@ impl Scheduler {
         returning.into_iter().for_each(|keys| self.place_reads(keys, env));
     }
 
-    fn evaluate(&mut self, id: TxnId, part: &Share, store: &impl View, env: &mut Env) {
+    /// When its turn comes it starts over, for there may be new writers by then.
+    fn defer_read(&mut self, id: TxnId, part: Arc<Share>, env: &mut Env) {
+        if self.throttle.has_room(env.cx) {
+            self.throttle.defer(id, Some(Request::Read(id, part)), false, env.cx);
+        }
+    }
+
+    pub(super) fn evaluate(&mut self, id: TxnId, part: Arc<Share>, store: &impl View, env: &mut Env) {
         let window = if planted(Bug::ReadIgnoresDeadlines) {
             TokenWindow::default()
         } else {
             self.forgetting.window(env.cx)
         };
-        let store = self.overlay.shortcut(part, store);
+        let allowance = self.allowance(env);
+        let store = self.overlay.shortcut(&part, store);
         let view = self.overlay.over(&store);
-        let verdict = skein_data::certify(part, window, &view);
+        let Some(Applied { verdict, cost, .. }) =
+            run_within(allowance, &part, window, Stamp::default(), &view)
+        else {
+            return self.defer_read(id, part, env);
+        };
+        self.throttle.charge(cost.total_bytes().max(part.handling_bytes()), env.cx);
+        self.reads.answer_bytes += verdict.size_bytes() as u64;
         let poll = if planted(Bug::ReadUnconfirmed) { 0 } else { env.group.poll() };
         let needs = if planted(Bug::ReadSeesUnheldWrite) { 0 } else { view.rests_on() };
         self.reads.evaluated.push_back((poll, Evaluated { id, verdict, needs }));
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {
-        let Reads { evaluated, confirmed, .. } = &mut self.reads;
+        let Reads { evaluated, confirmed, answer_bytes, .. } = &mut self.reads;
         let (poll, commit) = (env.group.confirmed_poll(), env.group.commit());
         while let Some((_, read)) = evaluated.pop_front_if(|(needed, _)| *needed <= poll) {
             confirmed.push(read);
         }
         for Evaluated { id, verdict, .. } in confirmed.extract_if(.., |read| read.needs <= commit) {
+            *answer_bytes -= verdict.size_bytes() as u64;
             env.cx.send(id.delegate, Message::ReadReply(id, verdict));
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Applied, Stamp, View, Write, apply, apply_alone, certify};
+use skein_data::{Applied, Cost, Stamp, View, Write, run_within};
 use smallvec::smallvec;
 
 use super::{Ending, Entry, Env, Open, Proposed, Scheduler};
@@ -70,9 +70,34 @@ impl Scheduler {
         }
     }
 
+    /// Runs an open transaction's part, for its vote or else for its decision, unless the throttle makes it wait.
+    fn run_or_defer(
+        &mut self,
+        id: TxnId,
+        stamp: Stamp,
+        decision: Option<&Decision>,
+        store: &impl View,
+        env: &mut Env,
+    ) -> Option<Applied> {
+        if self.throttle.holds(id) {
+            return None;
+        }
+        let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
+        let known_bytes = part.handling_bytes().max(decision.map_or(0, Decision::size_bytes));
+        let run = || run_within(allowance, part, proposed.window, stamp, &self.overlay.over(store));
+        let applied = (known_bytes <= allowance).then(run).flatten();
+        if applied.is_none() {
+            self.throttle.defer(id, None, decision.is_some() || known_bytes > allowance, env.cx);
+        }
+        applied
+    }
+
     fn vote(&mut self, id: TxnId, stamp: Stamp, store: &impl View, env: &mut Env) {
+        let Some(Applied { verdict, cost, .. }) = self.run_or_defer(id, stamp, None, store, env) else {
+            return;
+        };
+        self.throttle.charge(cost.total_bytes(), env.cx);
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
-        let verdict = certify(&open.part, open.proposed.window, &self.overlay.over(store));
         let vote = Vote { id, ballot: self.ballot, stamp, verdict };
         if open.vote.replace(vote.clone()).is_some() {
             env.cx.mark(Mark::Revoted);
@@ -87,35 +112,45 @@ impl Scheduler {
 
     /// Nobody waits for this entry: the proposals that a majority holds already determine the outcome.
     fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, env: &mut Env) {
+        let Some(mut applied) = self.run_or_defer(id, decision.stamp, Some(&decision), store, env) else {
+            return;
+        };
         let Open { proposed, part, .. } = &self.open[&id];
-        let applied =
-            apply(part, proposed.window, decision.stamp, &decision.verdicts, &self.overlay.over(store));
+        applied.settle(part, proposed.window, &decision.verdicts);
         env.cx.trace(|| Event::Delivered(id, decision.stamp));
-        self.log_delivery(id, decision, Ending::Proven, applied.writes, env);
+        self.log_delivery(id, decision, Ending::Proven, applied.writes, applied.cost, env);
         self.close(id);
     }
 
     /// Votes on a transaction and delivers it in the same breath as it is proposed, while all that it touches is still
     /// in the processor's cache. No other shard can move its stamp, and it waits for nobody, so nothing can come before
     /// it unless this leader is deposed. Whatever is proposed after it lies behind it in the log, and falls with it.
+    ///
+    /// Returns false, and has done nothing, if it would cost more than `allowance`.
     pub(super) fn run_at_once(
         &mut self,
         id: TxnId,
         proposed: &Proposed,
         part: &Share,
+        allowance: u64,
         store: &impl View,
         env: &mut Env,
-    ) {
+    ) -> bool {
         let &Proposed { stamp, window, .. } = proposed;
         let store = self.overlay.shortcut(part, store);
-        let Applied { verdict, writes } = apply_alone(part, window, stamp, &self.overlay.over(&store));
+        let Some(mut applied) = run_within(allowance, part, window, stamp, &self.overlay.over(&store)) else {
+            return false;
+        };
+        applied.settle_alone(part, window);
+        let Applied { verdict, writes, cost } = applied;
         let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict] });
         if planted(Bug::SolitaryToldEarly) {
             self.announce(id, Outcome::Decided(decision.clone()), env);
         }
         env.cx.trace(|| Event::RanAhead(id, stamp));
-        self.log_delivery(id, decision, Ending::IfHeld, writes, env);
+        self.log_delivery(id, decision, Ending::IfHeld, writes, cost, env);
         env.reserve(stamp, &[]);
+        true
     }
 
     fn log_delivery(
@@ -124,11 +159,15 @@ impl Scheduler {
         decision: Arc<Decision>,
         ending: fn(Outcome) -> Ending,
         writes: Vec<Write>,
+        cost: Cost,
         env: &mut Env,
     ) {
         let ending = ending(Outcome::Decided(decision.clone()));
         let is_tentative = matches!(ending, Ending::IfHeld(_));
-        let index = self.log_end(id, Entry::Deliver(id, decision), ending, env);
+        self.throttle.charge(cost.total_bytes() + decision.size_bytes(), env.cx);
+        self.forgetting.ends += decision.weight() - 1;
+        let index = self.log_end(id, Entry::Deliver(id, decision, cost.bytes), ending, env);
+        self.throttle.on_delivered(index, cost);
         self.overlay.write(index, writes, is_tentative);
     }
 }

@@ -91,3 +91,16 @@ pub struct Decision {
     /// One verdict for each destination, in their order.
     pub verdicts: SmallVec<[Verdict; 2]>,
 }
+
+impl Decision {
+    /// About what it takes in a message or in the log.
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.verdicts.iter().map(|verdict| verdict.size_bytes() as u64).sum()
+    }
+
+    /// How many transactions it counts as toward [`Limits::forget_batch`](crate::Limits::forget_batch). Shards keep its
+    /// outputs in memory, and in every checkpoint, until they forget it.
+    pub(crate) fn weight(&self) -> u64 {
+        1 + self.size_bytes() / 2_048
+    }
+}

@@ -178,6 +178,7 @@ impl Replica {
         (self.cx.now_us, self.cx.wall_us) = (self.stopwatch.read(now), now.wall_us);
         self.cx.monotonic_us = self.cx.monotonic_us.max(now.monotonic_us);
         self.cx.stalls = self.stopwatch.stalls();
+        self.scheduler.iter_mut().for_each(|scheduler| scheduler.begin_turn(&self.cx));
         let unapplied_bytes = self.group.log().bytes_between(self.applying.applied(), self.group.commit());
         self.cx.store_lags = unapplied_bytes > self.cx.settings.limits.backlog_bytes / 32;
         while let Some(input) = self.inbox.pop_front() {
@@ -201,7 +202,11 @@ impl Replica {
             || !self.cx.outbox.is_empty()
             || self.scheduler.as_ref().is_some_and(Scheduler::needs_sweeping);
         let sweep_us = if needs_sweeping { self.sweep_us } else { u64::MAX };
-        self.stopwatch.set_alarm(self.group.wake_us(&self.cx).min(sweep_us))
+        let (scheduler_us, busy_us) = self
+            .scheduler
+            .as_ref()
+            .map_or((u64::MAX, 0), |leader| (leader.wake_us(&self.cx), leader.busy_us()));
+        self.stopwatch.set_alarm(self.group.wake_us(&self.cx).min(sweep_us).min(scheduler_us), busy_us)
     }
 
     fn is_replaying(&self) -> bool {

@@ -128,7 +128,9 @@ impl Replica {
             }
             if let Some(scheduler) = scheduler {
                 scheduler.catch_up(applying.applied(), &mut env);
-                lobby.drain(..).for_each(|(from, request)| scheduler.receive(from, request, store, &mut env));
+                while let Some((from, request)) = lobby.pop_front_if(|_| scheduler.has_time(env.cx)) {
+                    scheduler.receive(from, request, store, &mut env);
+                }
             }
             loop {
                 while let Some((id, learned)) = env.learner.poll() {

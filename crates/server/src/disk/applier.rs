@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use skein_data::{Key, Op, Part, Record, Space, View};
 use skein_protocol::{Checkpoint, Delivery, Index};
-use skein_storage::{Error, Staged, Writer};
+use skein_storage::{Error, Skipped, Staged, Writer};
 
 use super::{PREFETCHED_PARTS, Store};
 use crate::mail::Mail;
@@ -38,8 +38,10 @@ struct Batch<'a> {
 
 impl View for Batch<'_> {
     fn get(&self, key: &Key) -> Option<Record> {
-        if let Some(found) = self.store.get_if_cached(key) {
-            return found;
+        match self.store.get_if_cached(key) {
+            Ok(found) => return found,
+            Err(Skipped::Large) => return self.store.get(key),
+            Err(Skipped::Uncached) => {}
         }
         for part in self.unread.take().iter().map(|delivery| delivery.proposed.part.unpack()) {
             part.lookups().for_each(|(_, key)| self.store.reader.read_ahead(key));

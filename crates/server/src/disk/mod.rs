@@ -15,7 +15,7 @@ use std::{io, thread};
 
 use skein_data::{Key, Record, View};
 use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Save};
-use skein_storage::{Log, Reader, Writer};
+use skein_storage::{Log, Reader, Skipped, Writer};
 
 use self::applier::Job;
 use self::walker::Scan;
@@ -51,9 +51,8 @@ impl Store {
         self.applied.load(Acquire)
     }
 
-    /// `None` if the answer would have to wait for the disk.
-    fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
-        Some(self.reader.get_if_cached(key)?.unwrap_or_else(|error| self.node.halt(error)))
+    fn get_if_cached(&self, key: &Key) -> Result<Option<Record>, Skipped> {
+        self.reader.get_if_cached(key).unwrap_or_else(|error| self.node.halt(error))
     }
 }
 
@@ -61,11 +60,19 @@ impl View for Store {
     fn get(&self, key: &Key) -> Option<Record> {
         self.reader.get(key).unwrap_or_else(|error| self.node.halt(error))
     }
+
+    fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
+        self.reader.get_if_small(key).unwrap_or_else(|error| self.node.halt(error)).ok()
+    }
 }
 
 impl View for Disk {
     fn get(&self, key: &Key) -> Option<Record> {
         self.store.get(key)
+    }
+
+    fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
+        self.store.get_if_small(key)
     }
 }
 
@@ -84,8 +91,8 @@ impl Disk {
         Ok(Self { store, saves, applier: applier.thread().clone(), gathered: 0, jobs, scans })
     }
 
-    pub fn warmer(&self) -> Warmer {
-        Warmer::new(self.store.clone())
+    pub fn start_warmer(&self) -> io::Result<Warmer> {
+        Warmer::start(self.store.clone())
     }
 
     /// How much of the log the store shows.

@@ -1,13 +1,19 @@
 //! Fetching a request's records before the event loop sees it, so that the loop never waits for a table.
 //!
-//! What the system has cached takes microseconds, and is fetched on
-//! the spot. Requests that need the disk take a detour through a pool of threads, and the others overtake them.
+//! A few small records that the system has cached take microseconds, and are fetched on the spot. Requests that need the
+//! disk take a detour through a pool of threads, and the others overtake them. Requests that read many or large records
+//! have threads of their own, so that they hold up neither the caller nor that pool.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::{io, thread};
 
-use skein_data::{Key, Op, Step, View};
+use parking_lot::Mutex;
+use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, RECORD_COST_BYTES};
+use skein_data::{Cost, Key, Op, Record, Step, View};
 use skein_protocol::{Message, NodeId, Prepared, Request, Share, Ticket};
+use skein_storage::Skipped;
 
 use super::{PREFETCHED_PARTS, Store};
 use crate::mail::Mail;
@@ -19,18 +25,37 @@ const ERRAND_REQUESTS: usize = 4;
 /// With this many errands waiting, the disk is the limit, and more threads or a longer line would not help.
 const MAX_ERRANDS: usize = 4096;
 
-/// About as many as one request can get through before its outputs are too large.
-const MAX_PAGES: usize = 16 << 10;
+/// The most steps of a request that is not expensive for their number alone.
+const MAX_CHEAP_STEPS: usize = (CHEAP_COST_BYTES / RECORD_COST_BYTES) as usize;
+
+const BULK_THREADS: usize = 2;
+
+/// An expensive request that has waited this long for those threads is passed on without fetching. There are then more
+/// than the leader can run, and it will refuse most of them unread.
+const BULK_WAIT_US: u64 = 100_000;
 
 #[derive(Clone)]
 pub(crate) struct Warmer {
     store: Store,
     errands: Arc<AtomicUsize>,
+    /// The expensive requests, each with the time at which it came.
+    bulk: mpsc::Sender<(u64, Bulk)>,
+}
+
+enum Bulk {
+    Client(Ticket, Prepared),
+    Peer(NodeId, Message),
 }
 
 impl Warmer {
-    pub(super) fn new(store: Store) -> Self {
-        Self { store, errands: Arc::default() }
+    pub(super) fn start(store: Store) -> io::Result<Self> {
+        let (bulk, queue) = mpsc::channel();
+        let queue = Arc::new(Mutex::new(queue));
+        for _ in 0..BULK_THREADS {
+            let (store, queue) = (store.clone(), queue.clone());
+            thread::Builder::new().name("bulk-warmer".into()).spawn(move || run_bulk(&store, &queue))?;
+        }
+        Ok(Self { store, errands: Arc::default(), bulk })
     }
 
     /// Passes clients' requests on to the event loop.
@@ -38,43 +63,60 @@ impl Warmer {
         let shard = self.store.node.me.shard;
         // Another replica's requests go to the leader, which fetches for itself.
         if self.store.node.leads.load(Relaxed) {
-            let mut are_cold = Vec::with_capacity(requests.len());
+            let mut skipped = Vec::with_capacity(requests.len());
             for some in requests.chunks(PREFETCHED_PARTS) {
                 let shares = || some.iter().map(|(_, request)| request.share(shard));
                 let keys = shares().flatten().flat_map(|share| share.lookups()).map(|(_, key)| key);
                 self.store.reader.prefetch(keys, std::iter::empty());
-                are_cold.extend(shares().map(|share| share.is_some_and(|share| !self.fetch_cached(share))));
+                skipped.extend(shares().map(|share| self.fetch_cached(share?).err()));
             }
-            let mut are_cold = are_cold.into_iter();
-            let mut cold: Vec<_> = requests.extract_if(.., |_| are_cold.next() == Some(true)).collect();
+            let mut reasons = skipped.iter();
+            let detoured = requests.extract_if(.., |_| reasons.next().is_some_and(Option::is_some));
+            let mut cold = Vec::new();
+            for ((ticket, request), reason) in detoured.zip(skipped.iter().flatten()) {
+                match reason {
+                    Skipped::Uncached => cold.push((ticket, request)),
+                    Skipped::Large => self.pass_to_bulk(Bulk::Client(ticket, request)),
+                }
+            }
             while !cold.is_empty() {
                 let errand = cold.split_off(cold.len().saturating_sub(ERRAND_REQUESTS));
-                self.run_errand(move |warmer| {
-                    errand
-                        .iter()
-                        .filter_map(|(_, request)| request.share(shard))
-                        .for_each(|share| warmer.fetch(share));
-                    admit(&warmer.store.node, errand);
-                });
+                self.run_errand(move |warmer| warmer.fetch_and_admit(errand));
             }
         }
         admit(&self.store.node, requests);
     }
 
-    /// Gives a peer's message back, unless it takes the detour and comes later as mail.
-    pub fn pass_message(&self, from: NodeId, message: Message) -> Option<Message> {
-        let Message::Request(Request::Part { part, .. } | Request::Read(_, part)) = &message else {
-            return Some(message);
+    fn fetch_and_admit(&self, mut requests: Vec<(Ticket, Prepared)>) {
+        let shard = self.store.node.me.shard;
+        let is_expensive = |(_, request): &mut (_, Prepared)| {
+            request.share(shard).is_some_and(|share| self.fetch_uncached(share).is_err())
         };
-        if self.fetch_cached(part) {
-            return Some(message);
+        for (ticket, request) in requests.extract_if(.., is_expensive) {
+            self.pass_to_bulk(Bulk::Client(ticket, request));
         }
-        let part = part.clone();
-        self.run_errand(move |warmer| {
-            warmer.fetch(&part);
-            warmer.store.node.mailbox.post(Mail::Warmed(from, message));
-        });
+        admit(&self.store.node, requests);
+    }
+
+    /// Gives a peer's message back, unless it takes a detour and comes later as mail.
+    pub fn pass_message(&self, from: NodeId, message: Message) -> Option<Message> {
+        match share_in(&message).map(|share| self.fetch_cached(share)) {
+            None | Some(Ok(())) => return Some(message),
+            Some(Err(Skipped::Large)) => self.pass_to_bulk(Bulk::Peer(from, message)),
+            Some(Err(Skipped::Uncached)) => self.run_errand(move |warmer| {
+                if share_in(&message).is_some_and(|share| warmer.fetch_uncached(share).is_err()) {
+                    warmer.pass_to_bulk(Bulk::Peer(from, message));
+                } else {
+                    warmer.store.node.mailbox.post(Mail::Warmed(from, message));
+                }
+            }),
+        }
         None
+    }
+
+    fn pass_to_bulk(&self, request: Bulk) {
+        let now_us = self.store.node.clock.monotonic_us();
+        self.bulk.send((now_us, request)).expect("the bulk warmers outlive every sender");
     }
 
     fn run_errand(&self, errand: impl FnOnce(&Self) + Send + 'static) {
@@ -89,24 +131,84 @@ impl Warmer {
         });
     }
 
-    /// The pages of hashes that will be looked up. To name one takes the hash's own record.
-    fn pages<'a>(&'a self, steps: &'a [Step]) -> impl Iterator<Item = Key> {
-        let pages = steps.iter().filter_map(|Step { key, op, .. }| match op {
-            Op::Hash(op) => Some(op.pages(key, &self.store.get(key)?)),
-            _ => None,
+    fn fetch_cached(&self, share: &Share) -> Result<(), Skipped> {
+        self.fetch_cheap(share, |key| self.store.get_if_cached(key))
+    }
+
+    fn fetch_uncached(&self, share: &Share) -> Result<(), Skipped> {
+        self.fetch_cheap(share, |key| self.store.get_if_small(key).ok_or(Skipped::Large))
+    }
+
+    /// Fetches what the share needs, unless that is expensive or `get` skips some of it.
+    fn fetch_cheap(
+        &self,
+        share: &Share,
+        get: impl Fn(&Key) -> Result<Option<Record>, Skipped>,
+    ) -> Result<(), Skipped> {
+        if share.steps.len() > MAX_CHEAP_STEPS {
+            return share.lookups().next().map_or(Ok(()), |_| Err(Skipped::Large));
+        }
+        let (mut cost, mut reason) = (Cost::default(), Skipped::Large);
+        let mut look = |key: &Key| {
+            let record = get(key).map_err(|skipped| reason = skipped).ok()?;
+            cost += Cost::of(key, record.as_ref());
+            (cost.total_bytes() <= CHEAP_COST_BYTES).then_some(record)
+        };
+        let is_done =
+            share.fetch(self.store.applied(), &mut look) && fetch_pages(&share.steps, &mut look).is_some();
+        if is_done { Ok(()) } else { Err(reason) }
+    }
+}
+
+/// Shows `look` the pages of hashes that will be read. To name one takes the hash's own record.
+fn fetch_pages(steps: &[Step], look: &mut impl FnMut(&Key) -> Option<Option<Record>>) -> Option<()> {
+    for Step { key, op, .. } in steps {
+        if let Op::Hash(op) = op
+            && let Some(record) = look(key)?
+        {
+            op.prefetch(key, &record, look)?;
+        }
+    }
+    Some(())
+}
+
+fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>) {
+    let node = &store.node;
+    for (came_us, request) in std::iter::from_fn(|| queue.lock().recv().ok()) {
+        let share = match &request {
+            Bulk::Client(_, request) => request.share(node.me.shard),
+            Bulk::Peer(_, message) => share_in(message),
+        };
+        if let Some(share) = share.filter(|_| node.clock.monotonic_us() < came_us + BULK_WAIT_US) {
+            fetch_expensive(store, share);
+        }
+        match request {
+            Bulk::Client(ticket, request) => admit(node, vec![(ticket, request)]),
+            Bulk::Peer(from, message) => node.mailbox.post(Mail::Warmed(from, message)),
+        }
+    }
+}
+
+/// Has the system cache what the share will read, as far as the cost limit lets it get.
+fn fetch_expensive(store: &Store, share: &Share) -> Option<()> {
+    let (mut cost, mut seen) = (Cost::default(), BTreeMap::<Key, Option<Record>>::new());
+    let mut look = |key: &Key| {
+        cost.records += 1;
+        let record = seen.entry(key.clone()).or_insert_with(|| {
+            let record = store.get(key);
+            cost.bytes += Cost::of(key, record.as_ref()).bytes;
+            record
         });
-        pages.flatten().take(MAX_PAGES)
-    }
+        (cost.total_bytes() <= MAX_COST_BYTES).then(|| record.clone())
+    };
+    share.lookups().try_for_each(|(_, key)| look(key).map(drop))?;
+    fetch_pages(&share.steps, &mut look)
+}
 
-    /// Fetches what the share needs, unless some of it would have to wait for the disk.
-    fn fetch_cached(&self, share: &Share) -> bool {
-        share.fetch(self.store.applied(), |key| self.store.get_if_cached(key))
-            && self.pages(&share.steps).all(|page| self.store.reader.cached(&page))
-    }
-
-    fn fetch(&self, share: &Share) {
-        share.fetch(self.store.applied(), |key| Some(self.store.get(key)));
-        self.pages(&share.steps).for_each(|page| drop(self.store.get(&page)));
+fn share_in(message: &Message) -> Option<&Share> {
+    match message {
+        Message::Request(Request::Part { part, .. } | Request::Read(_, part)) => Some(part),
+        _ => None,
     }
 }
 

@@ -266,6 +266,8 @@ fn field_ops(number: usize, dice: &mut Dice) -> Vec<Op> {
         2..=4 => HashOp::Delete(field).into(),
         5..=6 => HashOp::Get(field).into(),
         7..=12 => HashOp::Increment(field, 1).into(),
+        // Large enough for an overflow record.
+        19 => HashOp::Set(field, format!("{number:400}").into()).into(),
         _ => HashOp::Set(field, number.to_string().into()).into(),
     }]
 }

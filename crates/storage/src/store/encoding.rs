@@ -3,13 +3,16 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Due, Hash, Record, SLOTS, Space, slot_of};
+use skein_data::{Due, Hash, Kind, Record, SLOTS, Space, Version, slot_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Error;
 
 /// Stands for "no record", in memory and on disk. No record's encoding is empty.
 pub(super) const ABSENT: &[u8] = &[];
+
+/// This much of an encoded record is enough for its [`deadline_ms`] and its [`kind`].
+pub(super) const HEADER_BYTES: usize = 64;
 
 /// Tests keep so few bits of a name's hash that different keys often share a place.
 const PLACE_HASH_BITS: u32 = if cfg!(test) { 1 } else { 32 };
@@ -92,6 +95,22 @@ pub(super) fn decode_record(bytes: &[u8], folder: &Path) -> Result<Option<Record
     let (deadline_ms, version, value) =
         postcard::from_bytes(bytes).map_err(|_| Error::corrupt(folder, "a record makes no sense"))?;
     Ok(Some(Record { value, version, deadline_ms }))
+}
+
+/// The type of an ordinary key's encoded record.
+pub(super) fn kind(bytes: &[u8], folder: &Path) -> Result<Kind, Error> {
+    /// The first variants of [`skein_data::Value`], without their contents.
+    #[derive(Deserialize)]
+    enum Tag {
+        String,
+        Token,
+        Hash,
+    }
+    match postcard::from_bytes::<(Option<u64>, Version, Tag)>(bytes) {
+        Ok((.., Tag::String)) => Ok(Kind::String),
+        Ok((.., Tag::Hash)) => Ok(Kind::Hash),
+        _ => Err(Error::corrupt(folder, "a record makes no sense")),
+    }
 }
 
 /// An encoded record's deadline, or the end of time if it has none.

@@ -94,6 +94,15 @@ pub(crate) fn open(
     Ok((Reader { store }, writer, checkpoint))
 }
 
+/// Why a lookup that was to be cheap has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Skipped {
+    /// It would have waited for the disk.
+    Uncached,
+    /// It would have copied more than [`CHEAP_COST_BYTES`](skein_data::limits::CHEAP_COST_BYTES).
+    Large,
+}
+
 /// Reads the store, from any thread.
 #[derive(Clone)]
 pub struct Reader {
@@ -109,18 +118,24 @@ impl Reader {
         Unanswered::after_waiting(self.look(key, Patience::Wait, decode))?
     }
 
-    /// Whether [`get`](Self::get) would answer without waiting for the disk.
-    ///
-    /// It finds out by fetching the record, unless that would wait, so the `get` that follows is nearly free.
-    /// Where the system cannot tell what it has cached, it waits.
-    pub fn cached(&self, key: &Key) -> bool {
-        self.look(key, Patience::GiveUp, |_| ()).is_ok()
+    /// What [`get`](Self::get) would return, unless the record is large.
+    pub fn get_if_small(&self, key: &Key) -> Result<Result<Option<Record>, Skipped>, Error> {
+        self.try_get(key, Patience::WaitIfSmall)
     }
 
-    /// What [`get`](Self::get) would return, unless it would wait for the disk.
-    pub fn get_if_cached(&self, key: &Key) -> Option<Result<Option<Record>, Error>> {
+    /// What [`get`](Self::get) would return, unless the record is large or it would wait for the disk. Where the system
+    /// cannot tell what it has cached, it waits.
+    pub fn get_if_cached(&self, key: &Key) -> Result<Result<Option<Record>, Skipped>, Error> {
+        self.try_get(key, Patience::GiveUp)
+    }
+
+    fn try_get(&self, key: &Key, patience: Patience) -> Result<Result<Option<Record>, Skipped>, Error> {
         let decode = |value: &[u8]| encoding::decode_record(value, self.store.shelf.folder());
-        self.look(key, Patience::GiveUp, decode).ok()
+        match self.look(key, patience, decode) {
+            Ok(decoded) => decoded.map(Ok),
+            Err(Unanswered::Skipped(why)) => Ok(Err(why)),
+            Err(Unanswered::Failed(error)) => Err(error),
+        }
     }
 
     /// Brings what it takes to look up the keys `read`, and to write the keys `written`, into the processor's cache.
@@ -158,7 +173,7 @@ impl Reader {
     fn look<T>(&self, key: &Key, patience: Patience, read: impl Fn(&[u8]) -> T) -> Result<T, Unanswered> {
         let Store { memory, catalog, .. } = &*self.store;
         // In this order: a flush shows its runs before it lets go of its rows.
-        memory.get(key, &read).or_else(|miss| {
+        memory.get(key, |value| patience.allows(value.len()).map(|()| read(value))).unwrap_or_else(|miss| {
             catalog.layout().get(key, patience, |value| {
                 memory.fill(&miss, value);
                 read(value)

@@ -8,6 +8,7 @@ use std::hint::black_box;
 use prefetch_index::prefetch_index;
 use skein_data::{Key, Space};
 
+use super::encoding::HEADER_BYTES;
 use super::index::Index;
 use super::layout::SPACES;
 
@@ -117,10 +118,14 @@ impl Rows {
         }
     }
 
-    /// Appends all rows that were ever put in `space` to a buffer, the oldest first.
+    /// Appends all rows that were ever put in `space` to a buffer, the oldest first. Of each value it keeps only
+    /// the [header](super::encoding::HEADER_BYTES).
     pub fn copy(&self, space: Space, buffer: &mut Vec<u8>) {
-        let rows = Row::all_in(&self.buffer).filter(|(row, _)| row.space == space);
-        rows.for_each(|(_, bytes)| buffer.extend_from_slice(bytes));
+        for (row, bytes) in Row::all_in(&self.buffer).filter(|(row, _)| row.space == space) {
+            let (start, value_bytes) = (buffer.len(), row.value.len().min(HEADER_BYTES));
+            buffer.extend_from_slice(&bytes[..HEAD_BYTES + row.name.len() + value_bytes]);
+            buffer[start + 5..start + HEAD_BYTES].copy_from_slice(&(value_bytes as u32).to_le_bytes());
+        }
     }
 
     /// The rows, in no order.

@@ -36,8 +36,7 @@ impl Reader {
             }
             walked.count += 1;
             if walk.names_wanted.is_some() {
-                let record = encoding::decode_record(value, self.store.shelf.folder())?;
-                walked.keys.extend(record.map(|record| (name.into(), record.value.kind())));
+                walked.keys.push((name.into(), encoding::kind(value, self.store.shelf.folder())?));
                 name_bytes += name.len();
             }
             Ok(name_bytes < MAX_NAME_BYTES)
@@ -70,7 +69,7 @@ impl Reader {
         Ok(due)
     }
 
-    /// Shows `visit` the names and records from one place toward another, for about `rows` rows or until it says
+    /// Shows `visit` the names, and at least the headers of the records, from one place toward another, for about `rows` rows or until it says
     /// that it has had enough. Returns the first place that was not reached.
     fn stretch(
         &self,

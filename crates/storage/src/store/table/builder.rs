@@ -76,6 +76,13 @@ impl Builder {
     pub fn add(&mut self, place: Place, hash: u64, name: &[u8], value: &[u8]) -> Result<(), Error> {
         assert!(place >= self.last, "rows come in order");
         self.last = place;
+        // Reading a small row must not cost as much as a large one beside it.
+        if name.len() + value.len() > 4 * BLOCK_BYTES
+            && self.block_rows > 0
+            && self.ends.len() + 1 < MAX_BLOCKS
+        {
+            self.end_block();
+        }
         self.keys.push((hash, self.ends.len() as u16));
         encoding::put_row(name, value, &mut self.buffer);
         self.block_rows += 1;

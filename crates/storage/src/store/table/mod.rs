@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
+use skein_data::limits::CHEAP_COST_BYTES;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -29,6 +30,7 @@ pub(super) use self::builder::Builder;
 pub(super) use self::cursor::Cursor;
 use self::locator::{BUCKET_BYTES, Bucket};
 pub(super) use self::shelf::{Shelf, TableFile, fresh_number};
+use super::Skipped;
 use super::encoding::{self, Place};
 use crate::error::{At, Error};
 use crate::files::{self, BURST_BYTES};
@@ -52,10 +54,11 @@ pub(super) struct Facts {
     salt: u64,
 }
 
-/// Whether a lookup may wait for the disk.
+/// Whether a lookup may wait for the disk. All but `Wait` skip a large row.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Patience {
     Wait,
+    WaitIfSmall,
     GiveUp,
     /// Give up, but have the disk start on what was missing.
     ReadAhead,
@@ -63,7 +66,7 @@ pub(super) enum Patience {
 
 /// Why a lookup has no answer.
 pub(super) enum Unanswered {
-    WouldWait,
+    Skipped(Skipped),
     Failed(Error),
 }
 
@@ -72,8 +75,16 @@ impl Unanswered {
     pub fn after_waiting<T>(lookup: Result<T, Self>) -> Result<T, Error> {
         lookup.map_err(|unanswered| match unanswered {
             Self::Failed(error) => error,
-            Self::WouldWait => unreachable!("the lookup was told to wait"),
+            Self::Skipped(_) => unreachable!("the lookup was told to wait"),
         })
+    }
+}
+
+impl Patience {
+    /// Fails if this many bytes are too many to copy.
+    pub fn allows(self, bytes: usize) -> Result<(), Unanswered> {
+        let is_allowed = self == Self::Wait || bytes as u64 <= CHEAP_COST_BYTES;
+        if is_allowed { Ok(()) } else { Err(Unanswered::Skipped(Skipped::Large)) }
     }
 }
 
@@ -168,6 +179,7 @@ impl Table {
         read: &mut impl FnMut(&[u8]) -> T,
     ) -> Result<Option<T>, Unanswered> {
         let span = self.span(block);
+        patience.allows(span.len())?;
         let mut bytes = SmallVec::<[u8; 2048]>::from_elem(0, span.len());
         self.read(&mut bytes, span.start as u64, patience)?;
         let mut rows = self.checked_rows(block, &bytes)?;
@@ -192,13 +204,13 @@ impl Table {
     }
 
     fn read(&self, bytes: &mut [u8], offset: u64, patience: Patience) -> Result<(), Unanswered> {
-        if patience != Patience::Wait
+        if matches!(patience, Patience::GiveUp | Patience::ReadAhead)
             && let Some(was_cached) = files::read_if_cached(&self.handle, bytes, offset)
         {
             if !was_cached && patience == Patience::ReadAhead {
                 files::read_ahead(&self.handle, bytes.len(), offset);
             }
-            return if was_cached { Ok(()) } else { Err(Unanswered::WouldWait) };
+            return if was_cached { Ok(()) } else { Err(Unanswered::Skipped(Skipped::Uncached)) };
         }
         Ok(self.handle.read_exact_at(bytes, offset).at(&self.file.path)?)
     }

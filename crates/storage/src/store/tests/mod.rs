@@ -136,7 +136,7 @@ impl Rig {
             let alive =
                 |record: &Record| key.space == Space::Data || record.deadline_ms >= Some(self.floor_ms());
             self.reader.prefetch([&key].into_iter(), [&key].into_iter());
-            self.reader.cached(&key);
+            drop(self.reader.get_if_cached(&key));
             self.reader.read_ahead(&key);
             assert_eq!(
                 self.reader.get(&key)?.filter(alive),

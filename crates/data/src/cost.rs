@@ -1,0 +1,68 @@
+//! What running a part costs: the records that it reads and writes, whatever its own size.
+//!
+//! A cost can decide a verdict, so it must be the same wherever and whenever the part is run. It therefore depends only
+//! on what the part's claims hold still. Commuting adds may create a counter or change its digits between a vote and its
+//! delivery, so a value no longer than an integer costs the same as no value.
+
+use std::ops::{Add, AddAssign};
+
+use crate::limits::RECORD_COST_BYTES;
+use crate::{Answer, Key, Output, Record, Value};
+
+/// The length of the longest 64-bit integer in decimal.
+pub(crate) const MAX_INTEGER_BYTES: usize = 20;
+
+/// Some records that were read or written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// How many.
+    pub records: u64,
+    /// The size of their keys and values.
+    pub bytes: u64,
+}
+
+impl Cost {
+    /// Of reading or writing one record.
+    #[inline]
+    pub fn of(key: &Key, record: Option<&Record>) -> Self {
+        Self { records: 1, bytes: (key.name.len() + record.map_or(0, Record::size_bytes)) as u64 }
+    }
+
+    /// As one number, which is what [`MAX_COST_BYTES`](crate::limits::MAX_COST_BYTES) limits.
+    #[inline]
+    pub fn total_bytes(self) -> u64 {
+        self.bytes + self.records * RECORD_COST_BYTES
+    }
+}
+
+impl Add for Cost {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { records: self.records + other.records, bytes: self.bytes + other.bytes }
+    }
+}
+
+impl AddAssign for Cost {
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl Record {
+    /// About the size of its value.
+    #[inline]
+    pub fn size_bytes(&self) -> usize {
+        match &self.value {
+            Value::String(value) => value.len().saturating_sub(MAX_INTEGER_BYTES),
+            Value::Token(token) => match &token.answer {
+                Answer::Committed(outputs) => Output::size_bytes_of(outputs),
+                _ => 0,
+            },
+            Value::Hash(hash) => hash.inline_bytes(),
+            Value::Page(page) => page.size_bytes(),
+            Value::LargeField(field) => field.0.len() + field.1.len(),
+            Value::FreeSlot(_) => 0,
+        }
+    }
+}

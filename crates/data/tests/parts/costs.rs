@@ -1,0 +1,143 @@
+//! What a part may cost, and that it costs no more than it must.
+
+use std::cell::Cell;
+
+use proptest::prelude::*;
+use skein_data::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_VALUE_BYTES};
+use skein_data::{
+    Answer, Blob, Condition, Cost, Deadline, Due, Fault, HashOp, Key, LifetimeOp, MapStore, Op, Part, Record,
+    Records, Rejection, Stamp, Step, Transaction, View, apply_alone, run_within,
+};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{Database, any_database, any_transaction, transaction};
+
+/// Adds up what a real store would have copied.
+struct Counting<'a>(&'a Records, Cell<usize>);
+
+impl View for Counting<'_> {
+    fn get(&self, key: &Key) -> Option<Record> {
+        let record = self.0.get(key).cloned();
+        self.1.update(|bytes| bytes + record.as_ref().map_or(0, Record::size_bytes));
+        record
+    }
+}
+
+fn large(bytes: usize) -> Blob {
+    vec![b'7'; bytes].into()
+}
+
+fn on_keys(count: u32, op: &Op) -> Transaction {
+    let step = |position| Step { position, key: Key::data(format!("k{position}")), op: op.clone() };
+    Transaction { steps: (0..count).map(step).collect(), token: None }
+}
+
+impl Database {
+    /// The bytes that a transaction would read from the store, and those that it would write.
+    fn traffic(&self, transaction: Transaction) -> (usize, u64) {
+        let view = Counting(&self.records, Cell::new(0));
+        let writes = apply_alone(&transaction.into(), self.window, Stamp::default(), &view).writes;
+        (view.1.get(), writes.iter().map(|(key, record)| Cost::of(key, record.as_ref()).bytes).sum())
+    }
+
+    fn with_large_keys(count: u32, op: &Op) -> Self {
+        let mut database = Self::default();
+        for step in on_keys(count, op).steps {
+            database.run(Transaction { steps: vec![step], token: None });
+        }
+        database
+    }
+}
+
+#[test]
+fn a_part_fails_at_the_step_that_passes_the_limit_and_reads_no_further() {
+    let mut database = Database::with_large_keys(100, &Op::Set(large(MAX_VALUE_BYTES)));
+    let touch = LifetimeOp::Limit(Deadline::In(5), Default::default()).into();
+    for (op, position) in
+        [(Op::Exists, 31), (Op::Require(Condition::Exists), 31), (Op::Delete, 31), (touch, 15)]
+    {
+        let failure = Rejection::Failed { position, fault: Fault::TooExpensive };
+        assert_eq!(database.run_on(1, on_keys(100, &op)), Answer::Rejected(failure));
+        assert!(database.traffic(on_keys(100, &op)).0 as u64 <= MAX_COST_BYTES);
+        assert!(matches!(database.clone().run_on(1, on_keys(position, &op)), Answer::Committed(_)));
+    }
+}
+
+#[test]
+fn a_large_record_is_read_and_written_once_however_many_steps_use_it() {
+    let mut database = Database::default();
+    database.run(transaction([("a", Op::Set(large(MAX_VALUE_BYTES - MAX_STEPS)))]));
+    for op in [Op::Length, Op::Require(Condition::Exists), Op::Append("x".into())] {
+        let steps = || transaction(std::iter::repeat_n(("a", op.clone()), MAX_STEPS));
+        let (read, written) = database.traffic(steps());
+        assert!(read <= MAX_VALUE_BYTES && written <= MAX_VALUE_BYTES as u64);
+        assert!(matches!(database.run(steps()), Answer::Committed(_)));
+    }
+    let value = database.record("a").unwrap().string().unwrap();
+    assert!(value.len() == MAX_VALUE_BYTES && value.ends_with(&[b'x'; MAX_STEPS]));
+}
+
+/// Names that all land in the first page of the hash `a`, until it has 1,024 pages.
+fn colliding_names() -> impl Iterator<Item = Blob> {
+    let names = (0..).map(|number: u64| Blob::from(number.to_string()));
+    names.filter(|name| xxh3_64_with_seed(name, xxh3_64(b"a")).is_multiple_of(1_024))
+}
+
+#[test]
+fn a_small_field_costs_nothing_for_its_large_neighbours() {
+    let (mut database, mut names) = (Database::default(), colliding_names());
+    for name in names.by_ref().take(60) {
+        database.run(transaction([("a", HashOp::Set(name, large(MAX_VALUE_BYTES)).into())]));
+    }
+    let (read, written) =
+        database.traffic(transaction([("a", HashOp::Increment(names.next().unwrap(), 1).into())]));
+    assert!(read < 1_000 && written < 1_000, "{read} bytes read, {written} written");
+}
+
+#[test]
+fn a_page_cannot_be_made_to_grow_without_end() {
+    let mut database = Database::default();
+    let sets = colliding_names().take(300).map(|name| ("a", HashOp::Set(name, "v".into()).into()));
+    let failure = Rejection::Failed { position: 256, fault: Fault::FieldsCollide };
+    assert_eq!(database.run(transaction(sets)), Answer::Rejected(failure));
+}
+
+#[test]
+fn expiring_more_than_the_limit_allows_still_makes_progress() {
+    let value = large(MAX_VALUE_BYTES);
+    let set = LifetimeOp::Set { value, condition: None, deadline: Some(Deadline::In(1)) };
+    let mut database = Database::with_large_keys(100, &set.into());
+    database.window.now_ms += 1;
+    for _ in 0..7 {
+        database.run_on(1, Due::expire(database.records.due(database.window.now_ms)));
+    }
+    assert!(database.records.is_empty());
+}
+
+#[test]
+fn adds_that_pass_each_other_do_not_change_each_others_cost() {
+    let (mut database, part) = (Database::default(), Part::from(transaction([("a", Op::Add(1))])));
+    let costs = [0, 1, i64::MIN].map(|n| {
+        let cost = apply_alone(&part, database.window, Stamp::default(), &database.records).cost;
+        database.run(transaction([("a", Op::Add(n))]));
+        cost
+    });
+    let last = apply_alone(&part, database.window, Stamp::default(), &database.records).cost;
+    assert_eq!(costs, [last; 3]);
+}
+
+proptest! {
+    #[test]
+    fn an_allowance_decides_only_whether_there_is_a_result(
+        database in any_database(), transaction in any_transaction(), allowance_bytes in 0..3_000_u64,
+    ) {
+        let part = Part::from(transaction);
+        let run = |bytes| run_within(bytes, &part, database.window, Stamp::default(), &database.records);
+        let full = run(MAX_COST_BYTES).unwrap();
+        match run(allowance_bytes) {
+            Some(applied) => prop_assert_eq!((applied.verdict, applied.writes), (full.verdict, full.writes)),
+            // A hash is taken to cost its whole size before it is read, and a later write may replace a larger one.
+            None => prop_assert!(full.cost.total_bytes() + 200 > allowance_bytes),
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! Keeping expensive requests from holding up cheap ones, and from filling memory.
+//!
+//! A request of a few bytes can read or write megabytes, and only running it shows which. So the leader runs each with an
+//! **allowance**. As a rule that is the whole cost limit. But expensive work is rate-limited: after some, the leader
+//! rests from it in proportion, and it does none while the log, the store or the answers to reads have a backlog.
+//! Meanwhile the allowance is small. Whatever needs more stops early, having changed nothing, and waits in a queue, which
+//! cheap requests pass. What waits there for too long is refused.
+//!
+//! None of this can change a verdict. It only delays steps that the scheduler was free to delay.
+
+use std::collections::VecDeque;
+
+use skein_data::limits::RECORD_COST_BYTES;
+use skein_data::planted::{Bug, planted};
+use skein_data::{Cost, Map, View};
+
+use super::{Env, Scheduler};
+use crate::context::Context;
+use crate::{Index, Mark, Request, Share, TxnId};
+
+/// What a flush is taken to cost. It goes through all rows in memory, and sets off a checkpoint.
+const FLUSH_BYTES: u64 = 256 << 10;
+
+/// A slow machine gets through about this much cost in a microsecond.
+const SLOW_BYTES_PER_US: u64 = 256;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Throttle {
+    queue: VecDeque<Queued>,
+    /// What each of those takes of memory, if it is a request. A delegate's resend is not queued again.
+    queued: Map<TxnId, u64>,
+    queued_bytes: u64,
+    /// The head of the queue is being served.
+    is_serving: bool,
+    /// The cost of this turn's work so far.
+    cheap_bytes: u64,
+    expensive_bytes: u64,
+    rest_until_us: u64,
+    /// The cost of the deliveries in each block that the store has yet to apply, and of all together.
+    unapplied: VecDeque<(Index, u64)>,
+    unapplied_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Queued {
+    id: TxnId,
+    /// `None` for an open transaction, which waits to be voted on or delivered.
+    request: Option<Request>,
+    came_us: u64,
+}
+
+impl Share {
+    /// The least that it costs a leader to take the part in, before anything is read.
+    pub(crate) fn handling_bytes(&self) -> u64 {
+        let flush_bytes = if self.flushes() { FLUSH_BYTES } else { 0 };
+        self.packed().len() as u64 + self.steps.len() as u64 * RECORD_COST_BYTES / 2 + flush_bytes
+    }
+}
+
+impl Throttle {
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn holds(&self, id: TxnId) -> bool {
+        self.queued.contains_key(&id)
+    }
+
+    /// Notes work that was done in this turn.
+    pub fn charge(&mut self, bytes: u64, cx: &Context) {
+        let is_cheap = bytes <= cx.settings.limits.cheap_bytes;
+        *if is_cheap { &mut self.cheap_bytes } else { &mut self.expensive_bytes } += bytes;
+    }
+
+    /// Queues a request, or else an open transaction. One that is half done goes first, for it holds keys and memory.
+    pub fn defer(&mut self, id: TxnId, request: Option<Request>, goes_first: bool, cx: &mut Context) {
+        cx.mark(Mark::Throttled);
+        self.charge(cx.settings.limits.cheap_bytes / 4, cx);
+        if self.holds(id) {
+            return;
+        }
+        let bytes = match &request {
+            Some(Request::Part { part, .. } | Request::Read(_, part)) => part.handling_bytes(),
+            _ => 0,
+        };
+        self.queued.insert(id, bytes);
+        self.queued_bytes += bytes;
+        let queued = Queued { id, request, came_us: cx.now_us };
+        if goes_first { self.queue.push_front(queued) } else { self.queue.push_back(queued) }
+    }
+
+    /// Whether another request may be queued. Open transactions always may, for their number is bounded elsewhere.
+    pub fn has_room(&self, cx: &Context) -> bool {
+        self.queue.len() < cx.settings.limits.open && self.queued_bytes < cx.settings.limits.backlog_bytes
+    }
+
+    fn forget(&mut self, id: TxnId) {
+        self.queued_bytes -= self.queued.remove(&id).expect("all that is queued is listed");
+    }
+
+    pub fn on_delivered(&mut self, index: Index, cost: Cost) {
+        self.unapplied_bytes += cost.bytes;
+        match self.unapplied.back_mut() {
+            Some((last, bytes)) if *last == index => *bytes += cost.bytes,
+            _ => self.unapplied.push_back((index, cost.bytes)),
+        }
+    }
+
+    pub fn on_applied(&mut self, applied: Index) {
+        while let Some((_, bytes)) = self.unapplied.pop_front_if(|(index, _)| *index <= applied) {
+            self.unapplied_bytes -= bytes;
+        }
+    }
+
+    /// Whether the store is so far behind that even cheap transactions must be refused.
+    pub fn is_overloaded(&self, cx: &Context) -> bool {
+        self.unapplied_bytes > 3 * cx.settings.limits.backlog_bytes
+    }
+}
+
+impl Scheduler {
+    /// The rest after expensive work counts from here, so that it is a rest however long the work took.
+    pub fn begin_turn(&mut self, cx: &Context) {
+        let throttle = &mut self.throttle;
+        let rest_us =
+            std::mem::take(&mut throttle.expensive_bytes) / cx.settings.limits.expensive_bytes_per_us;
+        // The next request must not be refused for the rest alone.
+        let rest_us = rest_us.min(cx.settings.timing.refuse_us / 8);
+        (throttle.rest_until_us, throttle.cheap_bytes) = (throttle.rest_until_us.max(cx.now_us + rest_us), 0);
+    }
+
+    /// Whether this turn may go on. Even cheap work adds up, and heartbeats go out only between turns.
+    pub fn has_time(&self, cx: &Context) -> bool {
+        self.throttle.cheap_bytes < cx.settings.limits.turn_bytes
+    }
+
+    /// How long this turn's work may have taken without a sign that the process is stalling.
+    pub fn busy_us(&self) -> u64 {
+        (self.throttle.cheap_bytes + self.throttle.expensive_bytes) / SLOW_BYTES_PER_US
+    }
+
+    /// When it wants another turn, if nothing comes in before. Backlogs are looked at again with the next sweep.
+    pub fn wake_us(&self, cx: &Context) -> u64 {
+        let throttle = &self.throttle;
+        if !self.has_time(cx) || throttle.expensive_bytes > 0 {
+            cx.now_us
+        } else if !throttle.is_idle() && throttle.rest_until_us > cx.now_us {
+            throttle.rest_until_us
+        } else {
+            u64::MAX
+        }
+    }
+
+    fn may_do_expensive_work(&self, env: &Env) -> bool {
+        let (throttle, limits, log) = (&self.throttle, &env.cx.settings.limits, env.group.log());
+        env.cx.now_us >= throttle.rest_until_us
+            && throttle.expensive_bytes < limits.block_bytes
+            && throttle.unapplied_bytes <= limits.backlog_bytes
+            // Cheap writes queue behind these in the log, and heartbeats behind both on the links.
+            && log.bytes_after(env.group.commit()) <= limits.backlog_bytes / 32
+            && self.reads.answer_bytes() <= limits.backlog_bytes / 32
+    }
+
+    /// What the next piece of work may cost.
+    pub(super) fn allowance(&self, env: &Env) -> u64 {
+        let throttle = &self.throttle;
+        let is_free = throttle.is_serving || (throttle.is_idle() && self.may_do_expensive_work(env));
+        if is_free { u64::MAX } else { env.cx.settings.limits.cheap_bytes }
+    }
+
+    /// Serves the head of the queue, if it may. Returns whether it did.
+    pub(super) fn serve_throttled(&mut self, store: &impl View, env: &mut Env) -> bool {
+        if self.throttle.is_idle() || !self.has_time(env.cx) || !self.may_do_expensive_work(env) {
+            return false;
+        }
+        let Queued { id, request, .. } = self.throttle.queue.pop_front().expect("the queue is not empty");
+        self.throttle.forget(id);
+        self.throttle.is_serving = true;
+        match request {
+            Some(Request::Read(_, part)) if planted(Bug::ThrottledReadSkipsWriters) => {
+                self.evaluate(id, part, store, env);
+            }
+            Some(request) => self.receive(id.delegate, request, store, env),
+            None if self.open.contains_key(&id) => self.step(id, store, env),
+            None => {}
+        }
+        self.throttle.is_serving = false;
+        true
+    }
+
+    /// Sheds requests soon enough for those that are served to be answered before their delegates give up. A read is
+    /// dropped, and its delegate asks again or refuses. Open transactions stay until they are abandoned as overdue.
+    pub(super) fn shed_throttled(&mut self, env: &mut Env) {
+        let before_us = env.cx.now_us.saturating_sub(env.cx.settings.timing.refuse_us / 2);
+        let mut shed = Vec::new();
+        self.throttle.queue.retain_mut(|Queued { id, request, came_us }| {
+            let stays = *came_us >= before_us || (request.is_none() && self.open.contains_key(id));
+            shed.extend((!stays).then(|| (*id, request.take())));
+            stays
+        });
+        for (id, request) in shed {
+            self.throttle.forget(id);
+            if matches!(request, Some(Request::Part { .. })) && self.is_new(id, env) {
+                self.turn_away(id, id.delegate, Mark::AbandonedOverloaded, env);
+            }
+        }
+    }
+}
