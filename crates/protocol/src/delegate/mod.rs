@@ -27,6 +27,9 @@ use crate::{
     Effect, Hindrance, Horizon, Mark, Outcome, Pending, Prepared, Refusal, Request, Share, Ticket, TxnId,
 };
 
+/// A bulky request is not sent again before a link this slow would have carried it.
+const SLOW_LINK_BYTES_PER_US: u64 = 32;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Delegate {
     /// `None` while the replica is recovering.
@@ -198,6 +201,9 @@ impl Delegate {
     /// A shard's window may be full of requests that wait for other shards. So that it can open again, a few that need
     /// no other shard always go.
     fn fits_windows(&self, job: &Job, cx: &Context) -> bool {
+        if job.load.bulk_bytes() > 0 && !job.shards().all(|shard| self.windows.has_room_for_bulk(shard)) {
+            return false;
+        }
         let is_one_of_few = || self.room.requests_like(job.load) <= cx.settings.limits.least_window;
         job.shards().all(|shard| self.windows.has_room(shard))
             || job.parts.len() == 1 && is_one_of_few() && !planted(Bug::WindowShutsOutItsOwnShard)
@@ -207,8 +213,9 @@ impl Delegate {
         let id = self.id(self.next_sequence, cx);
         self.next_sequence += 1;
         cx.trace(|| job.sent_as(id));
-        job.shards().for_each(|shard| self.windows.on_sent(shard));
-        let resend = Backoff::new(cx.now_us, 2 * cx.settings.timing.retry_us);
+        job.shards().for_each(|shard| self.windows.on_sent(shard, job.load));
+        let sending_us = job.load.bulk_bytes() as u64 / SLOW_LINK_BYTES_PER_US;
+        let resend = Backoff::new(cx.now_us, 2 * cx.settings.timing.retry_us + sending_us);
         let copies = job.parts.iter().map(|_| 0).collect();
         let mut attempt = Attempt { copies, job, sent_us: cx.now_us, resend, stranded: false };
         attempt.send(id, |_| true, directory, cx);
@@ -222,7 +229,8 @@ impl Delegate {
         }
         let Attempt { job, sent_us, stranded, .. } = self.sent.remove(&id.sequence)?;
         if !stranded {
-            job.shards().for_each(|shard| self.windows.on_ended(shard, cx.now_us - sent_us, cx));
+            job.shards().for_each(|shard| self.windows.on_ended(shard, job.load, cx.now_us - sent_us, cx));
+            self.resumed |= job.load.bulk_bytes() > 0 && !self.held.is_empty();
         }
         if !job.is_read() {
             self.to_release.extend(job.shards());
@@ -303,7 +311,10 @@ impl Delegate {
             let is_old = !attempt.stranded && waited_us > cx.settings.timing.refuse_us / 2;
             if is_old && attempt.job.doubted(directory, cx).is_some() {
                 attempt.stranded = true;
-                attempt.job.shards().for_each(|shard| self.windows.on_ended(shard, waited_us, cx));
+                attempt
+                    .job
+                    .shards()
+                    .for_each(|shard| self.windows.on_ended(shard, attempt.job.load, waited_us, cx));
             }
             let harmless = attempt.job.is_harmless() || planted(Bug::DelegateGuessesRefusal);
             if harmless && cx.now_us - attempt.job.came_us > cx.settings.timing.refuse_us {

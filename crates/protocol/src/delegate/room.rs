@@ -12,6 +12,9 @@ use skein_data::planted::{Bug, planted};
 
 use crate::Limits;
 
+/// A request larger than this is **bulky**.
+const BULKY_BYTES: usize = 4 << 10;
+
 /// What one request takes up.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Load {
@@ -23,6 +26,11 @@ pub(super) struct Load {
 impl Load {
     pub fn new(shards: impl Iterator<Item = ShardId>, bytes: usize) -> Self {
         Self { route: shards.fold(0, |route, shard| route << 16 | (u64::from(shard) + 1)), bytes }
+    }
+
+    /// Its size if it is bulky, else 0.
+    pub fn bulk_bytes(self) -> usize {
+        if self.bytes > BULKY_BYTES { self.bytes } else { 0 }
     }
 }
 
@@ -45,7 +53,9 @@ impl Room {
 
     pub fn admits(&self, load: Load, limits: &Limits) -> bool {
         let own = if planted(Bug::OneRouteTakesAllRoom) { Used::default() } else { self.used_by(load) };
-        self.has_more_free_than(own, limits)
+        // Bulky requests leave some of their route's room to the others.
+        let margin_bytes = if load.bulk_bytes() > 0 { limits.request_bytes / 2 } else { 0 };
+        self.has_more_free_than(Used { bytes: own.bytes + margin_bytes, ..own }, limits)
     }
 
     /// How many requests have the same route.

@@ -6,13 +6,20 @@
 //! a while, and grows again when some do. Single slow attempts say nothing: they may be waiting for a key, or for
 //! another shard. Those that wait for a shard that has failed cease to count, or they would keep the windows of their
 //! other shards shut for as long as it is down.
+//!
+//! Bulky requests also have a fixed window in bytes. They share the link to a leader with small requests and with acks,
+//! which would otherwise wait behind them, or be dropped.
 
 use std::collections::BTreeMap;
 
 use skein_data::ShardId;
 
+use super::room::Load;
 use crate::context::Context;
 use crate::multicast::Directory;
+
+/// No bulky request is sent to a shard while this much of them is under way there.
+const BULK_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Windows {
@@ -24,6 +31,7 @@ pub(super) struct Windows {
 #[derive(Clone, Debug, Default)]
 struct Window {
     under_way: usize,
+    bulk_bytes: usize,
     /// `None` while it is wide open.
     size: Option<usize>,
     /// What has happened since the last review.
@@ -40,15 +48,21 @@ impl Windows {
         self.shards.get(&shard).is_none_or(|window| window.size.is_none_or(|size| window.under_way < size))
     }
 
-    pub fn on_sent(&mut self, shard: ShardId) {
+    pub fn has_room_for_bulk(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_none_or(|window| window.bulk_bytes < BULK_BYTES)
+    }
+
+    pub fn on_sent(&mut self, shard: ShardId, load: Load) {
         let window = self.shards.entry(shard).or_default();
         window.was_empty |= window.under_way == 0;
         window.under_way += 1;
+        window.bulk_bytes += load.bulk_bytes();
     }
 
-    pub fn on_ended(&mut self, shard: ShardId, took_us: u64, cx: &Context) {
+    pub fn on_ended(&mut self, shard: ShardId, load: Load, took_us: u64, cx: &Context) {
         let window = self.shards.get_mut(&shard).expect("an attempt under way keeps its windows");
         window.under_way -= 1;
+        window.bulk_bytes -= load.bulk_bytes();
         window.ended_quickly |= took_us < quick_us(cx);
     }
 
