@@ -2,7 +2,7 @@
 
 use skein_data::{Blob, Kind};
 
-use crate::glob;
+use crate::glob::Glob;
 
 /// Which of the names that a scan finds the client wants.
 #[derive(Default)]
@@ -12,9 +12,17 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    pub fn passes(&self, name: &[u8], kind: Kind) -> bool {
-        self.kind.as_ref().is_none_or(|wanted| wanted.eq_ignore_ascii_case(kind_name(kind).as_bytes()))
-            && self.pattern.as_ref().is_none_or(|pattern| glob::matches(pattern, name))
+    /// The test of a name and its type.
+    pub fn compile(&self) -> impl Fn(&[u8], Kind) -> bool {
+        let glob = self.pattern.as_deref().map(Glob::new);
+        move |name, kind| {
+            self.kind.as_ref().is_none_or(|wanted| wanted.eq_ignore_ascii_case(kind_name(kind).as_bytes()))
+                && glob.as_ref().is_none_or(|glob| glob.matches(name))
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        [&self.pattern, &self.kind].into_iter().flatten().map(|word| word.len()).sum()
     }
 }
 

@@ -107,7 +107,12 @@ impl Form {
 
     /// Roughly the memory that the form takes.
     pub fn size_bytes(&self) -> usize {
-        if let Self::Block(queued) = self { size_of_val(&queued[..]) } else { 0 }
+        match self {
+            Self::Block(queued) => size_of_val(&queued[..]),
+            Self::Command(Shape::Scan(filter)) => filter.size_bytes(),
+            Self::Command(Shape::Watch(keys)) => size_of_val(&keys[..]),
+            Self::Command(_) => 0,
+        }
     }
 }
 
@@ -158,13 +163,14 @@ fn write_fields<'a, 'w>(columns: Columns, output: &Output, out: &'a mut Writer<'
 }
 
 fn write_scan<'a, 'w>(filter: &Filter, output: &Output, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
+    let passes = filter.compile();
     let (next, words): (u64, Vec<&Blob>) = match output {
         Output::Fields { next, fields } => {
-            let passing = fields.iter().filter(|(name, _)| filter.passes(name, Kind::String));
+            let passing = fields.iter().filter(|(name, _)| passes(name, Kind::String));
             ((*next).into(), passing.flat_map(|(name, value)| [name, value]).collect())
         }
         Output::Walked(walked) => {
-            let passing = walked.keys.iter().filter(|(name, kind)| filter.passes(name, *kind));
+            let passing = walked.keys.iter().filter(|(name, kind)| passes(name, *kind));
             (walked.next % cursor_at(SLOTS), passing.map(|(name, _)| name).collect())
         }
         _ => Default::default(),

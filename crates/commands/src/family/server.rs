@@ -5,10 +5,14 @@ use skein_data::limits::MAX_VALUE_BYTES;
 
 use super::{Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
+use crate::glob::Glob;
 use crate::plan::is;
-use crate::{Args, NodeInfo, glob};
+use crate::{Args, NodeInfo};
 
 const CONFIG: Subcommands = Subcommands { parent: "CONFIG", usages: &[("config|get", "<pattern> ...")] };
+
+/// Far more than there are settings.
+const MAX_PATTERNS: usize = 256;
 
 type Fields = Vec<(&'static str, String)>;
 
@@ -45,6 +49,9 @@ pub fn config(context: &mut Context, args: Args) -> Result<(), Error> {
     if !is(args[0], "GET") || args.len() == 1 {
         return CONFIG.fall_back(args[0], &mut context.out);
     }
+    if args.len() > 1 + MAX_PATTERNS {
+        return Err(Error::Invalid("too many patterns: the limit is 256"));
+    }
     let max_value_bytes = MAX_VALUE_BYTES.to_string();
     let settings = [
         ("appendfsync", "always"),
@@ -56,10 +63,11 @@ pub fn config(context: &mut Context, args: Args) -> Result<(), Error> {
         ("save", ""),
         ("timeout", "0"),
     ];
-    let patterns: Vec<_> = args[1..].iter().map(|arg| quote(arg).to_ascii_lowercase()).collect();
+    let patterns: Vec<_> =
+        args[1..].iter().map(|arg| Glob::new(quote(arg).to_ascii_lowercase().as_bytes())).collect();
     let found: Vec<_> = settings
         .iter()
-        .filter(|(name, _)| patterns.iter().any(|pattern| glob::matches(pattern.as_bytes(), name.as_bytes())))
+        .filter(|(name, _)| patterns.iter().any(|pattern| pattern.matches(name.as_bytes())))
         .collect();
     context.out.map(found.len());
     for (name, value) in found {

@@ -5,13 +5,12 @@ use skein_data::{Key, Op, Walk};
 use crate::Args;
 use crate::error::Error;
 use crate::filter::Filter;
+use crate::glob::MAX_PATTERN_BYTES;
 use crate::plan::{Plan, integer, is, value};
 use crate::reply::Shape;
 
 /// A larger `COUNT` counts as this.
 const MAX_NAMES: i64 = 2_000;
-/// Matching takes up to a pattern's length times a name's, for each name, on the thread that serves all clients.
-const MAX_PATTERN_BYTES: usize = 256;
 
 pub(super) struct ScanOptions {
     pub cursor: u64,
