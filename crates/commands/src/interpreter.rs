@@ -67,11 +67,19 @@ pub(crate) struct Interpreter {
     /// The id of the `ASYNC` unit that is being read.
     tag: Option<u64>,
     commands_before_login: usize,
+    /// The size of the replies that it has written itself, since the session last took this.
+    pub written_bytes: usize,
 }
 
 impl Interpreter {
     pub fn new(client_id: u64, login: Login) -> Self {
-        Self { client: Client::new(client_id, login), block: None, tag: None, commands_before_login: 0 }
+        Self {
+            client: Client::new(client_id, login),
+            block: None,
+            tag: None,
+            commands_before_login: 0,
+            written_bytes: 0,
+        }
     }
 
     pub fn is_between_units(&self) -> bool {
@@ -151,6 +159,7 @@ impl Interpreter {
             (Action::Local(local), Some(block)) => {
                 block.queue(command.name, args, |plan| {
                     let reply = answer(local, &mut self.client, args, node)?;
+                    self.written_bytes += reply.len();
                     plan.make_room(0, reply.len())?;
                     Ok(Shape::Written(reply.into()))
                 });
@@ -158,7 +167,11 @@ impl Interpreter {
             }
             (Action::Local(local), None) => match Chart::asked_by(command.name, args) {
                 Some(chart) => Work::Draw(chart),
-                None => Work::Say(answer(local, &mut self.client, args, node)?.into()),
+                None => {
+                    let reply = answer(local, &mut self.client, args, node)?;
+                    self.written_bytes += reply.len();
+                    Work::Say(reply.into())
+                }
             },
             (Action::Control(control), _) => return self.control(control, args),
         }))

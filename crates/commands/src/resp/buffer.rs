@@ -1,7 +1,7 @@
 //! A queue of bytes that can be seen as one slice.
 
-/// More room than this is given back whenever the buffer runs empty, so that idle connections stay small.
-const KEPT_BYTES: usize = 256 << 10;
+/// More room than this is given back whenever the buffer is mostly empty, so that idle connections stay small.
+const KEPT_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct Buffer {
@@ -27,12 +27,11 @@ impl Buffer {
     pub fn consume(&mut self, count: usize) {
         assert!(count <= self.unread().len(), "consumed more bytes than there are");
         self.consumed += count;
-        if self.unread().is_empty() {
+        if self.bytes.capacity() > KEPT_BYTES && self.unread().len() < self.bytes.capacity() / 16 {
+            *self = Self { bytes: self.unread().to_vec(), consumed: 0 };
+        } else if self.unread().is_empty() {
             self.consumed = 0;
             self.bytes.clear();
-            if self.bytes.capacity() > KEPT_BYTES {
-                self.bytes = Vec::new();
-            }
         }
     }
 }

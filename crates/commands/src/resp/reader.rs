@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use skein_data::limits::MAX_VALUE_BYTES;
+use skein_data::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use smallvec::SmallVec;
 
 use super::{Buffer, inline};
@@ -22,12 +22,25 @@ const MAX_HEADER_BYTES: usize = 16;
 /// With fewer bytes than this in hand, more are welcome even if there is a request left to read.
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
+/// Handling a word takes about as long as copying this many bytes a few times.
+const WORD_WORK_BYTES: usize = 64;
+/// Room for more words than this is not kept for the next request.
+const KEPT_WORDS: usize = 256;
+
 /// One request.
 pub(crate) struct Frame<'a> {
     /// The command's name and arguments; of an oversized request, those before the limit was passed.
     pub words: SmallVec<[&'a [u8]; 8]>,
     /// The limit that the request passed.
     pub oversized: Option<Error>,
+}
+
+impl Frame<'_> {
+    /// An upper bound on the bytes that it takes to plan the request. A command may repeat its key for every word.
+    pub fn work_bytes(&self) -> usize {
+        let key_bytes = self.words.get(1).map_or(0, |key| key.len().min(MAX_KEY_BYTES));
+        self.words.iter().map(|word| WORD_WORK_BYTES + key_bytes + word.len()).sum()
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -118,6 +131,9 @@ impl Reader {
     fn forget_understood(&mut self) {
         self.input.consume(std::mem::take(&mut self.cursor));
         self.words.clear();
+        if self.words.capacity() > KEPT_WORDS {
+            self.words = Vec::new();
+        }
     }
 
     fn begin(&mut self) -> Result<bool, ProtocolError> {

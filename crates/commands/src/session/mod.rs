@@ -155,20 +155,34 @@ impl Session {
 
     /// The next thing for the node to do. Commands that need no shard are answered on the way.
     pub fn poll_request(&mut self, node: &impl NodeInfo) -> Option<(RequestId, Request)> {
+        self.poll_request_within(node, &mut { isize::MAX })
+    }
+
+    /// The same, for a caller that has others to serve. The work done, in bytes copied, is taken from `budget_bytes`,
+    /// and none is begun once that is used up. The caller must then poll again, with a new budget, whatever else happens.
+    pub fn poll_request_within(
+        &mut self,
+        node: &impl NodeInfo,
+        budget_bytes: &mut isize,
+    ) -> Option<(RequestId, Request)> {
         loop {
             // Reading comes first, so that as much of a pipeline as possible can be merged.
-            while let Some(unit) = self.next_unit(node) {
+            while let Some(unit) = self.next_unit(node, budget_bytes) {
                 if let Some(request) = self.accept(unit) {
                     return Some(request);
                 }
             }
-            if self.phase == Phase::Dropped || self.output().len() >= PAUSE_OUTPUT_BYTES {
+            if *budget_bytes <= 0 || self.phase == Phase::Dropped || self.output().len() >= PAUSE_OUTPUT_BYTES
+            {
                 return None;
             }
             let waiting = self.ordered.len();
             if let Some(request) = self.ordered.advance(&mut self.output) {
                 let id = self.issue_id();
                 self.ordered_request = Some(id);
+                if let Request::Run(transaction) = &request {
+                    *budget_bytes -= transaction.size_bytes() as isize;
+                }
                 return Some((id, request));
             }
             if self.ordered.len() == waiting {
@@ -236,13 +250,22 @@ impl Session {
         RequestId(self.ids_issued)
     }
 
-    fn next_unit(&mut self, node: &dyn NodeInfo) -> Option<Unit> {
+    fn next_unit(&mut self, node: &dyn NodeInfo, budget_bytes: &mut isize) -> Option<Unit> {
         if !matches!(self.phase, Phase::Open | Phase::InputEnded) || !self.has_room() {
             return None;
         }
         loop {
+            if *budget_bytes <= 0 {
+                return None;
+            }
             let unit = match self.reader.next() {
-                Ok(Some(frame)) => self.interpreter.interpret(frame, node),
+                Ok(Some(frame)) => {
+                    let work_bytes = frame.work_bytes();
+                    let unit = self.interpreter.interpret(frame, node);
+                    let written_bytes = std::mem::take(&mut self.interpreter.written_bytes);
+                    *budget_bytes -= (work_bytes + written_bytes) as isize;
+                    unit
+                }
                 Ok(None) => break,
                 Err(error) => Some(self.interpreter.give_up(error)),
             };

@@ -30,8 +30,14 @@ const MAX_CLIENTS: usize = 10_000;
 /// take over, and stop the reading.
 const IN_TRANSIT_BYTES: usize = 1 << 20;
 
-/// Once this much has been read, the other connections wait for the next turn: the event loop may share the thread.
-const TURN_BYTES: usize = 512 << 10;
+/// Once this much work has been done for one of the two queues, its other connections wait for the next turn: the event
+/// loop may share the thread. Work is counted in bytes, as a [session](Session::poll_request_within) does.
+const TURN_BYTES: usize = 2 << 20;
+
+/// The work for one connection at a time. One that needs more is **busy**, and queues apart, so that however many of those
+/// there are, a client that asks for little is served at once.
+const QUIET_BYTES: usize = 64 << 10;
+const BUSY_BYTES: usize = 1 << 20;
 
 /// A connection's key, and its socket's serial number.
 type ClientId = (usize, u64);
@@ -44,8 +50,8 @@ pub(super) struct Clients {
     /// The requests that the replica has, by its ticket, and when each came.
     tickets: Slab<Pending>,
     usual_wait_us: u64,
-    /// Those that may have input to read or requests to make, and those that may have output.
-    to_poll: VecDeque<usize>,
+    /// Those that may have input to read or requests to make, quiet and busy; and those that may have output.
+    to_poll: [VecDeque<usize>; 2],
     to_flush: Vec<usize>,
     /// Empty input is the end of the stream.
     delayed_input: DelayLine<(ClientId, Vec<u8>)>,
@@ -85,6 +91,7 @@ struct Client {
     /// Whether it stands in `to_poll`, and in `to_flush`.
     polling: bool,
     flushing: bool,
+    is_busy: bool,
     recent_requests: u64,
     /// By the door that it came from.
     owed_replies: usize,
@@ -127,7 +134,7 @@ impl Clients {
             clients: Slab::new(),
             tickets: Slab::new(),
             usual_wait_us: 0,
-            to_poll: VecDeque::new(),
+            to_poll: Default::default(),
             to_flush: Vec::new(),
             surveys: Vec::new(),
             forwarded: HashMap::new(),
@@ -162,6 +169,7 @@ impl Clients {
             input_ended,
             polling,
             flushing,
+            is_busy: false,
             recent_requests: 0,
             owed_replies: 0,
             _seat: self.node.doors.seat(),
@@ -192,7 +200,7 @@ impl Clients {
 
     fn poll_soon(&mut self, key: usize) {
         if !std::mem::replace(&mut self.clients[key].polling, true) {
-            self.to_poll.push_back(key);
+            self.to_poll[usize::from(self.clients[key].is_busy)].push_back(key);
         }
     }
 
@@ -222,23 +230,42 @@ impl Clients {
                 self.poll_soon(id.0);
             }
         }
-        let mut read_bytes = 0;
-        for _ in 0..self.to_poll.len() {
-            let Some(key) = self.to_poll.pop_front_if(|_| read_bytes < TURN_BYTES) else { break };
-            if !self.clients.get_mut(key).is_some_and(|client| std::mem::take(&mut client.polling)) {
-                continue;
+        for (queue, quantum_bytes) in [QUIET_BYTES, BUSY_BYTES].into_iter().enumerate() {
+            let mut work_bytes = 0;
+            for _ in 0..self.to_poll[queue].len() {
+                let Some(key) = self.to_poll[queue].pop_front_if(|_| work_bytes < TURN_BYTES) else { break };
+                work_bytes += self.serve(key, quantum_bytes, now_us, &mut requests);
             }
-            let Ok(count) = self.read(key, now_us) else {
-                self.clients.remove(key);
-                continue;
-            };
-            read_bytes += count;
-            self.poll(key, now_us, &mut requests);
-            self.flush_soon(key);
-            self.observe(key, now_us);
-            self.bounce(now_us);
         }
         requests
+    }
+
+    /// Gives a connection its share of a turn, and returns the work that took.
+    fn serve(
+        &mut self,
+        key: usize,
+        quantum_bytes: usize,
+        now_us: u64,
+        requests: &mut Vec<(Ticket, Transaction)>,
+    ) -> usize {
+        if !self.clients.get_mut(key).is_some_and(|client| std::mem::take(&mut client.polling)) {
+            return 0;
+        }
+        let Ok(read_bytes) = self.read(key, now_us) else {
+            self.clients.remove(key);
+            return 0;
+        };
+        let mut budget_bytes = quantum_bytes as isize;
+        self.poll(key, now_us, &mut budget_bytes, requests);
+        let work_bytes = read_bytes + (quantum_bytes as isize).abs_diff(budget_bytes);
+        self.clients[key].is_busy = work_bytes >= QUIET_BYTES;
+        if budget_bytes <= 0 {
+            self.poll_soon(key);
+        }
+        self.flush_soon(key);
+        self.observe(key, now_us);
+        self.bounce(now_us);
+        work_bytes
     }
 
     fn read(&mut self, key: usize, now_us: u64) -> io::Result<usize> {
@@ -260,10 +287,16 @@ impl Clients {
         Ok(bytes.len())
     }
 
-    fn poll(&mut self, key: usize, now_us: u64, requests: &mut Vec<(Ticket, Transaction)>) {
+    fn poll(
+        &mut self,
+        key: usize,
+        now_us: u64,
+        budget_bytes: &mut isize,
+        requests: &mut Vec<(Ticket, Transaction)>,
+    ) {
         let Client { socket, session, recent_requests, .. } = &mut self.clients[key];
         let id = (key, socket.serial);
-        while let Some((request_id, request)) = session.poll_request(&*self.node) {
+        while let Some((request_id, request)) = session.poll_request_within(&*self.node, budget_bytes) {
             match request {
                 Request::Run(transaction) => {
                     *recent_requests += 1;
@@ -332,7 +365,7 @@ impl Clients {
         }
         self.bounce(now_us);
         let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us()).min(self.evictor.due_us());
-        if self.to_poll.is_empty() { due_us } else { now_us }
+        if self.to_poll.iter().all(VecDeque::is_empty) { due_us } else { now_us }
     }
 
     fn observe(&mut self, key: usize, now_us: u64) {
@@ -365,15 +398,18 @@ impl Clients {
         if output.is_empty() || socket.backlog_bytes() >= IN_TRANSIT_BYTES {
             return Ok(());
         }
+        let (unread_bytes, output) = (output.len(), &output[..output.len().min(IN_TRANSIT_BYTES)]);
         if self.delayed_output.is_off() {
             socket.write(output)?;
         } else {
             socket.delayed_bytes += output.len();
             self.delayed_output.push(((key, socket.serial), output.to_vec()), now_us);
         }
-        let was_paused = output.len() >= skein_commands::limits::PAUSE_OUTPUT_BYTES;
+        // The rest is written in a later turn, which also lets a session go on that was paused for its output.
+        let has_more = unread_bytes > output.len();
         session.consume(output.len());
-        if was_paused {
+        if has_more {
+            self.clients[key].is_busy = true;
             self.poll_soon(key);
         }
         Ok(())
