@@ -61,6 +61,7 @@ A few words come up everywhere:
 - [Pipelined commands](pipelined-commands.md)
 - [Hashes](hashes.md)
 - [Expiry](expiry.md)
+- [A shard's time without the wall clock](shard-time.md)
 - [Commands on all keys](all-keys.md)
 - [How the client follows a failover](client-failover.md)
 - [Proving that stock clients book exactly once](stock-clients.md)

@@ -101,7 +101,7 @@ impl Due {
 impl Part {
     /// The part with its Unix times moved by `shift_ms`, if it has any.
     pub fn shifted(&self, shift_ms: i64) -> Option<Self> {
-        self.steps.iter().find(|step| matches!(step.op, Op::Lifetime(_)))?;
+        self.steps.iter().find(|step| matches!(&step.op, Op::Lifetime(op) if op.has_unix_time()))?;
         let mut part = self.clone();
         for step in &mut part.steps {
             if let Op::Lifetime(op) = &mut step.op
@@ -112,6 +112,12 @@ impl Part {
             }
         }
         Some(part)
+    }
+}
+
+impl LifetimeOp {
+    fn has_unix_time(&self) -> bool {
+        matches!(self, Self::Set { deadline: Some(Deadline::At(_)), .. } | Self::Limit(Deadline::At(_), _))
     }
 }
 

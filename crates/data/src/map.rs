@@ -53,13 +53,18 @@ impl MapStore for Records {
     }
 
     fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Walked {
-        let is_met = |(key, record): &(&Key, &Record)| {
-            key.space == Space::Data
-                && (walk.cursor..end).contains(&cursor_at(slot_of(&key.name)))
-                && record.deadline_ms.is_none_or(|deadline_ms| deadline_ms > now_ms)
+        let is_met = |(key, _): &(&Key, &Record)| {
+            key.space == Space::Data && (walk.cursor..end).contains(&cursor_at(slot_of(&key.name)))
         };
-        let met = || self.iter().filter(is_met).map(|(key, record)| (key.name.clone(), record.value.kind()));
-        let keys = met().filter(|_| walk.names_wanted.is_some()).collect();
-        Walked { next: end, count: met().count() as u64, keys }
+        let mut walked = Walked { next: end, ..Walked::default() };
+        for (key, record) in self.iter().filter(is_met) {
+            if record.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {
+                walked.due.push(key.name.clone());
+            } else {
+                walked.count += 1;
+                walked.keys.extend(walk.names_wanted.map(|_| (key.name.clone(), record.value.kind())));
+            }
+        }
+        walked
     }
 }

@@ -143,6 +143,16 @@ bugs! {
     CounterIgnoresOverflow,
     /// The shard's time follows a wall clock that jumps ahead.
     TimeFollowsJumps,
+    /// A replica learns the shard's time only from the log, where it may be long out of date.
+    TimeOnlyFromLog,
+    /// A replica keeps an earlier leader's count of time because it is further on than the present one's.
+    TimeIgnoresBallots,
+    /// An idle shard does not log its time, although keys have deadlines.
+    IdleTimeIsNotLogged,
+    /// The floor under `SENT` follows the leader's wall clock alone.
+    TokenClockFollowsLeader,
+    /// A walk leaves out keys that are past their deadlines, without having them deleted.
+    WalkHidesDueKeys,
     /// A delegate sends a write to a leader that it has not heard for long, and so cannot refuse it.
     WritesToUnverifiedLeader,
     /// A delegate never says what may be forgotten.

@@ -83,8 +83,8 @@ pub struct Record {
     pub value: Value,
     /// The version that `WATCH` sees.
     pub version: Version,
-    /// The shard's time at which the key is due to be expired. For a token, the time from which it is
-    /// kept: once a [`TokenWindow`](crate::TokenWindow) has left this behind, the store may drop it.
+    /// The shard's time at which the key is due to be expired. For a token, its date:
+    /// once a [`TokenWindow`](crate::TokenWindow) has left this behind, the store may drop it.
     pub deadline_ms: Option<u64>,
 }
 

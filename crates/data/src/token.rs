@@ -42,10 +42,14 @@ pub struct TokenRecord {
 /// The time as a transaction sees it. The leader fixes it in the log, so that no replica reads a clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TokenWindow {
-    /// The shard's time, in Unix milliseconds.
+    /// The shard's time, in milliseconds.
     pub now_ms: u64,
-    /// Tokens kept from before this count as forgotten, whether or not the store has dropped them yet.
+    /// The earliest date that a token saved now gets. It never goes back.
+    pub token_clock_ms: u64,
+    /// Tokens dated before this count as forgotten, whether or not the store has dropped them yet. It never goes back.
     pub floor_ms: u64,
+    /// A token that was sent before this is too old by the leader's wall clock. It goes back if that clock does.
+    pub wall_floor_ms: u64,
 }
 
 impl Token {
@@ -59,7 +63,9 @@ impl Token {
                 Answer::TokenMisused
             }
             (Some(Value::Token(saved)), _) => saved.answer,
-            _ if self.sent_ms.is_some_and(|sent| sent < window.floor_ms) => Answer::TokenExpired,
+            _ if self.sent_ms.is_some_and(|sent| sent < window.floor_ms.max(window.wall_floor_ms)) => {
+                Answer::TokenExpired
+            }
             (_, TokenUse::Outcome) => return Some(Verdict::No(Rejection::Conflict)),
             (_, TokenUse::Once { .. }) => return None,
         };
@@ -74,11 +80,11 @@ impl Token {
         };
         // Never earlier than `sent_ms`: by the time the token is forgotten a resend counts as expired,
         // however wrong the client's clock or the shard's may be.
-        let kept_from_ms = window.now_ms.max(self.sent_ms.unwrap_or(0));
+        let date_ms = window.token_clock_ms.max(self.sent_ms.unwrap_or(0));
         Record {
             value: Value::Token(Box::new(TokenRecord { fingerprint, answer })),
             version: Version::default(),
-            deadline_ms: Some(kept_from_ms),
+            deadline_ms: Some(date_ms),
         }
     }
 }

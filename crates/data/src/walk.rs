@@ -3,10 +3,13 @@
 //! A walk is no transaction and no snapshot. It goes from slot to slot, and so from shard to shard, in legs that are
 //! each one bounded read of a store. Every key has a fixed place on the way, so one that exists from a walk's
 //! beginning to its end is met exactly once.
+//!
+//! A key is absent only once it has been deleted (see [`lifetime`](crate::lifetime)). So a leg does not leave out a key that is past its
+//! deadline, but reports it as due. It is then read like any other key, which has it expired.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Key, Kind, Op, Part, SLOTS, Step, Transaction};
+use crate::{Blob, Key, Kind, Op, Output, Part, SLOTS, Step, Transaction};
 
 /// A cursor's bits below its slot, whose meaning is up to the store. With these, a cursor fits in the 53 bits that
 /// survive in clients whose numbers are floats.
@@ -38,6 +41,8 @@ pub struct Walked {
     pub count: u64,
     /// The keys, if their names were wanted.
     pub keys: Vec<(Blob, Kind)>,
+    /// The keys that were past their deadlines, which are not among the above.
+    pub due: Vec<Blob>,
 }
 
 impl Walk {
@@ -65,6 +70,25 @@ impl Walked {
     pub fn extend(&mut self, leg: Self) {
         (self.next, self.count) = (leg.next, self.count + leg.count);
         self.keys.extend(leg.keys);
+        self.due.extend(leg.due);
+    }
+
+    /// The read that tells what has become of the due keys, if there are any.
+    pub fn read_due(&self) -> Option<Transaction> {
+        let step =
+            |(name, position): (&Blob, _)| Step { position, key: Key::data(name.clone()), op: Op::Kind };
+        let steps: Vec<_> = self.due.iter().zip(0..).map(step).collect();
+        (!steps.is_empty()).then_some(Transaction { steps, token: None })
+    }
+
+    /// Takes in the outputs of that read. A key that is still there has been renewed meanwhile.
+    pub fn settle_due(&mut self, walk: &Walk, outputs: Vec<(u32, Output)>) {
+        for (name, (_, output)) in self.due.drain(..).zip(outputs) {
+            if let Output::Kind(kind) = output {
+                self.count += 1;
+                self.keys.extend(walk.names_wanted.map(|_| (name, kind)));
+            }
+        }
     }
 }
 

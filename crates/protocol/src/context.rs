@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use skein_data::ShardId;
 
 use crate::outbox::Outbox;
+use crate::shard_clock::ShardClock;
 use crate::time::Stalls;
-use crate::{Effect, Event, Generations, Mark, Message, NodeId, Now, Settings};
+use crate::{Effect, Event, Generations, GroupHeader, Mark, Message, NodeId, Now, Settings};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Context {
@@ -17,6 +18,7 @@ pub(crate) struct Context {
     /// The host's monotonic clock, which also counts the time that the process was paused.
     pub monotonic_us: u64,
     pub wall_us: u64,
+    pub shard_clock: ShardClock,
     pub stalls: Stalls,
     /// A copy of those in the hard state, for the messages that go out.
     pub generations: Generations,
@@ -42,6 +44,7 @@ impl Context {
             now_us: 0,
             monotonic_us: now.monotonic_us,
             wall_us: now.wall_us,
+            shard_clock: ShardClock::default(),
             stalls: Stalls::default(),
             generations,
             leaving,
@@ -60,8 +63,9 @@ impl Context {
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
         let mut message = message.into();
-        if let Message::Group(generations, _) = &mut message {
-            *generations = self.generations;
+        if let Message::Group(header, _) = &mut message {
+            *header =
+                GroupHeader { generations: self.generations, time: self.shard_clock.read(self.monotonic_us) };
         }
         if to == self.me {
             self.loopback.push_back(message);

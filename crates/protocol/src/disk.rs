@@ -82,6 +82,6 @@ pub struct Checkpoint {
     pub position: Position,
     /// The protocol's own state at that position.
     pub ledger: Bytes,
-    /// No later block looks at a token that is kept from before this time.
+    /// No later block looks at a token that is dated before this.
     pub token_floor_ms: u64,
 }

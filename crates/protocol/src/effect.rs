@@ -60,7 +60,7 @@ pub struct Leg {
     pub walk: Walk,
     /// The cursor at which this shard's keys end.
     pub end: u64,
-    /// Keys whose deadlines are not after this are left out.
+    /// Keys whose deadlines are not after this are reported as due.
     pub now_ms: u64,
 }
 

@@ -20,6 +20,7 @@
 //! - `multicast` draws final stamps and outcomes from proposals, acks and votes, and finds leaders.
 //! - `delivery` is what a leader does with a part, and what every replica does with the log.
 //! - `delegate` sends out the parts that `prepared` has cut a client's transaction into, and waits for its outcome.
+//! - `shard_clock` keeps the time by which keys expire, through failovers and restarts.
 //! - `reaper` has the delegate expire keys that nobody touches.
 //! - `replica` wires them together.
 
@@ -40,6 +41,7 @@ mod prepared;
 mod reaper;
 mod replica;
 mod settings;
+mod shard_clock;
 mod status;
 mod time;
 
@@ -51,11 +53,12 @@ use inspection::Pending;
 pub use inspection::{Hindrance, Inspection, Lag, Stuck};
 pub use mark::Mark;
 pub use message::{
-    Ack, Append, Complaint, Decision, Destinations, Evidence, GroupMessage, Held, Horizon, Message, Outcome,
-    Promise, Proposal, Request, Standing, Vote,
+    Ack, Append, Complaint, Decision, Destinations, Evidence, GroupHeader, GroupMessage, Held, Horizon,
+    Message, Outcome, Promise, Proposal, Request, Standing, Vote,
 };
 pub use prepared::{Packed, Prepared, Share};
 pub use replica::Replica;
 pub use settings::{Limits, MAX_REPLICAS, Order, Settings, Timing};
+pub use shard_clock::Reading;
 pub use status::{Role, Status, Waiting};
 pub use time::Now;

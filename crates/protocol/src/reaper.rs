@@ -21,16 +21,17 @@ const KEYS_PER_SEARCH: usize = 32 * KEYS_AT_ONCE;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Reaper {
     found: VecDeque<Due>,
+    has_deadlines: bool,
     searching: bool,
     search_us: u64,
 }
 
 impl Reaper {
-    pub fn on_found(&mut self, due: Vec<Due>) {
+    pub fn on_found(&mut self, due: Vec<Due>, has_deadlines: bool) {
         if due.len() >= KEYS_PER_SEARCH {
             self.search_us = 0;
         }
-        (self.found, self.searching) = (due.into(), false);
+        (self.found, self.has_deadlines, self.searching) = (due.into(), has_deadlines, false);
     }
 
     #[inline]
@@ -39,6 +40,7 @@ impl Reaper {
             return;
         }
         let Some(scheduler) = scheduler else { return self.found.clear() };
+        scheduler.set_has_deadlines(self.has_deadlines);
         if self.searching || delegate.is_reaping() || !delegate.has_room(cx) {
             return;
         }

@@ -131,7 +131,7 @@ impl EventLoop {
             Mail::CheckpointWanted => self.replica.request_checkpoint(),
             Mail::Snapshot(installed) => self.replica.handle_snapshot(installed.as_ref()),
             Mail::Warmed(from, message) => self.replica.handle_message(from, message),
-            Mail::Due(due) => self.replica.handle_due(due),
+            Mail::Due { due, has_deadlines } => self.replica.handle_due(due, has_deadlines),
             Mail::Walked(id, walked) => self.replica.handle_walked(id, walked),
             Mail::Survey => {
                 self.replica.survey_leaders();

@@ -17,7 +17,10 @@ pub(crate) enum Mail {
     Snapshot(Option<Checkpoint>),
     /// A peer's message whose keys have been fetched from the disk.
     Warmed(NodeId, Message),
-    Due(Vec<Due>),
+    Due {
+        due: Vec<Due>,
+        has_deadlines: bool,
+    },
     Walked(TxnId, Walked),
     /// A client wants to know who leads each shard.
     Survey,

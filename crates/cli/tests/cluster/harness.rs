@@ -32,11 +32,21 @@ impl Cluster {
     }
 
     pub fn start_like(spec: Spec, shards: u16) -> Self {
+        Self::start_after(spec, shards, |local, _| local)
+    }
+
+    /// `prepare` gets the cluster before its first start, and the scratch folder.
+    pub fn start_after(
+        spec: Spec,
+        shards: u16,
+        prepare: impl FnOnce(LocalCluster, &Path) -> LocalCluster,
+    ) -> Self {
         let (scratch, ports) =
             (TempDir::new().unwrap(), Ports::reserve(3 * usize::from(shards) + SUCCESSORS).unwrap());
         let (shards, port, memory) = (Some(shards), Some(ports.first()), Some(bytesize::ByteSize::mib(8)));
         let spec = Spec { shards, port, memory, ..spec };
         let local = LocalCluster::create(scratch.path().join("cluster"), &spec).unwrap().with_program(SKEIN);
+        let local = prepare(local, scratch.path());
         let cluster = Self { _guard: local.guard().unwrap(), local, _ports: ports, scratch };
         cluster.local.start().unwrap();
         cluster.wait_until(ClusterStatus::is_whole);

@@ -15,5 +15,7 @@ mod locked;
 mod operations;
 mod quarantine;
 mod strangers;
+#[cfg(target_os = "linux")]
+mod time;
 mod transactions;
 mod types;

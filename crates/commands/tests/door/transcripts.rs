@@ -40,7 +40,11 @@ impl Runner for Stage {
         match command.name.as_str() {
             "down" => _ = self.memory.down.insert(number()?.try_into()?),
             "up" => _ = self.memory.down.remove(&number()?.try_into()?),
-            "clock" => self.memory.window = TokenWindow { now_ms: number()?, floor_ms: number()? },
+            "clock" => {
+                let (now_ms, floor_ms) = (number()?, number()?);
+                self.memory.window =
+                    TokenWindow { now_ms, token_clock_ms: now_ms, floor_ms, wall_floor_ms: floor_ms }
+            }
             "lock" => self.locked = true,
             "trace" => self.tracing = true,
             "hold" => self.holding = true,

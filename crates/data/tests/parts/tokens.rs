@@ -17,6 +17,10 @@ fn add_once(fingerprint: u64, sent_ms: Option<u64>) -> Transaction {
     with_token(TokenUse::Once { fingerprint }, sent_ms, transaction([("a", Op::Add(1))]))
 }
 
+fn window(token_clock_ms: u64, floor_ms: u64) -> TokenWindow {
+    TokenWindow { token_clock_ms, floor_ms, ..TokenWindow::default() }
+}
+
 fn outcome(sent_ms: Option<u64>) -> Transaction {
     with_token(TokenUse::Outcome, sent_ms, Transaction::default())
 }
@@ -41,10 +45,10 @@ fn asking_for_the_outcome_closes_an_unseen_token() {
 
 #[test]
 fn a_token_is_kept_until_the_floor_passes_it() {
-    let mut database = Database { window: TokenWindow { now_ms: 100, floor_ms: 0 }, ..Database::default() };
+    let mut database = Database { window: window(100, 0), ..Database::default() };
     database.run(add_once(1, Some(90)));
 
-    database.window = TokenWindow { now_ms: 200, floor_ms: 100 };
+    database.window = window(200, 100);
     assert_eq!(database.run(add_once(1, Some(90))), COMMITTED);
 
     database.window.floor_ms = 101;
@@ -81,7 +85,7 @@ proptest! {
         let mut database = Database::default();
         for (now_ms, floor_rise_ms, sweep, ask) in attempts {
             let floor_ms = database.window.floor_ms + floor_rise_ms;
-            database.window = TokenWindow { now_ms, floor_ms };
+            database.window = window(now_ms, floor_ms);
             if sweep {
                 database.records.retain(|_, record| record.deadline_ms.is_none_or(|kept| kept >= floor_ms));
             }

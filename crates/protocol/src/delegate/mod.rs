@@ -18,7 +18,7 @@ use skein_data::{Answer, Map, ShardId, Verdict, Walked};
 use smallvec::SmallVec;
 
 use self::room::{Load, Room};
-use self::sequels::Asker;
+use self::sequels::{Asker, Walker};
 use self::windows::Windows;
 use crate::context::Context;
 use crate::multicast::Directory;
@@ -167,10 +167,11 @@ impl Delegate {
         }
         match job.parts.first() {
             None => return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new())))),
-            Some((_, part)) if part.walk().is_some() => {
-                job.asker = Asker::Walker(Box::new((ticket, Walked::default())))
+            Some((_, part)) => {
+                if let Some(walk) = part.walk().cloned() {
+                    job.asker = Asker::Walker(Box::new(Walker { ticket, walk, walked: Walked::default() }))
+                }
             }
-            Some(_) => {}
         }
         self.room.enter(job.load);
         self.dispatch(job, directory, cx);

@@ -1,11 +1,12 @@
 //! Requests that take more than one transaction or read.
 //!
 //! An attempt that is postponed has changed nothing, and is made again once its hitch is removed. A walk goes on leg
-//! after leg. The client hears only of the end.
+//! after leg, and reads the keys that a leg has found due. The client hears only of the end.
 
 use std::sync::Arc;
 
-use skein_data::{Answer, Due, Hitch, Output, Part, Transaction, Walked};
+use skein_data::planted::{Bug, planted};
+use skein_data::{Answer, Due, Hitch, Output, Part, Transaction, Walk, Walked};
 
 use super::{Delegate, Job};
 use crate::context::Context;
@@ -15,19 +16,27 @@ use crate::{Effect, Event, Mark, Prepared, Refusal, Ticket, TxnId};
 #[derive(Clone, Debug)]
 pub(super) enum Asker {
     Client(Ticket),
-    /// A client, for whose walk the earlier legs have found this.
-    Walker(Box<(Ticket, Walked)>),
+    Walker(Box<Walker>),
     /// The job expires keys, so that this other one can run.
     Postponed(Box<Job>),
     /// The job expires keys that nobody has touched.
     Reaper,
 }
 
+/// A client's walk.
+#[derive(Clone, Debug)]
+pub(super) struct Walker {
+    pub ticket: Ticket,
+    pub walk: Walk,
+    /// What the earlier legs have found.
+    pub walked: Walked,
+}
+
 impl Job {
     pub(super) fn sent_as(&self, id: TxnId) -> Event {
         match self.asker {
             Asker::Client(ticket) => Event::Multicast(id, ticket),
-            Asker::Walker(ref walker) => Event::Multicast(id, walker.0),
+            Asker::Walker(ref walker) => Event::Multicast(id, walker.ticket),
             Asker::Postponed(_) | Asker::Reaper => {
                 let steps = self.parts.iter().flat_map(|(_, part)| &part.steps);
                 Event::Expiring(id, Transaction { steps: steps.cloned().collect(), token: None })
@@ -70,6 +79,8 @@ impl Delegate {
         match (answer, &job.asker) {
             (Answer::Postponed(hitch), _) => self.remove_hitch(job, *hitch, cx),
             (Answer::Committed(outputs), Asker::Walker(_)) => self.walk_on(job, outputs, cx),
+            // So many of the due keys have been renewed that reading them is too expensive.
+            (_, Asker::Walker(_)) => self.reply(job, Err(Refusal::Blocked), cx),
             (answer, &Asker::Client(ticket)) => {
                 self.room.leave(job.load);
                 cx.emit(Effect::Reply(ticket, Ok(answer)));
@@ -105,19 +116,23 @@ impl Delegate {
 
     #[cold]
     fn walk_on(&mut self, job: Job, mut outputs: Vec<(u32, Output)>, cx: &mut Context) {
-        let (Asker::Walker(mut walker), Some((_, Output::Walked(leg)))) = (job.asker, outputs.pop()) else {
-            unreachable!("a leg is answered with what it found");
-        };
-        walker.1.extend(*leg);
-        match job.parts[0].1.walk().and_then(|walk| walk.after(&walker.1)) {
+        let Asker::Walker(mut walker) = job.asker else { unreachable!("only a walker walks on") };
+        match outputs.pop_if(|(_, output)| matches!(output, Output::Walked(_))) {
+            Some((_, Output::Walked(leg))) => walker.walked.extend(*leg),
+            _ => walker.walked.settle_due(&walker.walk, outputs),
+        }
+        if planted(Bug::WalkHidesDueKeys) {
+            walker.walked.due.clear();
+        }
+        let rest = || walker.walk.after(&walker.walked).map(Walk::request);
+        match walker.walked.read_due().or_else(rest) {
             Some(rest) => {
-                let next =
-                    Job::new(Asker::Walker(walker), Prepared::new(rest.request(), &cx.settings.slots), cx);
+                let next = Job::new(Asker::Walker(walker), Prepared::new(rest, &cx.settings.slots), cx);
                 self.resume(Job { load: job.load, ..next });
             }
             None => {
                 self.room.leave(job.load);
-                let (ticket, walked) = *walker;
+                let Walker { ticket, walked, .. } = *walker;
                 cx.emit(Effect::Reply(
                     ticket,
                     Ok(Answer::Committed(vec![(0, Output::Walked(Box::new(walked)))])),
@@ -130,7 +145,7 @@ impl Delegate {
         self.room.leave(job.load);
         match job.asker {
             Asker::Client(ticket) => cx.emit(Effect::Reply(ticket, result)),
-            Asker::Walker(walker) => cx.emit(Effect::Reply(walker.0, result)),
+            Asker::Walker(walker) => cx.emit(Effect::Reply(walker.ticket, result)),
             Asker::Postponed(job) if result.is_ok() => self.resume(*job),
             Asker::Postponed(job) => self.reply(*job, result, cx),
             Asker::Reaper => self.reaping = false,

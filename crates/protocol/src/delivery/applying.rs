@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use super::{Entry, Env, Ledger};
 use crate::context::Context;
 use crate::group::Group;
-use crate::{Checkpoint, Effect, Index, Position};
+use crate::{Checkpoint, Effect, Index, Position, Reading};
 
 /// The entries that the present leader has logged, and that the ledger has yet to take in.
 #[derive(Clone, Debug, Default)]
@@ -36,8 +36,8 @@ pub(crate) struct Applying {
     checkpoint: Index,
     unsaved_bytes: u64,
     checkpoint_wanted: bool,
-    /// When the ledger's time last moved, if it has since the checkpoint.
-    time_seen_us: Option<u64>,
+    /// The last logged time that the shard's clock has been given.
+    time: Option<Reading>,
 }
 
 impl Applying {
@@ -52,7 +52,7 @@ impl Applying {
             checkpoint: index,
             unsaved_bytes: 0,
             checkpoint_wanted: false,
-            time_seen_us: None,
+            time: None,
         }
     }
 
@@ -63,10 +63,6 @@ impl Applying {
     /// How much of the log the store reflects. Blocks without deliveries count as soon as their turn comes.
     pub fn applied(&self) -> Index {
         if self.applied >= self.handed { self.ledger.position.index } else { self.applied }
-    }
-
-    pub fn time_seen_us(&self) -> Option<u64> {
-        self.time_seen_us
     }
 
     pub fn on_applied(&mut self, index: Index) {
@@ -86,7 +82,7 @@ impl Applying {
     /// `written` is what this replica has logged as leader, which need not be decoded again.
     pub fn advance(&mut self, group: &Group, written: &mut Written, cx: &mut Context) {
         let (log, limits) = (group.log(), &cx.settings.limits);
-        let (applied, window) = (self.applied(), self.ledger.window);
+        let applied = self.applied();
         let (mut deliveries, mut cost_bytes) = (Vec::new(), 0);
         while self.ledger.position.index < group.commit()
             && !group.awaits_snapshot()
@@ -109,8 +105,9 @@ impl Applying {
             }
             cost_bytes += deliveries[first..].iter().map(|delivery| delivery.cost_bytes).sum::<u64>();
         }
-        if self.ledger.window != window {
-            self.time_seen_us = Some(cx.now_us);
+        if let Some(time) = self.ledger.time().filter(|&time| self.time.replace(time) != Some(time)) {
+            cx.shard_clock.hear(Some(time), cx.monotonic_us);
+            self.ledger.token_history.record(self.ledger.window, cx.settings.keep_tokens_ms);
         }
         let index = self.ledger.position.index;
         self.unsaved_bytes += cost_bytes;

@@ -1,4 +1,4 @@
-//! Forgetting ended transactions and old tokens, without trusting any clock.
+//! Forgetting ended transactions, without trusting any clock.
 //!
 //! A shard remembers how a transaction ended for two kinds of asker, and forgets when both are done:
 //!
@@ -8,25 +8,19 @@
 //! - **The other destinations** are asked whether their majority holds the end. Until then they might chase it.
 //!
 //! Both lists name only what is outstanding, so one shard that is down does not keep the rest from being forgotten.
-//!
-//! Tokens are kept, and keys expire, by the **shard's time**, which is in the log. It follows the leader's wall clock,
-//! but never runs much faster or slower than real time. A clock that jumps ahead thus ends nothing early, and one
-//! that jumps back keeps nothing alive.
 
 use std::collections::BTreeMap;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Map, ShardId, TokenWindow};
+use skein_data::{Map, ShardId};
 
+use super::timekeeping::Timekeeper;
 use super::{Entry, Env, Ledger};
 use crate::context::Context;
 use crate::{Destinations, Horizon, Message, NodeId, Request, TxnId};
 
-/// The shard's time may gain or lose one part in this many on real time, to meet the wall clock. Tokens are kept
-/// longer by as much.
-const SLEW: u64 = 16;
-
-/// How far the logged time may lag on an idle shard.
+/// How far the logged time may lag on an idle shard, if none of its keys has a deadline. Otherwise every sweep logs it,
+/// for that is where the time goes on if all replicas restart together.
 const LOG_TIME_MS: u64 = 30_000;
 
 #[derive(Clone, Debug)]
@@ -40,38 +34,20 @@ pub(super) struct Forgetting {
     /// The transactions that have ended since the last sweep, each by its [weight](crate::Decision::weight).
     pub ends: u64,
     due_us: u64,
-    time_us: u64,
-    floor_ms: u64,
-    /// When `time_us` was last moved on.
-    read_us: u64,
+    /// Whether the timetable had entries when it was last searched.
+    pub has_deadlines: bool,
 }
 
 impl Forgetting {
-    /// Takes up the time from the log's last `window`. It has moved on at least since this replica saw that.
-    pub fn new(window: TokenWindow, seen_us: Option<u64>, cx: &Context) -> Self {
+    pub fn new(cx: &Context) -> Self {
         Self {
             horizons: BTreeMap::new(),
             unlogged: Vec::new(),
             confirmed: Map::default(),
             ends: 0,
             due_us: cx.now_us + cx.settings.timing.forget_us,
-            time_us: if window.now_ms == 0 { cx.wall_us } else { window.now_ms * 1_000 },
-            floor_ms: window.floor_ms,
-            read_us: seen_us.filter(|_| window.now_ms > 0).unwrap_or(cx.now_us),
+            has_deadlines: false,
         }
-    }
-
-    /// The shard's time, for the next entry.
-    pub fn window(&mut self, cx: &Context) -> TokenWindow {
-        let elapsed_us = cx.now_us - std::mem::replace(&mut self.read_us, cx.now_us);
-        let (steady_us, slew_us) = (self.time_us + elapsed_us, elapsed_us / SLEW);
-        self.time_us = cx.wall_us.clamp(steady_us - slew_us, steady_us + slew_us);
-        if planted(Bug::TimeFollowsJumps) {
-            self.time_us = self.time_us.max(cx.wall_us);
-        }
-        let (now_ms, keep_ms) = (self.time_us / 1_000, cx.settings.keep_tokens_ms);
-        self.floor_ms = self.floor_ms.max(now_ms.saturating_sub(keep_ms + keep_ms / SLEW + 1));
-        TokenWindow { now_ms, floor_ms: self.floor_ms }
     }
 
     /// Whether the transaction's delegate is done with it, be that logged yet or not.
@@ -95,7 +71,7 @@ impl Forgetting {
         }
     }
 
-    pub fn sweep(&mut self, env: &mut Env) {
+    pub fn sweep(&mut self, timekeeper: &mut Timekeeper, env: &mut Env) {
         let due = env.cx.now_us >= self.due_us || self.ends >= env.cx.settings.limits.forget_batch;
         if !due || env.group.is_swamped(env.cx) {
             return;
@@ -125,8 +101,9 @@ impl Forgetting {
         self.remind_delegates(env);
         let horizons: Vec<_> =
             self.unlogged.drain(..).map(|delegate| self.horizons[&delegate].clone()).collect();
-        let window = self.window(env.cx);
-        let idle = window.now_ms >= env.ledger.window.now_ms + LOG_TIME_MS;
+        let window = timekeeper.window(env.cx);
+        let is_watched = self.has_deadlines && !planted(Bug::IdleTimeIsNotLogged);
+        let idle = is_watched || window.now_ms >= env.ledger.window.now_ms + LOG_TIME_MS;
         if idle || !horizons.is_empty() || !ended_everywhere.is_empty() {
             env.log(Entry::Forget { horizons, ended_everywhere, window });
         }

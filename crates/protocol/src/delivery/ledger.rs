@@ -9,7 +9,11 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{ShardId, Stamp, TokenWindow, View, Write};
 
 use super::ends::{Ended, Ends};
-use crate::{Block, Checkpoint, Decision, Destinations, Horizon, NodeId, Outcome, Packed, Position, TxnId};
+use super::timekeeping::TokenHistory;
+use crate::{
+    Ballot, Block, Checkpoint, Decision, Destinations, Horizon, NodeId, Outcome, Packed, Position, Reading,
+    TxnId,
+};
 
 /// One entry of a shard's log. This is a stored format: add variants only at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -105,7 +109,11 @@ pub(crate) struct Ledger {
     pub open: BTreeMap<TxnId, Proposed>,
     pub ended: Ends,
     horizons: BTreeMap<NodeId, Horizon>,
+    /// The last times logged, and under which ballot.
     pub window: TokenWindow,
+    window_ballot: Option<Ballot>,
+    /// Only advice for the next leader, so replicas need not have the same.
+    pub token_history: TokenHistory,
     /// The largest counter of any stamp in the log.
     pub highest: u64,
 }
@@ -122,6 +130,11 @@ impl Ledger {
             ledger: postcard::to_stdvec(self).expect("a ledger can be encoded").into(),
             token_floor_ms: floors.fold(self.window.floor_ms, u64::min),
         }
+    }
+
+    /// The last time logged.
+    pub fn time(&self) -> Option<Reading> {
+        self.window_ballot.map(|ballot| Reading { ballot, time_us: self.window.now_ms * 1_000 })
     }
 
     /// Whether the transaction's delegate is done with it. If so, it will never be proposed from now on.
@@ -153,7 +166,7 @@ impl Ledger {
             match entry {
                 Entry::Propose(id, proposed) => {
                     self.highest = self.highest.max(proposed.stamp.counter);
-                    self.window = proposed.window;
+                    (self.window, self.window_ballot) = (proposed.window, Some(position.ballot));
                     assert!(!self.open.contains_key(&id), "{id:?} was proposed twice");
                     latest = Some((id, proposed));
                 }
@@ -171,7 +184,7 @@ impl Ledger {
                     self.end(id, &Outcome::Refused, Destinations::new());
                 }
                 Entry::Forget { horizons, ended_everywhere, window } => {
-                    self.window = window;
+                    (self.window, self.window_ballot) = (window, Some(position.ballot));
                     self.forget(horizons, &ended_everywhere);
                 }
             }

@@ -12,8 +12,8 @@
 //!
 //! Every replica then applies the deliveries in the order of the log ([`ledger`], [`applying`]). A transaction
 //! that makes no progress is chased or abandoned ([`abandoning`]); one that has ended is in time forgotten
-//! ([`forgetting`]). Reads of one shard bypass the log ([`reads`]), and so do [`walks`]. Expensive work is
-//! rate-limited ([`throttle`]).
+//! ([`forgetting`]). What time each sees is fixed as it is proposed ([`timekeeping`]).
+//! Reads of one shard bypass the log ([`reads`]), and so do [`walks`]. Expensive work is rate-limited ([`throttle`]).
 //!
 //! This is strictly serializable for the reason that two-phase locking is. A vote keeps conflicting
 //! transactions from voting until it is delivered, so at the moment of a transaction's last vote it holds all
@@ -33,6 +33,7 @@ mod proposing;
 mod reads;
 mod shelf;
 mod throttle;
+mod timekeeping;
 mod voting;
 mod walks;
 
@@ -50,6 +51,7 @@ use self::forgetting::Forgetting;
 use self::overlay::Overlay;
 use self::reads::Reads;
 use self::throttle::Throttle;
+use self::timekeeping::Timekeeper;
 use self::walks::WaitingLeg;
 use crate::context::Context;
 use crate::group::Group;
@@ -87,6 +89,7 @@ pub(crate) struct Scheduler {
     legs: Vec<WaitingLeg>,
     forgetting: Forgetting,
     throttle: Throttle,
+    timekeeper: Timekeeper,
 }
 
 /// A logged end that the ledger does not have yet.
@@ -128,7 +131,9 @@ struct Open {
 }
 
 impl Scheduler {
-    pub fn new(start: Index, time_seen_us: Option<u64>, env: &mut Env) -> Self {
+    pub fn new(start: Index, env: &mut Env) -> Self {
+        let logged_us = env.ledger.window.now_ms * 1_000;
+        env.cx.shard_clock.lead(env.group.promised(), logged_us, env.cx.monotonic_us, env.cx.wall_us);
         let mut leader = Self {
             ballot: env.group.promised(),
             clock: env.group.clock().max(env.ledger.highest),
@@ -140,8 +145,9 @@ impl Scheduler {
             chasers: Map::default(),
             reads: Reads::default(),
             legs: Vec::new(),
-            forgetting: Forgetting::new(env.ledger.window, time_seen_us, env.cx),
             throttle: Throttle::default(),
+            forgetting: Forgetting::new(env.cx),
+            timekeeper: Timekeeper::new(env.ledger),
         };
         for (&id, proposed) in &env.ledger.open {
             leader.inherit(id, proposed.clone(), start, env);
@@ -163,7 +169,12 @@ impl Scheduler {
 
     /// The shard's time.
     pub fn time_ms(&mut self, cx: &Context) -> u64 {
-        self.forgetting.window(cx).now_ms
+        self.timekeeper.window(cx).now_ms
+    }
+
+    /// Takes note of whether any key has a deadline.
+    pub fn set_has_deadlines(&mut self, has_deadlines: bool) {
+        self.forgetting.has_deadlines = has_deadlines;
     }
 
     /// Whether anything is waiting that [`Scheduler::sweep`] should look at.
@@ -221,7 +232,7 @@ impl Scheduler {
         self.clear_the_way(env);
         self.sweep_reads(env);
         self.shed_throttled(env);
-        self.forgetting.sweep(env);
+        self.forgetting.sweep(&mut self.timekeeper, env);
     }
 
     /// Logs a transaction's end, and returns the entry's block.

@@ -125,9 +125,12 @@ impl Scheduler {
         }
         self.throttle.charge(handling_bytes, env.cx);
         let stamp = self.next_stamp(env);
-        let window = self.forgetting.window(env.cx);
-        // A client's Unix time means what this leader's clock says it does, also while the shard's time is off.
-        let shift_ms = window.now_ms as i64 - (env.cx.wall_us / 1_000) as i64;
+        if let Some(sent_ms) = part.token.as_ref().and_then(|token| token.sent_ms) {
+            self.timekeeper.witness(sent_ms, env.cx);
+        }
+        let window = self.timekeeper.window(env.cx);
+        // A client's Unix time means what this leader's wall clock says it does.
+        let shift_ms = self.timekeeper.offset_ms(env.cx);
         let (part, unshifted) = match (shift_ms != 0).then(|| part.shifted(shift_ms)).flatten() {
             Some(shifted) => (Arc::new(shifted.into()), Some(part)),
             None => (part, None),

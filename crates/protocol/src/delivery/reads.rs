@@ -157,7 +157,7 @@ impl Scheduler {
         let window = if planted(Bug::ReadIgnoresDeadlines) {
             TokenWindow::default()
         } else {
-            self.forgetting.window(env.cx)
+            self.timekeeper.window(env.cx)
         };
         let allowance = self.allowance(env);
         let store = self.overlay.shortcut(&part, store);

@@ -51,7 +51,7 @@ impl Scheduler {
                 && *leg.index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
             let is_ready = (is_applied || planted(Bug::WalkOvertakesWrites)) && leg.poll <= confirmed;
             if is_ready {
-                let now_ms = self.forgetting.window(cx).now_ms;
+                let now_ms = self.timekeeper.window(cx).now_ms;
                 cx.emit(Effect::Walk(Leg { id: leg.id, walk: leg.walk.clone(), end, now_ms }));
             }
             !is_ready && cx.now_us - leg.came_us < cx.settings.timing.refuse_us

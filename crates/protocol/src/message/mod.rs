@@ -10,13 +10,13 @@ use skein_data::Verdict;
 pub use self::evidence::{Decision, Destinations, Evidence, Held, Outcome, Proposal, Vote};
 pub use self::group::{Ack, Append, Complaint, GroupMessage, Promise, Standing};
 pub use self::request::{Horizon, Request};
-use crate::{Ballot, Generations, Position, TxnId};
+use crate::{Ballot, Generations, Position, Reading, TxnId};
 
 /// A message, sorted by who acts on it. Any message may be lost, delayed, reordered or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
-    /// Between the replicas of one shard, with the generations of them all as the sender knows them.
-    Group(Generations, GroupMessage),
+    /// Between the replicas of one shard.
+    Group(GroupHeader, GroupMessage),
     /// A replica has saved its leader's log and clock this far. For its leader, and for whoever else waits.
     Ack(Ack),
     /// For the leaders of a transaction's destinations and for its delegate.
@@ -39,6 +39,15 @@ pub enum Message {
     Following(Ballot),
     /// From a follower to its leader: a complaint, and the end of the follower's log.
     PassedOn(Complaint, Position),
+}
+
+/// What every message between the replicas of one shard says besides.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GroupHeader {
+    /// The generations of them all, as the sender knows them.
+    pub generations: Generations,
+    /// The shard's time, as the sender knows it.
+    pub time: Option<Reading>,
 }
 
 impl Message {
@@ -66,7 +75,7 @@ impl Message {
 
 impl From<GroupMessage> for Message {
     fn from(message: GroupMessage) -> Self {
-        Self::Group(Generations::default(), message)
+        Self::Group(GroupHeader::default(), message)
     }
 }
 

@@ -132,9 +132,9 @@ impl Replica {
         }
     }
 
-    /// An [`Effect::FindDue`] has found these.
-    pub fn handle_due(&mut self, due: Vec<Due>) {
-        self.reaper.on_found(due);
+    /// An [`Effect::FindDue`] has found these. `has_deadlines` is false only if the timetable is empty.
+    pub fn handle_due(&mut self, due: Vec<Due>, has_deadlines: bool) {
+        self.reaper.on_found(due, has_deadlines);
     }
 
     /// An [`Effect::Walk`] has found this.

@@ -1,6 +1,7 @@
 //! Which piece of a replica gets which input, and how work passes between them.
 
 use skein_data::View;
+use skein_data::planted::{Bug, planted};
 
 use super::{Input, Replica};
 use crate::delivery::{Env, Scheduler};
@@ -43,8 +44,10 @@ impl Replica {
         let cx = &mut self.cx;
         let is_peer = from.shard == cx.me.shard;
         match message {
-            Message::Group(generations, message) => {
-                if is_peer && self.group.meet(from, generations, cx) {
+            Message::Group(header, message) => {
+                if is_peer && self.group.meet(from, header.generations, cx) {
+                    cx.shard_clock
+                        .hear(header.time.filter(|_| !planted(Bug::TimeOnlyFromLog)), cx.monotonic_us);
                     self.group.receive(from, message, cx);
                 }
             }
@@ -160,6 +163,7 @@ impl Replica {
             self.scheduler.take_if(|scheduler| start.is_none() || scheduler.ballot() != group.promised())
         {
             *written = Default::default();
+            cx.shard_clock.step_down(cx.monotonic_us);
             // After a fence it leads again at once, and need not wait to be sent anew what it had not yet logged.
             self.lobby.extend(old.parts_after(group.log().tail().index).filter(|_| group.aspires()));
         }
@@ -167,7 +171,7 @@ impl Replica {
             directory.confirm(cx.me.shard, group.promised());
             self.seekers.drain(..).for_each(|seeker| cx.send(seeker, Message::Leading(group.promised())));
             let mut env = Env { group, written, ledger: applying.ledger(), learner, directory, cx };
-            self.scheduler = Some(Scheduler::new(start, applying.time_seen_us(), &mut env));
+            self.scheduler = Some(Scheduler::new(start, &mut env));
         }
         directory.set_own_leader(group.known_leader(), cx);
         if group.follows() {

@@ -129,7 +129,7 @@ impl Disk {
 
     pub fn find_due(&self, now_ms: u64, most: usize) {
         if self.scans.try_send(Scan::FindDue { now_ms, most }).is_err() {
-            self.store.node.mailbox.post(Mail::Due(Vec::new()));
+            self.store.node.mailbox.post(Mail::Due { due: Vec::new(), has_deadlines: true });
         }
     }
 

@@ -23,7 +23,7 @@ pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
             Scan::FindDue { now_ms, most } => reader.due(now_ms, most).map(|due| {
                 // The event loop is about to look them up, and should not wait for the disk.
                 due.iter().for_each(|due| drop(store.get(&Key::data(due.name.clone()))));
-                Mail::Due(due)
+                Mail::Due { due, has_deadlines: reader.has_deadlines() }
             }),
             Scan::Walk(Leg { id, walk, end, now_ms }) => {
                 reader.walk(&walk, end, now_ms).map(|walked| Mail::Walked(id, walked))

@@ -39,8 +39,7 @@ impl Call {
     }
 }
 
-/// A walk is no snapshot, but what it says of any one key must be as good as a read of that key. It may leave out
-/// a key that is due and not yet expired.
+/// A walk is no snapshot, but what it says of any one key must be as good as a read of that key.
 pub(super) fn reads_in_walks(calls: &[Call]) -> Vec<Call> {
     let steps =
         || calls.iter().flat_map(|call| &call.transaction.steps).filter(|step| step.key != Key::all());
@@ -50,9 +49,7 @@ pub(super) fn reads_in_walks(calls: &[Call]) -> Vec<Call> {
         let [(_, Output::Walked(walked))] = &outputs[..] else { continue };
         for key in steps().map(|step| &step.key).collect::<BTreeSet<_>>() {
             let times_met = walked.keys.iter().filter(|(name, _)| *name == key.name).count();
-            if times_met > 0 || !steps().any(|step| step.key == *key && matches!(step.op, Op::Lifetime(_))) {
-                reads.push(call.with_steps([(key.clone(), Op::Exists, times_met as i64)]));
-            }
+            reads.push(call.with_steps([(key.clone(), Op::Exists, times_met as i64)]));
         }
     }
     reads

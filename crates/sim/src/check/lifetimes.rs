@@ -1,4 +1,4 @@
-//! A key that was given a lifetime ends neither much before its time nor, for anybody who looks, after it.
+//! A key that was given a lifetime ends neither before its time nor, for anybody who looks, after it.
 //!
 //! That it ends once and for everybody follows from strict serializability, to whose one machine an expiry is a
 //! request that deletes a key with a deadline.
@@ -52,8 +52,8 @@ impl Lifetimes {
                     | LifetimeOp::Limit(Deadline::In(lifetime_ms), _),
                     Some(ticket),
                 ) => {
-                    // A shard's time is in whole milliseconds, and may run fast by a sixteenth.
-                    let shortest_us = (lifetime_ms - 1) * 1_000 * 16 / 17;
+                    // A shard's time is in whole milliseconds.
+                    let shortest_us = (lifetime_ms - 1) * 1_000;
                     self.earliest_end_us.insert(key, self.asked[ticket as usize].0 + shortest_us);
                 }
                 (LifetimeOp::Expire(_), _) => {

@@ -60,7 +60,9 @@ impl World {
             Input::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
             Input::RequestCheckpoint => replica.request_checkpoint(),
             Input::FindDue { now_ms, most } => {
-                replica.handle_due(process.store.data.due(now_ms).into_iter().take(most).collect());
+                let (data, has_deadlines) =
+                    (&process.store.data, !process.store.data.due(u64::MAX).is_empty());
+                replica.handle_due(data.due(now_ms).into_iter().take(most).collect(), has_deadlines);
             }
             Input::Walk(Leg { id, walk, end, now_ms }) => {
                 replica.handle_walked(id, process.store.data.walk(&walk, end, now_ms));

@@ -168,7 +168,7 @@ impl Nodes {
                         }
                         replica.handle_applied(index);
                     }
-                    Effect::FindDue { .. } => replica.handle_due(Vec::new()),
+                    Effect::FindDue { .. } => replica.handle_due(Vec::new(), false),
                     Effect::Reply(ticket, reply) => replies.push((ticket, reply)),
                     Effect::Report(event) => events.push(event),
                     other => panic!("the logs are too short for {other:?}"),

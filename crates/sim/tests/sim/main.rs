@@ -17,3 +17,4 @@ mod script;
 mod seeds;
 mod stage;
 mod starving;
+mod time;

@@ -21,18 +21,23 @@ const MAX_ROWS: usize = 64 * FEWEST_ROWS;
 /// What a stretch reads at most, and what it returns of names.
 const MAX_BYTES: usize = 16 << 20;
 const MAX_NAME_BYTES: usize = 1 << 20;
+/// A leg ends once it has met about this much that is due, for all of that is then expired in one transaction.
+const MAX_DUE: usize = 512;
+const MAX_DUE_BYTES: usize = 1 << 20;
 
 impl Reader {
     /// The next leg of a walk over the keys, which stops at the cursor `end` or before. It sees every
-    /// [`write`](super::Writer::write) that has returned, but no key whose deadline is not after `now_ms`.
+    /// [`write`](super::Writer::write) that has returned, and reports keys whose deadlines are not after `now_ms` as due.
     pub fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Result<Walked, Error> {
         let rows =
             walk.names_wanted.map_or(MAX_ROWS, |wanted| (wanted as usize).clamp(FEWEST_ROWS, MAX_ROWS));
-        let (mut walked, mut name_bytes) = (Walked::default(), 0);
+        let (mut walked, mut name_bytes, mut due_bytes) = (Walked::default(), 0, 0);
         let span = [walk.cursor.min(end), end].map(|cursor| Place(cursor * GRAIN));
         let next = self.stretch(Space::Data, span, rows, |name, value| {
             if encoding::deadline_ms(value) <= now_ms {
-                return Ok(true);
+                walked.due.push(name.into());
+                due_bytes += name.len() + value.len();
+                return Ok(walked.due.len() < MAX_DUE && due_bytes < MAX_DUE_BYTES);
             }
             walked.count += 1;
             if walk.names_wanted.is_some() {
@@ -67,6 +72,11 @@ impl Reader {
             })?;
         }
         Ok(due)
+    }
+
+    /// False only if the last call of [`due`](Self::due) found the timetable empty, and nothing has been entered since.
+    pub fn has_deadlines(&self) -> bool {
+        self.store.earliest_ms.load(SeqCst) < u64::MAX
     }
 
     /// Shows `visit` the names, and at least the headers of the records, from one place toward another, for about `rows` rows or until it says

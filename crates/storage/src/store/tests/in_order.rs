@@ -13,6 +13,7 @@ impl Rig {
             walked.extend(self.reader.walk(&Walk { cursor: walked.next, ..whole }, end, now_ms).unwrap());
         }
         walked.keys.sort_by(|a, b| a.0.cmp(&b.0));
+        walked.due.sort();
         assert_eq!(walked, self.model.walk(&whole, end, now_ms));
 
         let (now_ms, most) = (stamp * 37 % 1_000, stamp as usize % 9 * 100);

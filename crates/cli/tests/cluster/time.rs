@@ -1,0 +1,170 @@
+//! Lifetimes and tokens through restarts of idle shards, crashes and wrong clocks.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::Path;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use skein_cluster::resp::Reply;
+use skein_cluster::{ClusterStatus, Fault, Spec};
+
+use crate::harness::{Cluster, SKEIN, eventually, ok, succeeds};
+
+const DAY_S: i64 = 86_400;
+const LIFETIME_MS: u64 = 600_000;
+
+/// Long enough for a shard that forgot it to be found out, even on a busy machine.
+const IDLE: Duration = Duration::from_secs(6);
+const SLACK: Duration = Duration::from_secs(3);
+
+/// A key with a long lifetime, and the span in which it was set.
+struct Hold(Instant, Instant);
+
+impl Hold {
+    fn set(cluster: &Cluster) -> Self {
+        let before = Instant::now();
+        assert_eq!(cluster.ask("s0a", &[format!("SET hold ann PX {LIFETIME_MS}")]), ok());
+        Self(before, Instant::now())
+    }
+
+    /// It has aged by no more than the time that has passed, and by no less than that minus `outage`.
+    #[track_caller]
+    fn check(&self, cluster: &Cluster, outage: Duration) {
+        let least = self.1.elapsed().saturating_sub(outage + SLACK);
+        let Reply::Integer(left_ms) = cluster.ask("s0b", &["PTTL hold"]) else { panic!() };
+        let aged = Duration::from_millis(LIFETIME_MS - u64::try_from(left_ms).unwrap());
+        let most = self.0.elapsed() + Duration::from_millis(1);
+        assert!((least..=most).contains(&aged), "it has aged by {aged:?}, not {least:?} to {most:?}");
+    }
+}
+
+fn restart_in_turn(cluster: &Cluster) {
+    let [leader, one, other] = cluster.replicas(0);
+    for id in [one, other, leader] {
+        cluster.fault(Fault::Stop, &id);
+        cluster.fault(Fault::Restart, &id);
+        cluster.wait_until(ClusterStatus::is_whole);
+    }
+}
+
+/// Returns for how long the shard was down at most.
+fn crash_all(cluster: &Cluster) -> Duration {
+    let began = Instant::now();
+    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    cluster.local.start().unwrap();
+    began.elapsed()
+}
+
+#[test]
+fn a_lifetime_runs_on_through_restarts_of_an_idle_shard() {
+    let cluster = Cluster::start(1);
+    let hold = Hold::set(&cluster);
+    sleep(IDLE);
+    restart_in_turn(&cluster);
+    hold.check(&cluster, Duration::ZERO);
+    sleep(IDLE);
+    let outage = crash_all(&cluster);
+    hold.check(&cluster, outage);
+}
+
+#[test]
+fn a_key_that_a_walk_has_left_out_stays_gone_after_a_crash() {
+    let cluster = Cluster::start(1);
+    let nothing = Reply::Array(vec![Reply::Text("0".into()), Reply::Array(Vec::new())]);
+    for (walk, empty) in [("SCAN 0", nothing), ("DBSIZE", Reply::Integer(0))].iter().cycle().take(6) {
+        assert_eq!(cluster.ask("s0a", &["SET hold ann PX 1700"]), ok());
+        eventually("the key to be left out", || cluster.ask("s0a", &[walk]) == *empty);
+        crash_all(&cluster);
+        assert_eq!(cluster.ask("s0a", &["PERSIST hold"]), Reply::Integer(0), "after {walk}");
+    }
+}
+
+#[test]
+fn a_walk_counts_right_while_thousands_of_keys_are_due() {
+    let cluster = Cluster::start(2);
+    let set = |n| format!("SET key:{n} v{}", if n % 10 == 0 { "" } else { " PX 1" });
+    let block: Vec<_> =
+        ["MULTI".into()].into_iter().chain((0..5_000).map(set)).chain(["EXEC".into()]).collect();
+    assert!(matches!(cluster.ask("s0a", &block), Reply::Array(_)));
+    sleep(Duration::from_millis(2));
+    assert_eq!(cluster.ask("s1b", &["DBSIZE"]), Reply::Integer(500));
+}
+
+fn set_clocks(scratch: &Path, offset_s: i64) {
+    let file = File::options().create(true).write(true).truncate(false).open(scratch.join("offset")).unwrap();
+    file.write_all_at(&offset_s.to_ne_bytes(), 0).unwrap();
+}
+
+/// One shard, whose nodes' wall clocks are all wrong from their first start.
+fn start_with_wrong_clocks(keep_tokens: Duration, offset_s: i64) -> Cluster {
+    Cluster::start_after(Spec { keep_tokens: Some(keep_tokens), ..Spec::default() }, 1, |local, scratch| {
+        let [library, program, offset] = ["clock.so", "skein", "offset"].map(|name| scratch.join(name));
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/wrong_clock.c");
+        succeeds(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+        let script =
+            format!("#!/bin/sh\nCLOCK_OFFSET_FILE={offset:?} LD_PRELOAD={library:?} exec {SKEIN:?} \"$@\"\n");
+        // Copied by another process: a file that this one has had open for writing may be inherited, and then cannot be run.
+        fs::write(scratch.join("script"), script).unwrap();
+        succeeds(Command::new("cp").arg(scratch.join("script")).arg(&program));
+        fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
+        set_clocks(scratch, offset_s);
+        local.with_program(program)
+    })
+}
+
+fn unix_ms() -> u128 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis()
+}
+
+/// Counts once under a token, and returns the count, or `None` if the token has expired.
+fn once(cluster: &Cluster, token: &str) -> Option<i64> {
+    match cluster.ask("s0b", &["MULTI", &format!("ONCE {token}"), "INCR n", "EXEC"]) {
+        Reply::Array(replies) => match replies[..] {
+            [_, Reply::Integer(count)] => Some(count),
+            _ => panic!("{replies:?}"),
+        },
+        reply => {
+            assert!(reply.is_error("EXPIRED"), "{reply:?}");
+            None
+        }
+    }
+}
+
+#[test]
+fn a_shard_that_began_a_day_ahead_takes_new_tokens_once_its_clocks_are_corrected() {
+    let cluster = start_with_wrong_clocks(Duration::from_secs(3_600), DAY_S);
+    assert_eq!(once(&cluster, "undated"), Some(1));
+    assert_eq!(once(&cluster, &format!("early SENT {}", unix_ms())), None, "the clocks are not wrong");
+    let hold = Hold::set(&cluster);
+
+    set_clocks(cluster.scratch.path(), 0);
+    let dated = format!("dated SENT {}", unix_ms());
+    assert_eq!(once(&cluster, &dated), Some(2));
+    for offset_s in [2 * DAY_S, -DAY_S, 0] {
+        set_clocks(cluster.scratch.path(), offset_s);
+        restart_in_turn(&cluster);
+        assert_eq!([once(&cluster, "undated"), once(&cluster, &dated)], [Some(1), Some(2)]);
+        hold.check(&cluster, Duration::ZERO);
+    }
+    assert_eq!(once(&cluster, &format!("late SENT {}", unix_ms())), Some(3));
+    assert_eq!(cluster.ask("s0c", &[format!("SET k v PXAT {}", unix_ms() + 600_000)]), ok());
+    assert!(matches!(cluster.ask("s0c", &["TTL k"]), Reply::Integer(480..=600)));
+}
+
+#[test]
+fn a_shard_that_began_a_day_behind_forgets_its_tokens_in_time_and_runs_no_resend_twice() {
+    let cluster = start_with_wrong_clocks(Duration::from_secs(1), -DAY_S);
+    let dated = format!("dated SENT {}", unix_ms());
+    assert_eq!([once(&cluster, "undated"), once(&cluster, &dated)], [Some(1), Some(2)]);
+    set_clocks(cluster.scratch.path(), 0);
+    eventually("the token to be forgotten", || {
+        cluster.ask("s0a", &[format!("OUTCOME other{0} SENT {0}", unix_ms())]);
+        once(&cluster, &dated).inspect(|&count| assert_eq!(count, 2)).is_none()
+    });
+    assert_eq!(once(&cluster, "undated"), Some(3));
+    set_clocks(cluster.scratch.path(), -DAY_S);
+    crash_all(&cluster);
+    assert_eq!(once(&cluster, &dated), None);
+}

@@ -1,0 +1,97 @@
+//! The times that a leader fixes for each transaction: the [shard's time](crate::shard_clock), and which tokens are kept.
+//!
+//! Two things must hold of a token, whatever the clocks say. It is kept for `keep_tokens_ms` of elapsed time. And once it is
+//! forgotten, a resend with its `SENT` is told so for good, which needs a **floor** under `SENT` that never goes back.
+//! If that floor followed a wall clock, one that was a day ahead would shut out every new token for a day.
+//!
+//! So tokens are dated by the **token clock**. It rises to a `SENT` as far as the leader's wall clock agrees, and otherwise
+//! only by a tick now and then. A token's date is the token clock or its own `SENT`, whichever is later. The floor is what the
+//! token clock was `keep_tokens_ms` ago in the shard's time, and tokens dated below it are forgotten.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use skein_data::TokenWindow;
+use skein_data::planted::{Bug, planted};
+
+use super::Ledger;
+use crate::context::Context;
+use crate::shard_clock::DRIFT;
+
+/// How often the token clock is sampled while a token is kept. A token may stay for one such interval longer.
+const SAMPLES: u64 = 16;
+
+/// The leader's offset from Unix time changes only by this much or more, so that equal Unix times give equal deadlines.
+const OFFSET_STEP_US: u64 = 2_000;
+
+/// What the token clock has been, as pairs of the shard's time and the token clock, the oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TokenHistory(VecDeque<(u64, u64)>);
+
+impl TokenHistory {
+    fn is_due(&self, now_ms: u64, keep_ms: u64) -> bool {
+        self.0.back().is_none_or(|&(at_ms, _)| now_ms > at_ms + keep_ms / SAMPLES)
+    }
+
+    /// Takes a sample if one is due. Returns the token clock as it was at least `keep_ms` ago.
+    pub fn record(&mut self, window: TokenWindow, keep_ms: u64) -> u64 {
+        if self.is_due(window.now_ms, keep_ms) {
+            self.0.push_back((window.now_ms, window.token_clock_ms));
+        }
+        let is_old = |&(at_ms, _): &(u64, u64)| at_ms + keep_ms + keep_ms / DRIFT < window.now_ms;
+        while self.0.get(1).is_some_and(is_old) {
+            self.0.pop_front();
+        }
+        self.0.front().filter(|sample| is_old(sample)).map_or(0, |&(_, clock_ms)| clock_ms)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Timekeeper {
+    window: TokenWindow,
+    history: TokenHistory,
+    /// The shard's time less the Unix time.
+    offset_ms: i64,
+}
+
+impl Timekeeper {
+    pub fn new(ledger: &Ledger) -> Self {
+        Self { window: ledger.window, history: ledger.token_history.clone(), offset_ms: 0 }
+    }
+
+    /// The times for the next entry.
+    pub fn window(&mut self, cx: &Context) -> TokenWindow {
+        let Self { window, history, .. } = self;
+        let (keep_ms, wall_ms) = (cx.settings.keep_tokens_ms, cx.wall_us / 1_000);
+        window.now_ms = window.now_ms.max(time_us(cx) / 1_000);
+        if planted(Bug::TimeFollowsJumps) {
+            window.now_ms = window.now_ms.max(wall_ms);
+        }
+        if planted(Bug::TokenClockFollowsLeader) {
+            window.token_clock_ms = window.token_clock_ms.max(wall_ms);
+        }
+        window.token_clock_ms += u64::from(history.is_due(window.now_ms, keep_ms));
+        let wall_floor_ms = wall_ms.saturating_sub(keep_ms);
+        window.floor_ms = window.floor_ms.max(history.record(*window, keep_ms).min(wall_floor_ms));
+        window.wall_floor_ms = wall_floor_ms;
+        *window
+    }
+
+    /// Takes note of a token's `SENT`.
+    pub fn witness(&mut self, sent_ms: u64, cx: &Context) {
+        self.window.token_clock_ms = self.window.token_clock_ms.max(sent_ms.min(cx.wall_us / 1_000));
+    }
+
+    /// What turns a Unix time into the shard's time, by this leader's wall clock.
+    pub fn offset_ms(&mut self, cx: &Context) -> i64 {
+        let offset_us = time_us(cx) as i64 - cx.wall_us as i64;
+        if offset_us.abs_diff(self.offset_ms * 1_000) >= OFFSET_STEP_US {
+            self.offset_ms = (offset_us + 500).div_euclid(1_000);
+        }
+        self.offset_ms
+    }
+}
+
+fn time_us(cx: &Context) -> u64 {
+    cx.shard_clock.read(cx.monotonic_us).expect("a leader has started the clock").time_us
+}

@@ -1,0 +1,68 @@
+//! The **shard's time**, by which keys expire and tokens are kept.
+//!
+//! It counts elapsed time on the monotonic clocks of the shard's replicas, so no wall clock can move it. The leader's
+//! count is the one that goes into the log. The others keep an estimate of it, from which one of them will go on:
+//!
+//! - Every message between replicas carries its sender's [`Reading`], and so does every logged time. A reading takes time
+//!   to arrive, so it is never ahead, and a replica keeps the latest that it can infer.
+//! - A reading under a higher ballot replaces one under a lower, even if it is earlier. That leader may have started
+//!   from an estimate that lagged, and the deadlines that it has set count from there.
+//!
+//! So the time never runs ahead of real time, and falls behind only by a message delay at each failover, and by the time
+//! for which no replica was running.
+
+use serde::{Deserialize, Serialize};
+use skein_data::planted::{Bug, planted};
+
+use crate::Ballot;
+
+/// Two monotonic clocks differ in speed by less than one part in this many. An estimate runs slow by as much.
+pub(crate) const DRIFT: u64 = 1_024;
+
+/// What the shard's time was at least, when somebody looked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Reading {
+    /// The ballot of the leader whose count this is.
+    pub ballot: Ballot,
+    /// The time.
+    pub time_us: u64,
+}
+
+/// One replica's knowledge of the shard's time. Every `now_us` here is on the host's monotonic clock.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ShardClock {
+    /// A reading, and when it was taken.
+    base: Option<(Reading, u64)>,
+    leads: bool,
+}
+
+impl ShardClock {
+    /// `None` if the shard has never had a leader, as far as this replica knows.
+    pub fn read(&self, now_us: u64) -> Option<Reading> {
+        let (reading, at_us) = self.base?;
+        let elapsed_us = now_us - at_us;
+        let drift_us = if self.leads { 0 } else { elapsed_us / DRIFT };
+        Some(Reading { time_us: reading.time_us + elapsed_us - drift_us, ..reading })
+    }
+
+    pub fn hear(&mut self, reading: Option<Reading>, now_us: u64) {
+        let mut own = self.read(now_us);
+        if planted(Bug::TimeIgnoresBallots) {
+            own = own.map(|own| Reading { ballot: reading.map_or(own.ballot, |new| new.ballot), ..own });
+        }
+        if !self.leads && reading > own {
+            self.base = reading.map(|reading| (reading, now_us));
+        }
+    }
+
+    /// Goes on counting as the leader of `ballot`, from no earlier than `logged_us`. A shard's first leader starts at the
+    /// Unix time, which makes the numbers easier to read and is otherwise of no consequence.
+    pub fn lead(&mut self, ballot: Ballot, logged_us: u64, now_us: u64, wall_us: u64) {
+        let time_us = self.read(now_us).map_or(wall_us, |reading| reading.time_us).max(logged_us);
+        *self = Self { base: Some((Reading { ballot, time_us }, now_us)), leads: true };
+    }
+
+    pub fn step_down(&mut self, now_us: u64) {
+        *self = Self { base: self.read(now_us).map(|reading| (reading, now_us)), leads: false };
+    }
+}

@@ -1,0 +1,179 @@
+//! Lifetimes and tokens through long idleness, restarts, pauses and wrong clocks. Times here are in milliseconds.
+
+use skein_data::{Answer, Key, Op, Output, Step, Token, TokenUse, Transaction};
+use skein_protocol::{NodeId, Settings};
+
+use crate::stage::{Outcome, Stage, ensure, node, settings};
+
+const DAY_MS: i64 = 86_400_000;
+const KEEP_MS: u64 = 4_000;
+
+struct Shard(Stage);
+
+impl Shard {
+    fn new() -> Outcome<Self> {
+        Ok(Self(Stage::new(Settings { keep_tokens_ms: KEEP_MS, ..settings(1) })?))
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.0.world.now_us() / 1_000
+    }
+
+    fn run(&mut self, for_ms: u64) -> Outcome {
+        self.0.run(for_ms * 1_000)
+    }
+
+    fn leader(&self) -> Outcome<NodeId> {
+        Ok(self.0.world.leader(0).ok_or("nobody leads")?)
+    }
+
+    /// Stops these replicas for a while, and leaves them time to recover.
+    fn restart(&mut self, names: &[&str], down_ms: u64) -> Outcome {
+        let nodes = names.iter().map(|name| node(name)).collect::<Outcome<Vec<_>>>()?;
+        nodes.iter().for_each(|&node| self.0.world.crash(node, 0));
+        self.run(down_ms)?;
+        nodes.iter().for_each(|&node| self.0.world.start(node));
+        self.run(500)
+    }
+
+    fn set_clocks(&mut self, offset_ms: i64) {
+        self.0.world.nodes().for_each(|node| self.0.world.set_clock(node, offset_ms * 1_000));
+    }
+
+    /// Sets a hold, and returns when it should end.
+    fn hold(&mut self, for_ms: u64) -> Outcome<u64> {
+        let end_ms = self.now_ms() + for_ms;
+        let ticket = self.0.ask(&format!("{:?}", self.leader()?), &format!("set seat0 ann for {for_ms}"))?;
+        self.run(10)?;
+        self.0.committed_after_us(ticket).map(|_| end_ms)
+    }
+
+    /// The hold is there just before `end_ms`, and gone `slack_ms` after.
+    fn expect_end(&mut self, end_ms: u64, slack_ms: u64) -> Outcome {
+        for (at_ms, expected) in
+            [(end_ms - 20, Output::String("ann".into())), (end_ms + slack_ms, Output::Nil)]
+        {
+            self.run(at_ms - self.now_ms())?;
+            let ticket = self.0.ask(&format!("{:?}", self.leader()?), "get seat0")?;
+            self.run(15)?;
+            let reply = self.0.world.reply(ticket);
+            ensure(reply == Some(&Ok(Answer::Committed(vec![(0, expected)]))), (at_ms, reply))?;
+        }
+        Ok(())
+    }
+
+    /// Counts once under a token, and returns the count, or `None` if the token has expired.
+    fn once(&mut self, token: &str, sent_ms: Option<u64>) -> Outcome<Option<i64>> {
+        let token =
+            Token { key: Key::token(token.to_owned()), sent_ms, purpose: TokenUse::Once { fingerprint: 1 } };
+        let steps = vec![Step { position: 0, key: Key::data("n"), op: Op::Increment(1) }];
+        let ticket = self.0.world.submit(self.leader()?, Transaction { steps, token: Some(token) });
+        self.run(10)?;
+        match self.0.world.reply(ticket.ok_or("it is down")?) {
+            Some(Ok(Answer::TokenExpired)) => Ok(None),
+            Some(Ok(Answer::Committed(outputs))) => match outputs[..] {
+                [(_, Output::Integer(count))] => Ok(Some(count)),
+                _ => Err("no count".into()),
+            },
+            other => Err(format!("it has got {other:?}").into()),
+        }
+    }
+}
+
+#[test]
+pub fn a_hold_ends_on_time_whatever_befalls_an_idle_shard() -> Outcome {
+    let faults: [fn(&mut Shard) -> Outcome; 5] = [
+        |shard| ["s0b", "s0c", "s0a"].iter().try_for_each(|name| shard.restart(&[name], 300)),
+        |shard| shard.restart(&["s0a", "s0b"], 3_000),
+        |shard| shard.restart(&["s0b", "s0c"], 3_000),
+        |shard| {
+            shard.0.world.nodes().for_each(|node| shard.0.world.pause(node, 3_000_000));
+            Ok(())
+        },
+        |shard| {
+            shard.set_clocks(DAY_MS);
+            shard.restart(&["s0a"], 300)?;
+            shard.set_clocks(-DAY_MS);
+            Ok(())
+        },
+    ];
+    for fault in faults {
+        let mut shard = Shard::new()?;
+        let end_ms = shard.hold(15_000)?;
+        shard.run(9_500)?;
+        fault(&mut shard)?;
+        shard.expect_end(end_ms, 20)?;
+    }
+    Ok(())
+}
+
+#[test]
+pub fn a_power_cut_adds_little_more_than_its_own_length() -> Outcome {
+    let mut shard = Shard::new()?;
+    let end_ms = shard.hold(15_000)?;
+    shard.run(9_500)?;
+    shard.restart(&["s0a", "s0b", "s0c"], 2_000)?;
+    shard.expect_end(end_ms, 2_000 + 1_200)
+}
+
+/// The others restart and go on from the log, while s0c has counted all through their outage.
+#[test]
+pub fn a_replica_that_kept_counting_alone_ends_no_hold_early() -> Outcome {
+    let mut shard = Shard::new()?;
+    shard.hold(1)?;
+    shard.run(100)?;
+    let [a, b, c] = [node("s0a")?, node("s0b")?, node("s0c")?];
+    for other in [a, b] {
+        shard.0.world.cut(other, c, 10_000_000);
+        shard.0.world.cut(c, other, 10_000_000);
+    }
+    shard.restart(&["s0a", "s0b"], 5_000)?;
+    [a, b].into_iter().for_each(|node| shard.0.world.vouch(node));
+    shard.run(3_000)?;
+    let end_ms = shard.hold(10_000)?;
+    shard.run(2_000)?;
+    // Only s0c keeps up with the leader, and so is the one to succeed it.
+    let leader = shard.leader()?;
+    shard.0.world.cut(leader, if leader == a { b } else { a }, 50_000);
+    shard.once("nudge", None)?;
+    shard.0.world.crash(leader, 0);
+    shard.run(500)?;
+    ensure(shard.leader()? == c, "that s0c never leads")?;
+    shard.expect_end(end_ms, 50)
+}
+
+#[test]
+pub fn wrong_clocks_shut_out_no_token_once_corrected() -> Outcome {
+    for offset_ms in [DAY_MS, -DAY_MS] {
+        let mut shard = Shard::new()?;
+        shard.run(1_000)?;
+        let (first_ms, kept_ms) = (shard.now_ms(), KEEP_MS - 100);
+        ensure(shard.once("first", Some(first_ms))? == Some(1), "no commit")?;
+        shard.set_clocks(offset_ms);
+        ensure(shard.once("undated", None)? == Some(2), "no commit")?;
+        shard.restart(&["s0a"], 300)?;
+        shard.run(first_ms + kept_ms - shard.now_ms())?;
+        let resent = [shard.once("first", Some(first_ms))?, shard.once("undated", None)?];
+        ensure(resent == [Some(1), Some(2)], resent)?;
+
+        shard.run(3 * KEEP_MS)?;
+        shard.set_clocks(0);
+        shard.run(600)?;
+        let answers = [shard.once("new", Some(shard.now_ms() - 50))?, shard.once("first", Some(first_ms))?];
+        ensure(answers == [Some(3), None], answers)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_forgotten_token_stays_expired_when_the_clocks_go_back() -> Outcome {
+    let mut shard = Shard::new()?;
+    let sent_ms = shard.now_ms();
+    assert_eq!(shard.once("first", Some(sent_ms))?, Some(1));
+    shard.run(2 * KEEP_MS)?;
+    assert_eq!(shard.once("first", Some(sent_ms))?, None);
+    shard.set_clocks(-2 * (KEEP_MS as i64));
+    shard.restart(&["s0a"], 300)?;
+    assert_eq!(shard.once("first", Some(sent_ms))?, None);
+    Ok(())
+}
