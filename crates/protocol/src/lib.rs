@@ -22,6 +22,7 @@
 //! - `delegate` sends out the parts that `prepared` has cut a client's transaction into, and waits for its outcome.
 //! - `shard_clock` keeps the time by which keys expire, through failovers and restarts.
 //! - `reaper` has the delegate expire keys that nobody touches.
+//! - `gossip` spreads who leads each shard while clients ask for the slot map.
 //! - `replica` wires them together.
 
 mod context;
@@ -30,6 +31,7 @@ mod delivery;
 mod disk;
 mod effect;
 mod fetched;
+mod gossip;
 mod group;
 mod ids;
 mod inspection;
@@ -48,6 +50,7 @@ mod time;
 pub use delivery::{Delivery, Entry, Proposed};
 pub use disk::{Block, Checkpoint, HardState, Receipt, Save, Stored};
 pub use effect::{Effect, Event, Leg, Refusal, Ticket};
+pub use gossip::LeaderMap;
 pub use ids::{Ballot, Generation, Generations, Index, Life, NodeId, Position, TxnId};
 use inspection::Pending;
 pub use inspection::{Hindrance, Inspection, Lag, Stuck};

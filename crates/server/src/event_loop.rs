@@ -21,13 +21,6 @@ const PUBLISH_US: u64 = 5_000;
 /// How often the store's progress is looked at while the replica waits for it. Otherwise nobody is woken for it.
 const STORE_POLL_US: u64 = 500;
 
-/// How long the shards are given to say who leads them, besides the network's delay.
-const SURVEY_US: u64 = 20_000;
-
-/// A survey asks every node, and may have to dial it first. One survey follows another, so this also bounds the messages
-/// that clients can cause by asking for the map, however large the cluster.
-const SURVEY_US_PER_SHARD: u64 = 500;
-
 /// How many stuck transactions are described to an operator.
 const MAX_STUCK: usize = 20;
 
@@ -38,7 +31,7 @@ pub(crate) struct EventLoop {
     links: Links,
     door: Door,
     inbox: Inbox<Mail>,
-    /// When the shards will have said who leads them, if they have been asked.
+    /// When the replica will know who leads each shard, if clients are waiting for that.
     survey_us: u64,
     publish_us: u64,
 }
@@ -134,9 +127,7 @@ impl EventLoop {
             Mail::Due { due, has_deadlines } => self.replica.handle_due(due, has_deadlines),
             Mail::Walked(id, walked) => self.replica.handle_walked(id, walked),
             Mail::Survey => {
-                self.replica.survey_leaders();
-                let asking_us = SURVEY_US_PER_SHARD * self.node.config.shards.len() as u64;
-                self.survey_us = now_us + SURVEY_US + asking_us + 2 * self.node.delay_us();
+                self.survey_us = self.survey_us.min(self.replica.survey_leaders(self.node.clock.now()))
             }
             Mail::Links(errand) => self.links.run(errand, now_us),
             Mail::Vouch(reply) => drop(reply.send(self.replica.vouch())),

@@ -14,6 +14,7 @@ mod like_redis;
 mod locked;
 mod operations;
 mod quarantine;
+mod slot_map;
 mod strangers;
 #[cfg(target_os = "linux")]
 mod time;

@@ -4,13 +4,15 @@ mod evidence;
 mod group;
 mod request;
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
 pub use self::evidence::{Decision, Destinations, Evidence, Held, Outcome, Proposal, Vote};
 pub use self::group::{Ack, Append, Complaint, GroupMessage, Promise, Standing};
 pub use self::request::{Horizon, Request};
-use crate::{Ballot, Generations, Position, Reading, TxnId};
+use crate::{Ballot, Generations, LeaderMap, Position, Reading, TxnId};
 
 /// A message, sorted by who acts on it. Any message may be lost, delayed, reordered or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,6 +41,8 @@ pub enum Message {
     Following(Ballot),
     /// From a follower to its leader: a complaint, and the end of the follower's log.
     PassedOn(Complaint, Position),
+    /// Who leads every shard, for the slot map.
+    Gossip(Arc<LeaderMap>),
 }
 
 /// What every message between the replicas of one shard says besides.
@@ -69,6 +73,7 @@ impl Message {
             | Self::AskRelease => "forget",
             Self::WhoLeads | Self::Leading(_) | Self::NotLeader(_) => "directory",
             Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",
+            Self::Gossip(_) => "gossip",
         }
     }
 }

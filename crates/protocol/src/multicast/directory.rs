@@ -64,7 +64,12 @@ impl Directory {
 
     /// The best guess at a shard's leader.
     pub fn leader(&self, shard: ShardId) -> NodeId {
-        NodeId { shard, replica: self.shards[usize::from(shard)].ballot.owner.unwrap_or(0) }
+        NodeId { shard, replica: self.ballot(shard).owner.unwrap_or(0) }
+    }
+
+    /// The highest ballot of a shard that is known to have had a leader.
+    pub fn ballot(&self, shard: ShardId) -> Ballot {
+        self.shards[usize::from(shard)].ballot
     }
 
     /// Sends a shard's leader something to which it is expected to answer.

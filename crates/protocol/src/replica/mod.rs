@@ -9,6 +9,7 @@ use skein_data::{Due, Output, ShardId, Verdict, View, Walked};
 use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::delivery::{Applying, Scheduler, Written};
+use crate::gossip::Gossip;
 use crate::group::Group;
 use crate::multicast::{Directory, Learner};
 use crate::reaper::Reaper;
@@ -32,6 +33,7 @@ pub struct Replica {
     written: Written,
     learner: Learner,
     directory: Directory,
+    gossip: Gossip,
     delegate: Delegate,
     reaper: Reaper,
     /// Only while it leads, and serves.
@@ -78,6 +80,7 @@ impl Replica {
             written: Written::default(),
             learner: Learner::new(shards),
             directory: Directory::new(shards),
+            gossip: Gossip::new(shards),
             delegate: Delegate::default(),
             reaper: Reaper::default(),
             scheduler: None,
@@ -165,11 +168,10 @@ impl Replica {
         self.group.vouch()
     }
 
-    /// Asks every shard who leads it, so that [`Replica::leader_of`] is up to date a round trip later.
-    pub fn survey_leaders(&mut self) {
-        for shard in 0..self.cx.settings.slots.shards() {
-            self.cx.replicas_of(shard).for_each(|node| self.cx.send(node, Message::WhoLeads));
-        }
+    /// A client wants the slot map. Returns the monotonic time from which [`Replica::leader_of`] should be up to date for
+    /// every shard. If some node of the cluster was asked in the last two seconds or so, that time has passed.
+    pub fn survey_leaders(&mut self, now: Now) -> u64 {
+        self.gossip.ask(now, &self.cx)
     }
 
     /// Does all that can be done now. `store` must show every applied index that has been reported, and may be
@@ -197,6 +199,7 @@ impl Replica {
         }
         self.replayed = self.replayed || (self.group.known_leader().is_some() && !self.is_replaying());
 
+        let gossip_us = self.gossip.flush(&mut self.cx);
         let needs_sweeping = self.delegate.needs_sweeping()
             || self.directory.is_watching()
             || !self.cx.outbox.is_empty()
@@ -206,7 +209,8 @@ impl Replica {
             .scheduler
             .as_ref()
             .map_or((u64::MAX, 0), |leader| (leader.wake_us(&self.cx), leader.busy_us()));
-        self.stopwatch.set_alarm(self.group.wake_us(&self.cx).min(sweep_us).min(scheduler_us), busy_us)
+        let wake_us = self.group.wake_us(&self.cx).min(sweep_us).min(scheduler_us).min(gossip_us);
+        self.stopwatch.set_alarm(wake_us, busy_us)
     }
 
     fn is_replaying(&self) -> bool {
@@ -243,7 +247,10 @@ impl Replica {
 
     /// The replica's best guess at a shard's leader.
     pub fn leader_of(&self, shard: ShardId) -> NodeId {
-        self.directory.leader(shard)
+        NodeId {
+            shard,
+            replica: self.directory.ballot(shard).max(self.gossip.ballot(shard)).owner.unwrap_or(0),
+        }
     }
 
     /// How often each rare branch was taken.

@@ -17,6 +17,8 @@ impl Replica {
             }
             Input::Message(from, message) => self.receive(from, message),
             Input::Saved(receipt) => self.group.on_saved(receipt, cx),
+            // The next wave makes up for it, and it says nothing about who leads.
+            Input::Unsent(_, Message::Gossip(_)) => {}
             Input::Unsent(to, message) => {
                 self.directory.lose(to, cx);
                 if let Message::Request(Request::Part { id, .. }) = message {
@@ -104,6 +106,7 @@ impl Replica {
                 self.directory.saw_leading(from, cx);
                 self.delegate.on_leader_verified();
             }
+            Message::Gossip(map) => self.gossip.receive(&map, cx),
             Message::NotLeader(followed) => {
                 self.directory.learn(from.shard, followed.unwrap_or_default());
                 self.directory.lose(from, cx);
@@ -174,6 +177,7 @@ impl Replica {
             self.scheduler = Some(Scheduler::new(start, &mut env));
         }
         directory.set_own_leader(group.known_leader(), cx);
+        self.gossip.set_own_leader(group.known_leader(), cx);
         if group.follows() {
             self.seekers.clear();
         }

@@ -22,7 +22,7 @@ mod node;
 
 use skein_data::planted::Bug;
 use skein_data::{Key, Op, SlotMap, Step, Transaction};
-use skein_protocol::{Mark, NodeId, Settings, Timing};
+use skein_protocol::{Mark, Message, NodeId, Settings, Timing};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::facts::Facts;
@@ -174,7 +174,8 @@ impl Case {
             ticks: 0,
             facts: Facts::default(),
         };
-        for input in [self.tick, self.tick, Kept::new(Input::Survey)] {
+        let who_leads = (0..6).map(|node| Kept::new(Input::Message(id(node), Message::WhoLeads)));
+        for input in [self.tick, self.tick].into_iter().chain(who_leads) {
             (0..6).for_each(|node| self.give(&mut state, node, input));
             while !state.in_flight.is_empty() {
                 let ([_, to], message) = state.in_flight.remove(0);

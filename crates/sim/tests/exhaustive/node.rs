@@ -63,7 +63,6 @@ pub enum Input {
     Message(NodeId, Message),
     Request(Ticket, Transaction),
     PeerLost(NodeId),
-    Survey,
     /// This many microseconds pass.
     Wait(u64),
 }
@@ -145,7 +144,6 @@ impl Nodes {
                 skein_protocol::Prepared::new(transaction.clone(), &replica.settings().slots),
             ),
             Input::PeerLost(peer) => replica.handle_peer_lost(*peer),
-            Input::Survey => replica.survey_leaders(),
             Input::Wait(us) => now = Now { monotonic_us: now.monotonic_us + us, wall_us: now.wall_us + us },
         }
         let (mut sends, mut events, mut replies) = (Vec::new(), Vec::new(), Vec::new());

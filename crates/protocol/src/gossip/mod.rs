@@ -1,0 +1,129 @@
+//! Who leads every shard, for clients that ask for the slot map.
+//!
+//! Nodes gossip one small state: the highest ballot that has had a leader in each shard, and the number of the latest
+//! **wave**. States merge by taking the larger of each number, so loss, repetition and order do not matter. A node talks
+//! only to its **neighbours**: the other replicas of its shard, and the replica of its own number in at most four other
+//! shards, which a de Bruijn graph picks. Any shard is within log₂ of the number of shards from any other.
+//!
+//! Gossip runs only on demand. A node that is asked for the map starts a wave, unless it has seen one in the last second. A
+//! wave floods the cluster, repairs whatever was lost, and has every node announce a change of its own leader at once for
+//! the next three seconds. So the cost depends neither on how many nodes are asked, nor on how often.
+//!
+//! This is only a hint for clients. Transactions find leaders through the [`Directory`](crate::multicast::Directory).
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skein_data::ShardId;
+
+use crate::context::Context;
+use crate::{Ballot, Message, NodeId, Now};
+
+/// The least time between waves.
+const WAVE_US: u64 = 1_000_000;
+/// For how long after a wave a node announces changes.
+const ACTIVE_US: u64 = 3 * WAVE_US;
+
+/// What nodes tell their neighbours.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LeaderMap {
+    wave: u64,
+    /// For each shard.
+    ballots: Vec<Ballot>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Gossip {
+    map: Arc<LeaderMap>,
+    /// When the latest wave came, on the host's monotonic clock.
+    wave_us: Option<u64>,
+    /// Since when waves have come without a gap, on that clock.
+    active_since_us: u64,
+    /// Some neighbour may lack something that this node knows.
+    has_news: bool,
+    /// Nothing is sent before this, so that a burst of changes travels together.
+    quiet_until_us: u64,
+}
+
+impl Gossip {
+    pub fn new(shards: u16) -> Self {
+        let map = Arc::new(LeaderMap { wave: 0, ballots: vec![Ballot::default(); shards.into()] });
+        Self { map, wave_us: None, active_since_us: 0, has_news: false, quiet_until_us: 0 }
+    }
+
+    pub fn ballot(&self, shard: ShardId) -> Ballot {
+        self.map.ballots[usize::from(shard)]
+    }
+
+    /// A client wants the map. Returns the monotonic time by which every shard's news should have come, which has passed
+    /// if the gossip has been running.
+    pub fn ask(&mut self, now: Now, cx: &Context) -> u64 {
+        if !self.has_wave_within(WAVE_US, now.monotonic_us) {
+            // With the time in it, the wave of a node that has just started is not behind those of the others.
+            self.join(self.map.wave.saturating_add(1).max(now.wall_us / WAVE_US), now.monotonic_us);
+        }
+        let (timing, hops) =
+            (&cx.settings.timing, cx.settings.slots.shards().next_power_of_two().ilog2() + 1);
+        self.active_since_us + u64::from(hops) * (timing.probe_us + 2 * timing.sweep_us)
+    }
+
+    fn has_wave_within(&self, span_us: u64, monotonic_us: u64) -> bool {
+        self.wave_us.is_some_and(|wave_us| monotonic_us < wave_us + span_us)
+    }
+
+    fn join(&mut self, wave: u64, monotonic_us: u64) {
+        if !self.has_wave_within(ACTIVE_US, monotonic_us) {
+            self.active_since_us = monotonic_us;
+        }
+        Arc::make_mut(&mut self.map).wave = wave;
+        (self.wave_us, self.has_news) = (Some(monotonic_us), true);
+    }
+
+    pub fn set_own_leader(&mut self, ballot: Option<Ballot>, cx: &Context) {
+        if let Some(ballot) = ballot.filter(|&ballot| ballot > self.ballot(cx.me.shard)) {
+            Arc::make_mut(&mut self.map).ballots[usize::from(cx.me.shard)] = ballot;
+            self.has_news |= self.has_wave_within(ACTIVE_US, cx.monotonic_us);
+        }
+    }
+
+    pub fn receive(&mut self, theirs: &LeaderMap, cx: &Context) {
+        if *theirs == *self.map || theirs.ballots.len() != self.map.ballots.len() {
+            return;
+        }
+        // Either the sender is behind this node, or this node's other neighbours may be.
+        self.has_news = true;
+        if theirs.wave > self.map.wave {
+            self.join(theirs.wave, cx.monotonic_us);
+        }
+        for (mine, &theirs) in Arc::make_mut(&mut self.map).ballots.iter_mut().zip(&theirs.ballots) {
+            if theirs > *mine && theirs.owner < Some(cx.settings.replicas) {
+                *mine = theirs;
+            }
+        }
+    }
+
+    /// Tells the neighbours of any news, and returns when to be called again.
+    pub fn flush(&mut self, cx: &mut Context) -> u64 {
+        if self.has_news && cx.now_us >= self.quiet_until_us {
+            (self.has_news, self.quiet_until_us) = (false, cx.now_us + cx.settings.timing.sweep_us);
+            for node in neighbours(cx.me, cx.settings.slots.shards(), cx.settings.replicas) {
+                cx.send(node, Message::Gossip(self.map.clone()));
+            }
+        }
+        if self.has_news { self.quiet_until_us } else { u64::MAX }
+    }
+}
+
+/// The relation is symmetric.
+fn neighbours(me: NodeId, shards: u16, replicas: u8) -> BTreeSet<NodeId> {
+    let (own, all) = (u32::from(me.shard), u32::from(shards));
+    let successors_and_predecessors = [2 * own % all, (2 * own + 1) % all, own / 2, (own + all) / 2];
+    // The first and the last shard would be their own neighbours, and are each other's instead.
+    let others = successors_and_predecessors.map(|shard| if shard == own { all - 1 - own } else { shard });
+    let others = others.map(|shard| NodeId { shard: shard as ShardId, ..me });
+    (0..replicas).map(|replica| NodeId { replica, ..me }).chain(others).filter(|&node| node != me).collect()
+}
