@@ -26,8 +26,9 @@ pub(super) struct Record {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Request {
     pub operation: Operation,
-    /// Where it was sent first.
+    /// Where it was sent first, or would have been if it had got a connection.
     pub node: Node,
+    pub was_sent: bool,
     pub due_us: Micros,
     /// When the generator got round to it.
     pub started_us: Micros,

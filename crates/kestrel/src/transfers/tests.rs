@@ -180,6 +180,7 @@ fn overload_raises_the_rate_and_a_full_backlog_sheds_requests() {
     assert_eq!(report.audit, "clean", "{report}");
     assert!((4_500.0..5_500.0).contains(&report.overload.as_ref().unwrap().offered_per_s), "{report}");
     assert!(report.shed > 0, "{report}");
+    assert!(report.overload.is_some_and(|overload| overload.sent_per_s < overload.offered_per_s));
 }
 
 #[test]

@@ -37,7 +37,8 @@ pub(super) async fn perform(lane: &Lane<'_>, due_us: Micros, operation: Operatio
     };
     lane.tally.answered.fetch_add(end.is_ok().into(), Relaxed);
     let (node, end) = (client.first_node.unwrap_or(node), end.unwrap_or_else(|given_up| given_up));
-    let request = Request { operation, node, due_us, started_us, ended_us: lane.clock.now(), end };
+    let was_sent = client.first_node.is_some();
+    let request = Request { operation, node, was_sent, due_us, started_us, ended_us: lane.clock.now(), end };
     lane.record.borrow_mut().requests.push(request);
 }
 

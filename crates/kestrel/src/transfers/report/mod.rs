@@ -98,6 +98,8 @@ pub struct Recovery {
 pub struct Overload {
     /// New requests a second.
     pub offered_per_s: f64,
+    /// Those of them that got a connection. A cluster that holds all of the clients' connections never sees the rest.
+    pub sent_per_s: f64,
     /// Definite answers a second that reached a client which was still waiting for them.
     pub useful_per_s: f64,
     /// The same in the worst whole second.
@@ -254,6 +256,7 @@ impl Overload {
         let useful_per_s = answered.count as f64 / length_s;
         Self {
             offered_per_s: due_in(record, span_us).count() as f64 / length_s,
+            sent_per_s: due_in(record, span_us).filter(|request| request.was_sent).count() as f64 / length_s,
             useful_per_s,
             least_useful_per_s: seconds.into_iter().reduce(f64::min).unwrap_or(useful_per_s),
             share_of_capacity: plan.capacity.map(|capacity| useful_per_s / f64::from(capacity)),

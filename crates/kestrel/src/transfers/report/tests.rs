@@ -23,7 +23,7 @@ fn report(record: &Record) -> Report {
 
 fn request(accounts: [Account; 2], due_us: Micros, wait_us: Micros) -> Request {
     let (operation, ended_us) = (Operation::new(Kind::Transfer, &accounts, 1), due_us + wait_us);
-    Request { operation, node: 5, due_us, started_us: due_us, ended_us, end: End::Committed }
+    Request { operation, node: 5, was_sent: true, due_us, started_us: due_us, ended_us, end: End::Committed }
 }
 
 fn write(accounts: [Account; 2], sent_us: Micros, refused_us: Micros, answered_us: Micros) -> Write {

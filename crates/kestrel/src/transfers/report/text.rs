@@ -115,11 +115,13 @@ impl Report {
             ]);
         }
         if let Some(it) = &self.overload {
-            let [offered, useful, least] =
-                [it.offered_per_s, it.useful_per_s, it.least_useful_per_s].map(|rate| count(rate as u64));
+            let [offered, sent, useful, least] =
+                [it.offered_per_s, it.sent_per_s, it.useful_per_s, it.least_useful_per_s]
+                    .map(|rate| count(rate as u64));
             let share =
                 it.share_of_capacity.map_or(String::new(), |it| format!(" ({} of capacity)", percent(it)));
-            let rates = format!("{useful} a second{share} of {offered} offered; {least} in the worst second");
+            let rates = format!("{useful} a second{share}, and {least} in the worst second");
+            figures.push(("Offered", format!("{offered} a second, of which {sent} got a connection")));
             figures.extend([("Useful answers", rates), ("  their waits", spread(&it.answered))]);
         }
         figures
