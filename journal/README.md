@@ -39,6 +39,7 @@ A few words come up everywhere:
 - [On separate machines](separate-machines.md)
 - [Leaders on starved machines](starved-leaders.md)
 - [A thousand nodes](a-thousand-nodes.md)
+- [The slot map without a full mesh](slot-map-gossip.md)
 - [More data than memory](more-data-than-memory.md)
 - [Setting up the peers](peers.md)
 
