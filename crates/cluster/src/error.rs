@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use skein_data::ShardId;
 use skein_server::{Address, ConfigError};
 
 /// Why a cluster could not be reached, started or changed.
@@ -50,6 +51,19 @@ pub enum Error {
         "{0} is the only replica of its shard, so a successor could copy from nobody; move its data folder instead"
     )]
     NoPeers(String),
+    #[error("{node} must answer, and does not ({problem}); start it, and try again")]
+    MustAnswer { node: String, problem: String },
+    #[error("shard {0} serves, so there is nothing to vouch for")]
+    NothingToVouchFor(ShardId),
+    #[error(
+        "{0} and its peers that answer have no complete copy of the data to go on from, so nothing was done; \
+         bring back a disk, or name a node that has one"
+    )]
+    NoCopy(String),
+    #[error(
+        "too few replicas of shard {0} could take part; start or replace the others, with empty folders if need be"
+    )]
+    NoMajority(ShardId),
     #[error("interrupted")]
     Interrupted,
     #[error("{0} is running; `kill` it first")]

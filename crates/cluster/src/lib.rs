@@ -3,6 +3,7 @@
 //! - A [`RemoteCluster`] asks the nodes of any cluster how they are.
 //! - A [`LocalCluster`] runs a whole cluster on this machine, one process for each node, and inflicts [`Fault`]s on it.
 //! - A [`Deployment`] lays one out over many machines, and [`appoint`] gives a node's place to a new server.
+//! - [`origin`] initializes a new one.
 //!
 //! Every call here blocks, none for long, and all may be made from any thread.
 
@@ -11,6 +12,7 @@ mod deploy;
 mod error;
 mod folder;
 mod local;
+pub mod origin;
 mod remote;
 mod succession;
 mod target;

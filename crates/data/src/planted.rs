@@ -51,12 +51,18 @@ bugs! {
     SolitaryToldEarly,
     /// A read is answered without confirming the ballot.
     ReadUnconfirmed,
-    /// A replica that an operator has vouched for waits for the silent peer anew after each block that it copies.
-    VouchedWaitsAfterEachBlock,
-    /// Empty disks are taken for a new shard, although one of them is a successor's.
-    SuccessorFoundsShard,
-    /// Empty disks are taken for a new shard, although one of them tells of an election.
-    ShardIsFoundedAfterElection,
+    /// Disks that are all empty start a shard by themselves.
+    EmptyDisksStartShard,
+    /// Replicas take blocks from peers whose disks belong to another history of the shard.
+    OriginsMix,
+    /// A replica counts a peer as excluded as soon as it has promised a ballot without it.
+    ExcludedOnPromise,
+    /// A replica does not save that it has promised a ballot which readmits a peer.
+    ReadmissionUnsaved,
+    /// An excluded replica counts in elections.
+    ExcludedReplicaElects,
+    /// An excluded replica acks.
+    ExcludedReplicaAcks,
     /// A follower tells a deposed leader that it still leads.
     PollIgnoresPromise,
     /// Adds pass each other if the voter's own conditions are settled, whatever the others' are.

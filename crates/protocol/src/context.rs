@@ -7,7 +7,7 @@ use skein_data::ShardId;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
 use crate::time::Stalls;
-use crate::{Effect, Event, Generations, GroupHeader, Mark, Message, NodeId, Now, Settings};
+use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, Settings};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Context {
@@ -20,8 +20,8 @@ pub(crate) struct Context {
     pub wall_us: u64,
     pub shard_clock: ShardClock,
     pub stalls: Stalls,
-    /// A copy of those in the hard state, for the messages that go out.
-    pub generations: Generations,
+    /// A copy of the generations and the origin in the hard state, for the messages that go out.
+    pub header: GroupHeader,
     /// The node is about to stop, and should not lead.
     pub leaving: bool,
     /// Its store is well behind its log, and its shard would stand still while that caught up for it to lead.
@@ -37,7 +37,7 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(me: NodeId, settings: Settings, now: Now) -> Self {
-        let (generations, leaving, effects, loopback) = Default::default();
+        let (header, leaving, effects, loopback) = Default::default();
         Self {
             me,
             settings,
@@ -46,7 +46,7 @@ impl Context {
             wall_us: now.wall_us,
             shard_clock: ShardClock::default(),
             stalls: Stalls::default(),
-            generations,
+            header,
             leaving,
             store_lags: false,
             shunned_until_us: 0,
@@ -64,8 +64,7 @@ impl Context {
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
         let mut message = message.into();
         if let Message::Group(header, _) = &mut message {
-            *header =
-                GroupHeader { generations: self.generations, time: self.shard_clock.read(self.monotonic_us) };
+            *header = GroupHeader { time: self.shard_clock.read(self.monotonic_us), ..self.header };
         }
         if to == self.me {
             self.loopback.push_back(message);

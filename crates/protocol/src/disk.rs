@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Generations, Message, NodeId, Position};
+use crate::{Ballot, Generations, Membership, Message, NodeId, Origin, Position};
 
 /// The few numbers that a replica must not forget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,6 +16,10 @@ pub struct HardState {
     pub whole: bool,
     /// It will heed no earlier server of any replica.
     pub generations: Generations,
+    /// The history of the shard that this disk belongs to. `None` until it is initialized, or starts to copy a peer.
+    pub origin: Option<Origin>,
+    /// Which peers it may restart without.
+    pub membership: Membership,
 }
 
 /// The unit of replication: the entries that a leader appended between two messages to its followers.

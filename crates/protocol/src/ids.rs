@@ -49,6 +49,50 @@ impl Generations {
     }
 }
 
+/// Tells apart the histories of one shard. It is drawn at random when an operator initializes the shard, or vouches for it.
+pub type Origin = u64;
+
+/// A set of one shard's replicas, by their numbers.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Replicas(u8);
+
+impl Replicas {
+    /// Whether `replica` is among them.
+    pub fn contains(self, replica: u8) -> bool {
+        self.iter().any(|member| member == replica)
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Their numbers, in order.
+    pub fn iter(self) -> impl Iterator<Item = u8> {
+        (0..crate::MAX_REPLICAS as u8).filter(move |replica| self.0 >> replica & 1 == 1)
+    }
+
+    pub(crate) fn with(self, replica: u8) -> Self {
+        Self(self.0 | 1 << replica)
+    }
+
+    pub(crate) fn without(self, replica: u8) -> Self {
+        Self(self.0 & !(1 << replica))
+    }
+}
+
+impl FromIterator<u8> for Replicas {
+    fn from_iter<I: IntoIterator<Item = u8>>(replicas: I) -> Self {
+        replicas.into_iter().fold(Self::default(), Self::with)
+    }
+}
+
+impl fmt::Debug for Replicas {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.iter().try_for_each(|replica| write!(f, "{}", letter(replica)))
+    }
+}
+
 /// A right to lead a shard. Higher ballots supersede lower ones, and no two replicas share one.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
@@ -56,12 +100,18 @@ pub struct Ballot {
     pub round: u32,
     /// The replica that may lead under it. A *fence* has none: it exists only to end older ballots.
     pub owner: Option<u8>,
+    /// The replicas that are part of no quorum under it, because they have long been silent.
+    pub excluded: Replicas,
 }
 
 impl Ballot {
     /// A ballot of `replica`'s own that supersedes this one.
-    pub(crate) fn next_for(self, replica: u8) -> Self {
-        Self { round: self.round + 1, owner: Some(replica) }
+    pub(crate) fn next_for(self, replica: u8, excluded: Replicas) -> Self {
+        Self { round: self.round + 1, owner: Some(replica), excluded }
+    }
+
+    pub(crate) fn includes(self, replica: u8) -> bool {
+        !self.excluded.contains(replica)
     }
 
     /// A number that sorts as ballots do, for operators and clients.
@@ -72,7 +122,8 @@ impl Ballot {
 
 impl fmt::Debug for Ballot {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "b{}{}", self.round, self.owner.map_or('!', letter))
+        write!(f, "b{}{}", self.round, self.owner.map_or('!', letter))?;
+        if self.excluded.is_empty() { Ok(()) } else { write!(f, "-{:?}", self.excluded) }
     }
 }
 

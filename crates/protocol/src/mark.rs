@@ -32,6 +32,14 @@ marks! {
     SuccessorMet,
     /// A replica ignored a message that was from, or for, another generation.
     WrongGeneration,
+    /// A replica ignored a message from a peer whose disk is empty, or belongs to another history of the shard.
+    WrongOrigin,
+    /// A leader excluded a replica that had long been silent.
+    Excluded,
+    /// A leader readmitted a replica that had been excluded.
+    Readmitted,
+    /// A replica recovered without the answer of a peer that was excluded.
+    RecoveredWithoutExcluded,
     /// A replica dropped blocks that a deposed leader had sent.
     LogTruncated,
     /// A follower found a gap in its log.

@@ -89,6 +89,8 @@ pub struct Timing {
     pub election_us: u64,
     /// A leader or candidate that no majority answers for this long gives up. So does one whose disk hangs.
     pub quorum_us: u64,
+    /// A replica that does not answer its leader for this long is excluded, so that its peers can restart without it.
+    pub exclusion_us: u64,
     /// How often a question is repeated on whose answer a whole shard waits.
     pub probe_us: u64,
     /// How long to wait for an answer before asking again, or doubting the leader that was asked.
@@ -119,6 +121,7 @@ impl Timing {
             heartbeat_us: 25 * MS,
             election_us: 150 * MS + 4 * delay_us,
             quorum_us: 1_000 * MS + 8 * delay_us,
+            exclusion_us: 7_000 * MS,
             probe_us: 10 * MS + 2 * delay_us,
             retry_us: 50 * MS + 8 * delay_us,
             patience_us: 12 * MS + 5 * delay_us,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Index, NodeId};
+use crate::{Ballot, Index, NodeId, Origin, Replicas};
 
 /// A replica's state in a few numbers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +15,14 @@ pub struct Status {
     pub waiting: Option<Waiting>,
     /// The ballot that it has promised.
     pub ballot: Ballot,
+    /// The history of the shard that its disk belongs to, if any.
+    pub origin: Option<Origin>,
+    /// Whether its disk has caught up with its peers since it was last empty.
+    pub whole: bool,
+    /// The replicas that its disk says are excluded, and that it could restart without.
+    pub excluded: Replicas,
+    /// The ballot of the last block in its log.
+    pub log_ballot: Ballot,
     /// The end of its log.
     pub log_index: Index,
     /// The bytes of log that it keeps.
@@ -74,16 +82,21 @@ pub enum Waiting {
     Store,
     /// Most of the shard's disks are empty, so commits may be lost. Only an operator can accept that.
     Operator,
+    /// All of the shard's disks are empty. Either it is new, or they were all lost.
+    Initialization,
+    /// Its disk belongs to another history of the shard than the disks of these peers.
+    Foreign(Vec<NodeId>),
 }
 
 impl Waiting {
     /// This in words for an operator, who knows the nodes by `name`.
     pub fn explain(&self, name: impl Fn(NodeId) -> String) -> String {
+        let names = |peers: &[NodeId]| peers.iter().map(|&peer| name(peer)).collect::<Vec<_>>().join(" and ");
         match self {
             Self::Peers(peers) if peers.is_empty() => "settling with its peers".into(),
             Self::Peers(peers) => format!(
                 "waiting for {} to answer; if a peer is gone for good, see `skein replace` and `skein vouch`",
-                peers.iter().map(|&peer| name(peer)).collect::<Vec<_>>().join(" and ")
+                names(peers)
             ),
             Self::Log(peer) => format!("copying the log of {}", name(*peer)),
             Self::Snapshot => "copying a snapshot".into(),
@@ -91,6 +104,14 @@ impl Waiting {
             Self::Operator => {
                 "most of this shard's disks were lost, and commits may be with them; restore one, or see `skein vouch`".into()
             }
+            Self::Initialization => "all of this shard's data folders are empty; if it has ever served, put them back \
+                (is a volume not mounted?); if the cluster is new, run `skein bootstrap`"
+                .into(),
+            Self::Foreign(peers) => format!(
+                "its data comes from another initialization or unsafe recovery of this shard than that of {}, and \
+                 neither will overwrite the other; move the folder that you do not want aside",
+                names(peers)
+            ),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_protocol::{Effect, Event, Replica};
+use skein_protocol::{Effect, Event, NodeId, Replica};
 
 use crate::disk::Disk;
 use crate::door::Door;
@@ -130,7 +130,8 @@ impl EventLoop {
                 self.survey_us = self.survey_us.min(self.replica.survey_leaders(self.node.clock.now()))
             }
             Mail::Links(errand) => self.links.run(errand, now_us),
-            Mail::Vouch(reply) => drop(reply.send(self.replica.vouch())),
+            Mail::Initialize(origin, reply) => _ = reply.send(self.replica.initialize(origin)),
+            Mail::Vouch(origin, left_out) => self.replica.vouch(origin, left_out),
             Mail::Inspect { patience_us, reply } => {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
@@ -152,7 +153,11 @@ impl EventLoop {
                 Effect::FindDue { now_ms, most } => self.disk.find_due(now_ms, most),
                 Effect::Walk(leg) => self.disk.walk(leg),
                 Effect::Report(Event::Recovered) => tracing::info!("caught up with its peers"),
-                Effect::Report(Event::Elected(ballot)) => tracing::info!(ballot = ballot.number(), "elected"),
+                Effect::Report(Event::Elected(ballot)) => {
+                    let name = |replica| self.node.config_of(NodeId { replica, ..self.node.me }).id;
+                    let excluded = ballot.excluded.iter().map(name).reduce(|one, other| one + "," + &other);
+                    tracing::info!(ballot = ballot.number(), excluded, "elected")
+                }
                 Effect::Report(Event::SteppedDown(ballot)) => {
                     tracing::info!(ballot = ballot.number(), "stepped down")
                 }

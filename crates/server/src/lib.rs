@@ -32,6 +32,7 @@ mod turns;
 
 pub use config::{Address, ClusterId, Config, ConfigError, NodeConfig, Place, Security, ShardConfig};
 pub use error::Error;
+pub use http::origin::Origin;
 pub use insight::hot_keys::HotKey;
 pub use insight::status::{Follower, NodeStatus, Recent};
 pub use insight::stuck::StuckTransaction;

@@ -1,7 +1,7 @@
 //! All that other threads can tell the event loop.
 
 use skein_data::{Due, Walked};
-use skein_protocol::{Checkpoint, Index, Inspection, Message, NodeId, Receipt, TxnId};
+use skein_protocol::{Checkpoint, Index, Inspection, Message, NodeId, Origin, Receipt, Replicas, TxnId};
 use tokio::sync::oneshot;
 
 use crate::net::Errand;
@@ -25,8 +25,10 @@ pub(crate) enum Mail {
     /// A client wants to know who leads each shard.
     Survey,
     Links(Errand),
-    /// An operator vouches for the disk, and is told whether the replica was recovering.
-    Vouch(oneshot::Sender<bool>),
+    /// An operator says that the shard is new, and is told the origin that the disk has.
+    Initialize(Origin, oneshot::Sender<Origin>),
+    /// An operator has the shard go on without these replicas.
+    Vouch(Origin, Replicas),
     /// Asks how the followers keep up, and which transactions have waited for longer than this.
     Inspect {
         patience_us: u64,

@@ -5,9 +5,9 @@ use skein_protocol::{Checkpoint, Delivery, Position, Save, Stored};
 
 /// A machine's durable state.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Disk {
-    pub log: Stored,
-    pub store: Option<(Checkpoint, Image)>,
+pub struct Disk {
+    pub(crate) log: Stored,
+    pub(crate) store: Option<(Checkpoint, Image)>,
 }
 
 /// A store's contents.
@@ -19,24 +19,24 @@ pub(crate) struct Image {
 }
 
 impl Disk {
-    pub fn tail(&self) -> Position {
+    pub(crate) fn tail(&self) -> Position {
         self.position(self.log.base.index + self.log.blocks.len() as u64)
     }
 
     /// Whether it has a committed position in its log, or has left that behind.
-    pub fn reaches(&self, position: Position) -> bool {
+    pub(crate) fn reaches(&self, position: Position) -> bool {
         position.index <= self.log.base.index
             || (position.index <= self.tail().index && self.position(position.index) == position)
     }
 
-    pub fn position(&self, index: u64) -> Position {
+    pub(crate) fn position(&self, index: u64) -> Position {
         let base = self.log.base;
         let block = (index - base.index).checked_sub(1).map(|at| &self.log.blocks[at as usize]);
         block.map_or(base, |block| Position { ballot: block.ballot, index })
     }
 
     /// Takes a save, and insists that it fits what is there, as a real log would have to.
-    pub fn write(&mut self, save: &Save) {
+    pub(crate) fn write(&mut self, save: &Save) {
         if save.reset {
             assert_eq!(save.base, save.after, "a reset leaves a gap in the log");
             self.log = Stored { base: save.base, ..Stored::default() };

@@ -20,9 +20,13 @@ listed! {
         Stop,
         /// The leader crashes, just as a follower loses its disk.
         CrashLeaderAndWipe,
-        /// Most of a shard's disks are emptied. The shard must wait until an operator brings one back.
+        /// The node stays down for so long that its peers exclude it.
+        Outage,
+        /// Every disk is copied, for a later `OldDisk`.
+        BackUp,
+        /// Most or all of a shard's disks are emptied. The shard must wait until an operator brings enough of them back.
         WipeMajority,
-        /// A node restarts while a peer is down, and an operator vouches for its disk.
+        /// A node restarts while a peer is down, and an operator vouches for the shard. The peer comes back later.
         Vouch,
         Pause,
         PauseLeader,

@@ -26,5 +26,6 @@ pub mod world;
 
 pub use check::{Invariant, Violation};
 pub use coverage::Coverage;
+pub use disk::Disk;
 pub use run::{Run, run, trace};
 pub use sweep::{Summary, sweep};

@@ -25,7 +25,7 @@ use crate::error::{At, Error};
 use crate::{Log, Quarantine, Reader, Writer, files, store};
 
 /// The version of everything in the folder, and of snapshots.
-pub(crate) const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
 
 const IDENTITY: &str = "identity";
 const LOG: &str = "log";

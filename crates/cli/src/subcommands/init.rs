@@ -65,6 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     say!("and there run `systemctl enable --now skein@NODE`, or without systemd:");
     say!("  skein node --config /etc/skein/cluster.toml --id NODE --data DIR {lock}");
+    say!("When all run, initialize the shards, once:\n  skein bootstrap --dir {out}");
     say!("Then look:\n  skein status --connect {first}{login}");
     if !args.insecure {
         say!("Keep {out} safe, and off the servers: whoever has it can do anything to the cluster.");

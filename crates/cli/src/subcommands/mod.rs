@@ -1,6 +1,7 @@
 //! Each subcommand has a file of its own, with its arguments and its printing.
 
 mod bench;
+mod bootstrap;
 mod certify;
 mod check;
 mod demo;
@@ -40,6 +41,8 @@ pub enum Command {
     Fault(fault::Args),
     /// Write the files for a real deployment, from a list of hosts
     Init(init::Args),
+    /// Initialize the shards of a new deployment, once, when all its nodes have started
+    Bootstrap(bootstrap::Args),
     /// Add a user to a deployment, give one a new password, or remove one
     User(user::Args),
     /// Make a new key and certificate for one node of a deployment
@@ -48,7 +51,7 @@ pub enum Command {
     Node(node::Args),
     /// Give a node's place to a new server, while the rest go on running
     Replace(replace::Args),
-    /// Let a recovering replica go on without peers that are gone for good (can lose data)
+    /// Let a shard go on without replicas or disks that are gone for good (can lose data)
     Vouch(vouch::Args),
     /// Run the booking workload, or one of a family of transfer workloads, against a cluster, and audit it
     Bench(Box<bench::Args>),
@@ -69,6 +72,7 @@ impl Command {
             Self::Hot(args) => inquire::hot(args),
             Self::Fault(args) => fault::run(args),
             Self::Init(args) => init::run(args),
+            Self::Bootstrap(args) => bootstrap::run(args),
             Self::User(args) => user::run(args),
             Self::Certify(args) => certify::run(args),
             Self::Node(args) => node::run(args),

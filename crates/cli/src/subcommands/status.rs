@@ -53,7 +53,7 @@ fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
     let lag =
         seen.and_then(|follower| follower.lag_blocks).map(|blocks| blocks.to_string()).unwrap_or_default();
     let role = node.role.map_or("down".to_owned(), |role| role.to_string());
-    let note = node.problem.clone().unwrap_or_default();
+    let note = note(shard, node);
     [
         id,
         slots,
@@ -69,6 +69,19 @@ fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
         store,
         note,
     ]
+}
+
+fn note(shard: &ShardStatus, node: &NodeReport) -> String {
+    let problem = node.problem.clone().unwrap_or_default();
+    let Some(leader) = shard.leader().and_then(|leader| leader.status.as_ref()) else { return problem };
+    let origin = node.status.as_ref().and_then(|status| status.origin);
+    if problem.is_empty() && origin.is_some() && origin != leader.origin {
+        "was left out by `skein vouch`; stop it, move its data folder aside, and start it empty".to_owned()
+    } else if !problem.is_empty() && leader.excluded.contains(&node.id) {
+        problem + " (excluded, so its peers can restart without it)"
+    } else {
+        problem
+    }
 }
 
 /// What the nodes themselves complain of, but for what the table says already.
@@ -99,7 +112,8 @@ fn summary(status: &ClusterStatus) -> String {
             lost.join(", ")
         )
     } else if stalled.len() == status.shards.len() {
-        "No shard serves. Bring back the nodes that are down; the rest follows by itself.".to_owned()
+        "No shard serves. Bring back the nodes that are down, and see the notes on those that wait."
+            .to_owned()
     } else if !stalled.is_empty() {
         format!(
             "Not serving: shard {}. Work that needs it waits or is refused; other work goes on. Bring back its \

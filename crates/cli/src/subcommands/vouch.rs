@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
-use skein_cluster::Role;
+use anyhow::ensure;
+use skein_cluster::NodeReport;
+use skein_cluster::origin::Vouching;
 use skein_data::ShardId;
 
 use crate::options::TargetArgs;
@@ -14,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub struct Args {
     #[command(flatten)]
     target: TargetArgs,
-    /// The id of the replica that is waiting
+    /// A replica of the shard that does not serve. If their data differs in origin, one whose data is to be kept
     node: String,
     /// Do it. Without this, the command only says what is at stake
     #[arg(long)]
@@ -24,53 +25,33 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let target = args.target.find(PATIENCE)?;
     let cluster = target.remote();
-    let (place, node) = cluster.config.find(&args.node)?;
-    let (id, shard) = (&node.id, place.shard);
+    let (place, _) = cluster.config.find(&args.node)?;
     let status = cluster.status(PATIENCE)?;
-    match status.node(place).role {
-        Some(Role::Recovering) => {}
-        Some(role) => bail!("{id} is a {role} already, so there is nothing to vouch for"),
-        None => bail!("{id} does not answer; start it, then vouch for it if it goes on waiting"),
-    }
-    let peers = status.shards[usize::from(shard)].nodes.iter();
-    let silent: Vec<_> = peers.filter(|peer| peer.role.is_none()).map(|peer| peer.id.as_str()).collect();
+    let vouching = Vouching::plan(&status, place)?;
 
-    remark!("WARNING: this can lose acknowledged commits, for good.\n\n{}\n\n", stakes(id, shard, &silent));
+    remark!(
+        "WARNING: this can lose acknowledged commits, for good.\n\n{}\n\n",
+        stakes(place.shard, &vouching)
+    );
     ensure!(args.accept_data_loss, "nothing was done; add --accept-data-loss to go ahead");
-    cluster.vouch(node)?;
-    say!("Vouched for {id}. `skein status` shows when it has recovered.");
+    cluster.vouch(&vouching)?;
+    say!("Vouched for shard {}. `skein status` shows when it serves.", place.shard);
     Ok(())
 }
 
-/// What the operator accepts, which depends on whether peers are missing or only their data is.
-fn stakes(id: &str, shard: ShardId, silent: &[&str]) -> String {
-    let (wait, safe_if, instead) = if silent.is_empty() {
-        (
-            format!(
-                "All of {id}'s peers answer from here. So either most of their shard's disks were lost, or\n\
-                     {id} cannot reach them. You are about to tell it to go on with what is left."
-            ),
-            "the disks that are left, and in its reach, hold every commit".to_owned(),
-            "restore a lost disk or mend the network".to_owned(),
-        )
-    } else {
-        let silent = silent.join(" and ");
-        (
-            format!(
-                "{id} waits because only its peers can tell it whether its disk has lost anything.\n\
-                     You are about to tell it to go on without {silent}."
-            ),
-            format!(
-                "{id}'s data folder is exactly as {id} last left it:\nnot wiped, damaged, or restored from a copy"
-            ),
-            format!("bring back {silent}, even for a minute"),
-        )
+/// What the operator accepts.
+fn stakes(shard: ShardId, Vouching { kept, left_out }: &Vouching) -> String {
+    let names = |nodes: &[&NodeReport]| nodes.iter().map(|node| &*node.id).collect::<Vec<_>>().join(" and ");
+    let (best, without) = match left_out.is_empty() {
+        true => (&kept[0].id, String::new()),
+        false => (&kept[0].id, format!(", and without {}", names(left_out))),
     };
     format!(
-        "{wait}\n\n\
-         That is safe only if {safe_if}.\n\
-         Otherwise shard {shard} may forget commits, and transactions that it shares with other shards may\n\
-         be left half applied.\n\n\
-         If you can {instead}, do that instead."
+        "Shard {shard} will go on from the data of {best}, the most recent that answers{without}.\n\
+         That is safe only if it holds every commit. Otherwise the shard forgets the others, and\n\
+         transactions that it shares with other shards may be left half applied.\n\n\
+         A data folder that is missing now is not overwritten if it turns up, but can never rejoin:\n\
+         move it aside, and its node copies the shard anew.\n\n\
+         If you can bring back a missing node or disk, even for a minute, do that instead."
     )
 }

@@ -41,8 +41,8 @@ impl Cluster {
         shards: u16,
         prepare: impl FnOnce(LocalCluster, &Path) -> LocalCluster,
     ) -> Self {
-        let (scratch, ports) =
-            (TempDir::new().unwrap(), Ports::reserve(3 * usize::from(shards) + SUCCESSORS).unwrap());
+        let nodes = usize::from(spec.replicas.unwrap_or(3)) * usize::from(shards);
+        let (scratch, ports) = (TempDir::new().unwrap(), Ports::reserve(nodes + SUCCESSORS).unwrap());
         let (shards, port, memory) = (Some(shards), Some(ports.first()), Some(bytesize::ByteSize::mib(8)));
         let spec = Spec { shards, port, memory, ..spec };
         let local = LocalCluster::create(scratch.path().join("cluster"), &spec).unwrap().with_program(SKEIN);

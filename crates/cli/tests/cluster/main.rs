@@ -13,6 +13,7 @@ mod harness;
 mod like_redis;
 mod locked;
 mod operations;
+mod origins;
 mod quarantine;
 mod slot_map;
 mod strangers;

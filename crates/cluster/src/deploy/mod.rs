@@ -11,7 +11,7 @@ use skein_server::{ClusterId, Config, ConfigError, ShardConfig};
 
 pub use self::hosts::Host;
 use crate::error::Context;
-use crate::{CONFIG_FILE, Error, addresses, folder};
+use crate::{CONFIG_FILE, Error, addresses, folder, origin};
 
 const UNIT: &str = include_str!("skein@.service");
 
@@ -65,6 +65,7 @@ impl Deployment {
             let path = dir.join(name);
             fs::write(&path, text).while_trying_to("write", &path)?;
         }
+        origin::mark_as_new(dir)?;
         if locked { folder::lock(dir, &self.config) } else { Ok(()) }
     }
 }

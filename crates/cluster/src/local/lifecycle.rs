@@ -23,7 +23,7 @@ const STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
 
 impl LocalCluster {
     /// Starts every node that is not running, and returns once every shard serves. If that fails, the nodes
-    /// that this call started are stopped again.
+    /// that this call started are stopped again. Only the first start of a folder initializes its shards.
     pub fn start(&self) -> Result<ClusterStatus, Error> {
         self.start_unless(|| false)
     }
@@ -48,6 +48,9 @@ impl LocalCluster {
         let ready = |status: &ClusterStatus| {
             carry_on()?;
             started.iter().try_for_each(|id| self.check_alive(id))?;
+            if !self.remote.bootstrap(&self.dir, status)? {
+                return Ok(false);
+            }
             let serving = status.is_serving().then(|| *serving_since.get_or_insert_with(Instant::now));
             Ok(status.is_whole() || serving.is_some_and(|since| since.elapsed() > STRAGGLER_PATIENCE))
         };

@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! cluster.toml
+//! uninitialized   until the first start has initialized the shards
 //! s0a/            a node's data and nothing else, so it may be wiped or swapped while the node is stopped
 //! logs/s0a.log
 //! run/s0a.pid     locked for exactly as long as that process lives
@@ -26,7 +27,7 @@ use std::path::{Path, PathBuf};
 use skein_server::Config;
 
 use crate::error::Context;
-use crate::{CONFIG_FILE, ClusterStatus, Credentials, Error, RemoteCluster, folder, succession};
+use crate::{CONFIG_FILE, ClusterStatus, Credentials, Error, RemoteCluster, folder, origin, succession};
 pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
 pub use ports::Ports;
@@ -60,6 +61,7 @@ impl LocalCluster {
                 if spec.locked {
                     folder::lock(dir, &config)?;
                 }
+                origin::mark_as_new(dir)?;
                 config
             }
             _ => {

@@ -21,7 +21,7 @@ use self::resp::{Connection, Reply};
 pub use self::status::{ClusterStatus, NodeReport, ShardStatus};
 use crate::{CONFIG_FILE, Credentials, Error, folder};
 
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 
 /// All that it takes to ask a cluster's nodes, wherever they run.
 #[derive(Clone, Debug)]
@@ -60,12 +60,6 @@ impl RemoteCluster {
     pub fn metrics(&self, node: &NodeConfig) -> Result<String, Error> {
         let body = self.call(node, Method::GET, "/metrics", PATIENCE)?;
         Ok(String::from_utf8_lossy(&body).into_owned())
-    }
-
-    /// Tells a recovering replica to go on without the peers that do not answer it. If its disk is older than
-    /// theirs, acknowledged commits may be lost.
-    pub fn vouch(&self, node: &NodeConfig) -> Result<(), Error> {
-        self.call(node, Method::POST, "/vouch", PATIENCE).map(drop)
     }
 
     pub(crate) fn call(

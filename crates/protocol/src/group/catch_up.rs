@@ -67,7 +67,7 @@ impl Group {
         assert!(std::mem::take(&mut self.awaiting_snapshot), "a snapshot came unasked");
         if let Some(position) = installed {
             if let Phase::Recovering(recovery) = &mut self.phase {
-                recovery.on_snapshot(self.log.tail(), cx);
+                recovery.on_snapshot(&self.hard, self.log.tail(), cx);
             }
             // The shard may have moved on meanwhile. An older leader's log need not fit this one any more.
             self.observe(position.ballot, cx);

@@ -13,7 +13,7 @@ use skein_data::planted::{Bug, planted};
 use super::promises::Promises;
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Ballot, GroupMessage, Mark, NodeId, Position, Promise};
+use crate::{Ballot, GroupMessage, Mark, NodeId, Position, Promise, Replicas};
 
 #[derive(Clone, Debug)]
 pub(super) struct Candidate {
@@ -45,7 +45,8 @@ impl Group {
     }
 
     pub(super) fn is_fit_to_lead(&self, cx: &Context) -> bool {
-        !self.awaiting_snapshot && !self.saving.hangs(cx) && !cx.leaving
+        let is_voter = !self.non_voters().contains(cx.me.replica);
+        is_voter && !self.awaiting_snapshot && !self.saving.hangs(cx) && !cx.leaving
     }
 
     pub(super) fn tick_follower(&mut self, cx: &mut Context) {
@@ -79,6 +80,9 @@ impl Group {
     }
 
     pub(super) fn on_support(&mut self, from: NodeId, promised: Ballot, cx: &mut Context) {
+        if self.non_voters().contains(from.replica) {
+            return;
+        }
         let Phase::Follower(follower) = &mut self.phase else { return };
         let Some(supporters) = &mut follower.supporters else { return };
         *supporters |= 1 << from.replica;
@@ -96,8 +100,13 @@ impl Group {
     }
 
     pub(super) fn campaign(&mut self, cx: &mut Context) {
+        self.campaign_excluding(self.non_voters(), cx);
+    }
+
+    pub(super) fn campaign_excluding(&mut self, excluded: Replicas, cx: &mut Context) {
         cx.mark(Mark::Campaigned);
-        self.hard.promised = self.hard.promised.next_for(cx.me.replica);
+        self.hard.promised = self.hard.promised.next_for(cx.me.replica, excluded);
+        self.hard.membership.on_promised(self.hard.promised);
         let promises = Promises::new(self.life);
         self.phase = Phase::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, promises });
         self.tick_candidate(cx);
@@ -130,6 +139,7 @@ impl Group {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
         self.observe(ballot, cx);
+        self.hard.membership.on_promised(ballot);
         let promise =
             Promise { ballot, clock: self.hard.clock, tail: self.log.tail(), call, life: self.life };
         self.saving.send_after(from, GroupMessage::Promise(promise));
@@ -146,6 +156,9 @@ impl Group {
 
     pub(super) fn on_promise(&mut self, from: NodeId, promise: Promise, cx: &mut Context) {
         let Promise { ballot, clock, tail, call, life } = promise;
+        if self.non_voters().contains(from.replica) {
+            return;
+        }
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         if ballot == self.hard.promised && (tail <= self.log.tail() || planted(Bug::IgnorePromisedLogs)) {
             if candidate.promises.note(from, life, call, cx) {

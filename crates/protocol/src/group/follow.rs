@@ -5,7 +5,7 @@ use skein_data::planted::{Bug, planted};
 use super::lead::add_listeners;
 use super::{Group, Log, Phase};
 use crate::context::Context;
-use crate::{Ack, Append, GroupMessage, HardState, Index, Mark, Message, NodeId};
+use crate::{Ack, Append, Ballot, GroupMessage, HardState, Index, Mark, Message, NodeId};
 
 /// All of this is relative to the promised ballot, and starts afresh when that changes.
 #[derive(Clone, Debug)]
@@ -62,6 +62,13 @@ impl Follower {
         self.supporters = None;
     }
 
+    fn may_ack(&self, ballot: Ballot, log: &Log, cx: &Context) -> bool {
+        // Before the leader's start is matched, a majority could hold a block that a later leader overwrites.
+        let started = self.matched >= log.base().index
+            && (log.position(self.matched).ballot == ballot || planted(Bug::AckBeforeStart));
+        started && (ballot.includes(cx.me.replica) || planted(Bug::ExcludedReplicaAcks))
+    }
+
     pub fn ack(
         &mut self,
         hard: HardState,
@@ -70,10 +77,9 @@ impl Follower {
         cx: &Context,
         out: &mut Vec<(NodeId, Message)>,
     ) {
-        // Before the leader's start is matched, a majority could hold a block that a later leader overwrites.
-        let started = self.matched >= log.base().index
-            && (log.position(self.matched).ballot == hard.promised || planted(Bug::AckBeforeStart));
-        let Some(replica) = hard.promised.owner.filter(|_| started) else { return };
+        let Some(replica) = hard.promised.owner.filter(|_| self.may_ack(hard.promised, log, cx)) else {
+            return;
+        };
         let Some(listeners) = self.ack_due.take() else { return };
         let ack = Ack {
             ballot: hard.promised,
@@ -91,10 +97,18 @@ impl Follower {
 
 impl Group {
     pub(super) fn on_append(&mut self, from: NodeId, append: Append, cx: &mut Context) {
+        if matches!(self.phase, Phase::Recovering(_)) {
+            return self.saving.send_after(from, GroupMessage::Present(append.ballot));
+        }
         if append.ballot < self.hard.promised {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
         self.observe(append.ballot, cx);
+        self.vouched = None;
+        self.hard.membership.on_promised(append.ballot);
+        if append.established {
+            self.hard.membership.on_established(append.ballot);
+        }
         let congested = self.is_congested(cx);
         let matched = if congested { None } else { self.splice(append.after, append.blocks, cx) };
         self.hard.clock = self.hard.clock.max(append.clock);
@@ -108,6 +122,9 @@ impl Group {
         }
         self.commit = self.commit.max(append.commit.min(follower.matched));
         self.everyone_holds = append.everyone_holds;
+        if !follower.may_ack(append.ballot, &self.log, cx) {
+            self.saving.send_after(from, GroupMessage::Present(append.ballot));
+        }
 
         if follower.matched < append.tail && cx.now_us >= follower.fetch_us && !congested {
             follower.fetch_us = cx.now_us + 2 * cx.settings.timing.retry_us;

@@ -11,7 +11,8 @@
 //! - A replica does not trust its disk after a start. It **recovers** from its peers first.
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
-//! [`succession`] replaces a server. [`homing`] keeps leaders where the config wants them, [`complaints`] where
+//! [`origin`] starts a shard, [`membership`] does without a dead replica, and [`succession`] replaces a server.
+//! [`homing`] keeps leaders where the config wants them, [`complaints`] where
 //! other shards can reach them, and [`save_time`] off machines that are slow.
 
 mod catch_up;
@@ -21,6 +22,8 @@ mod follow;
 mod homing;
 mod lead;
 mod log;
+mod membership;
+mod origin;
 mod promises;
 mod recovery;
 mod save_time;
@@ -35,11 +38,13 @@ use self::follow::Follower;
 use self::homing::Homing;
 use self::lead::Leader;
 pub(crate) use self::log::Log;
+pub use self::membership::Membership;
+use self::membership::Silences;
 use self::recovery::Recovery;
 use self::save_time::SaveTime;
 use self::saving::Saving;
 use crate::context::Context;
-use crate::{Ballot, Event, GroupMessage, HardState, Index, Life, NodeId, Position, Stored};
+use crate::{Ballot, Event, GroupMessage, HardState, Index, Life, NodeId, Position, Replicas, Stored};
 
 /// One replica's share in its shard's agreement.
 #[derive(Clone, Debug)]
@@ -68,6 +73,9 @@ pub(crate) struct Group {
     incarnation: Option<u32>,
     /// When a leader last asked it to take over.
     took_over_us: Option<u64>,
+    silences: Silences,
+    /// From an operator's vouching until the shard has a leader: the replicas to go on without.
+    vouched: Option<Replicas>,
     homing: Homing,
     complaints: Complaints,
     save_time: SaveTime,
@@ -85,12 +93,13 @@ enum Phase {
 impl Group {
     /// Starts recovering from what the log and the store's last checkpoint hold.
     pub fn new(stored: Stored, checkpoint: Position, nonce: u64, cx: &mut Context) -> Self {
-        cx.generations = stored.hard.generations.with(cx.me, cx.settings.generation);
+        let generations = stored.hard.generations.with(cx.me, cx.settings.generation);
+        (cx.header.generations, cx.header.origin) = (generations, stored.hard.origin);
         let mut log = Log::starting_at(stored.base);
         stored.blocks.into_iter().for_each(|block| log.push(block));
         assert!(log.base().index <= checkpoint.index, "the log was trimmed past the store's checkpoint");
         let mut group = Self {
-            hard: HardState { generations: cx.generations, ..stored.hard },
+            hard: HardState { generations, ..stored.hard },
             saving: Saving::new(&log, stored.hard),
             log,
             phase: Phase::Recovering(Box::new(Recovery::new(nonce))),
@@ -104,6 +113,8 @@ impl Group {
             life: nonce,
             incarnation: None,
             took_over_us: None,
+            silences: Silences::default(),
+            vouched: None,
             homing: Homing::default(),
             complaints: Complaints::default(),
             save_time: SaveTime::default(),
@@ -122,6 +133,11 @@ impl Group {
 
     pub fn promised(&self) -> Ballot {
         self.hard.promised
+    }
+
+    /// The hard state that is on its disk.
+    pub fn saved(&self) -> &HardState {
+        self.saving.saved()
     }
 
     pub fn clock(&self) -> u64 {
@@ -161,8 +177,9 @@ impl Group {
                 self.on_blocks((from, nonce), after, blocks, tail, commit, cx);
             }
             GroupMessage::TooFarBehind => self.on_too_far_behind(from, cx),
-            _ if matches!(self.phase, Phase::Recovering(_)) => {}
             GroupMessage::Append(append) => self.on_append(from, append, cx),
+            _ if matches!(self.phase, Phase::Recovering(_)) => {}
+            GroupMessage::Present(ballot) => self.on_present(from, ballot, cx),
             GroupMessage::Canvass { tail } => self.on_canvass(from, tail, cx),
             GroupMessage::Support { promised } => self.on_support(from, promised, cx),
             GroupMessage::Prepare { ballot, tail, call } => self.on_prepare(from, ballot, tail, call, cx),
@@ -180,7 +197,10 @@ impl Group {
             Phase::Recovering(_) => self.tick_recovery(cx),
             Phase::Follower(_) => self.tick_follower(cx),
             Phase::Candidate(_) => self.tick_candidate(cx),
-            Phase::Leader(_) => self.tick_leader(cx),
+            Phase::Leader(_) => {
+                self.tick_leader(cx);
+                self.exclude_the_silent(cx);
+            }
         }
         self.trim(cx);
     }

@@ -11,19 +11,23 @@
 //! The peers elect a leader above the fence and carry on while it copies. They answer even when they are
 //! recovering themselves, so a shard survives a power cut of all its replicas, with a minority of bad disks.
 //!
-//! It needs the answers of all its peers, or else of a majority of the shard who are not recovering themselves. Either
-//! way, any majority that it was part of has a sound member among them. Only with five replicas do the two differ.
-//! There a peer that restarts may in turn do without this replica's answer, and so forget what it has just been told.
+//! Any quorum that it was part of must have a sound member among those who answer. So it needs the answers of one of:
+//!
+//! - All its peers.
+//! - All but those that are [excluded](super::membership).
+//! - A majority of the shard who are not recovering themselves, which only five replicas can offer.
+//!
+//! A peer that restarts may in turn do without this replica's answer, and so forget what it has just been told.
 //! So every round must be answered in the same [lives](crate::Life), and the fence is asked for twice: as in an
-//! election's [second call](super::promises), that shows that a majority has held it all at once.
+//! election's [second call](super::promises), that shows that those who answer have held it all at once.
 
 use skein_data::planted::{Bug, planted};
 
 use super::{Follower, Group, Phase};
 use crate::context::Context;
 use crate::{
-    Ballot, Block, Event, Generations, GroupMessage, Index, Life, MAX_REPLICAS, Mark, NodeId, Position,
-    Standing, Waiting,
+    Ballot, Block, Event, GroupMessage, HardState, Index, Life, MAX_REPLICAS, Mark, Membership, NodeId,
+    Origin, Position, Replicas, Standing, Waiting,
 };
 
 #[derive(Clone, Debug)]
@@ -33,7 +37,7 @@ pub(super) struct Recovery {
     /// `None` in the first round.
     fence: Option<Ballot>,
     answers: [Option<Standing>; MAX_REPLICAS],
-    /// Of five replicas, those that answered the first round. Nobody else's later answers count.
+    /// Those that answered the first round. Nobody else's later answers count.
     witnesses: Option<[Option<Life>; MAX_REPLICAS]>,
     /// An earlier round has had the fence promised.
     confirming: bool,
@@ -47,9 +51,7 @@ pub(super) struct Recovery {
     matched: Index,
     /// The peer whose snapshot was installed. Only it is sure to have kept the log from there on, so it is followed to
     /// its present tail, and not just to the one that it had before the copy.
-    lender: Option<NodeId>,
-    /// An operator has said to go on without the peers that do not answer.
-    vouched: bool,
+    lender: Option<u8>,
 }
 
 impl Recovery {
@@ -65,7 +67,6 @@ impl Recovery {
             progress_us: 0,
             matched: 0,
             lender: None,
-            vouched: false,
         }
     }
 
@@ -77,16 +78,15 @@ impl Recovery {
             fence,
             began_us: cx.now_us,
             progress_us: cx.now_us,
-            vouched: self.vouched,
-            witnesses: (fence.is_some() && cx.settings.can_overlook_a_peer()).then_some(witnesses),
+            witnesses: fence.map(|_| witnesses),
             confirming: self.confirming && fence.is_some(),
             ..fresh
         };
     }
 
     /// A snapshot is progress, however long it took. `tail` is that of the log that it replaces.
-    pub fn on_snapshot(&mut self, tail: Position, cx: &Context) {
-        (self.lender, self.progress_us) = (self.source(tail, cx), cx.now_us);
+    pub fn on_snapshot(&mut self, own: &HardState, tail: Position, cx: &Context) {
+        (self.lender, self.progress_us) = (self.source(own, tail), cx.now_us);
     }
 
     fn silent_peers(&self, cx: &Context) -> Vec<NodeId> {
@@ -99,26 +99,49 @@ impl Recovery {
         cx.peers().filter(|peer| !self.answers[usize::from(peer.replica)].is_some_and(will_do)).collect()
     }
 
-    fn has_heard_enough(&self, cx: &Context) -> bool {
-        let silent = self.silent_peers(cx).len();
-        let since_us =
-            if planted(Bug::VouchedWaitsAfterEachBlock) { self.progress_us } else { self.began_us };
-        let waited = cx.now_us - since_us > cx.settings.timing.quorum_us;
-        let sound = self.states().filter(|peer| peer.recovered || planted(Bug::RestartTrustsRecoveringPeers));
-        silent == 0
-            || sound.count() >= cx.settings.majority()
-            || (self.vouched && waited)
-            || (silent == 1 && planted(Bug::RestartAsksOnePeer))
+    /// Whether those who would answer have had their chance.
+    fn has_waited(&self, cx: &Context) -> bool {
+        match self.witnesses {
+            Some(witnesses) => {
+                witnesses.iter().zip(self.answers).all(|(was, is)| was.is_none() || is.is_some())
+            }
+            None => cx.now_us - self.began_us > cx.settings.timing.quorum_us,
+        }
     }
 
     fn states(&self) -> impl Iterator<Item = Standing> {
         self.answers.iter().flatten().copied()
     }
 
-    /// The peer whose log must be copied, if any is more recent than `tail`.
-    fn source(&self, tail: Position, cx: &Context) -> Option<NodeId> {
-        let tail_of = |peer: &NodeId| self.answers[usize::from(peer.replica)].map(|peer| peer.tail);
-        cx.peers().max_by_key(tail_of).filter(|peer| tail_of(peer) > Some(tail))
+    /// The history that this replica belongs to, or with an empty disk would join: that of the most whole disks.
+    fn origin(&self, own: &HardState) -> Option<Origin> {
+        let backing = |&origin: &Origin| {
+            self.states().filter(|peer| peer.hard.whole && peer.hard.origin == Some(origin)).count()
+        };
+        own.origin.or_else(|| self.states().filter_map(|peer| peer.hard.origin).max_by_key(backing))
+    }
+
+    /// The answers of the peers whose disks belong to that history.
+    fn kin(&self, own: &HardState) -> impl Iterator<Item = (u8, Standing)> {
+        let origin = self.origin(own);
+        let answers = (0..).zip(self.answers).filter_map(|(replica, answer)| Some((replica, answer?)));
+        answers.filter(move |(_, peer)| peer.hard.origin == origin || planted(Bug::OriginsMix))
+    }
+
+    fn membership(&self, own: &HardState) -> Membership {
+        self.kin(own).map(|(_, peer)| peer.hard.membership).fold(own.membership, Membership::merged)
+    }
+
+    /// The peers that have answered, and are not recovering themselves.
+    fn running(&self, own: &HardState) -> Replicas {
+        let runs = |peer: &Standing| peer.recovered || planted(Bug::RestartTrustsRecoveringPeers);
+        self.kin(own).filter(|(_, peer)| runs(peer)).map(|(replica, _)| replica).collect()
+    }
+
+    /// The replica whose log must be copied, if any is more recent than `tail`.
+    fn source(&self, own: &HardState, tail: Position) -> Option<u8> {
+        let best = self.kin(own).max_by_key(|(_, peer)| peer.tail);
+        best.filter(|(_, peer)| peer.tail > tail).map(|(replica, _)| replica)
     }
 
     fn is_due(&mut self, interval_us: u64, cx: &Context) -> bool {
@@ -134,59 +157,67 @@ impl Group {
     /// What the replica is waiting for, if it is recovering.
     pub fn waiting(&self, cx: &Context) -> Option<Waiting> {
         let Phase::Recovering(recovery) = &self.phase else { return None };
-        Some(match recovery.source(self.log.tail(), cx) {
+        let is_foreign = |peer: &NodeId| {
+            let origin = recovery.answers[usize::from(peer.replica)].and_then(|peer| peer.hard.origin);
+            origin.zip(self.hard.origin).is_some_and(|(theirs, own)| theirs != own)
+        };
+        Some(match recovery.source(&self.hard, self.log.tail()) {
             _ if self.awaiting_snapshot => Waiting::Snapshot,
-            _ if !recovery.has_heard_enough(cx) => Waiting::Peers(recovery.silent_peers(cx)),
-            Some(peer) if recovery.fence.is_some() => Waiting::Log(peer),
-            _ if !self.is_trustworthy(recovery, cx) => Waiting::Operator,
-            _ => Waiting::Peers(Vec::new()),
+            _ if !self.has_heard_enough(recovery, cx) => Waiting::Peers(recovery.silent_peers(cx)),
+            Some(replica) if recovery.fence.is_some() => Waiting::Log(NodeId { replica, ..cx.me }),
+            _ if self.is_trustworthy(recovery, cx) => Waiting::Peers(Vec::new()),
+            _ if recovery.origin(&self.hard).is_none() => Waiting::Initialization,
+            _ if cx.peers().any(|peer| is_foreign(&peer)) => {
+                Waiting::Foreign(cx.peers().filter(is_foreign).collect())
+            }
+            _ => Waiting::Operator,
         })
     }
 
-    /// Goes on without the peers that do not answer. False if it is not recovering.
-    pub fn vouch(&mut self) -> bool {
-        let Phase::Recovering(recovery) = &mut self.phase else { return false };
-        recovery.vouched = true;
-        true
+    fn has_heard_enough(&self, recovery: &Recovery, cx: &Context) -> bool {
+        let (silent, running) = (recovery.silent_peers(cx), recovery.running(&self.hard));
+        let are_among = |replicas: Replicas| silent.iter().all(|peer| replicas.contains(peer.replica));
+        // If no peer runs, only disks tell of the exclusion. Should more of them be old than the shard can bear, an
+        // excluded peer that is alive would still show it, so that one is given time to answer.
+        let may_exclude = !running.is_empty() || recovery.has_waited(cx);
+        silent.is_empty()
+            || (may_exclude && are_among(recovery.membership(&self.hard).excluded()))
+            || running.iter().count() >= cx.settings.majority()
+            || self.vouched.is_some_and(are_among)
+            || (silent.len() == 1 && planted(Bug::RestartAsksOnePeer))
     }
 
-    /// Whether the disks that answered must, between them, have every block that a majority ever held.
+    /// Whether the disks that answered must, between them, have every block that a quorum ever held.
     fn is_trustworthy(&self, recovery: &Recovery, cx: &Context) -> bool {
-        let whole = recovery.states().filter(|peer| peer.hard.whole).count() + usize::from(self.hard.whole);
+        let own = &self.hard;
+        let whole = recovery.kin(own).filter(|(_, peer)| peer.hard.whole).count() + usize::from(own.whole);
+        let (excluded, running) = (recovery.membership(own).excluded(), recovery.running(own));
+        let members_in_doubt = (0..cx.settings.replicas)
+            .filter(|&replica| !excluded.contains(replica) && !running.contains(replica));
+        let all_have_joined = |left_out: Replicas| {
+            let kin: Replicas = recovery.kin(own).map(|(replica, _)| replica).collect();
+            cx.peers().all(|peer| left_out.contains(peer.replica) || kin.contains(peer.replica))
+        };
         whole >= cx.settings.majority()
-            || planted(Bug::RestartTrustsEmptyDisks)
-            || (self.is_newborn(recovery) && !self.shows_a_past(recovery))
-            || recovery.vouched
-    }
-
-    fn is_newborn(&self, recovery: &Recovery) -> bool {
-        self.log.tail().index == 0 && recovery.states().all(|peer| peer.tail.index == 0)
-    }
-
-    /// Empty logs do not prove that a shard is new. If a server was replaced, or anybody has stood for election, then a
-    /// majority had whole disks once.
-    fn shows_a_past(&self, recovery: &Recovery) -> bool {
-        let had_election = recovery
-            .states()
-            .map(|peer| peer.hard)
-            .chain([self.hard])
-            .any(|hard| hard.promised.owner.is_some());
-        (self.hard.generations != Generations::default() && !planted(Bug::SuccessorFoundsShard))
-            || (had_election && !planted(Bug::ShardIsFoundedAfterElection))
+            || members_in_doubt.count() < cx.settings.majority()
+            || (whole > 0 && self.vouched.is_some_and(all_have_joined))
+            || (whole > 0 && planted(Bug::RestartTrustsEmptyDisks))
+            || (recovery.origin(own).is_none() && planted(Bug::EmptyDisksStartShard))
     }
 
     pub(super) fn tick_recovery(&mut self, cx: &mut Context) {
         let Phase::Recovering(recovery) = &self.phase else { return };
-        if planted(Bug::RestartTrustsDisk) {
+        if planted(Bug::RestartTrustsDisk) && self.hard.origin.is_some() {
             let round = self.hard.promised.round + (recovery.nonce % 1_000) as u32;
             self.become_whole();
             return self.finish_recovery(round, cx);
         }
-        let (trustworthy, newborn) = (self.is_trustworthy(recovery, cx), self.is_newborn(recovery));
+        let (has_heard_enough, trustworthy) =
+            (self.has_heard_enough(recovery, cx), self.is_trustworthy(recovery, cx));
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let timing = cx.settings.timing.clone();
 
-        if !recovery.has_heard_enough(cx) {
+        if !has_heard_enough {
             if recovery.witnesses.is_some() && cx.now_us - recovery.progress_us > timing.quorum_us {
                 // A witness has gone, and the peer that was overlooked may be back.
                 recovery.next_round(None, cx);
@@ -196,9 +227,10 @@ impl Group {
                 recovery.peers_to_ask(cx).into_iter().for_each(|peer| cx.send(peer, question.clone()));
             }
         } else if !trustworthy {
-            // Most likely a peer of a new shard was only about to become whole when it answered.
+            // A peer may have been initialized since it answered, or have got its disk back.
             if cx.now_us - recovery.progress_us > timing.retry_us {
-                recovery.next_round(recovery.fence, cx);
+                recovery.next_round(None, cx);
+                self.tick_recovery(cx);
             }
         } else if recovery.witnesses.is_some() && !recovery.confirming && !planted(Bug::FenceUnconfirmed) {
             recovery.confirming = true;
@@ -207,19 +239,22 @@ impl Group {
         } else if let Some(fence) = recovery.fence {
             self.copy_log(fence, cx);
         } else {
-            self.raise_fence(newborn, cx);
+            self.raise_fence(cx);
         }
     }
 
     /// Promises a ballot above all that it has heard of, and starts to ask its peers to do the same.
-    fn raise_fence(&mut self, newborn: bool, cx: &mut Context) {
+    fn raise_fence(&mut self, cx: &mut Context) {
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let highest = recovery.states().map(|peer| peer.hard.promised).fold(self.hard.promised, Ballot::max);
         // Where the disks may know nothing of earlier rounds, the wall clock keeps this incarnation apart
         // from those that other shards remember.
-        let floor = if newborn || recovery.vouched { (cx.wall_us / 1_000_000) as u32 } else { 0 };
-        self.hard.promised = Ballot { round: floor.max(highest.round + 1), owner: None };
+        let is_new = self.log.tail().index == 0 && recovery.source(&self.hard, self.log.tail()).is_none();
+        let floor = if is_new || self.vouched.is_some() { (cx.wall_us / 1_000_000) as u32 } else { 0 };
+        let origin = recovery.origin(&self.hard);
+        self.hard.promised = Ballot { round: floor.max(highest.round + 1), ..Ballot::default() };
         recovery.next_round(Some(self.hard.promised), cx);
+        self.set_origin(origin.unwrap_or_default(), cx);
         self.tick_recovery(cx);
     }
 
@@ -228,9 +263,11 @@ impl Group {
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let timing = &cx.settings.timing;
         let stuck = cx.now_us - recovery.progress_us > 2 * timing.quorum_us && !self.awaiting_snapshot;
-        match recovery.source(self.log.tail(), cx) {
-            // Where no peer has saved the fence, only this disk keeps the next incarnation above this one.
-            None if !self.awaiting_snapshot && self.saving.saved().promised >= fence => {
+        match recovery.source(&self.hard, self.log.tail()) {
+            // The origin is saved with the fence, and so before any of its data. And where no peer has saved the fence,
+            // only this disk keeps the next incarnation above this one.
+            _ if self.saving.saved().promised < fence => {}
+            None if !self.awaiting_snapshot => {
                 self.become_whole();
                 // It takes no part before a crash would leave it whole, or an election would prove nothing.
                 if self.saving.saved().whole {
@@ -238,10 +275,10 @@ impl Group {
                 }
             }
             Some(_) if stuck => recovery.next_round(Some(fence), cx),
-            Some(peer) if recovery.is_due(2 * timing.retry_us, cx) => {
+            Some(replica) if recovery.is_due(2 * timing.retry_us, cx) => {
                 let shared = self.log.position(recovery.matched.max(self.commit).min(self.log.tail().index));
                 cx.send(
-                    peer,
+                    NodeId { replica, ..cx.me },
                     GroupMessage::Fetch { after: [self.log.tail(), shared], nonce: Some(recovery.nonce) },
                 );
             }
@@ -249,10 +286,12 @@ impl Group {
         }
     }
 
-    /// Takes the largest ballot and clock among the answers, now that it has the log.
+    /// Takes the largest ballot and clock among the answers, and what they know of the members, now that it has the log.
     fn become_whole(&mut self) {
         let Phase::Recovering(recovery) = &self.phase else { return };
-        for Standing { hard, .. } in recovery.states() {
+        let own = self.hard;
+        self.hard.membership = recovery.membership(&own);
+        for (_, Standing { hard, .. }) in recovery.kin(&own) {
             self.hard.promised = self.hard.promised.max(hard.promised);
             if !planted(Bug::RestartIgnoresClocks) {
                 self.hard.clock = self.hard.clock.max(hard.clock);
@@ -264,8 +303,9 @@ impl Group {
 
     fn finish_recovery(&mut self, incarnation: u32, cx: &mut Context) {
         let Phase::Recovering(recovery) = &self.phase else { return };
-        if !recovery.vouched && !recovery.silent_peers(cx).is_empty() {
-            cx.mark(Mark::PeerOverlooked);
+        for peer in recovery.silent_peers(cx).into_iter().filter(|_| self.vouched.is_none()) {
+            let is_excluded = self.hard.membership.excluded().contains(peer.replica);
+            cx.mark(if is_excluded { Mark::RecoveredWithoutExcluded } else { Mark::PeerOverlooked });
         }
         self.incarnation = Some(incarnation);
         let mut follower = Follower::new(cx);
@@ -297,7 +337,9 @@ impl Group {
             Some(Some(life)) if life != standing.life => return recovery.next_round(None, cx),
             _ => recovery.answers[at] = Some(standing),
         }
-        if recovery.has_heard_enough(cx) {
+        if matches!(&self.phase, Phase::Recovering(recovery) if self.has_heard_enough(recovery, cx))
+            && let Phase::Recovering(recovery) = &mut self.phase
+        {
             recovery.ask_us = 0;
         }
     }
@@ -319,7 +361,7 @@ impl Group {
         let Some(matched) = self.splice(after, blocks, cx) else { return };
         self.commit = self.commit.max(commit.min(matched));
         if let Phase::Recovering(recovery) = &mut self.phase
-            && recovery.lender == Some(from)
+            && recovery.lender == Some(from.replica)
             && let Some(Standing { tail: goal, .. }) = &mut recovery.answers[usize::from(from.replica)]
         {
             *goal = tail.max(*goal);

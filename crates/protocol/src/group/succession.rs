@@ -30,7 +30,7 @@ impl Group {
         }
         let known = self.hard.generations.merged(theirs);
         if known != self.hard.generations {
-            (self.hard.generations, cx.generations) = (known, known);
+            (self.hard.generations, cx.header.generations) = (known, known);
             cx.mark(Mark::SuccessorMet);
             if let Phase::Recovering(recovery) = &mut self.phase {
                 recovery.next_round(None, cx);

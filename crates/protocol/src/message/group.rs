@@ -20,6 +20,9 @@ pub struct Complaint {
 pub enum GroupMessage {
     /// From the leader: new blocks, or a heartbeat.
     Append(Append),
+    /// The answer to an `Append` of this ballot from a replica that works but cannot ack: it is recovering, is catching
+    /// up with the leader's start, or is excluded.
+    Present(Ballot),
     /// Asks for the blocks after the first of these positions that the receiver's log holds.
     Fetch {
         /// The end of the sender's log, and a position that it expects the receiver to share.
@@ -138,7 +141,9 @@ pub struct Append {
     pub tail: Index,
     /// How much of it a majority holds.
     pub commit: Index,
-    /// How much of it every replica holds.
+    /// Whether that includes the leader's first block.
+    pub established: bool,
+    /// How much of the log every replica holds.
     pub everyone_holds: Index,
     /// The follower raises its clock to this.
     pub clock: u64,

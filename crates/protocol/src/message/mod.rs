@@ -12,7 +12,7 @@ use skein_data::Verdict;
 pub use self::evidence::{Decision, Destinations, Evidence, Held, Outcome, Proposal, Vote};
 pub use self::group::{Ack, Append, Complaint, GroupMessage, Promise, Standing};
 pub use self::request::{Horizon, Request};
-use crate::{Ballot, Generations, LeaderMap, Position, Reading, TxnId};
+use crate::{Ballot, Generations, LeaderMap, Origin, Position, Reading, TxnId};
 
 /// A message, sorted by who acts on it. Any message may be lost, delayed, reordered or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,6 +50,8 @@ pub enum Message {
 pub struct GroupHeader {
     /// The generations of them all, as the sender knows them.
     pub generations: Generations,
+    /// That of the sender's disk.
+    pub origin: Option<Origin>,
     /// The shard's time, as the sender knows it.
     pub time: Option<Reading>,
 }

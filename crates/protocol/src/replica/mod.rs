@@ -17,7 +17,7 @@ use crate::time::Stopwatch;
 use crate::{
     Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Prepared, Receipt, Request, Role, Settings,
 };
-use crate::{Inspection, Pending, Status, Stored, Stuck, Ticket, TxnId, Waiting};
+use crate::{Inspection, Origin, Pending, Replicas, Status, Stored, Stuck, Ticket, TxnId, Waiting};
 
 /// One replica of one shard, which is also the delegate of its own clients.
 ///
@@ -162,10 +162,16 @@ impl Replica {
         self.cx.leaving = true;
     }
 
-    /// Has a recovering replica go on without the peers that do not answer, which may lose commits. False if it
-    /// is not recovering.
-    pub fn vouch(&mut self) -> bool {
-        self.group.vouch()
+    /// Tells a replica with an empty disk that its shard is new. Returns the origin that the disk now has.
+    /// The caller must have seen that every log of the shard is empty, and give all its replicas the same `origin`.
+    pub fn initialize(&mut self, origin: Origin) -> Origin {
+        self.group.initialize(origin, &mut self.cx)
+    }
+
+    /// Has the shard go on from the best log among its replicas but those `left_out`, which may lose commits. The caller
+    /// must tell all those the same, with a new `origin`.
+    pub fn vouch(&mut self, origin: Origin, left_out: Replicas) {
+        self.group.vouch(origin, left_out, &mut self.cx)
     }
 
     /// A client wants the slot map. Returns the monotonic time from which [`Replica::leader_of`] should be up to date for
@@ -270,6 +276,10 @@ impl Replica {
             role,
             waiting,
             ballot: self.group.promised(),
+            origin: self.group.saved().origin,
+            whole: self.group.saved().whole,
+            excluded: self.group.saved().membership.excluded(),
+            log_ballot: self.group.log().tail().ballot,
             log_index: self.group.log().tail().index,
             log_bytes: self.group.log().bytes_after(0),
             commit_index: self.group.commit(),

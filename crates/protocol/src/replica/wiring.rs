@@ -47,7 +47,10 @@ impl Replica {
         let is_peer = from.shard == cx.me.shard;
         match message {
             Message::Group(header, message) => {
-                if is_peer && self.group.meet(from, header.generations, cx) {
+                if is_peer
+                    && self.group.meet(from, header.generations, cx)
+                    && let Some(message) = self.group.screen(header.origin, message, cx)
+                {
                     cx.shard_clock
                         .hear(header.time.filter(|_| !planted(Bug::TimeOnlyFromLog)), cx.monotonic_us);
                     self.group.receive(from, message, cx);

@@ -3,6 +3,7 @@
 mod dashboard;
 mod gate;
 mod metrics;
+pub(crate) mod origin;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,10 +14,8 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use tokio::net::TcpListener;
-use tokio::sync::oneshot;
 
 use crate::insight::{status, stuck};
-use crate::mail::Mail;
 use crate::node::Node;
 
 type Shared = State<Arc<Node>>;
@@ -29,7 +28,8 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
         .route("/metrics", get(metrics::serve))
         .route("/stuck", get(async |State(node): Shared| Json(stuck::list(&node).await)))
         .route("/hot", get(hot_keys))
-        .route("/vouch", post(vouch))
+        .route("/initialize/{origin}", post(origin::initialize))
+        .route("/vouch/{origin}", post(origin::vouch))
         .route("/fault/{fault}", post(fault))
         .with_state(node.clone());
     gate::serve(node, listener, router).await;
@@ -46,16 +46,6 @@ async fn health(State(node): Shared) -> impl IntoResponse {
 
 async fn hot_keys(State(node): Shared) -> impl IntoResponse {
     Json(node.insight.key_samples.hottest(node.clock.monotonic_us()))
-}
-
-async fn vouch(State(node): Shared) -> impl IntoResponse {
-    let (reply, recovering) = oneshot::channel();
-    node.mailbox.post(Mail::Vouch(reply));
-    if recovering.await != Ok(true) {
-        return (StatusCode::CONFLICT, "this node is not recovering, so there is nothing to vouch for\n");
-    }
-    tracing::warn!("an operator has vouched for this disk; going on without the peers that do not answer");
-    (StatusCode::OK, "ok\n")
 }
 
 async fn fault(State(node): Shared, Path(fault): Path<String>) -> impl IntoResponse {

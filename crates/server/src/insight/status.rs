@@ -4,11 +4,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
-use skein_protocol::{Mark, Role};
+use skein_protocol::{Mark, NodeId, Role};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::node::Node;
-use crate::{ClusterId, Waits};
+use crate::{ClusterId, Origin, Waits};
 
 /// One node's view of itself. Missing fields take their defaults, so that tools and nodes of different
 /// versions understand each other.
@@ -27,6 +27,14 @@ pub struct NodeStatus {
     pub ballot: u64,
     /// Why it is still recovering, in words for an operator.
     pub waiting: Option<String>,
+    /// The history of the shard that its disk belongs to. An empty disk has none.
+    pub origin: Option<Origin>,
+    /// Whether its disk has caught up with its peers since it was last empty.
+    pub whole: bool,
+    /// The replicas that have long been silent, and that it could restart without.
+    pub excluded: Vec<String>,
+    /// The ballot of the last entry in its log.
+    pub log_ballot: u64,
     /// The index of the last entry in its log.
     pub log_index: u64,
     /// The index of the last entry that it has applied.
@@ -61,6 +69,13 @@ pub struct NodeStatus {
     pub followers: Vec<Follower>,
     /// What has been wrong for a second or more, and what to do about it.
     pub concerns: Vec<String>,
+}
+
+impl NodeStatus {
+    /// Whether it has read its disk. Until then the fields that describe its log say nothing.
+    pub fn has_started(&self) -> bool {
+        self.role != Role::Recovering || self.waiting.is_some()
+    }
 }
 
 /// A node's work over a short time.
@@ -119,6 +134,14 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
         role: replica.role,
         waiting: replica.waiting.as_ref().map(|waiting| node.explain(waiting)),
         ballot: replica.ballot.number(),
+        origin: replica.origin.map(Origin),
+        whole: replica.whole,
+        excluded: replica
+            .excluded
+            .iter()
+            .map(|replica| node.config_of(NodeId { replica, ..node.me }).id)
+            .collect(),
+        log_ballot: replica.log_ballot.number(),
         log_index: replica.log_index,
         applied_index: replica.applied_index,
         open_transactions: replica.open_transactions as u64,

@@ -8,7 +8,7 @@ use skein_protocol::{Ballot, NodeId, TxnId};
 use super::{Invariant, Verdict, ensure};
 
 pub(crate) struct Replication {
-    elected: BTreeSet<(ShardId, Ballot)>,
+    elected: BTreeSet<(ShardId, u64)>,
     /// For each shard, what the first replica to get so far applied.
     deliveries: Vec<Vec<TxnId>>,
 }
@@ -23,7 +23,7 @@ impl Replication {
     }
 
     pub fn on_elected(&mut self, node: NodeId, ballot: Ballot) -> Verdict {
-        let is_new = self.elected.insert((node.shard, ballot));
+        let is_new = self.elected.insert((node.shard, ballot.number()));
         ensure!(is_new, Invariant::Replication, "{node:?} is elected under {ballot:?} for the second time");
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! How the adversary brings about each [`Fault`].
 
 use skein_data::ShardId;
-use skein_protocol::{NodeId, Waiting};
+use skein_protocol::NodeId;
 
 use super::{Deed, Storm};
 use crate::disk::Disk;
@@ -41,6 +41,15 @@ impl Storm {
                 self.swap_disk(follower, Disk::default(), world);
                 self.crash(leader, world);
             }
+            Fault::Outage => {
+                world.crash(node, 0);
+                self.plan(
+                    world,
+                    world.settings.timing.exclusion_us.min(4 * for_us) + 2 * for_us,
+                    Deed::Start(node),
+                );
+            }
+            Fault::BackUp => self.plan(world, 0, Deed::BackUp),
             Fault::WipeMajority => self.wipe_majority(node, for_us, world),
             Fault::Vouch => self.vouch(node, world),
             Fault::Pause => world.pause(node, for_us),
@@ -163,9 +172,7 @@ impl Storm {
     fn swap_disk(&mut self, node: NodeId, disk: Disk, world: &mut World) {
         self.crash(node, world);
         if self.can_spare_disk(node, world) {
-            world.narrate(node, Topic::Fault, || format!("gets a disk that ends at {:?}", disk.tail()));
-            let machine = world.machine_mut(node);
-            (machine.disk, machine.suspect) = (disk, true);
+            world.swap_disk(node, disk);
         }
     }
 
@@ -198,29 +205,27 @@ impl Storm {
     }
 
     fn wipe_majority(&mut self, node: NodeId, for_us: u64, world: &mut World) {
-        // While some replica has never held a block, the loss cannot be told from the birth of a new shard.
-        let is_used =
-            |node| world.machine(node).disk.tail().index > 0 && world.machine(node).disk.log.hard.whole;
-        if !world.replicas_of(node.shard).all(is_used) || !self.call_operator(node.shard, world) {
+        if !self.call_operator(node.shard, world) {
             return;
         }
         let replicas = world.settings.replicas;
-        for step in 0..=replicas / 2 {
+        let spared = self.dice.up_to((replicas / 2).into()) as u8;
+        for step in 0..replicas - spared {
             let victim = NodeId { replica: (node.replica + step) % replicas, ..node };
             self.crash(victim, world);
-            let disk = std::mem::take(&mut world.machine_mut(victim).disk);
-            world.machine_mut(victim).suspect = true;
-            if victim == node {
-                self.plan(world, for_us, Deed::RestoreDisk(node, Box::new(disk)));
+            let disk = world.swap_disk(victim, Disk::default());
+            // Only just enough come back, one at a time.
+            if spared + step <= replicas / 2 {
+                self.plan(world, for_us * u64::from(1 + step), Deed::RestoreDisk(victim, Box::new(disk)));
             }
         }
     }
 
+    /// A node that has caught up meanwhile keeps its new disk.
     pub(super) fn restore_disk(&mut self, node: NodeId, disk: Disk, world: &mut World) {
-        if world.status(node).is_none_or(|status| status.waiting.is_some_and(|why| why != Waiting::Store)) {
+        if !world.machine(node).disk.log.hard.whole {
             self.crash(node, world);
-            world.narrate(node, Topic::Fault, || "gets its own disk back".into());
-            world.machine_mut(node).disk = disk;
+            world.swap_disk(node, disk);
         }
     }
 
@@ -229,9 +234,16 @@ impl Storm {
             let (gone, gone_us) = (self.peer(node, world), 3 * world.settings.timing.quorum_us);
             world.crash(gone, 0);
             self.plan(world, gone_us, Deed::Start(gone));
+            self.plan(world, 2 * gone_us, Deed::SetDiskAside(gone));
             world.crash(node, 0);
             world.start(node);
-            world.vouch(node);
+            world.vouch(node.shard, [gone.replica].into_iter().collect());
         }
+    }
+
+    /// What an operator does for a node that was left out when the shard was vouched for.
+    pub(super) fn set_disk_aside(&mut self, node: NodeId, world: &mut World) {
+        self.crash(node, world);
+        world.swap_disk(node, Disk::default());
     }
 }

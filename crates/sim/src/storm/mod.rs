@@ -71,6 +71,7 @@ enum Deed {
     Bury(ShardId),
     BackUp,
     RestoreDisk(NodeId, Box<Disk>),
+    SetDiskAside(NodeId),
 }
 
 impl Aim {
@@ -246,6 +247,7 @@ impl Storm {
             Deed::BackUp => {
                 self.backups = world.nodes().map(|node| (node, world.machine(node).disk.clone())).collect()
             }
+            Deed::SetDiskAside(node) => self.set_disk_aside(node, world),
             Deed::RestoreDisk(node, disk) => self.restore_disk(node, *disk, world),
         }
     }

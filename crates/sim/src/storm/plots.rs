@@ -108,6 +108,11 @@ fn five(settings: &mut Settings, weather: &mut Weather, tick_us: u64) {
     settings.replicas = 5;
 }
 
+fn hasty(settings: &mut Settings, weather: &mut Weather, tick_us: u64) {
+    roomy(settings, weather, tick_us);
+    settings.timing.exclusion_us = settings.timing.election_us;
+}
+
 fn slow_votes(settings: &mut Settings, weather: &mut Weather, tick_us: u64) {
     roomy(settings, weather, tick_us);
     weather.starved = vec![("vote", 50)];
@@ -154,6 +159,17 @@ const CLASSICS: &[fn() -> Plot] = &[
         let plot =
             Plot::new(&[]).staged(five).strike(Step::Proposed, FalseAlarm).strike(Mark::Campaigned, Flap);
         plot.strike(Step::Multicast, Wipe).strike(Mark::PeerOverlooked, Replace).ask(Step::Recovered, Write)
+    },
+    // A replica is excluded, and the others restart without it, from disks of before or after.
+    || {
+        let plot = Plot::new(&[]).staged(hasty).strike(Step::Proposed, Outage).ask(Mark::Excluded, Write);
+        plot.strike(Step::Delivered, OldDisk).strike(Step::Recovered, ShardPowerCut)
+    },
+    // It comes back, just as one of the others is cut off.
+    || {
+        let plot = Plot::new(&[]).staged(hasty).strike(Step::Proposed, Outage).ask(Mark::Excluded, Write);
+        let plot = plot.strike(Step::Delivered, BackUp).strike(Mark::Readmitted, CutFollower);
+        plot.ask(Mark::Elected, Write).strike(Step::Delivered, OldDisk).strike(Step::SavedBlocks, Isolate)
     },
     // An ack is forgotten with a clock.
     || {

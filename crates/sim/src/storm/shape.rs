@@ -39,6 +39,7 @@ fn timing(tick_us: u64, dice: &mut Dice) -> Timing {
         heartbeat_us,
         election_us,
         quorum_us: election_us + ticks(&[10, 60, 150]),
+        exclusion_us: election_us + ticks(&[0, 10, 40, 10_000]),
         probe_us: ticks(&[5, 10]),
         retry_us: ticks(&[6, 12, 30]),
         patience_us: ticks(&[3, 8, 30]),

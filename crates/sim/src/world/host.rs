@@ -29,6 +29,7 @@ impl World {
                 format!("from {from:?}: {}", narration::message(message))
             });
         }
+        let order = self.machine(node).order;
         let process = self.process(node);
         let replica = &mut process.replica;
         let fetch = |share: &Share| {
@@ -69,7 +70,7 @@ impl World {
             }
             Input::HandOver => _ = replica.hand_over(),
             Input::Leave => replica.leave(),
-            Input::Vouch => _ = replica.vouch(),
+            Input::Order => order.into_iter().for_each(|order| order.give(replica)),
         }
         if self.dice.percent(self.weather.batch_percent) {
             let at_us = (now_us + self.dice.up_to(self.weather.jitter_us)).min(self.process(node).alarm_us);
@@ -222,7 +223,7 @@ impl World {
         let (save, recovered) = self.process(node).save.take()?;
         let machine = self.machine_mut(node);
         let (base, clock) = (machine.disk.log.base, machine.disk.log.hard.clock);
-        machine.disk.write(&save);
+        machine.write(&save);
         machine.suspect &= !recovered;
         if save.base != base && !save.reset {
             self.coverage.see(Sight::LogTrimmed);

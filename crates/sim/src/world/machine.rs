@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
-use skein_protocol::{Checkpoint, Delivery, Generation, Index, Mark, NodeId, Now, Replica, Save, Settings};
+use skein_data::ShardId;
+use skein_protocol::{
+    Checkpoint, Delivery, Generation, Index, Mark, NodeId, Now, Origin, Replica, Replicas, Save, Settings,
+};
 
 use super::predecessor::Predecessor;
 use super::{Input, Topic, World};
@@ -17,6 +20,8 @@ pub(crate) struct Machine {
     /// has recovered.
     pub suspect: bool,
     pub wall_offset_us: i64,
+    /// The operator repeats this at every start, until the disk has its origin.
+    pub(super) order: Option<Order>,
     pub(super) generation: Generation,
     /// Set on a spare machine, while a server that has been replaced runs there.
     pub(super) predecessor: Option<Predecessor>,
@@ -28,6 +33,27 @@ pub(crate) struct Machine {
     pub(super) slowness_us: u64,
     pub(super) paused_until_us: u64,
     pub(super) stalled_until_us: [u64; 4],
+}
+
+/// An operator's command that starts a history of the shard.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Order {
+    Initialize(Origin),
+    Vouch(Origin, Replicas),
+}
+
+impl Order {
+    pub fn give(self, replica: &mut Replica) {
+        match self {
+            Self::Initialize(origin) => _ = replica.initialize(origin),
+            Self::Vouch(origin, left_out) => replica.vouch(origin, left_out),
+        }
+    }
+
+    fn origin(self) -> Origin {
+        let (Self::Initialize(origin) | Self::Vouch(origin, _)) = self;
+        origin
+    }
 }
 
 /// What does a host's slow work. Each does one thing at a time, and may stall while the others go on.
@@ -77,6 +103,11 @@ impl Machine {
     pub(super) fn new() -> Self {
         Self { suspect: true, ..Self::default() }
     }
+
+    pub(super) fn write(&mut self, save: &Save) {
+        self.disk.write(save);
+        self.order.take_if(|order| save.hard.origin == Some(order.origin()));
+    }
 }
 
 impl World {
@@ -101,9 +132,12 @@ impl World {
         let (nonce, now) = (self.dice.any(), self.clocks(node));
         let machine = self.machine_mut(node);
         let (checkpoint, store) = machine.disk.store.clone().unzip();
+        let mut replica =
+            Replica::new(node, settings, machine.disk.log.clone(), checkpoint.as_ref(), nonce, now);
+        machine.order.into_iter().for_each(|order| order.give(&mut replica));
         machine.life = life;
         machine.process = Some(Box::new(Process {
-            replica: Replica::new(node, settings, machine.disk.log.clone(), checkpoint.as_ref(), nonce, now),
+            replica,
             store: store.unwrap_or_default(),
             applied: 0,
             recovered: false,
@@ -129,7 +163,7 @@ impl World {
         (machine.life, machine.unflushed_percent) = (life, unflushed_percent);
         machine.paused_until_us = 0;
         match process.save {
-            Some((save, _)) if self.dice.percent(30) => machine.disk.write(&save),
+            Some((save, _)) if self.dice.percent(30) => machine.write(&save),
             Some(_) => self.coverage.see(Sight::SaveLost),
             None => {}
         }
@@ -153,6 +187,20 @@ impl World {
             0 => machine.disk = Disk::default(),
             _ => machine.disk.log.blocks.truncate(kept_blocks),
         }
+    }
+
+    /// A copy of the node's disk.
+    pub fn disk(&self, node: NodeId) -> Disk {
+        self.machine(node).disk.clone()
+    }
+
+    /// Cuts the node's power, gives it another disk, and returns the one that it had.
+    pub fn swap_disk(&mut self, node: NodeId, disk: Disk) -> Disk {
+        self.crash(node, 0);
+        self.narrate(node, Topic::Fault, || format!("gets a disk that ends at {:?}", disk.tail()));
+        let machine = self.machine_mut(node);
+        machine.suspect = true;
+        std::mem::replace(&mut machine.disk, disk)
     }
 
     /// Freezes the node's process. What comes for it meanwhile waits.
@@ -190,9 +238,23 @@ impl World {
         self.input(0, node, Input::Leave);
     }
 
-    /// Has an operator tell the node to go on without the peers that do not answer.
-    pub fn vouch(&mut self, node: NodeId) {
-        self.input(0, node, Input::Vouch);
+    /// Has an operator tell the shard to go on without these replicas.
+    pub fn vouch(&mut self, shard: ShardId, left_out: Replicas) {
+        let order = Order::Vouch(self.dice.any(), left_out);
+        self.replicas_of(shard)
+            .filter(|node| !left_out.contains(node.replica))
+            .for_each(|node| self.order(node, order));
+    }
+
+    /// Has an operator initialize the shard a second time, as if it were new.
+    pub fn initialize_again(&mut self, shard: ShardId) {
+        let order = Order::Initialize(self.dice.any());
+        self.replicas_of(shard).for_each(|node| self.order(node, order));
+    }
+
+    fn order(&mut self, node: NodeId, order: Order) {
+        self.machine_mut(node).order = Some(order);
+        self.input(0, node, Input::Order);
     }
 
     pub(crate) fn request_checkpoint(&mut self, node: NodeId) {

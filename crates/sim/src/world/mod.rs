@@ -13,10 +13,11 @@ mod predecessor;
 mod weather;
 
 use skein_data::{Answer, ShardId, Transaction};
-use skein_protocol::{Index, Leg, Message, NodeId, Receipt, Refusal, Role, Settings, Status, Ticket};
+use skein_protocol::{Index, Leg, Message, NodeId, Origin, Receipt, Refusal, Role, Settings, Status, Ticket};
 
 pub use self::machine::Device;
 pub(crate) use self::machine::Machine;
+use self::machine::Order;
 pub(crate) use self::moment::{Moment, Step};
 pub use self::narration::{Line, Topic};
 use self::network::Link;
@@ -28,6 +29,9 @@ use crate::dice::Dice;
 
 /// No sound run comes near this. One that gets here is spinning.
 const MAX_EVENTS: u64 = 5_000_000;
+
+/// What the operator initializes every shard with.
+const FIRST_ORIGIN: Origin = 1;
 
 /// A simulated cluster.
 pub struct World {
@@ -75,14 +79,14 @@ enum Input {
     Snapshot(Option<skein_protocol::Checkpoint>),
     HandOver,
     Leave,
-    Vouch,
+    Order,
     RequestCheckpoint,
     FindDue { now_ms: u64, most: usize },
     Walk(Leg),
 }
 
 impl World {
-    /// A cluster with empty disks, whose nodes all start now, at the Unix time `epoch_us`.
+    /// A cluster with empty disks, whose nodes all start and are initialized now, at the Unix time `epoch_us`.
     pub fn new(settings: Settings, weather: Weather, epoch_us: u64, seed: u64) -> Self {
         let shards = usize::from(settings.slots.shards());
         let count = shards * usize::from(settings.replicas);
@@ -103,7 +107,10 @@ impl World {
             links: vec![Link::default(); count * count],
             lines: None,
         };
-        world.nodes().for_each(|node| world.start(node));
+        for node in world.nodes() {
+            world.machine_mut(node).order = Some(Order::Initialize(FIRST_ORIGIN));
+            world.start(node);
+        }
         world
     }
 

@@ -113,7 +113,9 @@ impl Nodes {
 
     pub fn start(&self, id: NodeId, settings: Settings, wall_us: u64) -> Kept<Node> {
         let now = Now { monotonic_us: 0, wall_us };
-        self.keep(id, Replica::new(id, settings, Stored::default(), None, 0, now), BTreeMap::new(), now)
+        let mut replica = Replica::new(id, settings, Stored::default(), None, 0, now);
+        replica.initialize(1);
+        self.keep(id, replica, BTreeMap::new(), now)
     }
 
     /// Two replicas are taken to be the same if they print the same, which is with all their fields.

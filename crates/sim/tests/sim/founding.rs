@@ -1,9 +1,10 @@
-//! A shard whose logs are all empty founds itself without an operator. It must not, if there is any sign that it had data.
+//! Only an operator starts a shard, and disks of different origins never overwrite each other.
 
+use skein_data::{Answer, Output};
 use skein_protocol::{NodeId, Waiting};
 use skein_sim::world::{Weather, World};
 
-use crate::stage::{CURTAIN_US, DELAY_US, Outcome, ensure, settings};
+use crate::stage::{CURTAIN_US, DELAY_US, Outcome, Stage, ensure, settings};
 
 const A: NodeId = NodeId { shard: 0, replica: 0 };
 const B: NodeId = NodeId { shard: 0, replica: 1 };
@@ -14,7 +15,7 @@ fn new_shard() -> World {
 }
 
 /// Wipes the first two replicas, starts all three, and sees that they wait.
-fn wipe_two(mut world: World) -> Outcome {
+fn wipe_two(mut world: World, why: Waiting) -> Outcome {
     ensure(world.status(A).is_some_and(|status| status.commit_index > 0), world.status(A))?;
     [A, B].into_iter().for_each(|node| world.spoil(node, 0));
     world.mend();
@@ -22,18 +23,20 @@ fn wipe_two(mut world: World) -> Outcome {
     world.run_until(world.now_us() + 2_000 * DELAY_US)?;
     let waits = [A, B, C].map(|node| world.status(node).and_then(|status| status.waiting));
     // Some may be in the midst of asking again.
-    ensure(waits.iter().all(Option::is_some) && waits.contains(&Some(Waiting::Operator)), waits)
+    ensure(waits.iter().all(Option::is_some) && waits.contains(&Some(why)), waits)
 }
 
-pub fn two_lose_their_disks_beside_an_empty_successor() -> Outcome {
+#[test]
+fn a_shard_with_a_successor_is_not_taken_for_new() -> Outcome {
     let mut world = new_shard();
     world.run_until(CURTAIN_US)?;
     world.crash(C, 0);
     world.replace(C, [0, 0]);
-    wipe_two(world)
+    wipe_two(world, Waiting::Initialization)
 }
 
-pub fn two_lose_their_disks_beside_one_that_only_voted() -> Outcome {
+#[test]
+fn a_shard_that_has_had_an_election_is_not_taken_for_new() -> Outcome {
     let mut world = new_shard();
     while world.status(C).is_some_and(|status| status.ballot.owner.is_none()) {
         ensure(world.step(CURTAIN_US)?, "no election")?;
@@ -42,15 +45,35 @@ pub fn two_lose_their_disks_beside_one_that_only_voted() -> Outcome {
     world.run_until(CURTAIN_US)?;
     ensure(world.status(C).is_some_and(|status| status.log_index == 0), world.status(C))?;
     world.crash(C, 0);
-    wipe_two(world)
+    wipe_two(world, Waiting::Operator)
+}
+
+/// The operator takes a shard whose volumes are not mounted for lost, and later mounts them one at a time.
+pub fn the_real_disks_come_back_after_a_second_initialization() -> Outcome {
+    let mut stage = Stage::new(settings(1))?;
+    let write = stage.ask("s0a", "set x0 a")?;
+    stage.run(100 * DELAY_US)?;
+    stage.committed_after_us(write)?;
+    let disks = [A, B, C].map(|node| (node, stage.world.swap_disk(node, Default::default())));
+    [A, B, C].into_iter().for_each(|node| stage.world.start(node));
+    stage.run(3_000 * DELAY_US)?;
+    ensure(stage.world.leader(0).is_none(), "empty disks serve")?;
+    stage.world.initialize_again(0);
+    stage.run(1_000 * DELAY_US)?;
+    ensure(stage.world.leader(0).is_some(), "the operator is not obeyed")?;
+
+    for (node, disk) in disks {
+        stage.world.swap_disk(node, disk);
+        stage.world.start(node);
+        stage.run(1_000 * DELAY_US)?;
+    }
+    let read = stage.ask("s0c", "get x0")?;
+    stage.run(100 * DELAY_US)?;
+    let found = Ok(Answer::Committed(vec![(0, Output::String("a".into()))]));
+    ensure(stage.world.reply(read) == Some(&found), stage.world.reply(read))
 }
 
 #[test]
-fn a_shard_with_a_successor_is_not_taken_for_new() -> Outcome {
-    two_lose_their_disks_beside_an_empty_successor()
-}
-
-#[test]
-fn a_shard_that_has_had_an_election_is_not_taken_for_new() -> Outcome {
-    two_lose_their_disks_beside_one_that_only_voted()
+fn a_second_initialization_overwrites_nothing() -> Outcome {
+    the_real_disks_come_back_after_a_second_initialization()
 }

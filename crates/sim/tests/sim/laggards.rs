@@ -79,7 +79,8 @@ fn one_snapshot_is_enough_though_the_leader_grows_slow_meanwhile() -> Outcome {
     a_slow_leader_stays_while_its_snapshot_is_copied()
 }
 
-pub fn one_that_is_vouched_for_copies_a_long_log() -> Outcome {
+#[test]
+fn an_operators_word_lasts_through_the_copying() -> Outcome {
     let mut settings = settings(1);
     settings.limits.block_bytes = 1;
     let wait_us = settings.timing.quorum_us;
@@ -87,14 +88,8 @@ pub fn one_that_is_vouched_for_copies_a_long_log() -> Outcome {
     write(&mut stage, 50)?;
     stage.world.crash(node("s0c")?, 0);
     stage.world.start(laggard);
-    stage.world.vouch(laggard);
-    // It gives the silent peer its time in each of the two rounds of questions, and no more.
+    stage.world.vouch(0, [2].into_iter().collect());
     stage.run(3 * wait_us)?;
     let status = stage.world.status(laggard).ok_or("it is down")?;
     ensure(status.role != Role::Recovering, status)
-}
-
-#[test]
-fn an_operators_word_lasts_through_the_copying() -> Outcome {
-    one_that_is_vouched_for_copies_a_long_log()
 }

@@ -3,6 +3,7 @@
 
 mod complaints;
 mod delays;
+mod exclusion;
 mod failover;
 mod fairness;
 mod five;
@@ -15,6 +16,7 @@ mod refusing;
 mod rolling;
 mod script;
 mod seeds;
+mod shard;
 mod stage;
 mod starving;
 mod time;

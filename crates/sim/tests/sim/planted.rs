@@ -6,7 +6,9 @@ use skein_data::planted::{Bug, plant};
 
 use crate::script::Script;
 use crate::stage::Outcome;
-use crate::{complaints, failover, fairness, five, founding, laggards, packets, rolling, starving};
+use crate::{
+    complaints, exclusion, failover, fairness, five, founding, laggards, packets, rolling, starving,
+};
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
 /// lose it.
@@ -47,9 +49,11 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::ForgetsBeingStarved => {
             Some(starving::the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow)
         }
-        Bug::VouchedWaitsAfterEachBlock => Some(laggards::one_that_is_vouched_for_copies_a_long_log),
-        Bug::SuccessorFoundsShard => Some(founding::two_lose_their_disks_beside_an_empty_successor),
-        Bug::ShardIsFoundedAfterElection => Some(founding::two_lose_their_disks_beside_one_that_only_voted),
+        Bug::OriginsMix => Some(founding::the_real_disks_come_back_after_a_second_initialization),
+        Bug::ExcludedOnPromise => Some(exclusion::an_exclusion_is_never_established),
+        Bug::ReadmissionUnsaved => Some(exclusion::a_readmitted_replica_commits_with_one_peer),
+        Bug::ExcludedReplicaAcks => Some(exclusion::an_excluded_replica_meets_only_the_leader),
+        Bug::ExcludedReplicaElects => Some(exclusion::an_excluded_replica_meets_only_a_candidate),
         Bug::LenderHandsOver => Some(laggards::a_slow_leader_stays_while_its_snapshot_is_copied),
         Bug::SummaryStaysWithheld => Some(packets::two_busy_leaders_commit_with_three_packets),
         Bug::VoteWaitsForPastSummary => Some(packets::a_vote_that_comes_after_the_summary_goes_at_once),

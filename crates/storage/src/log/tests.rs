@@ -34,7 +34,7 @@ impl Rig {
 
     fn try_save(&mut self, base: u64, after: u64, sizes: &[usize], reset: bool) -> Result<(), Error> {
         let hard = HardState { clock: self.model.hard.clock + 1, ..HardState::default() };
-        let ballot = Ballot { round: hard.clock as u32, owner: Some(0) };
+        let ballot = Ballot { round: hard.clock as u32, owner: Some(0), ..Ballot::default() };
         let block = |&size| Block { ballot, payload: vec![hard.clock as u8 | 1; size].into() };
         let save = Save::new(hard, position(base), position(after), sizes.iter().map(block).collect(), reset);
         self.log.save(&save)?;

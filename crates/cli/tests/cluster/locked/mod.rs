@@ -107,12 +107,12 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
     let plain = request(TcpStream::connect(address.to_connect()).unwrap(), "GET /status", Some(&admin), "");
     assert!(plain.starts_with("HTTP/1.0 400") && plain.contains("use https"), "{plain}");
     for line in
-        ["GET /", "GET /status", "GET /config", "GET /health", "GET /metrics", "GET /hot", "POST /vouch"]
+        ["GET /", "GET /status", "GET /config", "GET /health", "GET /metrics", "GET /hot", "POST /vouch/1"]
     {
         assert_eq!([code(line, None, ""), code(line, Some(&theirs), "")], ["401"; 2], "{line}");
     }
     assert_eq!(["GET /", "GET /metrics"].map(|line| code(line, Some(&monitor), "")), ["200"; 2]);
-    for line in ["POST /vouch", "POST /fault/cut"] {
+    for line in ["POST /vouch/1", "POST /initialize/1", "POST /fault/cut"] {
         assert_eq!(code(line, Some(&app), ""), "403");
         assert_eq!(code(line, Some(&admin), "Origin: https://elsewhere\r\n"), "403");
     }

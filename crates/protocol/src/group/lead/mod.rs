@@ -22,6 +22,7 @@ use crate::{Lag, NodeId};
 pub(super) struct Leader {
     /// Its first block. Those before it are inherited.
     start: Index,
+    pub elected_us: u64,
     /// The entries of the block that comes next.
     draft: Vec<u8>,
     /// The clock that the next round has everybody save.
@@ -75,7 +76,7 @@ impl Leader {
         self.replicas[usize::from(node.replica)]
     }
 
-    fn is_alive(&self, peer: NodeId, cx: &Context) -> bool {
+    pub fn is_alive(&self, peer: NodeId, cx: &Context) -> bool {
         let Progress { matched, heard_us, .. } = self.progress(peer);
         matched > 0 && cx.now_us - heard_us < cx.settings.timing.election_us
     }
@@ -106,6 +107,7 @@ impl Group {
         self.log.push(Block { ballot: self.hard.promised, payload: Default::default() });
         self.phase = Phase::Leader(Box::new(Leader {
             start: sent + 1,
+            elected_us: cx.now_us,
             draft: Vec::new(),
             clock: self.hard.clock,
             listeners: Vec::new(),
@@ -124,6 +126,7 @@ impl Group {
             starved_since_us: None,
             probation: Probation::new(self.commit, cx),
         }));
+        self.vouched = None;
         cx.mark(Mark::Elected);
         cx.report(Event::Elected(self.hard.promised));
     }
@@ -192,12 +195,16 @@ impl Group {
             return;
         }
         leader.hear(from, cx);
+        self.silences.end(from);
         let progress = &mut leader.replicas[usize::from(from.replica)];
         progress.matched = progress.matched.max(ack.index);
         progress.round = progress.round.max(ack.round);
         (progress.can_lead, progress.save_us) = (ack.can_lead, ack.save_us);
         let matched = leader.replicas.map(|replica| replica.matched);
         self.commit = self.commit.max(cx.majority_of(matched));
+        if self.commit >= leader.start {
+            self.hard.membership.on_established(ack.ballot);
+        }
         self.everyone_holds = matched.into_iter().take(cx.settings.replicas.into()).min().unwrap_or(0);
     }
 

@@ -171,7 +171,7 @@ impl Group {
     /// A message with as many of the blocks after `after` as fit.
     pub(in crate::group) fn append_after(&mut self, after: Position, cx: &Context) -> Append {
         let leader = self.leader();
-        let (tail, round) = (leader.sent, leader.round);
+        let (start, tail, round) = (leader.start, leader.sent, leader.round);
         let mut blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
         // A block must not get ahead of the round that carries its clock.
         blocks.truncate(tail.saturating_sub(after.index) as usize);
@@ -181,6 +181,7 @@ impl Group {
             blocks,
             tail,
             commit: self.commit,
+            established: self.commit >= start,
             everyone_holds: self.everyone_holds,
             clock: self.hard.clock,
             round,

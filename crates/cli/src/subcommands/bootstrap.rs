@@ -1,0 +1,71 @@
+//! `skein bootstrap`
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use humantime::parse_duration;
+use skein_cluster::{ClusterStatus, RemoteCluster, origin};
+use skein_data::ShardId;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that `skein init` wrote
+    #[arg(long)]
+    dir: PathBuf,
+    /// How long to wait for all nodes to start, and then for all shards to serve
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "60s")]
+    wait: Duration,
+    /// Start this shard of an old cluster again with no data, because every copy is lost for good
+    #[arg(long, value_name = "SHARD", requires = "accept_data_loss")]
+    lost_shard: Option<ShardId>,
+    /// With --lost-shard: its keys read as missing, and its transactions with other shards may be half applied
+    #[arg(long, requires = "lost_shard")]
+    accept_data_loss: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let cluster = RemoteCluster::load(&args.dir)?;
+    if let Some(id) = args.lost_shard {
+        let status = cluster.status(PATIENCE)?;
+        let shard = status.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
+        ensure!(
+            cluster.initialize(shard)?,
+            "shard {id} still has data on some replica, so nothing was done; see `skein vouch`"
+        );
+        say!("Shard {id} starts again with no data. `skein status` shows when it serves.");
+        return Ok(());
+    }
+    ensure!(
+        origin::is_new(&args.dir),
+        "this cluster has been initialized already, so nothing was done. If a shard's data folders are empty, put \
+         them back (is a volume not mounted?); only if they are all lost for good, see --lost-shard"
+    );
+    wait_until(&cluster, args.wait, |status| Ok(cluster.bootstrap(&args.dir, status)?))
+        .context("the cluster is not initialized yet; mend this, and run the command again")?;
+    wait_until(&cluster, args.wait, |status| Ok(status.is_whole()))
+        .context("the cluster is initialized, and will serve by itself once this is mended")?;
+    say!("Every shard is initialized, and serves. This is never needed again.");
+    Ok(())
+}
+
+fn wait_until(
+    cluster: &RemoteCluster,
+    wait: Duration,
+    condition: impl Fn(&ClusterStatus) -> anyhow::Result<bool>,
+) -> anyhow::Result<()> {
+    let started = Instant::now();
+    loop {
+        let status = cluster.status(PATIENCE)?;
+        if condition(&status)? {
+            return Ok(());
+        }
+        let down = status.nodes().find(|node| node.role.is_none());
+        let down = down.and_then(|node| Some(format!("{}: {}", node.id, node.problem.as_ref()?)));
+        let problem = down.or_else(|| status.first_problem()).unwrap_or_default();
+        ensure!(started.elapsed() < wait, "{problem}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}

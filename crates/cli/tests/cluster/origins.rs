@@ -1,0 +1,174 @@
+//! A shard is initialized once, and does without a replica that is gone.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use skein_cluster::resp::{Connection, Reply};
+use skein_cluster::{ClusterStatus, Config, Fault, Ports, Spec};
+use tempfile::TempDir;
+
+use crate::harness::{Cluster, PATIENCE, SKEIN, eventually, fails_saying, ok, skein, succeeds, text};
+
+const SHARD: [&str; 3] = ["s0a", "s0b", "s0c"];
+
+impl Cluster {
+    fn aside(&self, id: &str) -> PathBuf {
+        self.scratch.path().join(id)
+    }
+
+    /// Restarts these nodes as if their volumes had not been mounted.
+    fn unmount(&self, ids: &[&str]) {
+        ids.iter().for_each(|id| self.fault(Fault::Kill, id));
+        ids.iter().for_each(|id| fs::rename(self.local.data_dir(id), self.aside(id)).unwrap());
+        ids.iter().for_each(|id| self.fault(Fault::Restart, id));
+    }
+
+    fn mount(&self, id: &str) {
+        self.fault(Fault::Kill, id);
+        fs::remove_dir_all(self.local.data_dir(id)).unwrap();
+        fs::rename(self.aside(id), self.local.data_dir(id)).unwrap();
+        self.fault(Fault::Restart, id);
+    }
+
+    /// Kills these nodes, and waits until all the others have saved that they are excluded.
+    fn lose(&self, ids: &[&str]) {
+        ids.iter().for_each(|id| self.fault(Fault::Kill, id));
+        self.wait_until(|status| {
+            let mut others = status.nodes().filter(|node| !ids.contains(&node.id.as_str()));
+            others.all(|node| node.status.as_ref().is_some_and(|status| status.excluded == ids))
+        });
+    }
+
+    fn cut_power(&self, ids: &[&str]) {
+        ids.iter().for_each(|id| self.fault(Fault::Kill, id));
+        ids.iter().for_each(|id| self.fault(Fault::Restart, id));
+    }
+}
+
+#[test]
+fn three_empty_disks_do_not_serve() {
+    let cluster = Cluster::start(1);
+    let dir = cluster.local.dir();
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    cluster.unmount(&SHARD);
+    assert!(cluster.wait_until_waiting("s0a").contains("is a volume not mounted?"));
+    assert!(cluster.connect("s0b").call("SETNX seat bob").unwrap().is_error("TRYAGAIN"));
+    fails_saying(&mut skein(dir, "bootstrap"), "initialized already");
+    fails_saying(&mut skein(dir, "vouch s0a --accept-data-loss"), "no complete copy");
+
+    cluster.mount("s0a");
+    assert!(cluster.wait_until_waiting("s0a").contains("most of this shard's disks were lost"));
+    fails_saying(&mut skein(dir, "bootstrap --lost-shard 0 --accept-data-loss"), "still has data");
+    cluster.mount("s0b");
+    cluster.wait_until(ClusterStatus::is_whole);
+    assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ada"));
+}
+
+#[test]
+fn a_shard_that_was_taken_for_lost_does_not_overwrite_its_real_disks() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    cluster.unmount(&SHARD);
+    cluster.wait_until_waiting("s0a");
+    succeeds(&mut skein(cluster.local.dir(), "bootstrap --lost-shard 0 --accept-data-loss"));
+    assert_eq!(cluster.ask("s0a", &["SETNX seat bob"]), Reply::Integer(1));
+
+    cluster.mount("s0a");
+    assert!(cluster.wait_until_waiting("s0a").contains("neither will overwrite the other"));
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("bob"));
+    cluster.mount("s0b");
+    cluster.mount("s0c");
+    cluster.make_leader("s0a");
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
+}
+
+#[test]
+fn vouching_does_not_erase_a_better_copy_that_turns_up_later() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    cluster.fault(Fault::Kill, "s0c");
+    assert_eq!(cluster.ask("s0a", &["SET seat bob"]), ok());
+    cluster.unmount(&["s0a", "s0b"]);
+    cluster.fault(Fault::Restart, "s0c");
+    cluster.wait_until_waiting("s0c");
+    succeeds(&mut skein(cluster.local.dir(), "vouch s0c --accept-data-loss"));
+    cluster.wait_until(ClusterStatus::is_whole);
+    assert_eq!(cluster.ask("s0a", &["SET seat eve"]), ok());
+
+    cluster.mount("s0a");
+    assert!(cluster.wait_until_waiting("s0a").contains("neither will overwrite the other"));
+    cluster.mount("s0b");
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("bob"));
+}
+
+#[test]
+fn two_of_three_restart_by_themselves_once_the_third_is_excluded() {
+    let cluster = Cluster::start(1);
+    let load = cluster.load();
+    cluster.fault(Fault::Kill, "s0b");
+    succeeds(Command::new("cp").arg("-r").arg(cluster.local.data_dir("s0b")).arg(cluster.aside("s0b")));
+    cluster.fault(Fault::Restart, "s0b");
+    cluster.wait_until(ClusterStatus::is_whole);
+
+    cluster.lose(&["s0a"]);
+    assert!(succeeds(&mut skein(cluster.local.dir(), "status")).contains("excluded"));
+    for (seat, ids) in [("one", &["s0b"][..]), ("two", &["s0c"]), ("three", &["s0b", "s0c"])] {
+        assert_eq!(cluster.ask("s0c", &[format!("SET seat {seat}")]), ok());
+        cluster.cut_power(ids);
+        cluster.wait_until(ClusterStatus::is_serving);
+        assert_eq!(cluster.ask("s0b", &["GET seat"]), text(seat));
+    }
+    // One of the two disks knows nothing of the exclusion, nor of any write since.
+    cluster.fault(Fault::Kill, "s0c");
+    cluster.mount("s0b");
+    cluster.fault(Fault::Restart, "s0c");
+    cluster.wait_until(ClusterStatus::is_serving);
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("three"));
+
+    cluster.fault(Fault::Restart, "s0a");
+    cluster.make_leader("s0a");
+    cluster.audit(load);
+}
+
+#[test]
+fn five_bear_a_power_cut_with_one_missing() {
+    let cluster = Cluster::start_like(Spec { replicas: Some(5), ..Spec::default() }, 1);
+    cluster.lose(&["s0a"]);
+    assert_eq!(cluster.ask("s0c", &["SET seat ada"]), ok());
+    cluster.cut_power(&["s0b", "s0c", "s0d", "s0e"]);
+    cluster.wait_until(ClusterStatus::is_serving);
+    assert_eq!(cluster.ask("s0e", &["GET seat"]), text("ada"));
+}
+
+/// A server that ends with the test.
+struct Server(Child);
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+#[test]
+fn a_deployment_serves_once_it_is_bootstrapped() {
+    let (scratch, ports) = (TempDir::new().unwrap(), Ports::reserve(1).unwrap());
+    let (hosts, dir) = (scratch.path().join("hosts"), scratch.path().join("out"));
+    fs::write(&hosts, "127.0.0.2\n127.0.0.3\n127.0.0.4\n").unwrap();
+    let mut init = Command::new(SKEIN);
+    init.args(["init", "--insecure", "--port", &ports.first().to_string(), "--hosts"]).arg(hosts);
+    assert!(succeeds(init.arg("--out").arg(&dir)).contains("skein bootstrap"));
+    let start = |id: &str| {
+        let mut node = Command::new(SKEIN);
+        node.args(["node", "--insecure", "--id", id, "--config"]).arg(dir.join("cluster.toml"));
+        Server(node.arg("--data").arg(scratch.path().join(id)).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let _two = [start("s0a"), start("s0b")];
+    fails_saying(&mut skein(&dir, "bootstrap --wait 1s"), "not initialized yet");
+    let _third = start("s0c");
+    succeeds(&mut skein(&dir, "bootstrap --wait 120s"));
+    let config = Config::load(dir.join("cluster.toml")).unwrap();
+    let mut connection = Connection::open_as(&config.shards[0].nodes[2].client, None, PATIENCE).unwrap();
+    eventually("a commit", || connection.call("SET seat ada").unwrap() == ok());
+    fails_saying(&mut skein(&dir, "bootstrap"), "initialized already");
+}

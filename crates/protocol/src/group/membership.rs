@@ -1,0 +1,128 @@
+//! Excluding a replica that has long been silent, so that the others can restart without it.
+//!
+//! A replica that restarts must hear from everybody with whom it may have formed a quorum, since its own disk may be
+//! an old copy. So its peers stop forming quorums with a dead one, and write that down.
+//!
+//! Every [`Ballot`] names the replicas that it **excludes**. The others are its **members**. A quorum is a majority of
+//! the whole shard as before, so nothing changes for Paxos, but it is drawn from fewer replicas:
+//!
+//! 1. Only a ballot's members ack under it.
+//! 2. A candidate counts only the members of the last ballot in its log, and must be one itself.
+//! 3. Whoever promises a ballot saves that its members were **included** at that ballot.
+//! 4. Whoever learns that a ballot's first block is committed saves that the ballot is **established**.
+//!
+//! A restarting replica may do without a peer that an established ballot excludes, if no disk that answers has seen
+//! that peer included since. For let B be that ballot. Every later leader has B's first block, and with it all that was
+//! committed before. So by rule 2, the first later ballot to include the peer again was elected without it, by replicas
+//! that have all answered. One of them has a sound disk, which would show it by rule 3. There is thus no such ballot,
+//! and by rule 1 every commit is on a quorum of the replicas that have answered.
+//!
+//! The leader changes the members by standing for election again. It readmits a replica as soon as that answers,
+//! however far behind it is. The price is that until then the replica cannot stand in for a member that fails.
+
+use serde::{Deserialize, Serialize};
+use skein_data::planted::{Bug, planted};
+
+use super::{Group, Phase};
+use crate::context::Context;
+use crate::{Ballot, MAX_REPLICAS, Mark, NodeId, Replicas};
+
+/// What one disk knows of who may have been part of a quorum. It only grows, so those of several disks can be merged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Membership {
+    /// The highest ballot that excludes somebody and is known to be established.
+    established: Ballot,
+    /// For each replica, the highest promised ballot of which it is a member.
+    included: [Ballot; MAX_REPLICAS],
+}
+
+impl Membership {
+    /// The replicas that, as far as this shows, have been in no quorum since an established ballot.
+    pub fn excluded(&self) -> Replicas {
+        let stays_out = |&replica: &u8| self.included[usize::from(replica)] < self.established;
+        self.established.excluded.iter().filter(stays_out).collect()
+    }
+
+    pub(super) fn on_promised(&mut self, ballot: Ballot) {
+        if planted(Bug::ExcludedOnPromise) {
+            self.on_established(ballot);
+        }
+        for (replica, included) in (0..).zip(&mut self.included) {
+            if ballot.includes(replica) && !planted(Bug::ReadmissionUnsaved) {
+                *included = ballot.max(*included);
+            }
+        }
+    }
+
+    pub(super) fn on_established(&mut self, ballot: Ballot) {
+        if !ballot.excluded.is_empty() {
+            self.established = self.established.max(ballot);
+        }
+    }
+
+    pub(super) fn merged(self, other: Self) -> Self {
+        Self {
+            established: self.established.max(other.established),
+            included: std::array::from_fn(|replica| self.included[replica].max(other.included[replica])),
+        }
+    }
+}
+
+/// Since when each peer has left this replica's appends unanswered. It outlasts elections, so that a lead which moves
+/// back and forth does not keep a dead peer in.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Silences([Option<u64>; MAX_REPLICAS]);
+
+impl Silences {
+    pub fn end(&mut self, peer: NodeId) {
+        self.0[usize::from(peer.replica)] = None;
+    }
+
+    fn lasted_us(&mut self, peer: NodeId, cx: &Context) -> u64 {
+        cx.now_us - *self.0[usize::from(peer.replica)].get_or_insert(cx.now_us)
+    }
+}
+
+impl Group {
+    /// The replicas that do not count in an election of this one.
+    pub(super) fn non_voters(&self) -> Replicas {
+        if self.vouched.is_some() || planted(Bug::ExcludedReplicaElects) {
+            return Replicas::default();
+        }
+        self.log.tail().ballot.excluded
+    }
+
+    /// Stands for election again without the members that have long been silent, if a quorum is left.
+    pub(super) fn exclude_the_silent(&mut self, cx: &mut Context) {
+        let Phase::Leader(leader) = &self.phase else { return };
+        let (ballot, timing) = (self.hard.promised, &cx.settings.timing);
+        let (mut silent, mut answering) = (Replicas::default(), 1);
+        for peer in cx.peers().filter(|peer| ballot.includes(peer.replica)) {
+            if self.silences.lasted_us(peer, cx) > timing.exclusion_us {
+                silent = silent.with(peer.replica);
+            } else if leader.is_alive(peer, cx) {
+                answering += 1;
+            }
+        }
+        // A new leader gives everybody time to answer: it may have heard nothing only because it did not lead.
+        let has_asked = cx.now_us - leader.elected_us > timing.election_us;
+        if !silent.is_empty() && has_asked && answering >= cx.settings.majority() {
+            cx.mark(Mark::Excluded);
+            self.step_down(cx);
+            self.campaign_excluding(ballot.excluded.iter().chain(silent.iter()).collect(), cx);
+        }
+    }
+
+    /// A peer that cannot ack has answered an append.
+    pub(super) fn on_present(&mut self, from: NodeId, ballot: Ballot, cx: &mut Context) {
+        self.silences.end(from);
+        if matches!(self.phase, Phase::Leader(_))
+            && ballot == self.hard.promised
+            && !ballot.includes(from.replica)
+        {
+            cx.mark(Mark::Readmitted);
+            self.step_down(cx);
+            self.campaign_excluding(ballot.excluded.without(from.replica), cx);
+        }
+    }
+}

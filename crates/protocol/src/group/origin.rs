@@ -1,0 +1,63 @@
+//! Which history of the shard a disk belongs to, and the two ways in which an operator starts one.
+//!
+//! Empty disks cannot tell a new shard from one whose volumes were not mounted, so they never start a shard by
+//! themselves. An operator **initializes** it once, which gives it a random [`Origin`]. Every disk that holds any of the
+//! shard's log has saved that first, and replicas of different origins take neither blocks nor ballots from each other.
+//! To a replica that [recovers](super::recovery), a peer of another origin is one that has lost its disk.
+//!
+//! An operator who **vouches** for a shard accepts that commits may be lost. That starts a history too, so the shard gets
+//! a new origin, and a disk that was missing at the time is not overwritten when it turns up.
+
+use skein_data::planted::{Bug, planted};
+
+use super::{Group, Phase};
+use crate::context::Context;
+use crate::{GroupMessage, Mark, Origin, Replicas};
+
+impl Group {
+    /// Declares that this disk, if it is empty, lacks nothing because the shard is new. Returns the disk's origin.
+    pub fn initialize(&mut self, origin: Origin, cx: &mut Context) -> Origin {
+        self.hard.origin.unwrap_or_else(|| {
+            self.hard.whole = true;
+            self.join(origin, cx);
+            origin
+        })
+    }
+
+    /// Joins a new history that goes on from the best log of all replicas but those `left_out`.
+    pub fn vouch(&mut self, origin: Origin, left_out: Replicas, cx: &mut Context) {
+        self.vouched = Some(left_out);
+        self.join(origin, cx);
+    }
+
+    fn join(&mut self, origin: Origin, cx: &mut Context) {
+        self.set_origin(origin, cx);
+        if let Phase::Recovering(recovery) = &mut self.phase {
+            recovery.next_round(None, cx);
+        }
+    }
+
+    pub(super) fn set_origin(&mut self, origin: Origin, cx: &mut Context) {
+        (self.hard.origin, cx.header.origin) = (Some(origin), Some(origin));
+    }
+
+    /// What is to be heeded of a message from a replica of this origin.
+    pub fn screen(
+        &self,
+        origin: Option<Origin>,
+        message: GroupMessage,
+        cx: &mut Context,
+    ) -> Option<GroupMessage> {
+        match message {
+            _ if origin == self.hard.origin || planted(Bug::OriginsMix) => Some(message),
+            GroupMessage::Standing { .. } => Some(message),
+            // An empty disk may be about to join the sender's history, so it promises the fence like any other.
+            GroupMessage::Recover { .. } if self.hard.origin.is_none() => Some(message),
+            GroupMessage::Recover { nonce, .. } => Some(GroupMessage::Recover { nonce, fence: None }),
+            _ => {
+                cx.mark(Mark::WrongOrigin);
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! A replica that has long been silent is excluded. The first tests show what that allows. Each of the others plays the
+//! case for which one rule exists, and is also what catches that rule's planted bug.
+
+use skein_protocol::Role;
+use skein_sim::Disk;
+
+use crate::shard::Shard;
+use crate::stage::{Outcome, ensure, node};
+
+/// The time, in message delays, after which a dead replica is promised to be excluded.
+const TEN_SECONDS: u64 = 10_000;
+
+impl Shard {
+    fn back_up(&self, name: &str) -> Outcome<Disk> {
+        Ok(self.0.world.disk(node(name)?))
+    }
+
+    fn restart_from(&mut self, name: &str, disk: Disk) -> Outcome {
+        self.0.world.swap_disk(node(name)?, disk);
+        self.restart(name, false)
+    }
+
+    /// Kills these replicas, and waits until they are excluded.
+    fn lose(&mut self, names: &[&str]) -> Outcome {
+        for name in names {
+            self.0.world.crash(node(name)?, 0);
+        }
+        self.run(TEN_SECONDS)
+    }
+
+    /// Cuts the power of `a` and `b` while `c` is out of reach, and gives `a` an old disk.
+    fn roll_back_while_c_is_away(&mut self, old: Disk) -> Outcome {
+        self.connect(&["ab"])?;
+        self.restart_from("s0a", old)?;
+        self.restart("s0b", false)?;
+        self.run(3_000)?;
+        self.find_the_write()
+    }
+}
+
+#[test]
+fn two_of_three_restart_by_themselves_whichever_disk_is_old() -> Outcome {
+    for (dead, stale, other) in [("s0a", "s0b", "s0c"), ("s0c", "s0a", "s0b"), ("s0c", "s0b", "s0a")] {
+        let mut shard = Shard::new(3)?;
+        let before_the_exclusion = shard.back_up(stale)?;
+        shard.lose(&[dead])?;
+        shard.write(other)?;
+        shard.restart_from(stale, before_the_exclusion)?;
+        shard.restart(other, false)?;
+        shard.run(2_000)?;
+        shard.read_the_write(stale)?;
+        // A peer that runs has every commit, so one at a time they can even do without their disks.
+        for name in [stale, other] {
+            shard.restart(name, true)?;
+            shard.run(400)?;
+            shard.read_the_write(name)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn five_bear_a_power_cut_with_one_or_two_missing() -> Outcome {
+    for (dead, alive) in
+        [(&["s0a"][..], &["s0b", "s0c", "s0d", "s0e"][..]), (&["s0a", "s0b"], &["s0c", "s0d", "s0e"])]
+    {
+        let mut shard = Shard::new(5)?;
+        let old = [shard.back_up("s0d")?, shard.back_up("s0e")?];
+        shard.lose(dead)?;
+        shard.write("s0c")?;
+        ["s0d", "s0e"].into_iter().zip(old).try_for_each(|(name, disk)| shard.restart_from(name, disk))?;
+        alive.iter().try_for_each(|name| shard.restart(name, false))?;
+        shard.run(2_000)?;
+        shard.read_the_write("s0e")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_replica_that_is_back_stands_in_for_the_next_that_fails() -> Outcome {
+    let mut shard = Shard::new(3)?;
+    shard.lose(&["s0c"])?;
+    shard.write("s0a")?;
+    shard.restart("s0c", false)?;
+    shard.run(100)?;
+    shard.0.world.crash(node("s0a")?, 0);
+    shard.run(400)?;
+    shard.read_the_write("s0c")
+}
+
+#[test]
+fn an_empty_disk_does_not_trust_one_that_may_be_old() -> Outcome {
+    let mut shard = Shard::new(3)?;
+    shard.lose(&["s0c"])?;
+    shard.restart("s0a", true)?;
+    shard.restart("s0b", false)?;
+    shard.run(5_000)?;
+    ensure(shard.is_recovering("s0a")? && shard.is_recovering("s0b")?, "one disk is trusted")
+}
+
+#[test]
+fn an_operator_can_put_an_excluded_replica_in_the_place_of_a_dead_one() -> Outcome {
+    let mut shard = Shard::new(3)?;
+    shard.lose(&["s0c"])?;
+    shard.write("s0a")?;
+    shard.0.world.crash(node("s0a")?, 0);
+    shard.restart("s0c", false)?;
+    shard.run(2_000)?;
+    ensure(shard.0.world.leader(0).is_none(), "a leader")?;
+    shard.0.world.vouch(0, [0].into_iter().collect());
+    shard.run(1_000)?;
+    shard.read_the_write("s0c")
+}
+
+/// `a` tries to exclude `c`, and only gets as far as `b`'s promise. Then `c` is back, and commits with `b`.
+pub fn an_exclusion_is_never_established() -> Outcome {
+    let mut shard = Shard::new(3)?;
+    shard.connect(&["ab"])?;
+    shard.run(6_000)?;
+    let old = shard.back_up("s0b")?;
+    shard.0.run_until("s0b", "-c, log up to")?;
+    shard.connect(&["bc"])?;
+    shard.run(400)?;
+    shard.write("s0b")?;
+    shard.connect(&["ab"])?;
+    shard.restart_from("s0b", old)?;
+    shard.restart("s0a", false)?;
+    shard.run(3_000)?;
+    shard.find_the_write()
+}
+
+pub fn a_readmitted_replica_commits_with_one_peer() -> Outcome {
+    let mut shard = Shard::new(3)?;
+    shard.connect(&["ab"])?;
+    shard.run(TEN_SECONDS)?;
+    let old = shard.back_up("s0a")?;
+    shard.connect(&["abc"])?;
+    shard.run(100)?;
+    shard.connect(&["ac"])?;
+    shard.write("s0a")?;
+    shard.roll_back_while_c_is_away(old)
+}
+
+/// `c` has heard everything, and is itself heard again just as `b` goes.
+fn an_excluded_replica_meets_only(leader: Role) -> Outcome {
+    let mut shard = Shard::new(3)?;
+    shard.cut("c", "ab")?;
+    shard.run(TEN_SECONDS)?;
+    let old = shard.back_up("s0a")?;
+    shard.connect(&["ac"])?;
+    if leader == Role::Follower {
+        shard.run(1_000)?;
+    }
+    let write = shard.0.ask("s0a", "set x0 a")?;
+    shard.run(400)?;
+    match shard.0.committed_after_us(write) {
+        Ok(_) => shard.roll_back_while_c_is_away(old),
+        Err(_) => Ok(()),
+    }
+}
+
+pub fn an_excluded_replica_meets_only_the_leader() -> Outcome {
+    an_excluded_replica_meets_only(Role::Leader)
+}
+
+pub fn an_excluded_replica_meets_only_a_candidate() -> Outcome {
+    an_excluded_replica_meets_only(Role::Follower)
+}
+
+#[test]
+fn a_promise_alone_excludes_nobody() -> Outcome {
+    an_exclusion_is_never_established()
+}
+
+#[test]
+fn a_readmission_outlasts_an_old_disk() -> Outcome {
+    a_readmitted_replica_commits_with_one_peer()
+}
+
+#[test]
+fn an_excluded_replica_neither_acks_nor_elects() -> Outcome {
+    an_excluded_replica_meets_only_the_leader()?;
+    an_excluded_replica_meets_only_a_candidate()
+}
