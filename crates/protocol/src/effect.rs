@@ -4,7 +4,7 @@ use std::fmt;
 
 use skein_data::{Answer, ShardId, Stamp, Transaction, Walk};
 
-use crate::{Ballot, Checkpoint, Delivery, Index, Message, NodeId, Outcome, Save, TxnId};
+use crate::{Ballot, Checkpoint, Delivery, Index, Message, NodeId, Origin, Outcome, Save, TxnId};
 
 /// The host's name for a client's request.
 pub type Ticket = u64;
@@ -32,6 +32,8 @@ pub enum Effect {
     FetchSnapshot {
         /// The peer.
         from: NodeId,
+        /// The copy is of use only if the peer's disk still has this origin.
+        origin: Option<Origin>,
         /// How far this replica's own store reaches.
         beyond: Index,
     },

@@ -149,7 +149,9 @@ impl EventLoop {
                 Effect::Save(save) => self.disk.save(save),
                 Effect::Apply { index, deliveries } => self.disk.apply(index, deliveries),
                 Effect::Checkpoint(checkpoint) => self.disk.checkpoint(checkpoint),
-                Effect::FetchSnapshot { from, beyond } => self.disk.fetch_snapshot(from, beyond),
+                Effect::FetchSnapshot { from, origin, beyond } => {
+                    self.disk.fetch_snapshot(from, origin, beyond)
+                }
                 Effect::FindDue { now_ms, most } => self.disk.find_due(now_ms, most),
                 Effect::Walk(leg) => self.disk.walk(leg),
                 Effect::Report(Event::Recovered) => tracing::info!("caught up with its peers"),

@@ -54,7 +54,7 @@ impl Group {
     pub(super) fn on_too_far_behind(&mut self, from: NodeId, cx: &mut Context) {
         if !self.awaiting_snapshot && !self.aspires() {
             self.awaiting_snapshot = true;
-            cx.emit(Effect::FetchSnapshot { from, beyond: self.commit });
+            cx.emit(Effect::FetchSnapshot { from, origin: self.hard.origin, beyond: self.commit });
         }
     }
 

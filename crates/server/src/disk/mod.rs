@@ -14,7 +14,7 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use skein_data::{Key, Record, View};
-use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Save};
+use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Origin, Save};
 use skein_storage::{Log, Reader, Skipped, Writer};
 
 use self::applier::Job;
@@ -122,9 +122,9 @@ impl Disk {
         self.give(Job::Checkpoint(checkpoint));
     }
 
-    pub fn fetch_snapshot(&self, from: NodeId, beyond: Index) {
+    pub fn fetch_snapshot(&self, from: NodeId, origin: Option<Origin>, beyond: Index) {
         let (store, jobs) = (self.store.clone(), self.jobs.clone());
-        self.store.node.runtime.spawn(snapshot::fetch(store, from, beyond, jobs));
+        self.store.node.runtime.spawn(snapshot::fetch(store, from, origin, beyond, jobs));
     }
 
     pub fn find_due(&self, now_ms: u64, most: usize) {

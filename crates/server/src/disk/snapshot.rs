@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use skein_protocol::{Index, NodeId};
+use skein_protocol::{Index, NodeId, Origin};
 use skein_storage::{Error, Reader, Staged};
 use skein_trust::Channel;
 use tokio::task::spawn_blocking;
@@ -23,11 +23,17 @@ const SILENCE: Duration = Duration::from_secs(5);
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
-pub(super) async fn fetch(store: Store, from: NodeId, beyond: Index, jobs: mpsc::Sender<Job>) {
+pub(super) async fn fetch(
+    store: Store,
+    from: NodeId,
+    origin: Option<Origin>,
+    beyond: Index,
+    jobs: mpsc::Sender<Job>,
+) {
     let node = store.node.clone();
     let peer = node.config_of(from).id;
     tracing::info!(peer, "too far behind for the log; copying a snapshot");
-    match stage(store, from).await {
+    match stage(store, from, origin).await {
         Ok(staged) if staged.checkpoint().position.index > beyond => {
             tracing::info!(peer, index = staged.checkpoint().position.index, "copied a snapshot");
             return drop(jobs.send(Job::Install(staged)));
@@ -40,8 +46,9 @@ pub(super) async fn fetch(store: Store, from: NodeId, beyond: Index, jobs: mpsc:
     node.mailbox.post(Mail::Snapshot(None));
 }
 
-async fn stage(store: Store, from: NodeId) -> Result<Staged, Error> {
-    let stream = handshake::dial(&store.node, from, Purpose::Snapshot).await.map_err(Error::Transfer)?;
+async fn stage(store: Store, from: NodeId, origin: Option<Origin>) -> Result<Staged, Error> {
+    let stream =
+        handshake::dial(&store.node, from, Purpose::Snapshot(origin)).await.map_err(Error::Transfer)?;
     let mut transfer = Transfer::new(store.node, stream).map_err(Error::Transfer)?;
     let stage = move || {
         let stock = store.reader.stock();
@@ -51,8 +58,11 @@ async fn stage(store: Store, from: NodeId) -> Result<Staged, Error> {
     spawn_blocking(stage).await.map_err(|error| Error::Transfer(error.into()))?
 }
 
-/// Sends this node's last checkpoint to a peer that asked for it.
-pub(crate) fn lend(node: Arc<Node>, reader: Reader, stream: Channel) {
+/// Sends this node's last checkpoint to a peer that asked for it, if their disks have the same `origin`.
+pub(crate) fn lend(node: Arc<Node>, reader: Reader, origin: Option<Origin>, stream: Channel) {
+    if node.insight.readings.lock().status.as_ref().is_none_or(|status| status.origin != origin) {
+        return;
+    }
     spawn_blocking(move || {
         let export = || {
             let mut transfer = Transfer::new(node.clone(), stream).map_err(Error::Transfer)?;

@@ -33,7 +33,8 @@ const SILENCE: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     Messages,
-    Snapshot,
+    /// The dialler wants a copy of the store, if that has this origin.
+    Snapshot(Option<skein_protocol::Origin>),
     /// The dashboard of the dialler is being watched.
     Status,
     /// Nothing but the greeting itself.

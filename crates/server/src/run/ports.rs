@@ -56,7 +56,7 @@ async fn admit_peer(node: Arc<Node>, reader: Reader, tcp: TcpStream) {
             Purpose::Messages => {
                 node.mailbox.post(Mail::Links(Errand::Accepted(hello.from, Box::new(ready(stream)?))))
             }
-            Purpose::Snapshot => snapshot::lend(node.clone(), reader, ready(stream)?),
+            Purpose::Snapshot(origin) => snapshot::lend(node.clone(), reader, origin, ready(stream)?),
             Purpose::Status => drop(tokio::spawn(overview::answer(node.clone(), stream))),
             Purpose::News => {}
         }

@@ -159,10 +159,11 @@ impl World {
             }
             Effect::Apply { index, deliveries } => self.give_store(node, StoreJob::Apply(index, deliveries)),
             Effect::Checkpoint(checkpoint) => self.give_store(node, StoreJob::Checkpoint(checkpoint)),
-            Effect::FetchSnapshot { from, beyond } => {
+            Effect::FetchSnapshot { from, origin, beyond } => {
                 self.narrate(node, Topic::Group, || format!("asks {from:?} for a snapshot beyond {beyond}"));
                 // What arrives is as old as the copying was long.
-                let offered = self.machine(from).disk.store.clone();
+                let lender = &self.machine(from).disk;
+                let offered = lender.store.clone().filter(|_| lender.log.hard.origin == origin);
                 let offered = offered.filter(|(checkpoint, _)| checkpoint.position.index > beyond);
                 self.process(node).snapshot_wanted = Some((from, offered));
                 self.set_to_work(node, Device::SnapshotCopier);

@@ -96,6 +96,7 @@ fn settings(reservation_us: u64) -> Settings {
         heartbeat_us: never_us,
         election_us: never_us,
         quorum_us: never_us,
+        exclusion_us: u64::MAX,
         probe_us: soon_us,
         retry_us: soon_us,
         patience_us: soon_us,
