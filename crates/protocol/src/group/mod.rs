@@ -171,7 +171,7 @@ impl Group {
     pub fn receive(&mut self, from: NodeId, message: GroupMessage, cx: &mut Context) {
         match message {
             GroupMessage::Recover { nonce, fence } => self.on_recover(from, nonce, fence, cx),
-            GroupMessage::Standing { nonce, standing } => self.on_standing(from, nonce, standing, cx),
+            GroupMessage::Standing { nonce, standing } => self.on_standing(from, nonce, *standing, cx),
             GroupMessage::Fetch { after, nonce } => self.on_fetch(from, after, nonce, cx),
             GroupMessage::Blocks { nonce, after, blocks, tail, commit } => {
                 self.on_blocks((from, nonce), after, blocks, tail, commit, cx);

@@ -321,7 +321,7 @@ impl Group {
         self.observe(fence.filter(|_| !planted(Bug::RestartWithoutFence)).unwrap_or_default(), cx);
         let recovered = !matches!(self.phase, Phase::Recovering(_));
         let standing = Standing { hard: self.hard, tail: self.log.tail(), life: self.life, recovered };
-        self.saving.send_after(from, GroupMessage::Standing { nonce, standing });
+        self.saving.send_after(from, GroupMessage::Standing { nonce, standing: Box::new(standing) });
     }
 
     pub(super) fn on_standing(&mut self, from: NodeId, nonce: u64, standing: Standing, cx: &Context) {

@@ -96,7 +96,7 @@ pub enum GroupMessage {
         /// That of the question.
         nonce: u64,
         /// How the sender stands.
-        standing: Standing,
+        standing: Box<Standing>,
     },
 }
 

@@ -195,7 +195,8 @@ pub(super) fn message(message: &Message) -> String {
         Message::Group(_, GroupMessage::Recover { fence: Some(fence), .. }) => {
             format!("promise {fence:?}; how do you stand?")
         }
-        Message::Group(_, GroupMessage::Standing { standing: Standing { hard, tail, .. }, .. }) => {
+        Message::Group(_, GroupMessage::Standing { standing, .. }) => {
+            let Standing { hard, tail, .. } = **standing;
             let whole = if hard.whole { "" } else { ", not whole" };
             format!("promised {:?}, clock {}, log up to {tail:?}{whole}", hard.promised, hard.clock)
         }
