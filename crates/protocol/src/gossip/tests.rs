@@ -35,7 +35,8 @@ impl Cluster {
         let nodes: Vec<_> = (0..shards).flat_map(replicas).map(start).collect();
         let sent = vec![Default::default(); nodes.len()];
         let mut cluster = Self { nodes, now, in_flight: Vec::new(), down: Vec::new(), sent };
-        (0..shards).for_each(|shard| cluster.elect(shard, Ballot { round: 1, owner: Some(1) }));
+        (0..shards)
+            .for_each(|shard| cluster.elect(shard, Ballot { round: 1, owner: Some(1), ..Ballot::default() }));
         cluster
     }
 
@@ -115,7 +116,7 @@ fn the_first_to_ask_has_every_leader_in_time_and_then_the_gossip_dies_down() {
 
         cluster.run(ACTIVE_US);
         cluster.most_messages();
-        cluster.elect(0, Ballot { round: 2, owner: Some(2) });
+        cluster.elect(0, Ballot { round: 2, owner: Some(2), ..Ballot::default() });
         cluster.run(10 * MS);
         assert_eq!(cluster.most_messages(), 0);
         assert!(cluster.ask(0) > cluster.now.monotonic_us);
@@ -127,7 +128,8 @@ fn a_failover_spreads_at_once_and_the_next_wave_repairs_what_was_lost() {
     let mut cluster = Cluster::new(333);
     cluster.ask(500);
     cluster.run(200 * MS);
-    let (successor, deaf) = (Ballot { round: 2, owner: Some(0) }, NodeId { shard: 200, replica: 1 });
+    let (successor, deaf) =
+        (Ballot { round: 2, owner: Some(0), ..Ballot::default() }, NodeId { shard: 200, replica: 1 });
     cluster.down = replicas(14).chain([NodeId { shard: 7, replica: 1 }, deaf]).collect();
     cluster.elect(7, successor);
     cluster.run(15 * MS);

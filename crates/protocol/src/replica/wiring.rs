@@ -6,7 +6,7 @@ use skein_data::planted::{Bug, planted};
 use super::{Input, Replica};
 use crate::delivery::{Env, Scheduler};
 use crate::multicast::Learned;
-use crate::{Message, NodeId, Request};
+use crate::{GroupHeader, GroupMessage, Message, NodeId, Request};
 
 impl Replica {
     pub(super) fn take_in(&mut self, input: Input) {
@@ -46,16 +46,8 @@ impl Replica {
         let cx = &mut self.cx;
         let is_peer = from.shard == cx.me.shard;
         match message {
-            Message::Group(header, message) => {
-                if is_peer
-                    && self.group.meet(from, header.generations, cx)
-                    && let Some(message) = self.group.screen(header.origin, message, cx)
-                {
-                    cx.shard_clock
-                        .hear(header.time.filter(|_| !planted(Bug::TimeOnlyFromLog)), cx.monotonic_us);
-                    self.group.receive(from, message, cx);
-                }
-            }
+            Message::Group(header, message) if is_peer => self.receive_from_peer(from, header, message),
+            Message::Group(..) => {}
             Message::Ack(ack) => {
                 if is_peer {
                     self.group.observe(ack.ballot, cx);
@@ -114,6 +106,19 @@ impl Replica {
                 self.directory.learn(from.shard, followed.unwrap_or_default());
                 self.directory.lose(from, cx);
             }
+        }
+    }
+
+    fn receive_from_peer(&mut self, from: NodeId, header: GroupHeader, message: GroupMessage) {
+        let Self { cx, group, .. } = self;
+        if !group.meet(from, header.generations, cx) {
+            return;
+        }
+        if header.origin == cx.header.origin && !planted(Bug::TimeOnlyFromLog) {
+            cx.shard_clock.hear(header.time, cx.monotonic_us);
+        }
+        if let Some(message) = group.screen(header.origin, message, cx) {
+            group.receive(from, message, cx);
         }
     }
 

@@ -128,7 +128,7 @@ pub fn a_replica_that_kept_counting_alone_ends_no_hold_early() -> Outcome {
         shard.0.world.cut(c, other, 10_000_000);
     }
     shard.restart(&["s0a", "s0b"], 5_000)?;
-    [a, b].into_iter().for_each(|node| shard.0.world.vouch(node));
+    shard.0.world.vouch(0, [2].into_iter().collect());
     shard.run(3_000)?;
     let end_ms = shard.hold(10_000)?;
     shard.run(2_000)?;
