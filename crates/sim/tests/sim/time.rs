@@ -124,11 +124,12 @@ pub fn a_replica_that_kept_counting_alone_ends_no_hold_early() -> Outcome {
     shard.run(100)?;
     let [a, b, c] = [node("s0a")?, node("s0b")?, node("s0c")?];
     for other in [a, b] {
-        shard.0.world.cut(other, c, 10_000_000);
-        shard.0.world.cut(c, other, 10_000_000);
+        shard.0.world.cut(other, c, 20_000_000);
+        shard.0.world.cut(c, other, 20_000_000);
     }
+    // They can do without it once it is excluded.
+    shard.run(10_000)?;
     shard.restart(&["s0a", "s0b"], 5_000)?;
-    shard.0.world.vouch(0, [2].into_iter().collect());
     shard.run(3_000)?;
     let end_ms = shard.hold(10_000)?;
     shard.run(2_000)?;
