@@ -27,6 +27,8 @@ A few words come up everywhere:
 - [Verifying a leader before a write](verifying-leaders.md)
 - [Replacing a server](replacing-a-server.md)
 - [Restarting one of five while another is down](five-replicas.md)
+- [Restarting while a peer is dead](exclusion.md)
+- [Starting a shard once](origins.md)
 - [A leader that only other shards cannot reach](complaints.md)
 
 ## Speed

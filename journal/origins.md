@@ -1,0 +1,49 @@
+# Starting a shard once
+
+**Problem.** An outside test sold a seat, moved a shard's three data folders aside, and started it. The seat read as free and was
+sold again. Putting the real folders back one at a time then overwrote the first booking on all three, because the empty shard's
+ballots were higher. A shard founded itself whenever all its logs were empty and nothing "showed a past". We had patched that guess
+twice, once for successors and once for elections. No patch could work: three empty disks are the same bytes in both cases.
+
+## Who may say that a shard is new
+
+| Option | Why not |
+| --- | --- |
+| A flag of `skein node`, like etcd's `--initial-cluster-state new` | It ends up in the service file, and is then given at every start. |
+| A command that formats each data folder, like TigerBeetle's | It has to be run on 180 machines, and a replacement needs a second kind of empty folder. |
+| Asking other shards whether they remember this one | A cluster of one shard has none, and a whole cluster's volumes can be missing. |
+| **One command for the running cluster, like `cockroach init`** | Chosen. `skein up` makes the same call, so every test uses it. |
+
+What makes it happen *once* is a file in the cluster's folder, which is not on the servers. The file permits the initialization, and is
+deleted by it. The reverse, a file that records it, would fail the wrong way when it is lost.
+
+A first idea was to initialize one replica, and let the others copy its empty log. But then one early copy of that disk and two empty
+ones would start an empty shard, although two lost disks can be seen. So every replica is told, and the usual rule (a majority of whole
+disks) has no exception left.
+
+## Origins
+
+The command gives the shard a random origin, which every disk saves before it takes any of the log. It is in the header of every message
+within the shard, and in the request for a snapshot. To a recovering replica, a peer of another origin has answered, and has lost its
+disk. That one rule gives the behaviour that an operator wants: one real folder among two impostors waits, untouched, and two real
+folders serve the real data.
+
+It would have been cheaper to compare origins only at a start. That misses a replica that keeps running while the other two get their
+real folders back.
+
+## Vouching is a new origin too
+
+`skein vouch` could erase the last copy in the same way: vouch for a stale or empty disk, and the good one is overwritten when it comes
+back. A replica cannot tell by itself whether blocks that a leader cuts off were committed. We looked at recording the point of the fork,
+as PostgreSQL's timelines do, so that a replica that merely lags could rejoin. It needs a history of forks in every message, for a command
+that is run once in years. So vouching gives the shard a new origin, and **whoever was left out must be emptied by hand**, even if
+nothing was lost.
+
+That made the command one call for the shard. It names the replicas to go on without, instead of waiting a second for each, tells the
+best log first, and refuses if no complete copy answers.
+
+## Tests
+
+The simulator now empties any majority of a shard's disks, all of them included, at any time. Before, it left out the cases that could
+not be told from a new shard, which is where the bug was. Two planted bugs, `EmptyDisksStartShard` and `OriginsMix`, replace the two
+for the old guesses. `crates/cli/tests/cluster/origins.rs` plays the outside recipe on real processes.
