@@ -76,6 +76,7 @@ A few words come up everywhere:
 - [An independent check](independent-check.md)
 - [Auditing millions of bookings](booking-audit.md)
 - [A load generator that shares the machine](load-generator.md)
+- [Workloads that find convoys](transfer-workloads.md)
 
 ## Operating
 

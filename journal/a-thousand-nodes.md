@@ -54,4 +54,4 @@ and are not closed. With 999 links a node had 3 MB more.
 the links. Clients that ask together share a survey, and a survey now takes half a millisecond for each shard, so clients can make
 a node send at most 6,000 such messages a second in a cluster of any size. A client that asks *every* node for the map
 will still link them all. Asking only the supposed leaders would take a third of the links, but would name a paused leader
-for as long as it takes to doubt it. I did not build that.
+for as long as it takes to doubt it. I did not build that. The survey has since been [replaced by gossip](slot-map-gossip.md).
