@@ -104,3 +104,10 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The disk of {{ $labels.node }} is nearly full, or will be within a day.
+
+      - alert: SkeinDiskFull
+        expr: skein_disk_full == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The disk of {{ $labels.node }} is down to its reserve.

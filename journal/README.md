@@ -53,6 +53,7 @@ A few words come up everywhere:
 ## Storage
 
 - [The storage engine](storage-engine.md)
+- [Full disks](full-disks.md)
 - [Cheaper lookups](lookups.md)
 - [The log on disk, and sharing a disk](log-on-disk.md)
 - [Stalls of the disk in long runs](long-runs.md)

@@ -98,6 +98,16 @@ impl Op {
         }
     }
 
+    /// Whether it can add data, or keep some from expiring. A shard whose disks are full refuses those.
+    pub fn grows(&self) -> bool {
+        match self {
+            Self::Delete | Self::Flush => false,
+            Self::Lifetime(op) => matches!(**op, LifetimeOp::Set { .. } | LifetimeOp::Persist),
+            Self::Hash(op) => op.writes() && !matches!(**op, HashOp::Delete(_)),
+            _ => self.writes(),
+        }
+    }
+
     /// The bytes of the values that it carries.
     pub fn payload_bytes(&self) -> usize {
         let compared = |condition: &Condition| match condition {

@@ -161,6 +161,8 @@ bugs! {
     WalkHidesDueKeys,
     /// A delegate sends a write to a leader that it has not heard for long, and so cannot refuse it.
     WritesToUnverifiedLeader,
+    /// A shard takes more data although most of its disks are full.
+    FullShardGrows,
     /// A delegate never says what may be forgotten.
     NeverReleases,
     /// A leader logs refusals however long its log has grown.

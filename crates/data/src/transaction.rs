@@ -62,6 +62,11 @@ impl Part {
         }
     }
 
+    /// Whether it can add data. A token does not count, so that outcomes can be asked for on a full disk too.
+    pub fn grows(&self) -> bool {
+        self.steps.iter().any(|step| step.op.grows())
+    }
+
     /// Whether it removes all of its shard's keys, and so conflicts with everything there.
     pub fn flushes(&self) -> bool {
         self.steps.iter().any(|step| matches!(step.op, Op::Flush))

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use skein_data::ShardId;
 
+use crate::full_disks::FullDisks;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
 use crate::time::Stalls;
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     pub monotonic_us: u64,
     pub wall_us: u64,
     pub shard_clock: ShardClock,
+    pub full_disks: FullDisks,
     pub stalls: Stalls,
     /// A copy of the generations and the origin in the hard state, for the messages that go out.
     pub header: GroupHeader,
@@ -45,6 +47,7 @@ impl Context {
             monotonic_us: now.monotonic_us,
             wall_us: now.wall_us,
             shard_clock: ShardClock::default(),
+            full_disks: FullDisks::default(),
             stalls: Stalls::default(),
             header,
             leaving,

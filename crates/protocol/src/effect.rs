@@ -77,6 +77,8 @@ pub enum Refusal {
     Unreachable(ShardId),
     /// It waited too long for other transactions.
     Blocked,
+    /// It could add data to this shard, whose disks are full.
+    DiskFull(ShardId),
 }
 
 impl fmt::Display for Refusal {
@@ -85,6 +87,9 @@ impl fmt::Display for Refusal {
             Self::Recovering => f.write_str("this node is catching up with its peers"),
             Self::Overloaded => f.write_str("this node is overloaded"),
             Self::Unreachable(shard) => write!(f, "shard {shard} is unreachable"),
+            Self::DiskFull(shard) => {
+                write!(f, "the disks of shard {shard} are full; delete keys or add space")
+            }
             Self::Blocked => f.write_str("a shard is overloaded, or a key is held by a stalled transaction"),
         }
     }

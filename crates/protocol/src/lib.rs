@@ -21,6 +21,7 @@
 //! - `delivery` is what a leader does with a part, and what every replica does with the log.
 //! - `delegate` sends out the parts that `prepared` has cut a client's transaction into, and waits for its outcome.
 //! - `shard_clock` keeps the time by which keys expire, through failovers and restarts.
+//! - `full_disks` says when a shard must take no more data.
 //! - `reaper` has the delegate expire keys that nobody touches.
 //! - `gossip` spreads who leads each shard while clients ask for the slot map.
 //! - `replica` wires them together.
@@ -31,6 +32,7 @@ mod delivery;
 mod disk;
 mod effect;
 mod fetched;
+mod full_disks;
 mod gossip;
 mod group;
 mod ids;

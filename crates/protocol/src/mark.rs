@@ -78,6 +78,8 @@ marks! {
     AbandonedTooOld,
     /// A leader abandoned a transaction on arrival, because it had too much to do.
     AbandonedOverloaded,
+    /// A leader abandoned a transaction on arrival, because it could add data and the shard's disks were full.
+    AbandonedDiskFull,
     /// A leader ignored a transaction, because its log had no room even for a refusal.
     Swamped,
     /// A leader made an expensive request wait, so that cheap ones could pass.

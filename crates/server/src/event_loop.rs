@@ -107,6 +107,7 @@ impl EventLoop {
         if now_us >= self.publish_us || surveyed || leads != self.node.leads.load(Relaxed) {
             self.publish_us = now_us + PUBLISH_US;
             self.node.leads.store(leads, Relaxed);
+            self.node.disk_space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
             let readings =
                 Readings::take(&self.replica, self.node.config.slot_map().shards(), self.links.traffic());
             *self.node.insight.readings.lock() = readings;
@@ -122,6 +123,7 @@ impl EventLoop {
             Mail::Saved(receipt) => self.replica.handle_saved(receipt),
             Mail::Checkpointed(index) => self.replica.handle_checkpointed(index),
             Mail::CheckpointWanted => self.replica.request_checkpoint(),
+            Mail::DiskFull(is_full) => self.replica.set_disk_full(is_full),
             Mail::Snapshot(installed) => self.replica.handle_snapshot(installed.as_ref()),
             Mail::Warmed(from, message) => self.replica.handle_message(from, message),
             Mail::Due { due, has_deadlines } => self.replica.handle_due(due, has_deadlines),

@@ -13,6 +13,8 @@ pub(crate) enum Mail {
     Checkpointed(Index),
     /// The store wants a checkpoint sooner than the log calls for one.
     CheckpointWanted,
+    /// The disk has become full, or has room again.
+    DiskFull(bool),
     /// A snapshot has been installed, or its transfer has failed.
     Snapshot(Option<Checkpoint>),
     /// A peer's message whose keys have been fetched from the disk.

@@ -22,6 +22,7 @@ listed! {
         RefusedOverloaded,
         RefusedUnreachable,
         RefusedBlocked,
+        RefusedDiskFull,
         AnswerLost,
         MessageLost,
         MessageRepeated,
@@ -48,6 +49,7 @@ impl Sight {
             Err(Refusal::Recovering) => Self::RefusedRecovering,
             Err(Refusal::Overloaded) => Self::RefusedOverloaded,
             Err(Refusal::Unreachable(_)) => Self::RefusedUnreachable,
+            Err(Refusal::DiskFull(_)) => Self::RefusedDiskFull,
             Err(Refusal::Blocked) => Self::RefusedBlocked,
         }
     }

@@ -53,6 +53,8 @@ listed! {
         HangLog,
         /// Neither saves nor checkpoints get through.
         FullDisk,
+        /// Most of a shard's disks are down to their reserves.
+        LowSpace,
         StallApplier,
         /// The store saves nothing for a long time.
         HangStore,

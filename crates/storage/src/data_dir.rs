@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! identity    whose folder this is, and in which format; plain text, never changed
+//! reserve     disk space for deleting data when the disk is full
 //! log/
 //! store/
 //! *.note      whatever else the node wants to remember, and can do without
@@ -115,6 +116,11 @@ impl DataDir {
     /// Its earlier logs and stores.
     pub fn quarantine(&self) -> Quarantine {
         Quarantine { folder: self.path.join(QUARANTINE) }
+    }
+
+    /// The reserve of a node with this much memory.
+    pub fn reserve(&self, memory_bytes: u64) -> crate::Reserve {
+        crate::Reserve::new(&self.path, memory_bytes)
     }
 
     /// Saves a text under `name`, durably. It outlasts the log and the store.

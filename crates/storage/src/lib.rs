@@ -17,10 +17,12 @@ mod error;
 mod files;
 mod log;
 mod quarantine;
+mod reserve;
 mod store;
 
 pub use data_dir::{DataDir, Loaded};
 pub use error::Error;
 pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};
+pub use reserve::Reserve;
 pub use store::{Reader, Skipped, Staged, Stock, Writer};

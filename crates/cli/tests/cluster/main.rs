@@ -8,6 +8,8 @@ mod bench;
 mod commands;
 mod disks;
 mod failover;
+#[cfg(target_os = "linux")]
+mod full_disks;
 mod genuine;
 mod harness;
 mod like_redis;

@@ -219,3 +219,15 @@ fn the_alerts_use_only_metrics_that_exist() {
         });
     }
 }
+
+#[test]
+fn a_node_logs_a_hangup_and_carries_on() {
+    let cluster = Cluster::start(1);
+    let pid = cluster.local.pid("s0a").unwrap();
+    for name in ["HUP", "USR1", "USR2"] {
+        succeeds(std::process::Command::new("sh").args(["-c", &format!("kill -{name} {pid}")]));
+        eventually("a line in the log", || cluster.log("s0a").contains(&format!("ignored SIG{name}")));
+        assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    }
+    assert_eq!(cluster.local.pid("s0a"), Some(pid));
+}

@@ -179,6 +179,11 @@ impl Delegate {
 
     /// Sends, holds or refuses a request of which no attempt is under way.
     fn dispatch(&mut self, job: Job, directory: &mut Directory, cx: &mut Context) {
+        if let Some(&(shard, _)) =
+            job.parts.iter().find(|(shard, part)| directory.is_full(*shard, cx) && part.grows())
+        {
+            return self.reply(job, Err(Refusal::DiskFull(shard)), cx);
+        }
         let refuse_us = cx.settings.timing.refuse_us;
         let overdue = cx.now_us - job.came_us > refuse_us;
         match job.doubted(directory, cx) {

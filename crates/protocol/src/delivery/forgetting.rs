@@ -103,7 +103,9 @@ impl Forgetting {
             self.unlogged.drain(..).map(|delegate| self.horizons[&delegate].clone()).collect();
         let window = timekeeper.window(env.cx);
         let is_watched = self.has_deadlines && !planted(Bug::IdleTimeIsNotLogged);
-        let idle = is_watched || window.now_ms >= env.ledger.window.now_ms + LOG_TIME_MS;
+        // A replica drops log that its store has saved only with its next save, which a full disk cannot wait long for.
+        let needs_save = env.cx.full_disks.stop_growth(env.group, env.cx);
+        let idle = is_watched || needs_save || window.now_ms >= env.ledger.window.now_ms + LOG_TIME_MS;
         if idle || !horizons.is_empty() || !ended_everywhere.is_empty() {
             env.log(Entry::Forget { horizons, ended_everywhere, window });
         }

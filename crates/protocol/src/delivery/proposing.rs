@@ -14,7 +14,9 @@ use super::overlay::RowId;
 use super::{Ending, Entry, Env, Holder, Open, PlaceId, Proposed, Scheduler};
 use crate::context::Context;
 use crate::time::Backoff;
-use crate::{Ballot, Destinations, Evidence, Held, Index, Mark, NodeId, Proposal, Request, Share, TxnId};
+use crate::{
+    Ballot, Destinations, Evidence, Held, Index, Mark, Message, NodeId, Proposal, Request, Share, TxnId,
+};
 
 impl Env<'_> {
     /// The other nodes that draw conclusions about a transaction: its delegate, and its other leaders.
@@ -114,6 +116,10 @@ impl Scheduler {
     ) {
         if !self.is_new(id, env) || self.throttle.holds(id) {
             return;
+        }
+        if env.cx.full_disks.stop_growth(env.group, env.cx) && part.grows() {
+            env.cx.send(id.delegate, Message::ShardFull);
+            return self.turn_away(id, id.delegate, Mark::AbandonedDiskFull, env);
         }
         let (allowance, handling_bytes) = (self.allowance(env), part.handling_bytes());
         let must_wait = handling_bytes > allowance;

@@ -43,6 +43,10 @@ pub enum Message {
     PassedOn(Complaint, Position),
     /// Who leads every shard, for the slot map.
     Gossip(Arc<LeaderMap>),
+    /// To the sender's own shard: its disk is full.
+    DiskFull,
+    /// From a leader to a delegate: the shard takes no more data for now.
+    ShardFull,
 }
 
 /// What every message between the replicas of one shard says besides.
@@ -76,6 +80,7 @@ impl Message {
             Self::WhoLeads | Self::Leading(_) | Self::NotLeader(_) => "directory",
             Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",
             Self::Gossip(_) => "gossip",
+            Self::DiskFull | Self::ShardFull => "full",
         }
     }
 }

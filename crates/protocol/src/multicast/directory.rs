@@ -38,6 +38,8 @@ struct Listing {
     state: State,
     /// When that leader was last heard acting as one, on the host's monotonic clock.
     verified_us: Option<u64>,
+    /// Until then the shard is believed to take no more data.
+    full_until_us: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -111,6 +113,15 @@ impl Directory {
     pub fn set_own_leader(&mut self, ballot: Option<Ballot>, cx: &Context) {
         self.learn(cx.me.shard, ballot.unwrap_or_default());
         self.shards[usize::from(cx.me.shard)].verified_us = ballot.map(|_| cx.monotonic_us);
+    }
+
+    /// Takes note that a shard has turned a part away for want of disk space.
+    pub fn hear_full(&mut self, shard: ShardId, cx: &Context) {
+        self.shards[usize::from(shard)].full_until_us = cx.now_us + cx.settings.timing.quorum_us;
+    }
+
+    pub fn is_full(&self, shard: ShardId, cx: &Context) -> bool {
+        cx.now_us < self.shards[usize::from(shard)].full_until_us
     }
 
     /// For how long the shard has been without a leader that answers, if it is.

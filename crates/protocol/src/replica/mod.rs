@@ -9,6 +9,7 @@ use skein_data::{Due, Output, ShardId, Verdict, View, Walked};
 use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::delivery::{Applying, Scheduler, Written};
+use crate::full_disks::FullDisks;
 use crate::gossip::Gossip;
 use crate::group::Group;
 use crate::multicast::{Directory, Learner};
@@ -151,6 +152,16 @@ impl Replica {
         self.applying.want_checkpoint();
     }
 
+    /// Says whether the disk is down to its reserve, which must be kept for deleting data.
+    pub fn set_disk_full(&mut self, is_full: bool) {
+        self.cx.full_disks.own = is_full;
+    }
+
+    /// Whether most of its shard's disks are full.
+    pub fn is_shard_full(&self) -> bool {
+        self.cx.full_disks.are_most_full(&self.cx)
+    }
+
     /// Passes the lead to a follower. False if it does not lead, or no follower can take over.
     pub fn hand_over(&mut self) -> bool {
         self.group.hand_over(&mut self.cx)
@@ -192,6 +203,7 @@ impl Replica {
         while let Some(input) = self.inbox.pop_front() {
             self.take_in(input);
         }
+        FullDisks::advance(&mut self.cx);
         self.group.tick(&mut self.cx);
         self.work(store);
         if self.cx.now_us >= self.sweep_us {

@@ -5,6 +5,7 @@ use skein_data::planted::{Bug, planted};
 
 use super::{Input, Replica};
 use crate::delivery::{Env, Scheduler};
+use crate::full_disks::FullDisks;
 use crate::multicast::Learned;
 use crate::{GroupHeader, GroupMessage, Message, NodeId, Request};
 
@@ -78,6 +79,9 @@ impl Replica {
                 self.directory.saw_leading(from, cx);
                 self.delegate.on_read_reply(id, verdict, cx);
             }
+            Message::DiskFull if is_peer => FullDisks::hear(from, cx),
+            Message::DiskFull => {}
+            Message::ShardFull => self.directory.hear_full(from.shard, cx),
             Message::AskRelease => self.delegate.on_ask_release(from.shard),
             Message::Missing(complaint) if self.group.follows() => self.group.on_missing(from, complaint, cx),
             Message::Following(ballot) => self.directory.hear_follower(from, ballot, cx),

@@ -6,6 +6,7 @@
 mod applier;
 mod saver;
 pub(crate) mod snapshot;
+mod space;
 mod walker;
 mod warmer;
 
@@ -15,9 +16,10 @@ use std::{io, thread};
 
 use skein_data::{Key, Record, View};
 use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Origin, Save};
-use skein_storage::{Log, Reader, Skipped, Writer};
+use skein_storage::{Log, Reader, Reserve, Skipped, Writer};
 
 use self::applier::Job;
+pub(crate) use self::space::DiskSpace;
 use self::walker::Scan;
 pub(crate) use self::warmer::Warmer;
 use crate::mail::Mail;
@@ -77,10 +79,22 @@ impl View for Disk {
 }
 
 impl Disk {
-    pub fn start(node: &Arc<Node>, log: Log, reader: Reader, writer: Writer) -> io::Result<Self> {
+    pub fn start(
+        node: &Arc<Node>,
+        log: Log,
+        reader: Reader,
+        writer: Writer,
+        reserve: Reserve,
+    ) -> io::Result<Self> {
         let store = Store { node: node.clone(), reader, applied: Arc::default() };
+        let view = store.clone();
+        let watcher = thread::Builder::new()
+            .name("disk-space".into())
+            .spawn(move || space::run(&view.node, reserve, &view.reader))?;
         let (node, (saves, save_queue)) = (node.clone(), mpsc::channel());
-        thread::Builder::new().name("saver".into()).spawn(move || saver::run(&node, log, &save_queue))?;
+        thread::Builder::new()
+            .name("saver".into())
+            .spawn(move || saver::run(&node, log, &save_queue, watcher.thread()))?;
         let (jobs, job_queue) = mpsc::channel();
         let view = store.clone();
         let applier = thread::Builder::new()

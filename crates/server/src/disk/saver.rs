@@ -16,8 +16,8 @@ const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
 /// A small save takes a whole page, so under light load the files grow far faster than the blocks in them.
 const WRITTEN_BETWEEN_CHECKPOINTS_BYTES: u64 = 64 << 20;
 
-pub(super) fn run(node: &Node, mut log: Log, saves: &mpsc::Receiver<Save>) {
-    let (mut base, mut written_bytes) = (0, 0);
+pub(super) fn run(node: &Node, mut log: Log, saves: &mpsc::Receiver<Save>, space_watcher: &thread::Thread) {
+    let (mut base, mut written_bytes, mut reviewed_bytes) = (0, 0, 0);
     for save in saves {
         let began_us = node.clock.monotonic_us();
         save_when_there_is_room(node, &mut log, &save);
@@ -27,7 +27,18 @@ pub(super) fn run(node: &Node, mut log: Log, saves: &mpsc::Receiver<Save>) {
 
         let trimmed = std::mem::replace(&mut base, save.base.index) != base;
         node.mailbox.post(Mail::Saved(save.done()));
-        let due = log.written_bytes() - written_bytes > WRITTEN_BETWEEN_CHECKPOINTS_BYTES;
+        let allowance_bytes = match node.disk_space.log_allowance_bytes.load(Relaxed) {
+            0 => WRITTEN_BETWEEN_CHECKPOINTS_BYTES,
+            bytes => bytes.min(WRITTEN_BETWEEN_CHECKPOINTS_BYTES),
+        };
+        if log.written_bytes() - reviewed_bytes > allowance_bytes / 4 {
+            reviewed_bytes = log.written_bytes();
+            space_watcher.unpark();
+        }
+        if node.disk_space.is_reclaiming.load(Relaxed) {
+            log.release_spares();
+        }
+        let due = log.written_bytes() - written_bytes > allowance_bytes;
         if trimmed || due {
             written_bytes = log.written_bytes();
         }
@@ -44,6 +55,7 @@ fn save_when_there_is_room(node: &Node, log: &mut Log, save: &Save) {
             Ok(()) if attempt == 0 => return,
             Ok(()) => return tracing::info!("the disk has room again"),
             Err(error @ Error::DiskFull { .. }) => {
+                node.disk_space.write_failed.store(true, Relaxed);
                 if attempt % 50 == 0 {
                     tracing::error!("{error}");
                 }

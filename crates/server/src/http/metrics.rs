@@ -119,6 +119,11 @@ fn gauges(
         ("skein_log_bytes", "The size of the log that is kept.", status.log_bytes),
         ("skein_store_bytes", "The size of the store on disk.", findings.store_bytes),
         ("skein_disk_free_bytes", "The room left on that disk.", findings.disk_free_bytes),
+        (
+            "skein_disk_full",
+            "Whether that disk is down to its reserve.",
+            node.disk_space.is_full.load(Relaxed).into(),
+        ),
         ("skein_quarantined_copies", "Copies of its data in quarantine.", findings.quarantined.len() as u64),
         ("skein_open_transactions", "Proposed and not ended.", status.open_transactions as u64),
         ("skein_stuck_transactions", "Under way for more than a second.", findings.stuck_count),

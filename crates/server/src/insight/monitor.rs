@@ -175,7 +175,12 @@ fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
     if save_us > SLOW_SAVE_US && findings.recent.applied_per_s > 0 {
         note("slow_disk", format!("takes {} ms to sync its log; give it a disk of its own", save_us / 1_000));
     }
-    if findings.disk_free_bytes < LEAST_FREE_BYTES.max(findings.store_bytes / LEAST_FREE_SHARE_OF_STORE) {
+    if node.disk_space.is_full.load(Relaxed) {
+        let advice = "its shard refuses new data unless most replicas have room; delete keys or add space";
+        note("disk_full", format!("has a full disk, and lives on its reserve; {advice}"));
+    } else if findings.disk_free_bytes
+        < LEAST_FREE_BYTES.max(findings.store_bytes / LEAST_FREE_SHARE_OF_STORE)
+    {
         let free = ByteSize(findings.disk_free_bytes);
         note(
             "disk_filling",

@@ -20,6 +20,7 @@ use self::machine::Machine;
 use self::nap::Nap;
 use self::roster::Roster;
 use crate::clock::Clock;
+use crate::disk::DiskSpace;
 use crate::door::{Admission, Doors};
 use crate::insight::Insight;
 use crate::mail::Mail;
@@ -53,6 +54,7 @@ pub(crate) struct Node {
     pub cut: AtomicBool,
     /// Only its traffic with other shards is.
     pub secluded: AtomicBool,
+    pub disk_space: DiskSpace,
     pub machine: Machine,
     pub nap: Nap,
     pub insight: Insight,
@@ -82,6 +84,7 @@ impl Node {
             runtime: tokio::runtime::Handle::current(),
             cut: false.into(),
             secluded: false.into(),
+            disk_space: DiskSpace::default(),
             machine,
             nap: Nap::new(machine.is_crowded),
             stopping: false.into(),

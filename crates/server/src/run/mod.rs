@@ -44,6 +44,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let dir = DataDir::open(data, &config.cluster.to_string(), id)?;
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
+    stopping::ignore_other_signals()?;
     let mut signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
     let poller = Poller::new()?;
@@ -53,6 +54,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
 
     roster::check_own_place(&node)?;
 
+    let reserve = dir.reserve(node.config.memory.as_u64());
     let Loaded { log, stored, reader, writer, checkpoint } = tokio::select! {
         biased;
         loaded = load(&dir, &node) => loaded?,
@@ -63,7 +65,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
     let replica = Replica::new(node.me, node.settings(), stored, checkpoint, nonce, node.clock.now());
-    let disk = Disk::start(&node, log, reader.clone(), writer)?;
+    let disk = Disk::start(&node, log, reader.clone(), writer, reserve)?;
     EventLoop::start(&node, replica, disk, poller, inbox)?;
 
     let accepting = tokio::spawn(ports::accept_clients(node.clone(), clients));

@@ -62,10 +62,25 @@ impl Storm {
             Fault::Maroon => self.maroon(node, leader, for_us, world),
             Fault::FalseAlarm => self.alarm_everybody(leader, world),
             Fault::HandOver => world.hand_over(leader),
+            Fault::ClockJump => {
+                let node = self.dice.pick(&[node, leader]);
+                world.set_clock(node, self.dice.pick(&[-HOUR_US, 0, HOUR_US]));
+            }
+            Fault::ShiftStarvation => world.weather.starvation_seed = self.dice.any(),
+            _ => self.strike_devices(fault, node, leader, for_us, world),
+        }
+    }
+
+    fn strike_devices(&mut self, fault: Fault, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
+        match fault {
             Fault::HangLog => world.stall(node, Device::Log, for_us),
             Fault::FullDisk => [Device::Log, Device::Checkpointer, Device::SnapshotCopier]
                 .into_iter()
                 .for_each(|device| world.stall(node, device, for_us)),
+            Fault::LowSpace => world
+                .replicas_of(node.shard)
+                .skip(self.dice.pick(&[0, 1]))
+                .for_each(|node| world.fill_disk(node, for_us)),
             Fault::StallApplier => world.stall(node, Device::Applier, for_us),
             Fault::HangStore => {
                 world.stall(self.dice.pick(&[node, leader]), Device::Checkpointer, 4 * for_us);
@@ -73,11 +88,6 @@ impl Storm {
             }
             Fault::SlowSnapshot => world.stall(node, Device::SnapshotCopier, for_us),
             Fault::EarlyCheckpoint => world.request_checkpoint(node),
-            Fault::ClockJump => {
-                let node = self.dice.pick(&[node, leader]);
-                world.set_clock(node, self.dice.pick(&[-HOUR_US, 0, HOUR_US]));
-            }
-            Fault::ShiftStarvation => world.weather.starvation_seed = self.dice.any(),
             _ => self.strike_network(fault, node, leader, for_us, world),
         }
     }

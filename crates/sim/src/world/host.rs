@@ -106,7 +106,9 @@ impl World {
 
     fn advance(&mut self, node: NodeId) -> Verdict {
         let (now, number) = (self.clocks(node), self.number(node));
+        let is_full = self.now_us < self.machines[number].full_until_us;
         let Some(process) = &mut self.machines[number].process else { return Ok(()) };
+        process.replica.set_disk_full(is_full);
         let alarm_us = process.replica.advance(now, &process.store.data);
         let known_moments = self.moments.len();
         for ((mark, count), seen) in process.replica.marks().zip(&mut process.marks) {

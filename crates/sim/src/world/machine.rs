@@ -32,6 +32,7 @@ pub(crate) struct Machine {
     /// Every save takes this much longer than the weather has it.
     pub(super) slowness_us: u64,
     pub(super) paused_until_us: u64,
+    pub(super) full_until_us: u64,
     pub(super) stalled_until_us: [u64; 4],
 }
 
@@ -215,6 +216,11 @@ impl World {
         let until_us = self.now_us + for_us;
         let stalled_until_us = &mut self.machine_mut(node).stalled_until_us[device as usize];
         *stalled_until_us = until_us.max(*stalled_until_us);
+    }
+
+    /// Leaves the node's disk only its reserve for a while.
+    pub fn fill_disk(&mut self, node: NodeId, for_us: u64) {
+        self.machine_mut(node).full_until_us = self.now_us + for_us;
     }
 
     /// Makes each of the node's saves take this much longer from now on.

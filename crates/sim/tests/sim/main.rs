@@ -8,6 +8,7 @@ mod failover;
 mod fairness;
 mod five;
 mod founding;
+mod full_disks;
 mod homing;
 mod laggards;
 mod packets;

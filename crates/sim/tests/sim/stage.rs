@@ -87,6 +87,7 @@ impl Stage {
                 let deadline = Some(if how == "for" { Deadline::In } else { Deadline::At }(ms.parse()?));
                 (name, LifetimeOp::Set { value: value.into(), condition: None, deadline }.into())
             }
+            ["delete", name] => (name, Op::Delete),
             ["flush"] => return Ok(Step { position, key: Key::all(), op: Op::Flush }),
             ["append", name, value] => (name, Op::Append(value.to_owned().into())),
             ["add", name, n] => (name, Op::Add(n.parse()?)),

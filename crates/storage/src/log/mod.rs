@@ -126,6 +126,11 @@ impl Log {
         Ok(())
     }
 
+    /// Starts removing all spare segments but one, for the disk is full.
+    pub fn release_spares(&mut self) {
+        self.pool.release_spares();
+    }
+
     /// The bytes written since the log was opened, padding included. A small save takes a whole page, so
     /// this, and not the size of the blocks, is what tells when a checkpoint is due.
     pub fn written_bytes(&self) -> u64 {

@@ -114,7 +114,19 @@ impl Pool {
         if self.spares.is_empty() {
             self.grow();
         } else if self.spares[1..].iter().map(Segment::bytes).sum::<u64>() >= MAX_SPARE_BYTES {
-            self.shrink();
+            self.shrink(1);
+        }
+    }
+
+    /// Starts removing all spares but the smallest.
+    pub fn release_spares(&mut self) {
+        self.finish_chore();
+        if self.spares.len() > 1 && self.chore.is_some() {
+            // A segment is being filled in step with the log, which may now all but stand still.
+            self.filling.hurry();
+        } else if self.spares.len() > 1 {
+            self.spares.sort_unstable_by_key(|spare| std::cmp::Reverse(spare.bytes()));
+            self.shrink(self.spares.len() - 1);
         }
     }
 
@@ -148,14 +160,14 @@ impl Pool {
         });
     }
 
-    /// Removes the smallest spare.
-    fn shrink(&mut self) {
-        let number = self.spares.remove(0).number();
-        self.list.sizes.remove(&number);
+    /// Removes the first `count` spares.
+    fn shrink(&mut self, count: usize) {
+        let numbers: Vec<_> = self.spares.drain(..count).map(|spare| spare.number()).collect();
+        self.list.sizes.retain(|listed, _| !numbers.contains(listed));
         let list = self.list.clone();
         self.start_chore(move |folder| {
             list.save(folder)?;
-            files::remove(&Segment::path(folder, number));
+            numbers.into_iter().for_each(|number| files::remove(&Segment::path(folder, number)));
             Ok(None)
         });
     }

@@ -31,6 +31,7 @@ pub(crate) type Listener = Box<dyn Fn(Result<u64, Error>) + Send + Sync>;
 pub(super) struct Pending {
     pub checkpoint: Checkpoint,
     pub rows: Frozen,
+    bytes: u64,
 }
 
 pub(super) struct Catalog {
@@ -48,6 +49,7 @@ struct Work {
     pending: VecDeque<Arc<Pending>>,
     /// The ids of merges that have ended, for the flusher to collect.
     ended_merges: Vec<u64>,
+    reclaiming: bool,
     stopped: bool,
 }
 
@@ -55,6 +57,7 @@ struct Work {
 pub(super) enum Task {
     Flush(Arc<Pending>),
     Collect(u64),
+    Purge,
     Stop,
 }
 
@@ -85,16 +88,30 @@ impl Catalog {
         self.changed.wait_while(&mut self.work.lock(), |work| !work.has_room());
     }
 
-    pub fn enqueue(&self, checkpoint: Checkpoint, rows: Frozen) {
-        self.update(|work| work.pending.push_back(Arc::new(Pending { checkpoint, rows })));
+    pub fn enqueue(&self, checkpoint: Checkpoint, rows: Frozen, bytes: u64) {
+        self.update(|work| work.pending.push_back(Arc::new(Pending { checkpoint, rows, bytes })));
     }
 
     pub fn end_merge(&self, id: u64) {
         self.update(|work| work.ended_merges.push(id));
     }
 
+    pub fn pending_bytes(&self) -> u64 {
+        self.work.lock().pending.iter().map(|pending| pending.bytes).sum()
+    }
+
+    pub fn set_reclaiming(&self, reclaiming: bool) {
+        if self.is_reclaiming() != reclaiming {
+            self.update(|work| work.reclaiming = reclaiming);
+        }
+    }
+
+    pub fn is_reclaiming(&self) -> bool {
+        self.work.lock().reclaiming
+    }
+
     /// Sleeps until there is something to do.
-    pub fn next_task(&self, may_flush: bool) -> Task {
+    pub fn next_task(&self, may_flush: bool, may_purge: bool) -> Task {
         let mut work = self.work.lock();
         loop {
             if work.stopped {
@@ -103,6 +120,8 @@ impl Catalog {
                 return Task::Collect(id);
             } else if let Some(pending) = work.pending.front().filter(|_| may_flush) {
                 return Task::Flush(pending.clone());
+            } else if work.reclaiming && may_purge {
+                return Task::Purge;
             }
             self.changed.wait(&mut work);
         }

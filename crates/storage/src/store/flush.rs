@@ -1,6 +1,9 @@
-//! The store's one standing worker. It writes checkpoints to disk, and starts a thread for each merge.
+//! The store's one standing worker. It writes checkpoints to disk, starts a thread for each merge, and
+//! purges tables while the disk is full.
 
 use std::hint::black_box;
+use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -11,9 +14,11 @@ use super::catalog::{Pending, Task};
 use super::encoding::Place;
 use super::layout::SPACES;
 use super::merge::Merge;
+use super::purge::Purge;
 use super::run::{Run, RunWriter};
 use super::{Store, policy};
 use crate::error::{At, Error};
+use crate::files;
 
 /// A merge of old runs takes minutes, and must not hold up those of new ones.
 const MAX_MERGES_PER_SPACE: usize = 3;
@@ -29,6 +34,12 @@ struct Flusher<'a> {
     merges: Vec<Merging>,
     /// Whether the last flush found the disk full.
     disk_full: bool,
+    /// The tables that the present pass has yet to purge, the oldest last. Those are the likeliest to be dead.
+    unpurged: Vec<(Space, u64)>,
+    /// Another pass may find more.
+    wants_pass: bool,
+    /// The present pass has had to leave a table out.
+    skipped: bool,
 }
 
 /// A merge under way.
@@ -42,7 +53,14 @@ struct Merging {
 
 /// Works until the store stops.
 pub(super) fn run(store: &Arc<Store>) {
-    let mut flusher = Flusher { store, merges: Vec::new(), disk_full: false };
+    let mut flusher = Flusher {
+        store,
+        merges: Vec::new(),
+        disk_full: false,
+        unpurged: Vec::new(),
+        wants_pass: true,
+        skipped: false,
+    };
     if let Err(error) = flusher.work() {
         store.catalog.fail(error);
     }
@@ -57,23 +75,84 @@ impl Flusher<'_> {
     fn work(&mut self) -> Result<(), Error> {
         self.start_merges()?;
         loop {
-            let outcome = match self.store.catalog.next_task(!self.swamped()) {
+            let may_purge = self.wants_pass || self.skipped || !self.unpurged.is_empty();
+            let outcome = match self.store.catalog.next_task(!self.swamped(), may_purge) {
                 Task::Stop => return Ok(()),
                 Task::Flush(pending) => self.flush(&pending),
                 Task::Collect(id) => self.collect(id),
+                Task::Purge => self.purge_next(),
             };
             match outcome {
                 Ok(()) => self.start_merges()?,
                 // A flush stays in the queue. A merge is planned anew after the next flush.
                 Err(error @ Error::DiskFull { .. }) => {
-                    if !std::mem::replace(&mut self.disk_full, true) {
+                    if !mem::replace(&mut self.disk_full, true) {
                         tracing::error!(%error, "the store cannot save, and will keep trying");
                     }
                     self.store.catalog.pause(PAUSE_WHEN_FULL);
+                    self.make_room()?;
                 }
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// A flush that does not fit must not keep the tables from being purged, which may make room for it.
+    fn make_room(&mut self) -> Result<(), Error> {
+        while self.store.catalog.is_reclaiming() && !self.store.catalog.stopped() {
+            match self.purge_next() {
+                Err(Error::DiskFull { .. }) => break,
+                result => result?,
+            }
+            if self.unpurged.is_empty() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Purges one table, or begins another pass over them all.
+    fn purge_next(&mut self) -> Result<(), Error> {
+        let layout = self.store.catalog.layout();
+        let Some((space, number)) = self.unpurged.pop() else {
+            let (wants_pass, skipped) = (mem::take(&mut self.wants_pass), mem::take(&mut self.skipped));
+            if skipped && !wants_pass {
+                self.store.catalog.pause(PAUSE_WHEN_FULL);
+            }
+            for space in SPACES.into_iter().filter(|_| wants_pass || skipped) {
+                let tables = layout.runs(space).iter().flat_map(|run| &run.tables);
+                self.unpurged.extend(tables.map(|table| (space, table.file.number)));
+            }
+            return Ok(());
+        };
+        let Some(purge) = Purge::new(&layout, space, number) else { return Ok(()) };
+        // Some room is left for the log.
+        let room_bytes = self.free_bytes() / 8 * 7;
+        let done =
+            if self.is_merging(purge.run()) { Ok(false) } else { purge.carry_out(self.store, room_bytes) };
+        self.skipped |= !matches!(done, Ok(true));
+        done.map(drop)
+    }
+
+    fn is_merging(&self, run: &Run) -> bool {
+        self.merges.iter().any(|merge| merge.runs.contains(&run.id))
+    }
+
+    fn free_bytes(&self) -> u64 {
+        files::free_bytes(self.store.shelf.folder()).unwrap_or(u64::MAX)
+    }
+
+    /// As many of the newest of the `chosen` runs as there is room to merge. Fewer than all are worth merging only in a crowd.
+    fn affordable(&self, runs: &[Run], mut chosen: Range<usize>) -> Option<Range<usize>> {
+        let room_bytes = self.free_bytes() / 2;
+        let largest_bytes = |run: &Run| run.tables.iter().map(|table| table.bytes()).max().unwrap_or(0);
+        while runs[chosen.clone()].iter().map(largest_bytes).sum::<u64>() > room_bytes {
+            chosen.end -= 1;
+            if chosen.len() < 2 || runs.len() < policy::CROWD {
+                return None;
+            }
+        }
+        Some(chosen)
     }
 
     fn swamped(&self) -> bool {
@@ -84,7 +163,8 @@ impl Flusher<'_> {
     fn flush(&mut self, pending: &Arc<Pending>) -> Result<(), Error> {
         let runs = self.write_runs(pending)?;
         self.store.catalog.commit_flush(pending, runs, &self.store.memory)?;
-        if std::mem::take(&mut self.disk_full) {
+        self.wants_pass = true;
+        if mem::take(&mut self.disk_full) {
             tracing::info!("the store has room on its disk again");
         }
         Ok(())
@@ -126,10 +206,10 @@ impl Flusher<'_> {
                 continue;
             }
             let runs = layout.runs(space);
-            let busy = |run: &Run| self.merges.iter().any(|merge| merge.runs.contains(&run.id));
             let floor_ms = layout.checkpoint.token_floor_ms;
-            let shapes: Vec<_> = runs.iter().map(|run| policy::Shape::of(run, busy(run), floor_ms)).collect();
-            if let Some(chosen) = policy::choose(&shapes) {
+            let shapes: Vec<_> =
+                runs.iter().map(|run| policy::Shape::of(run, self.is_merging(run), floor_ms)).collect();
+            if let Some(chosen) = policy::choose(&shapes).and_then(|chosen| self.affordable(runs, chosen)) {
                 self.start(space, Merge::new(&layout, space, chosen))?;
             }
         }

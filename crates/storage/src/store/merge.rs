@@ -77,7 +77,7 @@ impl Merge {
 
     /// A page is judged by a checkpoint that is no older than the inputs. If its hash has come to need a page of that
     /// number since, it has written a new one, which lies above the inputs.
-    fn is_dead(&mut self, name: &[u8], value: &[u8], store: &Store) -> Result<bool, Error> {
+    pub fn is_dead(&mut self, name: &[u8], value: &[u8], store: &Store) -> Result<bool, Error> {
         let find = |key: &Key| {
             if self.owner.as_ref().is_none_or(|(owner, _)| owner != key) {
                 self.owner = Some((key.clone(), store.catalog.layout().record(key, store.shelf.folder())?));

@@ -20,6 +20,7 @@ mod memory;
 mod merge;
 mod pace;
 mod policy;
+mod purge;
 mod rows;
 mod run;
 mod snapshot;
@@ -30,7 +31,7 @@ mod tests;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
@@ -59,6 +60,8 @@ struct Store {
     shelf: Arc<Shelf>,
     /// No entry of the timetable is earlier.
     earliest_ms: AtomicU64,
+    /// The writer's, for others to read.
+    dirty_bytes: AtomicU64,
 }
 
 /// Makes an empty store in an empty folder.
@@ -78,8 +81,13 @@ pub(crate) fn open(
     let layout = Layout::load(&shelf, log_base)?;
     let checkpoint = layout.checkpoint.clone();
     let catalog = Catalog::new(folder, layout, listener);
-    let store =
-        Arc::new(Store { memory: Memory::new(row_cache_bytes), catalog, shelf, earliest_ms: 0.into() });
+    let store = Arc::new(Store {
+        memory: Memory::new(row_cache_bytes),
+        catalog,
+        shelf,
+        earliest_ms: 0.into(),
+        dirty_bytes: 0.into(),
+    });
     let flusher = thread::Builder::new().name("store-flush".into());
     let flusher = flusher.spawn({
         let store = store.clone();
@@ -170,6 +178,25 @@ impl Reader {
         self.store.catalog.layout().tables().map(|table| table.bytes()).sum()
     }
 
+    /// The size of the writes that are only in memory.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.store.dirty_bytes.load(Relaxed) + self.store.catalog.pending_bytes()
+    }
+
+    /// The free space that the store needs to give any back: for saving what is in memory, and then for rewriting one table.
+    pub fn reclaim_bytes(&self) -> u64 {
+        let (layout, unsaved_bytes) = (self.store.catalog.layout(), self.unsaved_bytes());
+        unsaved_bytes + layout.tables().map(|table| table.bytes()).fold(unsaved_bytes, u64::max)
+    }
+
+    /// While this is set, the store gives back the space of dead rows after each checkpoint, whatever that costs.
+    pub fn set_reclaiming(&self, reclaiming: bool) {
+        self.store.catalog.set_reclaiming(reclaiming);
+        if reclaiming {
+            self.store.shelf.pace.hurry();
+        }
+    }
+
     fn look<T>(&self, key: &Key, patience: Patience, read: impl Fn(&[u8]) -> T) -> Result<T, Unanswered> {
         let Store { memory, catalog, .. } = &*self.store;
         // In this order: a flush shows its runs before it lets go of its rows.
@@ -206,6 +233,7 @@ impl Writer {
                 self.store.earliest_ms.fetch_min(Due::in_entry(&key.name).0, SeqCst);
             }
         }
+        self.store.dirty_bytes.store(self.dirty_bytes, Relaxed);
     }
 
     /// The memory taken by the writes since the last checkpoint. Only a checkpoint frees it.
@@ -224,8 +252,8 @@ impl Writer {
             shelf.pace.follow(self.dirty_bytes, self.dirty_since.elapsed());
         }
         catalog.wait_for_room();
-        catalog.enqueue(checkpoint, memory.freeze());
-        self.dirty_bytes = 0;
+        catalog.enqueue(checkpoint, memory.freeze(), self.dirty_bytes);
+        self.mark_clean();
     }
 
     /// Replaces everything with a snapshot, durably. Checkpoints that were still being saved are dropped,
@@ -234,8 +262,13 @@ impl Writer {
     pub fn install(&mut self, staged: Staged) -> Result<(), Error> {
         self.store.catalog.install(staged.into_layout(&self.store.shelf), &self.store.memory)?;
         self.store.earliest_ms.store(0, SeqCst);
-        self.dirty_bytes = 0;
+        self.mark_clean();
         Ok(())
+    }
+
+    fn mark_clean(&mut self) {
+        self.dirty_bytes = 0;
+        self.store.dirty_bytes.store(0, Relaxed);
     }
 }
 

@@ -59,3 +59,18 @@ fn a_flush_gives_its_room_back_at_the_next_checkpoint() {
     rig.settle();
     assert_eq!(rig.reader.disk_bytes(), 0);
 }
+
+#[test]
+fn reclaiming_gives_back_the_room_of_deleted_keys_and_hashes_without_further_writes() {
+    let mut rig = Rig::new(0);
+    rig.fill_hash("hash", 1_000);
+    rig.fill(1);
+    (1..KEYS).map(key).for_each(|key| rig.write(key, None));
+    rig.run("hash", [Op::Set("x".into())].into_iter());
+    rig.checkpoint(0);
+    rig.settle();
+    let before = rig.reader.disk_bytes();
+    rig.reader.set_reclaiming(true);
+    eventually("the room's coming back", || rig.reader.disk_bytes() < before / 50);
+    rig.reopen(|_| ()).unwrap().check();
+}

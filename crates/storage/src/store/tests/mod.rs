@@ -179,6 +179,7 @@ enum Step {
     /// Enters deadlines in the timetable, or strikes them.
     Schedule(Vec<(u64, bool)>),
     Flush,
+    Reclaim(bool),
     Settle,
     Reopen,
     InstallFromOther,
@@ -191,6 +192,7 @@ fn step() -> impl Strategy<Value = Step> {
         12 => (0..3_u64).prop_map(|floor_rise_ms| Step::Checkpoint { floor_rise_ms }),
         5 => prop::collection::vec((0..900_u64, any::<bool>()), 0..200).prop_map(Step::Schedule),
         1 => Just(Step::Flush),
+        4 => any::<bool>().prop_map(Step::Reclaim),
         4 => Just(Step::Settle),
         3 => Just(Step::Reopen),
         1 => Just(Step::InstallFromOther),
@@ -217,6 +219,7 @@ proptest! {
                     rig.write(Due { deadline_ms, name: "k".into() }.entry(), is_entered.then(|| record(0, 0)));
                 },
                 Step::Flush => rig.write(Key::all(), None),
+                Step::Reclaim(reclaiming) => rig.reader.set_reclaiming(reclaiming),
                 Step::Settle => rig.settle(),
                 Step::Reopen => rig = rig.reopen(|_| ()).unwrap(),
                 Step::InstallFromOther => _ = rig.install_from(&other),

@@ -1,0 +1,189 @@
+//! Shards on small file systems of their own, which really fill up.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use skein_cluster::resp::Reply;
+use skein_cluster::{Fault, Spec};
+
+use crate::harness::{Cluster, eventually, ok, text};
+
+const VALUE_BYTES: usize = 32 << 10;
+
+/// A shard whose replicas' data folders lie on these file systems. They go before the folders on which they are mounted.
+struct Shard {
+    disks: Vec<Disk>,
+    cluster: Cluster,
+}
+
+struct Disk(PathBuf);
+
+fn as_root(program: &str) -> Command {
+    let is_root = rustix::process::geteuid().is_root();
+    let mut command = Command::new(if is_root { "env" } else { "sudo" });
+    command.args((!is_root).then_some("-n")).arg(program);
+    command
+}
+
+impl Disk {
+    fn mount(path: &Path, mib: usize) -> Option<Self> {
+        fs::create_dir_all(path).unwrap();
+        let mounted =
+            as_root("mount").args(["-t", "tmpfs", "-o", &format!("size={mib}m"), "tmpfs"]).arg(path).output();
+        mounted.is_ok_and(|output| output.status.success()).then(|| Self(path.to_owned()))
+    }
+
+    /// Takes all that is free, as another program might.
+    fn fill(&self) {
+        let mut file = File::options().create(true).append(true).open(self.0.join("ballast")).unwrap();
+        // One write, for the node is about to give up its reserve, and that must be left to it.
+        let free = rustix::fs::statvfs(&self.0).map(|disk| disk.f_bavail * disk.f_frsize).unwrap();
+        drop(file.write_all(&vec![0; free as usize]));
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        drop(as_root("umount").arg("--lazy").arg(&self.0).output());
+    }
+}
+
+fn value(number: usize) -> String {
+    let mut rng = fastrand::Rng::with_seed(number as u64);
+    (0..VALUE_BYTES).map(|_| rng.alphanumeric()).collect()
+}
+
+fn is_full(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(error) if error.starts_with("TRYAGAIN the disks of shard 0 are full"))
+}
+
+impl Shard {
+    /// With one disk for each replica, or one for them all. `None` if this machine lets nothing be mounted.
+    fn start(disks: usize, mib: usize) -> Option<Self> {
+        if Disk::mount(tempfile::tempdir().unwrap().path(), 1).is_none() {
+            eprintln!("\nSKIPPED: a test of full disks; run it as root, or with sudo allowed\n");
+            return None;
+        }
+        let mut mounted = Vec::new();
+        let cluster = Cluster::start_after(Spec::default(), 1, |local, scratch| {
+            mounted
+                .extend((0..disks).map(|at| Disk::mount(&scratch.join(format!("disk{at}")), mib).unwrap()));
+            for (id, disk) in ["s0a", "s0b", "s0c"].into_iter().zip(mounted.iter().cycle()) {
+                fs::create_dir(disk.0.join(id)).unwrap();
+                std::os::unix::fs::symlink(disk.0.join(id), local.data_dir(id)).unwrap();
+            }
+            local
+        });
+        Some(Self { disks: mounted, cluster })
+    }
+
+    /// Sends commands until the last is either answered, or refused for the disks.
+    fn ask_once(&self, id: &str, commands: &[impl AsRef<str>]) -> Reply {
+        let (mut client, mut reply) = (self.cluster.connect(id), Reply::Null);
+        eventually("an answer", || {
+            reply = client.pipeline(commands).unwrap().pop().unwrap();
+            is_full(&reply) || !reply.is_error("TRYAGAIN")
+        });
+        reply
+    }
+
+    /// Writes keys from `next` on, until the shard has refused for some seconds. Returns the first that is missing.
+    fn write_until_full(&self, mut next: usize) -> usize {
+        let mut refusals = 0;
+        while refusals < 40 {
+            let reply = self.ask_once("s0b", &[format!("SET key:{next} {}", value(next))]);
+            if is_full(&reply) {
+                refusals += 1;
+                std::thread::sleep(std::time::Duration::from_millis(100));
+            } else {
+                assert_eq!(reply, ok());
+                (next, refusals) = (next + 1, 0);
+            }
+            assert!(next < 10_000, "the disks never fill");
+        }
+        next
+    }
+
+    fn check(&self, numbers: impl Iterator<Item = usize>) {
+        for number in numbers {
+            assert!(
+                self.cluster.ask("s0c", &[format!("GET key:{number}")]) == text(value(number)),
+                "key:{number}"
+            );
+        }
+    }
+
+    /// Deletes all keys before `end` but each third, and then writes half as much anew.
+    fn delete_and_refill(&self, end: usize) {
+        for number in (0..end).filter(|number| number % 3 != 0) {
+            assert_eq!(self.cluster.ask("s0a", &[format!("DEL key:{number}")]), Reply::Integer(1));
+        }
+        for number in end..end + end / 3 {
+            assert_eq!(self.cluster.ask("s0a", &[format!("SET key:{number} {}", value(number))]), ok());
+        }
+        self.restart_all();
+        self.check((0..end).step_by(3).chain(end..end + end / 3));
+        assert_eq!(self.cluster.ask("s0a", &["DBSIZE"]), Reply::Integer((end.div_ceil(3) + end / 3) as i64));
+    }
+
+    fn restart_all(&self) {
+        self.cluster.ids().into_iter().for_each(|id| self.cluster.fault(Fault::Kill, id));
+        self.cluster.local.start().unwrap();
+    }
+}
+
+#[test]
+fn a_shard_that_has_filled_its_disks_refuses_new_data_until_keys_are_deleted() {
+    let Some(shard) = Shard::start(3, 96) else { return };
+    let cluster = &shard.cluster;
+    assert_eq!(cluster.ask("s0a", &["HSET hash a 1 b 2", "MSET one 1 two 2 three 3"]), ok());
+    let end = shard.write_until_full(0);
+    assert!(end * VALUE_BYTES > 32 << 20, "only {end} keys fit");
+
+    // A restart must neither need room nor forget that there is none.
+    shard.restart_all();
+    let end = shard.write_until_full(end);
+    for id in cluster.ids() {
+        for command in ["INCR one", "APPEND one x", "HSET hash c 3", "MSETNX new 1"] {
+            assert!(is_full(&shard.ask_once(id, &[command])), "{command}");
+        }
+    }
+    for command in ["HDEL hash a", "UNLINK hash", "PEXPIRE one 1"] {
+        assert_eq!(shard.ask_once("s0b", &[command]), Reply::Integer(1), "{command}");
+    }
+    assert_eq!(shard.ask_once("s0c", &["GETDEL two"]), text(2));
+    assert!(matches!(shard.ask_once("s0a", &["MULTI", "ONCE t", "DEL three", "EXEC"]), Reply::Array(_)));
+    assert_eq!(shard.ask_once("s0a", &["OUTCOME t"]), Reply::Status("COMMITTED".into()));
+    assert!(cluster.ids().iter().any(|id| cluster.log(id).contains("has a full disk")));
+    shard.delete_and_refill(end);
+}
+
+#[test]
+fn replicas_that_share_a_disk_get_their_room_back_too() {
+    let Some(shard) = Shard::start(1, 256) else { return };
+    shard.delete_and_refill(shard.write_until_full(0));
+    let end = shard.write_until_full(5_000);
+    assert_eq!(shard.ask_once("s0b", &["FLUSHALL"]), ok());
+    for number in 5_000..end {
+        assert_eq!(shard.cluster.ask("s0a", &[format!("SET key:{number} {}", value(number))]), ok());
+    }
+}
+
+#[test]
+fn keys_can_be_deleted_after_another_program_has_filled_the_disks() {
+    let Some(shard) = Shard::start(3, 128) else { return };
+    let cluster = &shard.cluster;
+    for number in 0..1_200 {
+        assert_eq!(cluster.ask("s0a", &[format!("SET key:{number} {}", value(number))]), ok());
+    }
+    let fill = |at: usize| {
+        shard.disks[at].fill();
+        eventually("the node to notice", || cluster.log(cluster.ids()[at]).contains("has a full disk"));
+    };
+    fill(2);
+    assert_eq!(shard.ask_once("s0a", &["SET key:0 ".to_owned() + &value(0)]), ok(), "a majority has room");
+    (0..2).for_each(fill);
+    shard.delete_and_refill(shard.write_until_full(1_200));
+}

@@ -1,0 +1,52 @@
+//! Which of a shard's disks are full.
+//!
+//! A replica whose disk is full still has a reserve, on which it goes on saving. That must last until data has been
+//! deleted. So unless a majority is up and has room, the leader turns away every part that could add data. It tells the
+//! delegate why, which then refuses such requests by itself for a while.
+//!
+//! One full disk among three stops nothing. That replica acks until its reserve is used up, and is then left behind.
+
+use skein_data::planted::{Bug, planted};
+
+use crate::context::Context;
+use crate::group::Group;
+use crate::{MAX_REPLICAS, Message, NodeId};
+
+/// A replica says that its disk is full this many times in each `quorum_us`, and is believed for one.
+const REPEATS: u64 = 4;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct FullDisks {
+    pub own: bool,
+    tell_us: u64,
+    /// Until when each replica's disk counts as full.
+    until_us: [u64; MAX_REPLICAS],
+}
+
+impl FullDisks {
+    /// Tells the peers if this replica's disk is full.
+    pub fn advance(cx: &mut Context) {
+        if cx.full_disks.own && cx.now_us >= cx.full_disks.tell_us {
+            cx.full_disks.tell_us = cx.now_us + cx.settings.timing.quorum_us / REPEATS;
+            cx.replicas_of(cx.me.shard).for_each(|replica| cx.send(replica, Message::DiskFull));
+        }
+    }
+
+    pub fn hear(from: NodeId, cx: &mut Context) {
+        cx.full_disks.until_us[usize::from(from.replica)] = cx.now_us + cx.settings.timing.quorum_us;
+    }
+
+    pub fn are_most_full(&self, cx: &Context) -> bool {
+        self.until_us.iter().filter(|&&until_us| cx.now_us < until_us).count() >= cx.settings.majority()
+    }
+
+    /// Whether the shard that this replica leads must take no more data.
+    pub fn stop_growth(&self, group: &Group, cx: &Context) -> bool {
+        if self.until_us.iter().all(|&until_us| cx.now_us >= until_us) || planted(Bug::FullShardGrows) {
+            return false;
+        }
+        let is_full = |node: NodeId| cx.now_us < self.until_us[usize::from(node.replica)];
+        let up = group.lags(cx).into_iter().filter(|lag| lag.silent_us < cx.settings.timing.quorum_us);
+        up.map(|lag| lag.node).chain([cx.me]).filter(|&node| !is_full(node)).count() < cx.settings.majority()
+    }
+}

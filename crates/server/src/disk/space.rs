@@ -1,0 +1,60 @@
+//! The thread that watches the disk's free space, and has it reclaimed when the disk is [full](skein_storage::Reserve).
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::thread::park_timeout;
+use std::time::{Duration, Instant};
+
+use skein_storage::{Reader, Reserve};
+
+use crate::mail::Mail;
+use crate::node::Node;
+
+/// The saver asks for a review sooner when it writes much.
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+
+/// Reclaiming goes on for this long after the disk has room again, for the operator is probably still deleting.
+const RECLAIM_FOR: Duration = Duration::from_secs(60);
+
+/// While it lasts, deletes reach the tables this often. Without any, a checkpoint still lets old tokens go now and then.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
+const IDLE_CHECKPOINT_EVERY: Duration = Duration::from_secs(60);
+
+/// What this thread and the others tell each other.
+#[derive(Default)]
+pub(crate) struct DiskSpace {
+    pub is_full: AtomicBool,
+    /// Most of the shard's disks are. This node then reclaims space too, for it is likely to be next, or may share their disk.
+    pub is_shard_full: AtomicBool,
+    pub(super) is_reclaiming: AtomicBool,
+    /// How much the log may write between two checkpoints; 0 before the first review.
+    pub(super) log_allowance_bytes: AtomicU64,
+    /// The log has found no room.
+    pub(super) write_failed: AtomicBool,
+}
+
+pub(super) fn run(node: &Node, mut reserve: Reserve, store: &Reader) {
+    let DiskSpace { is_full, is_shard_full, is_reclaiming, log_allowance_bytes, write_failed } =
+        &node.disk_space;
+    let (mut full_at, mut checkpoint_at) = (None, Instant::now());
+    loop {
+        // A disk that cannot even be asked will soon fail a save, which says why.
+        let full = reserve.review(store.reclaim_bytes(), write_failed.swap(false, Relaxed)).unwrap_or(false);
+        if is_full.swap(full, Relaxed) != full {
+            node.mailbox.post(Mail::DiskFull(full));
+        }
+        full_at = (full || is_shard_full.load(Relaxed))
+            .then(Instant::now)
+            .or(full_at)
+            .filter(|at| at.elapsed() < RECLAIM_FOR);
+        store.set_reclaiming(full_at.is_some());
+        is_reclaiming.store(full_at.is_some(), Relaxed);
+        log_allowance_bytes.store(reserve.log_allowance_bytes(), Relaxed);
+        let interval = if store.unsaved_bytes() > 0 { CHECKPOINT_EVERY } else { IDLE_CHECKPOINT_EVERY };
+        if full_at.is_some() && checkpoint_at.elapsed() >= interval {
+            checkpoint_at = Instant::now();
+            node.mailbox.post(Mail::CheckpointWanted);
+        }
+        park_timeout(REVIEW_EVERY);
+    }
+}

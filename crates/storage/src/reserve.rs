@@ -1,0 +1,128 @@
+//! The **reserve**: disk space that a node sets aside, so that it can still delete data when its disk is full.
+//!
+//! Deleting takes space before it gives any back. The deletes are logged, the store saves what it holds in memory, and
+//! tables are rewritten without the dead rows. So the node keeps that much allocated in a file, where no other program
+//! can take it. When little else is left it removes the file and counts as **full**, until it can afford the file again.
+//!
+//! ```text
+//!              free + reserve < wanted + margin
+//!   has room  ──────────────────────────────────▶  full
+//!             ◀──────────────────────────────────
+//!                 free ≥ wanted + 2 × margin
+//! ```
+//!
+//! This knows nothing of the store but how much it wants. The file has blocks and no length, so copies of the folder
+//! do not grow by it.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use crate::error::{At, Error};
+
+const FILE: &str = "reserve";
+
+/// The margin is a sixteenth of the node's memory within these bounds, and at most a sixteenth of its disk.
+const MARGIN_BYTES: [u64; 2] = [4 << 20, 64 << 20];
+
+/// A reserve shrinks once it has been twice as large as wanted for this long.
+const SHRINK_AFTER: Duration = Duration::from_secs(60);
+
+/// After the system has refused space that seemed to be free, as under a quota, it is left alone for this long.
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+
+/// A node's reserve.
+pub struct Reserve {
+    folder: PathBuf,
+    /// For the log of a full node, and for the writes that are under way when it becomes full.
+    margin_bytes: u64,
+    free_bytes: u64,
+    is_full: bool,
+    refused_at: Option<Instant>,
+    needed_at: Instant,
+    /// False on a file system that cannot allocate ahead. The node then only leaves as much free.
+    can_allocate: bool,
+}
+
+impl Reserve {
+    /// Gives up what an earlier process has left, for starting may take space too.
+    pub(crate) fn new(folder: &Path, memory_bytes: u64) -> Self {
+        crate::files::remove(&folder.join(FILE));
+        let disk = rustix::fs::statvfs(folder).map(|disk| disk.f_blocks.saturating_mul(disk.f_frsize));
+        let [least, most] = MARGIN_BYTES;
+        Self {
+            folder: folder.to_owned(),
+            margin_bytes: (memory_bytes / 16).clamp(least, most).min(disk.unwrap_or(u64::MAX) / 16),
+            free_bytes: u64::MAX,
+            is_full: false,
+            refused_at: None,
+            needed_at: Instant::now(),
+            can_allocate: true,
+        }
+    }
+
+    /// How much the log may write between two checkpoints. The less is free, the less may be tied up in the log and in
+    /// the reserve for what is not saved yet.
+    pub fn log_allowance_bytes(&self) -> u64 {
+        (self.margin_bytes / 4).max(if self.is_full { 0 } else { self.free_bytes / 32 })
+    }
+
+    /// Takes, resizes or gives up the reserve, and returns whether the disk is full. `store_bytes` is what the store
+    /// needs to reclaim space, and `write_failed` says that a write has found no room since the last call.
+    pub fn review(&mut self, store_bytes: u64, write_failed: bool) -> Result<bool, Error> {
+        let (path, margin_bytes) = (self.folder.join(FILE), self.margin_bytes);
+        let wanted_bytes = margin_bytes + store_bytes;
+        let held_bytes = fs::metadata(&path).map_or(0, |file| file.blocks() * 512);
+        let free_bytes = crate::files::free_bytes(&self.folder).at(&self.folder)?;
+        self.free_bytes = free_bytes;
+        let spare_bytes = if self.is_full { 2 * margin_bytes } else { margin_bytes };
+        if write_failed {
+            self.refused_at = Some(Instant::now());
+        }
+        self.is_full = free_bytes + held_bytes < wanted_bytes + spare_bytes
+            || self.refused_at.is_some_and(|at| at.elapsed() < RETRY_AFTER);
+        if held_bytes <= 2 * wanted_bytes {
+            self.needed_at = Instant::now();
+        }
+        let is_oversized = self.needed_at.elapsed() > SHRINK_AFTER
+            || (held_bytes > wanted_bytes + margin_bytes / 2 && free_bytes < margin_bytes / 2);
+        if self.is_full || is_oversized {
+            remove(&path)?;
+        }
+        if !self.is_full && self.can_allocate && (held_bytes < wanted_bytes || is_oversized) {
+            // A little more, so that it need not grow at every call.
+            match allocate(&path, wanted_bytes + margin_bytes / 4).at(&path) {
+                Ok(()) => {}
+                Err(Error::DiskFull { .. }) => return self.review(store_bytes, true),
+                Err(error) => {
+                    self.can_allocate = false;
+                    tracing::warn!(
+                        "cannot reserve disk space, so let no other program fill this disk: {error}"
+                    );
+                }
+            }
+        }
+        Ok(self.is_full)
+    }
+}
+
+fn remove(path: &Path) -> Result<(), Error> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.at(path),
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn allocate(path: &Path, bytes: u64) -> io::Result<()> {
+    let file = File::options().create(true).append(true).open(path)?;
+    let allocate = || rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, bytes);
+    Ok(rustix::io::retry_on_intr(allocate)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allocate(path: &Path, _bytes: u64) -> io::Result<()> {
+    File::create(path).and(Err(io::ErrorKind::Unsupported.into()))
+}

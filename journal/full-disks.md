@@ -1,0 +1,52 @@
+# Full disks
+
+## The problem
+
+With all three disks full, `DEL` hung, although the manual said to delete keys. On three file systems of 256 MiB, eight writers all hung, and no
+`DEL` got through in the next 90 s. Three things were missing. A delete has to be logged. The store has to save its memory before any log can
+go. And even then no space would have come back: merges start when runs outgrow each other, and a run of deletes is tiny.
+
+## Keeping room
+
+| Option | Verdict |
+| --- | --- |
+| Refuse writes below some free space | Costs nothing, but another program can take that space. Kept for file systems that cannot allocate ahead. |
+| A file of fixed size, as CockroachDB's ballast | Too small for a store with large tables, or too large for 180 nodes on one machine. |
+| **A file as large as the store says that it needs** | Chosen: what is unsaved, one table, and a margin. The node removes it and takes it back by itself. |
+
+The reserve knows one number of the engine, and sets one switch in it.
+
+## Who refuses
+
+etcd refuses as soon as any member is out of space. Here one replica's disk must not stop its shard, so the leader refuses only if no majority is
+up and has room. The price is that a replica with a much smaller disk uses up its reserve first, and then needs an operator. The leader
+abandons the part as it does under overload, so no verdict and nothing in the log depends on a disk.
+
+## Getting room back
+
+A merge of all runs frees no table before it has passed that table's end, so it can need room for one table of each run. Instead a full store *purges*: it
+rewrites one table at a time without the rows that are overwritten, deleted or dead. Ordinary merges no longer start unless they fit.
+
+## Runs
+
+One shard with a memory budget of 1 GiB. Eight clients wrote until refused, a random half of the keys was deleted, and all that three times over. The
+machine was shared, at a load of about 38.
+
+| Disks | Values | Stored at first | `DEL`s refused | Writes again after |
+| --- | --- | --- | --- | --- |
+| 3 × 512 MiB, tmpfs | 50 kB | 307 MiB | 0 | 1.0 s |
+| 3 × 32 MiB, tmpfs | 100 kB | 20 MiB | 0 | 1.0 to 2.0 s |
+| 3 × 200 MiB, ext4 (before the last two changes below) | 100 B | 83 MiB | 0 | while still deleting |
+| 1 × 400 MiB for all, ext4 | 10 kB | 48 MiB | 0 | 1.1 to 2.1 s |
+| 1 × 128 MiB for all, tmpfs | 100 kB | 22 MiB | 0 | 2.0 s |
+| 1 × 64 MiB for all, tmpfs | 10 kB | 13 MiB | 0 | 2.0 to 4.1 s |
+
+No store of many gigabytes was tried.
+
+## What failed first
+
+- **400 MiB for all three never took writes again.** Each log kept 55 MiB or more of spare segments. They are removed one job at a time, and the job in hand was
+  filling a new segment in step with a log that had stopped. It is now hurried.
+- **128 MiB for all three never did either.** A burst passed the margin between two looks at the disk, 100 ms apart, and left three checkpoints of 20 MiB with
+  19 MiB free. Now the log asks for a look as it writes, and checkpoints come sooner as the disk fills.
+- **On a shared disk, the replica that still had its reserve reclaimed nothing.** It now does whenever most of its shard is full.
