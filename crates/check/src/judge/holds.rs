@@ -10,8 +10,8 @@ use super::Violation;
 use crate::record::{Answer, Ending, Operation};
 use crate::workload::{HOLD_MS, Intent};
 
-/// A shard's time is in whole milliseconds, and runs fast by a sixteenth while it catches up after an outage.
-const SHORTEST_US: u64 = (HOLD_MS - 1) * 1_000 * 16 / 17;
+/// A shard's time is in whole milliseconds, and never runs ahead.
+const SHORTEST_US: u64 = (HOLD_MS - 1) * 1_000;
 
 /// The answered operations on one seat.
 #[derive(Default)]
