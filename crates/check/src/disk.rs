@@ -25,6 +25,13 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Moves the folder `from` to `to`, in place of whatever was there.
+pub fn move_folder(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir_all(to)?;
+    fs::remove_dir_all(to)?;
+    fs::rename(from, to)
+}
+
 /// Every file under `dir` that is not empty, in order of name.
 pub fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let mut files = Vec::new();

@@ -2,7 +2,8 @@
 //!
 //! One [`Round`] starts a fresh cluster. Clients append to lists, book and hold seats and fill hashes over plain
 //! connections to arbitrary nodes, and write down all that they send and get. Meanwhile a nemesis kills, pauses and
-//! cuts off nodes, and wipes, ages and damages their disks. Then comes a calm, in which the cluster must heal, every
+//! cuts off nodes, and wipes, ages and damages their disks. Halfway it gives way to scripted scenarios: long
+//! outages, and several bad disks at once. Last comes a calm, in which the cluster must heal, every
 //! open question must get its answer, and everything is read back.
 //!
 //! The judges see only the record. They know nothing of the protocol, and the one that decides on strict
@@ -16,6 +17,7 @@ mod load;
 mod nemesis;
 mod record;
 mod round;
+mod scenario;
 mod tally;
 mod timeline;
 mod workload;

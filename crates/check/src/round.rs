@@ -1,18 +1,21 @@
-//! One cluster's life: the storm, the calm, and the judgement.
+//! One cluster's life: the storm with the scenarios in its middle, the calm, and the judgement.
 
-use std::path::PathBuf;
-use std::thread::sleep;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use skein_cluster::{ClusterStatus, LocalCluster, Ports, ShardStatus, Spec};
 
 use crate::nemesis::{MAX_REPLACEMENTS, Nemesis};
+use crate::scenario::{ScenarioLog, Scenarios};
 use crate::{Load, Tally, Violation, evidence, judge, timeline};
 
 /// How long the calm may take over any one thing before the cluster counts as stuck.
-const CALM_PATIENCE: Duration = Duration::from_secs(60);
-const TICK: Duration = Duration::from_millis(20);
+pub(crate) const CALM_PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const TICK: Duration = Duration::from_millis(20);
 
 /// Why a round could not be run. What it finds wrong with the cluster is a [`Violation`] instead.
 #[derive(Debug, thiserror::Error)]
@@ -31,7 +34,8 @@ pub struct Round {
     pub dir: PathBuf,
     /// The cluster. It gets free ports if it names none.
     pub spec: Spec,
-    /// How long the faults go on. The record is held in memory, so a long check is made of many rounds.
+    /// How long the random faults go on. The scenarios take a quarter of that more, and 15 s at least. The
+    /// record is held in memory, so a long check is made of many rounds.
     pub duration: Duration,
     /// Decides the clients' and the nemesis's draws. Real processes never repeat their timing, though.
     pub seed: u64,
@@ -40,7 +44,7 @@ pub struct Round {
 /// How far a round has come.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
-    /// Time since the storm began.
+    /// How long the random faults have gone on.
     pub elapsed: Duration,
     /// Transactions acknowledged.
     pub commits: u64,
@@ -73,8 +77,9 @@ impl Round {
         let load = Load::start(cluster.config(), rng.u64(..));
         let clock = load.clock();
         let nemesis = Nemesis::new(&cluster, &clock, rng, self.dir.join("old-disks"));
-        let mut play = Play { load, nemesis, started: Instant::now(), progress: &mut progress };
-        let stuck = play.storm(self.duration).and_then(|()| play.calm());
+        let mut play =
+            Play { load, nemesis, stormed: Duration::ZERO, lost_majorities: 0, progress: &mut progress };
+        let stuck = play.run(self);
         let operations = play.load.stop();
         let mut ids: Vec<_> = play.nemesis.predecessors().map(str::to_owned).collect();
         let Nemesis { cluster: latest, injuries, crashes: mut violations, .. } = play.nemesis;
@@ -93,7 +98,7 @@ impl Round {
             violations.extend(judge::judge_log(&id, &String::from_utf8_lossy(&log), &injuries));
         }
         violations.extend(judge::judge(&operations));
-        let tally = Tally::of(&operations, &injuries);
+        let tally = Tally { lost_majorities: play.lost_majorities, ..Tally::of(&operations, &injuries) };
         if tally.committed == 0 {
             violations.push(Violation::new("stuck", "nothing committed, so nothing was tested".to_owned()));
         }
@@ -107,7 +112,7 @@ impl Round {
 }
 
 /// Why a round ended early. Unless the user asked for that, its record is judged all the same.
-enum Halt {
+pub(crate) enum Halt {
     Failed(Error),
     Stuck(String),
     Interrupted,
@@ -123,18 +128,62 @@ impl<E: Into<Error>> From<E> for Halt {
 struct Play<'a> {
     load: Load,
     nemesis: Nemesis<'a>,
-    started: Instant,
+    /// How long the random faults have gone on.
+    stormed: Duration,
+    lost_majorities: usize,
     progress: &'a mut dyn FnMut(Progress) -> bool,
 }
 
 impl Play<'_> {
-    fn storm(&mut self, duration: Duration) -> Result<(), Halt> {
-        while self.started.elapsed() < duration && self.nemesis.crashes.is_empty() {
+    fn run(&mut self, round: &Round) -> Result<(), Halt> {
+        self.storm(round.duration / 2)?;
+        if self.nemesis.crashes.is_empty() {
+            self.scenarios(round.duration / 4, round.seed, &round.dir.join("aside"))?;
+        }
+        self.storm(round.duration)?;
+        self.calm()
+    }
+
+    fn storm(&mut self, until: Duration) -> Result<(), Halt> {
+        while self.stormed < until && self.nemesis.crashes.is_empty() {
+            let started = Instant::now();
             self.nemesis.storm()?;
             self.load.follow(self.nemesis.cluster.config());
             self.tick()?;
+            self.stormed += started.elapsed();
         }
         Ok(())
+    }
+
+    fn scenarios(&mut self, duration: Duration, seed: u64, attic: &Path) -> Result<(), Halt> {
+        self.nemesis.calm()?;
+        self.wait_for("every node to take part again", |_, status| status.is_whole())?;
+        self.nemesis.wipe_damaged_disks()?;
+        self.wait_for("every wiped node to take part again", |_, status| status.is_whole())?;
+
+        let (cluster, clock, interrupted) =
+            (self.nemesis.cluster.clone(), self.load.clock(), AtomicBool::new(false));
+        let mut rng = Rng::with_seed(seed.rotate_left(32));
+        let ends: Vec<_> = thread::scope(|scope| {
+            let start = |shard| {
+                let (cluster, clock, interrupted) = (&*cluster, &*clock, &interrupted);
+                let (rng, attic, log) = (rng.fork(), attic.to_owned(), ScenarioLog::default());
+                let mut scenarios = Scenarios { cluster, shard, clock, rng, attic, interrupted, log };
+                scope.spawn(move || (scenarios.run(duration), scenarios.log))
+            };
+            let threads: Vec<_> = (0..cluster.config().slot_map().shards()).map(start).collect();
+            while !threads.iter().all(|thread| thread.is_finished()) {
+                interrupted.fetch_or(self.tick().is_err(), Relaxed);
+            }
+            threads.into_iter().map(|thread| crate::joined(thread.join())).collect()
+        });
+        let mut result = Ok(());
+        for (end, log) in ends {
+            self.nemesis.injuries.extend(log.injuries);
+            self.lost_majorities += log.lost_majorities;
+            result = result.and(end);
+        }
+        result
     }
 
     /// Everything must now finish. The data is read twice, the second time from other replicas, as a follower
@@ -173,7 +222,7 @@ impl Play<'_> {
     fn tick(&mut self) -> Result<(), Halt> {
         sleep(TICK);
         let (commits, faults) = (self.load.commits(), self.nemesis.injuries.len());
-        let go_on = (self.progress)(Progress { elapsed: self.started.elapsed(), commits, faults });
+        let go_on = (self.progress)(Progress { elapsed: self.stormed, commits, faults });
         if go_on { Ok(()) } else { Err(Halt::Interrupted) }
     }
 

@@ -10,6 +10,8 @@ use crate::{Harm, Injury};
 pub struct Tally {
     /// Faults of each kind. A kill of all nodes is one fault.
     pub faults: BTreeMap<Harm, usize>,
+    /// How often a shard had lost most of its disks.
+    pub lost_majorities: usize,
     /// Transactions that committed.
     pub committed: usize,
     /// Transactions that were declined, met a conflict, or were closed by `OUTCOME`.
@@ -49,6 +51,7 @@ impl Tally {
         for (harm, count) in &other.faults {
             *self.faults.entry(*harm).or_default() += count;
         }
+        self.lost_majorities += other.lost_majorities;
         self.committed += other.committed;
         self.rejected += other.rejected;
         self.reads += other.reads;
@@ -59,9 +62,10 @@ impl Tally {
 
 impl std::fmt::Display for Tally {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { faults, committed, rejected, reads, resolved, refusals } = self;
+        let Self { faults, lost_majorities, committed, rejected, reads, resolved, refusals } = self;
         let kinds: Vec<_> = faults.iter().map(|(harm, count)| format!("{count} {}", harm.name())).collect();
         writeln!(f, "{} faults: {}.", faults.values().sum::<usize>(), kinds.join(", "))?;
+        writeln!(f, "A shard had lost most of its disks {lost_majorities} times.")?;
         write!(
             f,
             "{committed} commits, {rejected} declines or conflicts, {reads} reads; \

@@ -15,6 +15,16 @@ pub(super) enum BadDisk {
 }
 
 impl Nemesis<'_> {
+    /// Wipes the disks that may hold damage, so that all are sound once the nodes have caught up. All nodes must be up.
+    pub fn wipe_damaged_disks(&mut self) -> Result<(), Error> {
+        for bad_disk in self.bad_disks.clone() {
+            if let Some(BadDisk::Damaged(place)) = bad_disk {
+                self.injure(place, Harm::Wipe, "to end its damage")?;
+            }
+        }
+        self.calm()
+    }
+
     /// Does a killed node's disk its harm, or else perhaps keeps a copy for later.
     pub(super) fn treat_disk(&mut self, place: Place, harm: Harm) -> Result<String, Error> {
         let id = &self.id(place);

@@ -24,10 +24,14 @@ pub enum Harm {
     Stop,
     /// Killed, paused or cut off, and replaced by a new server. Then it comes back.
     Replace,
+    /// Killed, and restarted without its data folder, which may be put back later.
+    MoveAside,
+    /// Killed, paused or cut off for so long that its peers must be able to restart without it.
+    Outage,
 }
 
 impl Harm {
-    pub(crate) const ALL: [Self; 9] = [
+    pub(crate) const ALL: [Self; 11] = [
         Self::Kill,
         Self::Pause,
         Self::Cut,
@@ -37,6 +41,8 @@ impl Harm {
         Self::Blackout,
         Self::Stop,
         Self::Replace,
+        Self::MoveAside,
+        Self::Outage,
     ];
 
     /// Its name for people.
@@ -51,6 +57,8 @@ impl Harm {
             Self::Blackout => "kill of all",
             Self::Stop => "stop",
             Self::Replace => "replacement",
+            Self::MoveAside => "folder moved aside",
+            Self::Outage => "long outage",
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Hurts nodes at random, and mends each a little later.
 //!
 //! Any number of nodes may be down, paused or cut off at once, and the next blow does not wait for a node to
-//! get over the last. The one limit is the one that the promises have: each shard has at most one bad disk.
+//! get over the last. The one limit is that each shard has at most one bad disk, so that it must heal by itself. The
+//! [scenarios](crate::scenario) go beyond that.
 //!
 //! This file picks and strikes the blows. [`disks`] has those that harm data, [`mending`] ends them all, and [`upkeep`] is
 //! what an operator does meanwhile.

@@ -20,6 +20,7 @@ pub(super) struct Upkeep {
     /// Its own, so that a seed's blows do not depend on what is done here.
     rng: Rng,
     turns: u64,
+    due_us: u64,
     predecessors: Vec<Predecessor>,
 }
 
@@ -33,7 +34,12 @@ struct Predecessor {
 
 impl Upkeep {
     pub fn new(storm: &Rng) -> Self {
-        Self { rng: Rng::with_seed(!storm.get_seed()), turns: 1, predecessors: Vec::new() }
+        Self {
+            rng: Rng::with_seed(!storm.get_seed()),
+            turns: 1,
+            due_us: GAP_US / 2,
+            predecessors: Vec::new(),
+        }
     }
 }
 
@@ -41,9 +47,11 @@ impl Nemesis<'_> {
     pub(super) fn keep_up(&mut self) -> Result<(), Error> {
         let now_us = self.clock.now_us();
         self.wake_predecessors(now_us);
-        if now_us < self.upkeep.turns * GAP_US / 2 {
+        if now_us < self.upkeep.due_us {
             return Ok(());
         }
+        // Turns that fell due during the scenarios are not made up for.
+        self.upkeep.due_us = self.upkeep.due_us.max(now_us.saturating_sub(GAP_US)) + GAP_US / 2;
         self.upkeep.turns += 1;
         let config = self.cluster.config();
         let status = self.cluster.remote().status(STATUS_PATIENCE)?;

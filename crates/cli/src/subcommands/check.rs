@@ -27,7 +27,7 @@ pub struct Args {
     /// How many replicas each shard has: 1, 3 or 5
     #[arg(long, value_name = "N", default_value_t = 3)]
     replicas: u8,
-    /// How long the faults go on. Every two minutes get a fresh cluster and the next seed
+    /// How long the random faults go on. Every two minutes get a fresh cluster, the next seed, and some scripted faults on top
     #[arg(long, value_name = "TIME", default_value = "60s", value_parser = parse_duration)]
     duration: Duration,
     /// Decides the faults and the requests, though not their timing [default: random]

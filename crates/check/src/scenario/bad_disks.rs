@@ -1,0 +1,161 @@
+//! Several of a shard's disks go bad at once, up to all of them, in ways that a node can detect.
+//!
+//! The shard may then be unavailable, and must never be wrong. It is mended as an operator would, one node at a time, by
+//! putting back real folders and quarantined copies. After that it must serve, with every commit.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use skein_cluster::Fault;
+
+use super::Scenarios;
+use crate::round::Halt;
+use crate::{Harm, disk};
+
+/// What a node logs, and what it keeps in its folder. The manual names them too.
+const CAUGHT_UP: &str = "caught up with its peers";
+const QUARANTINED: &str = "to quarantine";
+const QUARANTINE: &str = "quarantine";
+const RESTORE: &str = "restore";
+const SWAP_UNDER_WAY: [&str; 2] = ["rebuild", "incoming"];
+
+struct BadDisk {
+    id: String,
+    cause: Cause,
+    /// The length of the node's log file when the disk went bad.
+    logged_bytes: usize,
+}
+
+enum Cause {
+    /// For good.
+    Wiped,
+    MovedTo(PathBuf),
+    Damaged(Vec<Flip>),
+}
+
+/// A flipped bit, which can be flipped back for as long as the node has not written over it.
+struct Flip {
+    /// Within the data folder.
+    file: PathBuf,
+    sector_at: usize,
+    sound: Vec<u8>,
+    damaged: Vec<u8>,
+}
+
+impl Scenarios<'_> {
+    pub(super) fn bad_disks(&mut self) -> Result<(), Halt> {
+        let mut victims = self.shuffled_nodes();
+        let minority = victims.len() / 2;
+        let spared = victims.split_off(self.rng.usize(victims.len().min(2)..=victims.len()));
+        // A shard that trusted the disks that are left would then lose commits.
+        let laggards = &spared[..if self.rng.bool() { spared.len().min(minority) } else { 0 }];
+        self.fault_all(Fault::Cut, laggards)?;
+        laggards.iter().for_each(|id| self.note(id, Harm::Cut, "before its peers lose their disks"));
+        self.wait_until_serving(laggards, "a minority was cut off")?;
+        self.pause(100..=500)?;
+
+        self.fault_all(Fault::Kill, &victims)?;
+        let mut disks = Vec::new();
+        for id in &victims {
+            let wiped = disks.iter().filter(|disk: &&BadDisk| matches!(disk.cause, Cause::Wiped)).count();
+            disks.push(self.spoil(id, wiped < minority)?);
+        }
+        self.fault_all(Fault::Restart, &victims)?;
+        self.fault_all(Fault::Heal, laggards)?;
+        laggards.iter().for_each(|id| self.note_mended(id));
+        self.pause(1_000..=2_000)?;
+        let lost = self.status()?.nodes.iter().filter(|node| node.has_lost_disk()).count();
+        self.log.lost_majorities += usize::from(lost > minority);
+
+        self.rng.shuffle(&mut disks);
+        for disk in &disks {
+            self.mend(disk)?;
+            self.note_mended(&disk.id);
+            self.pause(0..=600)?;
+        }
+        self.wait_until_serving(&[], &format!("the disks of {} were mended", victims.join(", ")))
+    }
+
+    fn spoil(&mut self, id: &str, may_wipe: bool) -> Result<BadDisk, Halt> {
+        let (data, aside) = (self.cluster.data_dir(id), self.attic.join(id));
+        let cause = match self.rng.u8(..5) {
+            0 if may_wipe => {
+                self.cluster.fault(Fault::Wipe, id)?;
+                self.note(id, Harm::Wipe, "among several");
+                Cause::Wiped
+            }
+            0..3 => {
+                disk::move_folder(&data, &aside)?;
+                self.note(id, Harm::MoveAside, "among several");
+                Cause::MovedTo(aside)
+            }
+            kind => {
+                let part = if kind == 3 { "log" } else { "store" };
+                let mut files = disk::files(&data.join(part))?;
+                // One bit may well lie unread. One in every file is found at the start.
+                if self.rng.bool() {
+                    files = self.rng.choice(files).into_iter().collect();
+                }
+                self.note(id, Harm::Corrupt, &format!("among several, {} files of its {part}", files.len()));
+                let flips = files.iter().map(|file| Flip::new(&data, file, &mut self.rng));
+                Cause::Damaged(flips.collect::<Result<_, _>>()?)
+            }
+        };
+        Ok(BadDisk { id: id.to_owned(), cause, logged_bytes: fs::read(self.cluster.log_path(id))?.len() })
+    }
+
+    /// Puts back what the node had, unless it has caught up without: then that would be an old disk.
+    fn mend(&mut self, BadDisk { id, cause, logged_bytes }: &BadDisk) -> Result<(), Halt> {
+        let data = self.cluster.data_dir(id);
+        self.cluster.fault(Fault::Kill, id)?;
+        while SWAP_UNDER_WAY.iter().any(|name| data.join(name).exists()) {
+            self.cluster.fault(Fault::Restart, id)?;
+            self.pause(100..=100)?;
+            self.cluster.fault(Fault::Kill, id)?;
+        }
+        let log = fs::read(self.cluster.log_path(id))?;
+        let log = String::from_utf8_lossy(&log[*logged_bytes..]);
+        let has_caught_up = log.rsplit(QUARANTINED).next().is_some_and(|since| since.contains(CAUGHT_UP));
+        match cause {
+            Cause::MovedTo(aside) if !has_caught_up => disk::move_folder(aside, &data)?,
+            Cause::Damaged(flips) => match newest_quarantined(&data) {
+                Some(copy) if log.contains(QUARANTINED) && !has_caught_up => {
+                    flips.iter().try_for_each(|flip| flip.undo(&copy))?;
+                    fs::rename(copy, data.join(RESTORE))?;
+                }
+                _ => flips.iter().try_for_each(|flip| flip.undo(&data))?,
+            },
+            Cause::MovedTo(_) | Cause::Wiped => {}
+        }
+        Ok(self.cluster.fault(Fault::Restart, id)?)
+    }
+}
+
+fn newest_quarantined(data: &Path) -> Option<PathBuf> {
+    let copies = fs::read_dir(data.join(QUARANTINE)).ok()?.flatten().map(|entry| entry.path());
+    let numbered = copies.filter_map(|path| Some((path.file_stem()?.to_str()?.parse::<u64>().ok()?, path)));
+    numbered.max().map(|(_, path)| path)
+}
+
+impl Flip {
+    const SECTOR_BYTES: usize = 512;
+
+    fn new(data: &Path, path: &Path, rng: &mut fastrand::Rng) -> std::io::Result<Self> {
+        let before = fs::read(path)?;
+        let sector_at = disk::flip_bit(path, rng)? / Self::SECTOR_BYTES * Self::SECTOR_BYTES;
+        let sector =
+            |bytes: &[u8]| bytes[sector_at..bytes.len().min(sector_at + Self::SECTOR_BYTES)].to_vec();
+        let file = path.strip_prefix(data).map_err(std::io::Error::other)?.to_owned();
+        Ok(Self { file, sector_at, sound: sector(&before), damaged: sector(&fs::read(path)?) })
+    }
+
+    fn undo(&self, copy: &Path) -> std::io::Result<()> {
+        let path = copy.join(&self.file);
+        let mut bytes = fs::read(&path).unwrap_or_default();
+        match bytes.get_mut(self.sector_at..self.sector_at + self.damaged.len()) {
+            Some(sector) if *sector == self.damaged => sector.copy_from_slice(&self.sound),
+            _ => return Ok(()),
+        }
+        fs::write(path, bytes)
+    }
+}
