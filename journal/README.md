@@ -57,6 +57,7 @@ A few words come up everywhere:
 - [Cheaper lookups](lookups.md)
 - [The log on disk, and sharing a disk](log-on-disk.md)
 - [Stalls of the disk in long runs](long-runs.md)
+- [Keeping a damaged copy](quarantine.md)
 
 ## Commands and clients
 

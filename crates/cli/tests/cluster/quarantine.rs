@@ -56,15 +56,10 @@ impl Damage {
             let at = bytes.windows(32).position(|window| window == &value.as_bytes()[..32])?;
             Some((name, aim(bytes.len(), at)))
         });
-        let mut damage = Self { flipped: flipped.collect(), tables: BTreeMap::new(), data };
-        assert!(!damage.flipped.is_empty(), "past:{number} is in no table of {id}");
-        damage.flip(&damage.data);
-        damage.tables = tables(&damage.data);
-        damage
-    }
-
-    fn flip(&self, copy: &Path) {
-        self.flipped.iter().for_each(|(name, at)| disk::flip_bit_at(&copy.join(name), *at, 0).unwrap());
+        let flipped: Vec<_> = flipped.collect();
+        assert!(!flipped.is_empty(), "past:{number} is in no table of {id}");
+        flipped.iter().for_each(|(name, at)| disk::flip_bit_at(&data.join(name), *at, 0).unwrap());
+        Self { tables: tables(&data), flipped, data }
     }
 
     fn copy(&self) -> PathBuf {
@@ -128,4 +123,76 @@ fn two_replicas_damaged_in_different_keys_keep_their_data() {
     cluster.make_leader("s0a");
     check_archive(&cluster, "s0a");
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
+    eventually("the replaced copy to go", || cluster.metric("s0a", "skein_quarantined_copies", |_| true) == 0);
+    assert_eq!(fs::read_dir(damages[0].data.join("quarantine")).unwrap().count(), 0);
+}
+
+#[test]
+fn one_bit_in_a_table_of_every_replica_loses_nothing() {
+    let cluster = archive();
+    let ids = cluster.ids();
+    ids.iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    // The end of a table is read at every start.
+    let damages: Vec<_> = ids.iter().map(|id| Damage::new(&cluster, id, 1, |bytes, _| bytes - 1)).collect();
+    let copies: Vec<_> = damages.iter().map(|damage| contents(&damage.data)).collect();
+    // The second restart must not take the empty copy for the one to keep.
+    (0..2).for_each(|_| ids.iter().for_each(|id| cluster.fault(Fault::Restart, id)));
+
+    assert_waits(&cluster, &ids);
+    assert!(damages.iter().map(|damage| contents(&damage.copy())).eq(copies));
+
+    ids.iter().zip(&damages).take(2).for_each(|(id, damage)| damage.put_back(&cluster, id));
+    cluster.make_leader("s0c");
+    check_archive(&cluster, "s0c");
+}
+
+/// Every file of a log and a store, by name.
+fn contents(copy: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let files = ["log", "store"].into_iter().flat_map(|part| disk::files(&copy.join(part)).unwrap());
+    files.map(|file| (file.strip_prefix(copy).unwrap().into(), fs::read(&file).unwrap())).collect()
+}
+
+/// Kills `ids` after a last write, flips a bit of that write in their logs, and starts them again.
+fn damage_the_last_write(cluster: &Cluster, ids: &[&str]) {
+    const VALUE: &str = "the-last-write";
+    let find = |id: &str| {
+        let files = disk::files(&cluster.local.data_dir(id).join("log")).ok()?;
+        files.into_iter().find_map(|file| {
+            let bytes = fs::read(&file).ok()?;
+            Some((file, bytes.windows(VALUE.len()).position(|window| window == VALUE.as_bytes())?))
+        })
+    };
+    assert_eq!(cluster.ask("s0a", &[format!("SET seat {VALUE}")]), ok());
+    eventually("every replica to save it", || cluster.ids().into_iter().all(|id| find(id).is_some()));
+    // Paused first, so that none sees another die, and saves a vote.
+    [Fault::Pause, Fault::Kill].into_iter().for_each(|fault| ids.iter().for_each(|id| cluster.fault(fault, id)));
+    for id in ids {
+        let (file, at) = find(id).unwrap();
+        disk::flip_bit_at(&file, at, 0).unwrap();
+        cluster.fault(Fault::Restart, id);
+    }
+}
+
+#[test]
+fn one_bit_in_the_last_write_of_every_log_is_not_taken_for_a_power_cut() {
+    let cluster = Cluster::start(1);
+    damage_the_last_write(&cluster, &cluster.ids());
+    assert_waits(&cluster, &cluster.ids());
+}
+
+#[test]
+fn a_copy_from_before_an_unsafe_recovery_is_left_to_the_operator() {
+    let cluster = Cluster::start(1);
+    let notes = ["s0a", "s0b"].map(|id| cluster.local.data_dir(id).join("origin.note"));
+    eventually("the nodes to note their origin", || notes.iter().all(|note| note.exists()));
+    damage_the_last_write(&cluster, &["s0a", "s0b"]);
+    assert_waits(&cluster, &["s0a", "s0b"]);
+    succeeds(&mut skein(cluster.local.dir(), "vouch s0c --accept-data-loss"));
+    cluster.wait_until(ClusterStatus::is_whole);
+    for id in ["s0a", "s0b"] {
+        eventually("the copy to be kept", || cluster.local.data_dir(id).join("quarantine/1.keep/log").exists());
+    }
+    eventually("a line in the status", || {
+        succeeds(&mut skein(cluster.local.dir(), "status")).contains("stays until you delete it")
+    });
 }

@@ -4,6 +4,7 @@
 //! more than it has reported applied.
 
 mod applier;
+pub(crate) mod quarantine;
 mod saver;
 pub(crate) mod snapshot;
 mod space;

@@ -16,7 +16,7 @@ use crate::net::handshake::{self, Purpose};
 use crate::node::Node;
 
 /// Fast enough to rebuild a replica in minutes, and slow enough to leave the disks to the log.
-const BYTES_PER_S: u64 = 200 << 20;
+pub(super) const BYTES_PER_S: u64 = 200 << 20;
 
 /// A transfer that stands still for this long is given up, and begun again with whichever peer leads by then.
 const SILENCE: Duration = Duration::from_secs(5);

@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::unbounded_channel;
 
 use self::ports::listen;
-use crate::disk::Disk;
+use crate::disk::{Disk, quarantine};
 use crate::event_loop::EventLoop;
 use crate::insight::monitor;
 use crate::mail::Mail;
@@ -70,6 +70,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
 
     let accepting = tokio::spawn(ports::accept_clients(node.clone(), clients));
     tokio::spawn(monitor::run(node.clone(), reader.clone(), data.to_owned(), dir.quarantine()));
+    tokio::spawn(quarantine::tend(node.clone(), dir.clone(), reader.clone()));
     tokio::spawn(ports::accept_peers(node.clone(), peers, reader));
     tokio::spawn(interrupts::watch(node.clone()));
     tokio::spawn(http::serve(node.clone(), http));

@@ -1,0 +1,89 @@
+//! Deletes quarantined copies, once the node is sure to have all that they held.
+//!
+//! That takes three things. It has caught up with its peers, in the same history of the shard that those copies belong
+//! to. A durable checkpoint covers the log that it had by then. And the whole store has been read back against its checksums.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use skein_protocol::{Index, Origin};
+use skein_storage::{DataDir, Error, Reader};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::snapshot::BYTES_PER_S;
+use crate::Role;
+use crate::mail::Mail;
+use crate::node::Node;
+
+/// The origin under which the node last took part. It is kept apart from the log, which may be what is damaged.
+const ORIGIN_NOTE: &str = "origin";
+
+const ROUND: Duration = Duration::from_millis(200);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+
+pub(crate) async fn tend(node: Arc<Node>, dir: DataDir, reader: Reader) {
+    let mut settled = None;
+    loop {
+        // An operator may give a running node a new origin.
+        if let Some((origin, _)) = caught_up(&node).filter(|&(origin, _)| settled != Some(origin)) {
+            match settle(&node, &dir, &reader, origin).await {
+                Ok(()) => settled = Some(origin),
+                Err(error) => {
+                    tracing::warn!("cannot tend its quarantine yet: {error}");
+                    sleep(PAUSE_AFTER_FAILURE).await;
+                }
+            }
+        }
+        sleep(ROUND).await;
+    }
+}
+
+/// The node's origin and the end of its log, unless it is recovering.
+fn caught_up(node: &Node) -> Option<(Origin, Index)> {
+    let readings = node.insight.readings.lock();
+    let status = readings.status.as_ref().filter(|status| status.role != Role::Recovering)?;
+    Some((status.origin?, status.log_index))
+}
+
+async fn settle(node: &Node, dir: &DataDir, reader: &Reader, origin: Origin) -> Result<(), Error> {
+    let (own_dir, quarantine) = (dir.clone(), dir.quarantine());
+    if !blocking(move || has_copies_to_release(&own_dir, origin)).await? {
+        return Ok(());
+    }
+    // A new leader may cut the log short, but only by blocks that were never committed.
+    let mut goal = Index::MAX;
+    while reader.checkpointed() < goal {
+        match caught_up(node) {
+            Some((now, _)) if now != origin => return Ok(()),
+            Some((_, log_index)) => goal = goal.min(log_index),
+            None => {}
+        }
+        node.mailbox.post(Mail::CheckpointWanted);
+        sleep(ROUND).await;
+    }
+    let reader = reader.clone();
+    if let Err(error) = blocking(move || reader.export(io::sink(), Default::default(), BYTES_PER_S)).await {
+        node.end(Err(error.into()));
+        return Ok(());
+    }
+    blocking(move || quarantine.release()).await?;
+    tracing::info!("has a verified copy from its peers, and has deleted the quarantined one");
+    Ok(())
+}
+
+/// A shard with a new origin may have lost commits that a quarantined copy has, so those are left to the operator.
+fn has_copies_to_release(dir: &DataDir, origin: Origin) -> Result<bool, Error> {
+    let (quarantine, origin) = (dir.quarantine(), origin.to_string());
+    quarantine.empty_trash()?;
+    if dir.note(ORIGIN_NOTE).as_ref() != Some(&origin) {
+        quarantine.keep_all()?;
+        dir.keep_note(ORIGIN_NOTE, &origin)?;
+    }
+    Ok(quarantine.copies()?.iter().any(|copy| !copy.is_kept))
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    spawn_blocking(work).await.expect("the runtime outlives its tasks")
+}
