@@ -43,10 +43,10 @@ struct Flip {
 }
 
 impl Scenarios<'_> {
-    pub(super) fn bad_disks(&mut self) -> Result<(), Halt> {
+    pub(super) fn bad_disks(&mut self, least: usize) -> Result<(), Halt> {
         let mut victims = self.shuffled_nodes();
         let minority = victims.len() / 2;
-        let spared = victims.split_off(self.rng.usize(victims.len().min(2)..=victims.len()));
+        let spared = victims.split_off(self.rng.usize(victims.len().min(least)..=victims.len()));
         // A shard that trusted the disks that are left would then lose commits.
         let laggards = &spared[..if self.rng.bool() { spared.len().min(minority) } else { 0 }];
         self.fault_all(Fault::Cut, laggards)?;

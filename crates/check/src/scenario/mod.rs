@@ -53,7 +53,7 @@ impl Scenarios<'_> {
             if (turn + usize::from(self.shard)) % 2 == 1 && config.replicas() > 1 {
                 self.outage()?;
             } else {
-                (0..3).try_for_each(|_| self.bad_disks())?;
+                [2, config.replicas(), 2].into_iter().try_for_each(|least| self.bad_disks(least))?;
             }
         }
         Ok(())

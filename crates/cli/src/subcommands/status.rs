@@ -106,8 +106,9 @@ fn summary(status: &ClusterStatus) -> String {
     let lost: Vec<_> = status.shards.iter().filter(has_lost_most).map(|shard| shard.id.to_string()).collect();
     if !lost.is_empty() {
         format!(
-            "Not serving: shard {}. Most disks of shard {} are empty or in quarantine, and it waits for an operator. \
-             Delete nothing, and see \"When a shard loses more than it can bear\" in docs/operations.md.",
+            "Not serving: shard {}. Most disks of shard {} are empty or in quarantine. Unless they are copying, it \
+             waits for an operator. Delete nothing, and see \"When a shard loses more than it can bear\" in \
+             docs/operations.md.",
             stalled.join(", "),
             lost.join(", ")
         )

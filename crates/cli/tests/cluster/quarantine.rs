@@ -123,7 +123,9 @@ fn two_replicas_damaged_in_different_keys_keep_their_data() {
     cluster.make_leader("s0a");
     check_archive(&cluster, "s0a");
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
-    eventually("the replaced copy to go", || cluster.metric("s0a", "skein_quarantined_copies", |_| true) == 0);
+    eventually("the replaced copy to go", || {
+        cluster.metric("s0a", "skein_quarantined_copies", |_| true) == 0
+    });
     assert_eq!(fs::read_dir(damages[0].data.join("quarantine")).unwrap().count(), 0);
 }
 
@@ -165,7 +167,9 @@ fn damage_the_last_write(cluster: &Cluster, ids: &[&str]) {
     assert_eq!(cluster.ask("s0a", &[format!("SET seat {VALUE}")]), ok());
     eventually("every replica to save it", || cluster.ids().into_iter().all(|id| find(id).is_some()));
     // Paused first, so that none sees another die, and saves a vote.
-    [Fault::Pause, Fault::Kill].into_iter().for_each(|fault| ids.iter().for_each(|id| cluster.fault(fault, id)));
+    [Fault::Pause, Fault::Kill]
+        .into_iter()
+        .for_each(|fault| ids.iter().for_each(|id| cluster.fault(fault, id)));
     for id in ids {
         let (file, at) = find(id).unwrap();
         disk::flip_bit_at(&file, at, 0).unwrap();
@@ -190,7 +194,9 @@ fn a_copy_from_before_an_unsafe_recovery_is_left_to_the_operator() {
     succeeds(&mut skein(cluster.local.dir(), "vouch s0c --accept-data-loss"));
     cluster.wait_until(ClusterStatus::is_whole);
     for id in ["s0a", "s0b"] {
-        eventually("the copy to be kept", || cluster.local.data_dir(id).join("quarantine/1.keep/log").exists());
+        eventually("the copy to be kept", || {
+            cluster.local.data_dir(id).join("quarantine/1.keep/log").exists()
+        });
     }
     eventually("a line in the status", || {
         succeeds(&mut skein(cluster.local.dir(), "status")).contains("stays until you delete it")

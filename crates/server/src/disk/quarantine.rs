@@ -21,6 +21,8 @@ use crate::node::Node;
 const ORIGIN_NOTE: &str = "origin";
 
 const ROUND: Duration = Duration::from_millis(200);
+/// A copy that is quarantined before its origin has been noted is never deleted, so a node that starts looks often.
+const FIRST_ROUNDS: Duration = Duration::from_millis(10);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
 pub(crate) async fn tend(node: Arc<Node>, dir: DataDir, reader: Reader) {
@@ -36,7 +38,7 @@ pub(crate) async fn tend(node: Arc<Node>, dir: DataDir, reader: Reader) {
                 }
             }
         }
-        sleep(ROUND).await;
+        sleep(if settled.is_none() { FIRST_ROUNDS } else { ROUND }).await;
     }
 }
 
