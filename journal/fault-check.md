@@ -78,3 +78,25 @@ The end-to-end test of genuineness also cried wolf, in about one run of 40 on tw
 by kind, and a follower that cannot reach its first leader at start-up asks its own shard who leads. Nodes now
 count what they receive from other shards, of any kind, and the test demands none at all. That is stricter too:
 before, another shard's ack could have hidden among the heartbeats.
+
+## Beyond one bad disk
+
+The check kept to one bad disk for each shard, and so could not see what outside testing found: three empty disks served as a new
+shard, and two damaged ones deleted each other. Its injuries also lasted two seconds at most.
+
+**Scripts, not more dice.** To mend a shard that has lost its majority, the check must know which folder is the real one, and to demand
+that a shard serves, it must know that nothing else is wrong there. So the random faults rest halfway through a round, and each shard
+runs scripted scenarios on a thread of its own.
+
+**A real folder goes back only if its node has not caught up without it.** Otherwise it is an old disk, and two of those are beyond the
+promises. A flipped bit may lie unread while the shard heals, so the check cannot know beforehand. It kills the node, and reads its log.
+
+With the protocol as it was before origins and exclusions, three runs of 10 s on 2 × 3 all failed at the outage. Only one of them also
+emptied a whole shard, and it reported seats sold twice. So every turn of that scenario now takes all disks at least once.
+
+With both, in development and at a load average of 30 to 50:
+
+| Cluster | Runs of 4 minutes | Faults | Majority of disks lost | Long outages | Commits | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 × 3 | 3 | 1,567 | 83 times | 24 | 416,156 | 0 |
+| 2 × 5 | 2 | 860 | 23 times | 14 | 509,505 | 0 |
