@@ -193,7 +193,7 @@ impl NodeReport {
 
     /// Whether it answered that its disk was found empty or damaged, and that it has not caught up since.
     pub fn has_lost_disk(&self) -> bool {
-        self.status.as_ref().is_some_and(|status| status.lost_disk)
+        self.status.as_ref().is_some_and(|status| !status.whole)
     }
 
     /// Whether it answered, and has finished recovering.

@@ -21,7 +21,6 @@ pub(super) fn run(node: &Node, mut log: Log, saves: &mpsc::Receiver<Save>, space
     for save in saves {
         let began_us = node.clock.monotonic_us();
         save_when_there_is_room(node, &mut log, &save);
-        *node.insight.saved.lock() = save.hard;
         let took_us = node.note_if_slow("a save", began_us);
         node.insight.save_us.store((15 * node.insight.save_us.load(Relaxed) + took_us) / 16, Relaxed);
 

@@ -17,7 +17,6 @@ pub(crate) mod waits;
 use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
-use skein_protocol::HardState;
 
 pub(crate) use self::readings::Readings;
 
@@ -28,8 +27,6 @@ pub(crate) struct Insight {
     pub findings: Mutex<monitor::Findings>,
     pub key_samples: hot_keys::Samples,
     pub overview: overview::Overview,
-    /// The hard state as it is on disk.
-    pub saved: Mutex<HardState>,
     /// How long a save has taken lately.
     pub save_us: AtomicU64,
     pub transactions_applied: AtomicU64,

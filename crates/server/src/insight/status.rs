@@ -59,8 +59,6 @@ pub struct NodeStatus {
     pub store_bytes: u64,
     /// The room left on that disk.
     pub disk_free_bytes: u64,
-    /// Whether its disk was found empty or damaged, and it has not caught up since.
-    pub lost_disk: bool,
     /// The folders of its quarantined copies.
     pub quarantined: Vec<String>,
     /// Its work in the last half second.
@@ -117,7 +115,6 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
     let status = NodeStatus {
         store_bytes: findings.store_bytes,
         disk_free_bytes: findings.disk_free_bytes,
-        lost_disk: !node.insight.saved.lock().whole,
         quarantined: findings.quarantined.iter().map(|copy| copy.path.display().to_string()).collect(),
         recent: findings.recent,
         followers: findings.followers,

@@ -60,7 +60,6 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         loaded = load(&dir, &node) => loaded?,
         () = stopping::signalled(&mut signals) => return Ok(()),
     };
-    *node.insight.saved.lock() = stored.hard;
     tracing::info!(id, checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), "started");
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
