@@ -100,3 +100,7 @@ With both, in development and at a load average of 30 to 50:
 | --- | --- | --- | --- | --- | --- | --- |
 | 3 × 3 | 3 | 1,567 | 83 times | 24 | 416,156 | 0 |
 | 2 × 5 | 2 | 860 | 23 times | 14 | 509,505 | 0 |
+
+A later run on 2 × 5 got stuck. A replica came back from its outage, the status called the shard whole, and 74 ms later the check cut off two
+others. The first had not been readmitted yet, so it could not stand in for them. An operator's rolling restart could have met the same
+fate, so the fault was the status's: it now shows such a replica as `recovering`.

@@ -48,7 +48,8 @@ pub struct ShardStatus {
 pub struct NodeReport {
     /// Its name.
     pub id: String,
-    /// `None` if it did not answer. A leader that has been deposed, and does not know it, is a follower here.
+    /// `None` if it did not answer. A leader that has been deposed, and does not know it, is a follower here, and
+    /// a follower that its leader has yet to readmit is recovering.
     #[serde(serialize_with = "role_or_down")]
     pub role: Option<Role>,
     /// Where it speaks RESP.
@@ -101,6 +102,7 @@ impl ClusterStatus {
             let nodes = nodes.map(|(node, answer)| NodeReport::new(config.cluster, node, answer)).collect();
             let mut shard = ShardStatus { id, slots: vec![[*slots.start(), *slots.end()]], nodes };
             shard.demote_deposed_leaders();
+            shard.demote_excluded_followers();
             shard
         });
         Self { cluster: config.cluster, shards: shards.collect() }
@@ -149,6 +151,18 @@ impl ShardStatus {
     pub fn is_serving(&self) -> bool {
         let taking_part = self.nodes.iter().filter(|node| node.takes_part()).count();
         self.leader().is_some() && taking_part > self.nodes.len() / 2
+    }
+
+    /// One that is back after a long silence cannot stand in for another before it has been readmitted.
+    fn demote_excluded_followers(&mut self) {
+        let Some(excluded) = self.leader().and_then(|leader| Some(leader.status.as_ref()?.excluded.clone()))
+        else {
+            return;
+        };
+        for node in self.nodes.iter_mut().filter(|node| node.takes_part() && excluded.contains(&node.id)) {
+            node.role = Some(Role::Recovering);
+            node.problem = Some("waiting to be readmitted; if that lasts, check its network".to_owned());
+        }
     }
 
     fn demote_deposed_leaders(&mut self) {
@@ -228,6 +242,19 @@ mod tests {
             [leads("s0a", config.cluster, 3), leads("s0b", config.cluster, 4), leads("s0c", other, 5)];
         let status = ClusterStatus::from_answers(&config, answers.into_iter());
         assert_eq!(roles(&status), ["follower", "leader", "down"]);
+        assert!(status.is_serving() && !status.is_whole());
+    }
+
+    #[test]
+    fn a_shard_is_not_whole_while_a_replica_that_answers_is_excluded() {
+        let config = one_shard();
+        let answers =
+            [("s0a", Role::Leader), ("s0b", Role::Follower), ("s0c", Role::Follower)].map(|(id, role)| {
+                let (cluster, excluded) = (config.cluster, vec!["s0c".to_owned()]);
+                Ok(NodeStatus { cluster, id: id.into(), role, excluded, ..NodeStatus::default() })
+            });
+        let status = ClusterStatus::from_answers(&config, answers.into_iter());
+        assert_eq!(roles(&status), ["leader", "follower", "recovering"]);
         assert!(status.is_serving() && !status.is_whole());
     }
 
