@@ -8,10 +8,13 @@
 //!
 //! The judges see only the record. They know nothing of the protocol, and the one that decides on strict
 //! serializability is not ours: it is the `adya` crate, an implementation of Jepsen's Elle.
+//!
+//! [`Fuzz`] breaks nothing, but sends legal commands of extreme sizes, and watches what they do to the nodes and to others.
 
 mod client;
 pub mod disk;
 mod evidence;
+mod fuzz;
 mod judge;
 mod load;
 mod nemesis;
@@ -22,6 +25,7 @@ mod tally;
 mod timeline;
 mod workload;
 
+pub use fuzz::{Fuzz, FuzzReport, Waits};
 pub use judge::Violation;
 pub use load::Load;
 pub use nemesis::{Harm, Injury};

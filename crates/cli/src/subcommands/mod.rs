@@ -7,6 +7,7 @@ mod check;
 mod demo;
 mod down;
 mod fault;
+mod fuzz;
 mod init;
 mod inquire;
 mod node;
@@ -57,6 +58,8 @@ pub enum Command {
     Bench(Box<bench::Args>),
     /// Record what clients see while real nodes fail, and check it against the promises
     Check(check::Args),
+    /// Flood real nodes with legal commands of extreme sizes, and check that other clients are still served
+    Fuzz(fuzz::Args),
     /// Run the protocol on a simulated network, disk and clock, under faults drawn from seeds
     Sim(sim::Args),
 }
@@ -80,6 +83,7 @@ impl Command {
             Self::Vouch(args) => vouch::run(args),
             Self::Bench(args) => bench::run(*args),
             Self::Check(args) => check::run(args),
+            Self::Fuzz(args) => fuzz::run(args),
             Self::Sim(args) => sim::run(args),
         }
     }

@@ -1,0 +1,212 @@
+//! Legal commands, from templates.
+
+use std::io::Write;
+
+use fastrand::Rng;
+use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Commands that may stand anywhere. A `$word` is drawn anew each time (see [`Grammar::word`]), what follows `...` is
+/// repeated, and `;` separates commands.
+pub(super) const COMMANDS: &[&str] = &[
+    "GET $string",
+    "STRLEN $string",
+    "MGET ... $string",
+    "EXISTS ... $string",
+    "SET $string $value",
+    "SET $string $value GET PX $lifetime",
+    "SET $string $value IFEQ $value",
+    "APPEND $string $short",
+    "APPEND $string $short; GET $string",
+    "APPEND $fresh $value",
+    "PEXPIRE $string $lifetime",
+    "EXPIRE $string 1000; PERSIST $string",
+    "PEXPIREAT $string $integer; PTTL $string",
+    "GETDEL $string; SET $string $value",
+    "DEL ... $string",
+    "MSET ... $fresh $value",
+    "MSETNX ... $fresh $short",
+    "SET $fresh $value PX $lifetime",
+    "MGET ... $fresh",
+    "DEL ... $fresh",
+    "INCRBY $counter $integer; DECRBY $counter $integer",
+    "ADD $counter $integer",
+    "HINCRBY $hash n 1",
+    "HINCRBY $hash $field $integer",
+    "HEXISTS $hash $field",
+    "HGET $hash $field",
+    "HMGET $hash ... $field",
+    "HSET $hash ... $field $value",
+    "HSET $hash ... $field $short",
+    "HSETNX $hash $field $value; HDEL $hash $field",
+    "HDEL $hash ... $field",
+    "HGETALL $hash",
+    "HKEYS $hash; HLEN $hash",
+    "HSCAN $hash $cursor MATCH $pattern COUNT $count",
+    "PEXPIRE $hash $lifetime; TYPE $hash",
+    "ECHO $value",
+    "COMMAND",
+    "COMMAND DOCS ... get",
+    "CONFIG GET ... $pattern",
+    "INFO; CLUSTER NODES",
+    FLUSH,
+];
+
+/// Those that may stand only inside `MULTI`, and only outside.
+pub(super) const CONDITIONS: &[&str] =
+    &["REQUIRE $string EXISTS", "REQUIRE $string NE $value", "REQUIRE $counter GE $negative; ADD $counter 1"];
+pub(super) const LONE_COMMANDS: &[&str] = &[
+    "SCAN $cursor MATCH $pattern COUNT $count",
+    "SCAN 0 COUNT $count TYPE $value",
+    "DBSIZE",
+    "OUTCOME $token",
+    "CLUSTER SHARDS",
+    "WATCH ... $string; MULTI; SET $fresh $short; EXEC",
+    "WATCH ... $fresh",
+    "MULTI; EXEC ... XX $string",
+];
+
+pub(super) const FLUSH: &str = "FLUSHALL";
+
+/// About the most that the strings, the fields or the fresh keys of one attack take together.
+const DATA_BYTES: usize = 64 << 20;
+
+/// The sizes and the keys of one attack.
+#[derive(Debug)]
+pub(super) struct Grammar {
+    /// The hash tag of each shard that is attacked.
+    tags: Vec<String>,
+    key_bytes: usize,
+    value_bytes: usize,
+    field_bytes: usize,
+    /// How many different strings, and how many fields, there are.
+    spread: usize,
+    /// How often a variadic command repeats its arguments, unless it gets too large first.
+    repeats: usize,
+    fields_collide: bool,
+}
+
+impl Grammar {
+    pub fn draw(tags: Vec<String>, rng: &mut Rng) -> Self {
+        let mut pick = |choices: &[usize]| choices[rng.usize(..choices.len())];
+        let nearly_largest = MAX_VALUE_BYTES - 2 * MAX_STEPS;
+        let value_bytes =
+            pick(&[1, 400, 3_000, 15_000, 100_000, nearly_largest, nearly_largest, MAX_VALUE_BYTES]);
+        let (key_bytes, field_bytes) = (pick(&[0, 0, 0, 800, MAX_KEY_BYTES]), pick(&[0, 0, 0, 400, 500_000]));
+        Self {
+            tags,
+            key_bytes,
+            value_bytes,
+            field_bytes,
+            spread: pick(&[1, 7, 30, 60, 5_000, 50_000])
+                .min(DATA_BYTES / (key_bytes + field_bytes + value_bytes)),
+            repeats: pick(&[1, 7, 30, 1_000, MAX_STEPS - 1]),
+            fields_collide: pick(&[0, 1]) == 1,
+        }
+    }
+
+    /// The commands that create what `template` works on.
+    pub fn setup(&self, template: &str, rng: &mut Rng) -> Vec<u8> {
+        let mut script = Vec::new();
+        for (tag, number) in
+            self.tags.iter().flat_map(|tag| (0..self.spread).map(move |number| (tag, number)))
+        {
+            let value = self.word("$value", tag, rng);
+            if template.contains("$hash") {
+                let words = [b"HSET".into(), self.key("hash", tag, 0), self.field(tag, number), value];
+                encode(&words, &mut script);
+            } else if template.contains("$string") || template.contains("SCAN") {
+                encode(&[b"SET".into(), self.key("string", tag, number), value], &mut script);
+            }
+        }
+        script
+    }
+
+    /// Appends the commands of a template, each after `prefix`. Returns their operations and their size.
+    pub fn write(
+        &self,
+        template: &str,
+        prefix: &[u8],
+        rng: &mut Rng,
+        script: &mut Vec<u8>,
+    ) -> (usize, usize) {
+        let (mut steps, mut bytes) = (0, 0);
+        for command in template.split("; ") {
+            let (head, tail) = command.split_once(" ... ").unwrap_or((command, ""));
+            // A hash is on one shard, and its fields' names depend on its key.
+            let first_tag = &self.tags[rng.usize(..self.tags.len())];
+            let mut words: Vec<_> = head.split(' ').map(|word| self.word(word, first_tag, rng)).collect();
+            let key_bytes = words.get(1).map_or(0, Vec::len);
+            bytes += words.iter().map(Vec::len).sum::<usize>();
+            steps += usize::from(tail.is_empty());
+            for _ in 0..if tail.is_empty() { 0 } else { self.repeats } {
+                let tag =
+                    if head.contains("$hash") { first_tag } else { &self.tags[rng.usize(..self.tags.len())] };
+                let group: Vec<_> = tail.split(' ').map(|word| self.word(word, tag, rng)).collect();
+                let group_bytes = key_bytes + group.iter().map(Vec::len).sum::<usize>();
+                if bytes + group_bytes > MAX_TRANSACTION_BYTES {
+                    break;
+                }
+                (steps, bytes) = (steps + 1, bytes + group_bytes);
+                words.extend(group);
+            }
+            script.extend(prefix);
+            encode(&words, script);
+        }
+        (steps, bytes)
+    }
+
+    fn word(&self, word: &str, tag: &str, rng: &mut Rng) -> Vec<u8> {
+        let mut one_of = |choices: &[&str]| choices[rng.usize(..choices.len())].into();
+        match word {
+            "$string" => self.key("string", tag, rng.usize(..self.spread)),
+            "$fresh" => {
+                self.key("fresh", tag, rng.usize(..DATA_BYTES / (self.key_bytes + self.value_bytes + 300)))
+            }
+            "$hash" | "$counter" => self.key(&word[1..], tag, 0),
+            "$token" => self.key("token", tag, rng.usize(..self.spread)),
+            "$field" => self.field(tag, rng.usize(..self.spread)),
+            "$value" => vec![b'7'; self.value_bytes],
+            "$short" => one_of(&["", "x", "1"]),
+            "$integer" => one_of(&["1", "1", "-1", "0", "9223372036854775807", "-9223372036854775808"]),
+            "$negative" => (-rng.i64(1..)).to_string().into(),
+            "$lifetime" => one_of(&["1", "700", "700", "100000", "9000000000000000000"]),
+            "$count" => one_of(&["1", "2000", "9223372036854775807"]),
+            "$cursor" => one_of(&["0", "0", "0", "2147483648", "4294967295", "18446744073709551615"]),
+            "$pattern" => {
+                let piece: Vec<u8> = one_of(&["a", "?", "*a", "[a-z]", "[^b]", "\\a"]);
+                [&b"*"[..], &piece.repeat(254 / piece.len()), b"b"].concat()
+            }
+            literal => literal.into(),
+        }
+    }
+
+    /// Long keys share all but their end, which is the worst for comparing them.
+    fn key(&self, kind: &str, tag: &str, number: usize) -> Vec<u8> {
+        padded(format!("{kind}{{{tag}}}{number}"), self.key_bytes)
+    }
+
+    /// Colliding names all fall into the page of the field `n`, while the hash has up to 64 pages.
+    fn field(&self, tag: &str, number: usize) -> Vec<u8> {
+        let mut names = (0_u64..).map(|salt| padded(format!("{number}.{salt}"), self.field_bytes));
+        let seed = xxh3_64(&self.key("hash", tag, 0));
+        let page = |name: &[u8]| xxh3_64_with_seed(name, seed) % 64;
+        let is_any = !self.fields_collide || self.field_bytes > 1_000;
+        names.find(|name| is_any || page(name) == page(b"n")).expect("there is no end of names")
+    }
+}
+
+fn padded(name: String, bytes: usize) -> Vec<u8> {
+    let mut padded = vec![b'a'; bytes.saturating_sub(name.len())];
+    padded.extend(name.bytes());
+    padded
+}
+
+fn encode(words: &[Vec<u8>], script: &mut Vec<u8>) {
+    write!(script, "*{}\r\n", words.len()).expect("a vector takes anything");
+    for word in words {
+        write!(script, "${}\r\n", word.len()).expect("a vector takes anything");
+        script.extend(word);
+        script.extend(b"\r\n");
+    }
+}

@@ -1,0 +1,191 @@
+//! A fuzzer of legal commands, at extreme sizes and repetition, against real processes.
+//!
+//! Each round draws one to three [attacks](mod@attack) and runs them at once for a few seconds. All the while a
+//! [bystander] on every node writes and reads keys of its own on every shard. No node may end, pass its
+//! memory limit or send a malformed reply. If the run is timed, then besides no shard may hold an election, and no
+//! bystander may wait for long.
+
+mod attack;
+mod bystander;
+mod flood;
+mod grammar;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::thread;
+use std::time::Duration;
+
+use fastrand::Rng;
+use skein_cluster::{ClusterStatus, LocalCluster};
+
+use self::attack::Attack;
+use self::bystander::Bystanders;
+pub use self::bystander::Waits;
+use crate::{Error, Violation, joined};
+
+/// How long an attack may go on. Its connections are then closed, whatever they are waiting for.
+const ATTACK_TIME: Duration = Duration::from_secs(3);
+/// All keys are removed once in this many rounds, which bounds the disk that a run takes.
+const ROUNDS_PER_FLUSH: u64 = 8;
+/// How long the cluster may take to answer at all.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// What to run.
+#[derive(Clone, Debug)]
+pub struct Fuzz {
+    /// Round *n* has this seed plus *n*, and its commands depend on nothing else.
+    pub seed: u64,
+    /// The most that a node may ever have resident.
+    pub memory_limit_bytes: u64,
+    /// The longest that a bystander may wait. `None` judges nothing that depends on the machine's speed.
+    pub longest_wait: Option<Duration>,
+}
+
+/// What one round did, or several together.
+#[derive(Clone, Debug, Default)]
+pub struct FuzzReport {
+    /// The attacks, in words.
+    pub attacks: Vec<String>,
+    /// What the attackers sent.
+    pub sent_bytes: u64,
+    /// What they got back.
+    pub received_bytes: u64,
+    /// Their replies: how many were no error, and how many began with each error.
+    pub replies: BTreeMap<String, u64>,
+    /// How the bystanders fared.
+    pub waits: Waits,
+    /// The elections won.
+    pub elections: u64,
+    /// The most that any node has had resident since it started.
+    pub peak_memory_bytes: u64,
+    /// The most that the cluster's folder held at the end of a round.
+    pub peak_disk_bytes: u64,
+    /// What went wrong.
+    pub violations: Vec<Violation>,
+}
+
+impl FuzzReport {
+    /// Takes in another round.
+    pub fn add(&mut self, other: Self) {
+        self.attacks.extend(other.attacks);
+        self.sent_bytes += other.sent_bytes;
+        self.received_bytes += other.received_bytes;
+        other.replies.into_iter().for_each(|(kind, count)| *self.replies.entry(kind).or_default() += count);
+        self.waits.add(&other.waits);
+        self.elections += other.elections;
+        self.peak_memory_bytes = self.peak_memory_bytes.max(other.peak_memory_bytes);
+        self.peak_disk_bytes = self.peak_disk_bytes.max(other.peak_disk_bytes);
+        self.violations.extend(other.violations);
+    }
+}
+
+impl fmt::Display for FuzzReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [sent, received, memory, disk] =
+            [self.sent_bytes, self.received_bytes, self.peak_memory_bytes, self.peak_disk_bytes]
+                .map(|n| n >> 20);
+        let (replies, elections) = (self.replies.values().sum::<u64>(), self.elections);
+        write!(f, "{sent} MiB sent, {received} MiB in {replies} replies; {}; ", self.waits)?;
+        write!(f, "{elections} elections; at most {memory} MiB in a node, {disk} MiB on disk")
+    }
+}
+
+impl Fuzz {
+    /// Runs rounds on a cluster that is whole, for as long as `go_on` says so after each, or until a node or a bystander has failed.
+    pub fn run(
+        &self,
+        cluster: &LocalCluster,
+        mut go_on: impl FnMut(u64, &FuzzReport) -> bool,
+    ) -> Result<FuzzReport, Error> {
+        let mut elections = count_elections(&cluster.wait_until(PATIENCE, ClusterStatus::is_whole)?);
+        let (bystanders, mut total) = (Bystanders::start(cluster)?, FuzzReport::default());
+        for seed in (0..).map(|round| self.seed.wrapping_add(round)) {
+            let mut report = attack(cluster, seed, &bystanders);
+            let mut is_alive = self.inspect_nodes(cluster, &mut report);
+            if is_alive {
+                let (waits, violations) = bystanders.take();
+                is_alive = violations.is_empty();
+                report.add(FuzzReport { waits, violations, ..FuzzReport::default() });
+                let is_complete = |status: &ClusterStatus| status.nodes().all(|node| node.status.is_some());
+                let now = count_elections(&cluster.wait_until(PATIENCE, is_complete)?);
+                report.elections = now - std::mem::replace(&mut elections, now);
+                self.judge_timing(&mut report);
+            }
+            let goes_on = go_on(seed, &report) && is_alive;
+            total.add(report);
+            if !goes_on {
+                break;
+            }
+        }
+        Ok(total)
+    }
+
+    /// Returns whether all nodes still run.
+    fn inspect_nodes(&self, cluster: &LocalCluster, report: &mut FuzzReport) -> bool {
+        let files = walkdir::WalkDir::new(cluster.dir()).into_iter().flatten();
+        report.peak_disk_bytes = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+        let before = report.violations.len();
+        for (_, node) in cluster.config().nodes() {
+            let id = &node.id;
+            match cluster.pid(id).and_then(peak_resident_bytes) {
+                None => report
+                    .violations
+                    .push(Violation::new("crash", format!("{id}: {}", cluster.last_words(id)))),
+                Some(bytes) => {
+                    report.peak_memory_bytes = report.peak_memory_bytes.max(bytes);
+                    let excess = format!("{id} had {} MiB resident", bytes >> 20);
+                    report
+                        .violations
+                        .extend((bytes > self.memory_limit_bytes).then(|| Violation::new("memory", excess)));
+                }
+            }
+        }
+        report.violations.len() == before
+    }
+
+    fn judge_timing(&self, report: &mut FuzzReport) {
+        let Some(longest_wait) = self.longest_wait else { return };
+        let during = report.attacks.join("; ");
+        if report.elections > 0 {
+            report.violations.push(Violation::new("election", format!("during {during}")));
+        }
+        if report.waits.longest > longest_wait {
+            report.violations.push(Violation::new("stall", format!("{}, during {during}", report.waits)));
+        }
+    }
+}
+
+/// Runs one round's attacks.
+fn attack(cluster: &LocalCluster, seed: u64, bystanders: &Bystanders) -> FuzzReport {
+    let (mut rng, config) = (Rng::with_seed(seed), cluster.config());
+    let attacks: Vec<_> =
+        (0..[1, 1, 2, 3][rng.usize(..4)]).map(|_| Attack::draw(config, rng.fork())).collect();
+    let floods_with_flushes = attacks.iter().any(Attack::flushes);
+    let mut report = FuzzReport::default();
+    if seed.is_multiple_of(ROUNDS_PER_FLUSH) {
+        report.add(attack::flush(config));
+    }
+    let run_all = || {
+        thread::scope(|scope| {
+            let threads: Vec<_> = attacks.into_iter().map(|attack| scope.spawn(|| attack.run())).collect();
+            threads.into_iter().for_each(|thread| report.add(joined(thread.join())));
+        })
+    };
+    if floods_with_flushes {
+        bystanders.during_flushes(run_all)
+    } else {
+        run_all()
+    }
+    report
+}
+
+fn count_elections(status: &ClusterStatus) -> u64 {
+    status.nodes().filter_map(|node| node.status.as_ref()).map(|status| status.elections).sum()
+}
+
+/// The kernel's own high-water mark, which misses no peak however short.
+fn peak_resident_bytes(pid: u32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"))?;
+    Some(kib.parse::<u64>().ok()? << 10)
+}
