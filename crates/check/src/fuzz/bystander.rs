@@ -18,8 +18,6 @@ use super::PATIENCE;
 use crate::Violation;
 
 const PAUSE: Duration = Duration::from_millis(5);
-/// A flush may still take effect this long after its connection was closed.
-const FLUSH_AFTERMATH: Duration = Duration::from_secs(2);
 
 /// How the bystanders fared.
 #[derive(Clone, Debug, Default)]
@@ -139,7 +137,6 @@ impl Bystanders {
     pub fn during_flushes<T>(&self, flood: impl FnOnce() -> T) -> T {
         self.shared.flood_epoch.fetch_add(1, SeqCst);
         let result = flood();
-        sleep(FLUSH_AFTERMATH);
         self.shared.flood_epoch.fetch_add(1, SeqCst);
         result
     }

@@ -13,7 +13,7 @@ mod grammar;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use skein_cluster::{ClusterStatus, LocalCluster};
@@ -172,11 +172,27 @@ fn attack(cluster: &LocalCluster, seed: u64, bystanders: &Bystanders) -> FuzzRep
         })
     };
     if floods_with_flushes {
-        bystanders.during_flushes(run_all)
+        bystanders.during_flushes(|| {
+            run_all();
+            wait_until_quiet(cluster);
+        })
     } else {
         run_all()
     }
     report
+}
+
+/// Nodes go on with what a connection has sent, even once it is closed.
+fn wait_until_quiet(cluster: &LocalCluster) {
+    let (bystanders, mut busy_at) = (cluster.config().nodes().count() as u64, Instant::now());
+    // Whatever keeps this from ending will show in the next round.
+    drop(cluster.wait_until(PATIENCE, |status| {
+        let mut nodes = status.nodes().filter_map(|node| node.status.as_ref());
+        if nodes.any(|node| node.open_transactions > bystanders || node.recent.refused_per_s > 0) {
+            busy_at = Instant::now();
+        }
+        busy_at.elapsed() > Duration::from_secs(1)
+    }));
 }
 
 fn count_elections(status: &ClusterStatus) -> u64 {
