@@ -26,6 +26,10 @@ const BACKLOG_BYTES: usize = 32 << 20;
 /// The most messages that wait for a dial.
 const DIALLING_MESSAGES: usize = 4096;
 
+/// A link is read up to this often in one turn, until a frame is complete. With one read, a frame of megabytes would take
+/// dozens of turns, and so would the heartbeats behind it.
+const READS_PER_FRAME: usize = 32;
+
 const REDIAL_US: u64 = 20_000;
 
 pub(crate) struct Peers {
@@ -224,16 +228,23 @@ impl Peers {
                 continue;
             };
             let cut = self.node.is_cut_from(*peer);
-            let result = socket.read(&mut self.buffer).and_then(|bytes| {
-                deframer.receive(bytes.ok_or(io::ErrorKind::UnexpectedEof)?, |message| {
-                    if !cut {
-                        *self.traffic.received.entry(message.kind()).or_default() += 1;
-                        self.traffic.received_from_other_shards +=
-                            u64::from(peer.shard != self.node.me.shard);
-                        tell(*peer, PeerNews::Message(message));
-                    }
-                })
-            });
+            let (mut result, mut has_message) = (Ok(()), false);
+            for _ in 0..READS_PER_FRAME {
+                result = socket.read(&mut self.buffer).and_then(|bytes| {
+                    deframer.receive(bytes.ok_or(io::ErrorKind::UnexpectedEof)?, |message| {
+                        has_message = true;
+                        if !cut {
+                            *self.traffic.received.entry(message.kind()).or_default() += 1;
+                            self.traffic.received_from_other_shards +=
+                                u64::from(peer.shard != self.node.me.shard);
+                            tell(*peer, PeerNews::Message(message));
+                        }
+                    })
+                });
+                if has_message || result.is_err() || !socket.readable {
+                    break;
+                }
+            }
             match result {
                 Ok(()) if socket.readable => self.readable.push(key),
                 Ok(()) => {}
