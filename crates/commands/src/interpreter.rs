@@ -45,11 +45,12 @@ pub(crate) enum Work {
 impl Work {
     /// Roughly the memory that the work takes while it waits.
     pub fn size_bytes(&self) -> usize {
-        match self {
-            Self::Say(text) | Self::Unwatch(text) | Self::Quit(text) => text.len(),
-            Self::Run(plan, form) => plan.size_bytes() + form.size_bytes(),
-            Self::FailWatch(_) | Self::Draw(_) | Self::Drop => 0,
-        }
+        size_of::<Self>()
+            + match self {
+                Self::Say(text) | Self::Unwatch(text) | Self::Quit(text) => text.len(),
+                Self::Run(plan, form) => plan.size_bytes() + form.size_bytes(),
+                Self::FailWatch(_) | Self::Draw(_) | Self::Drop => 0,
+            }
     }
 }
 

@@ -18,6 +18,8 @@ pub const MAX_REQUEST_BYTES_BEFORE_LOGIN: usize = 16 << 10;
 
 /// Reading pauses while this many `ASYNC` units are running.
 pub const MAX_ASYNC_UNITS: usize = 16 << 10;
+/// Reading pauses while this many of them wait for the cluster's map, for they are all answered at once.
+pub const MAX_ASYNC_MAPS: usize = 8;
 /// Reading pauses while this many ordinary commands wait for their turn.
 pub const MAX_WAITING_COMMANDS: usize = 1 << 10;
 /// Reading pauses while the running and waiting commands take this much memory.

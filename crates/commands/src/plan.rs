@@ -38,7 +38,7 @@ impl Plan {
     /// Roughly the memory that the plan takes.
     pub fn size_bytes(&self) -> usize {
         let token_bytes = self.transaction.token.as_ref().map_or(0, |token| token.key.name.len());
-        size_of_val(self.steps()) + self.payload_bytes + token_bytes
+        self.transaction.steps.capacity() * size_of::<Step>() + self.payload_bytes + token_bytes
     }
 
     pub fn push(&mut self, key: &[u8], op: Op) -> Result<(), Error> {

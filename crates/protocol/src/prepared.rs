@@ -18,6 +18,7 @@ pub struct Prepared {
     pub(crate) shares: SmallVec<[(ShardId, Arc<Share>); 2]>,
     pub(crate) writes: bool,
     pub(crate) bytes: usize,
+    pub(crate) is_sparse: bool,
 }
 
 impl Prepared {
@@ -25,7 +26,18 @@ impl Prepared {
     pub fn new(transaction: Transaction, slots: &SlotMap) -> Self {
         let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
         let shares = transaction.cut(slots).into_iter().map(|(shard, part)| (shard, Arc::new(part.into())));
-        Self { shares: shares.collect(), writes, bytes }
+        Self { shares: shares.collect(), writes, bytes, is_sparse: false }
+    }
+
+    /// Marks it as **sparse**: the only request of a client that has no more to send. Such requests are queued and counted
+    /// apart from the others, so that a client which sends thousands at once cannot crowd them out.
+    pub fn mark_sparse(&mut self) {
+        self.is_sparse = true;
+    }
+
+    /// Whether it is marked as sparse.
+    pub fn is_sparse(&self) -> bool {
+        self.is_sparse
     }
 
     /// What `shard` is to do, if anything.

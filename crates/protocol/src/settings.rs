@@ -188,7 +188,7 @@ impl Default for Limits {
             block_bytes: 1 << 20,
             backlog_bytes: 64 << 20,
             cheap_bytes: CHEAP_COST_BYTES,
-            turn_bytes: 8 << 20,
+            turn_bytes: 2 << 20,
             expensive_bytes_per_us: 512,
             checkpoint_bytes: 32 << 20,
             retained_bytes: 256 << 20,

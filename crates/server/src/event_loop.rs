@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_protocol::{Effect, Event, NodeId, Replica};
+use skein_protocol::{Effect, Event, NodeId, Prepared, Refusal, Replica, Ticket};
 
 use crate::disk::Disk;
 use crate::door::Door;
@@ -31,6 +31,8 @@ pub(crate) struct EventLoop {
     links: Links,
     door: Door,
     inbox: Inbox<Mail>,
+    /// Empty between turns, and kept for its memory.
+    requests: Vec<(Ticket, Prepared)>,
     /// When the replica will know who leads each shard, if clients are waiting for that.
     survey_us: u64,
     publish_us: u64,
@@ -63,8 +65,17 @@ impl EventLoop {
         let links = Links::new(node.clone(), warmer.clone(), poller.registry()?)?;
         let door = node.doors.first_door(node, &warmer, &poller)?;
         let (survey_us, publish_us) = (u64::MAX, 0);
-        let event_loop =
-            Self { node: node.clone(), replica, disk, links, door, inbox, survey_us, publish_us };
+        let event_loop = Self {
+            node: node.clone(),
+            replica,
+            disk,
+            links,
+            door,
+            inbox,
+            requests: Vec::new(),
+            survey_us,
+            publish_us,
+        };
         poller.spawn("event-loop".into(), node.clone(), event_loop)
     }
 
@@ -76,8 +87,12 @@ impl EventLoop {
         }
         self.replica.handle_applied(self.disk.applied());
         self.hear_peers(events);
-        let more_requests =
-            self.node.admission.take(|ticket, request| self.replica.handle_request(ticket, request));
+        let requests = &mut self.requests;
+        self.node.admission.take(
+            |shard| self.replica.is_saturated(shard),
+            |ticket, request| requests.push((ticket, request)),
+        );
+        requests.drain(..).for_each(|(ticket, request)| self.replica.handle_request(ticket, request));
 
         let replica_us = self.replica.advance(self.node.clock.now(), &self.disk);
         self.carry_out_effects(now_us);
@@ -90,6 +105,12 @@ impl EventLoop {
             self.disk.hurry();
             store_us = now_us + STORE_POLL_US;
         }
+        let is_saturated = |shard| self.replica.is_saturated(shard);
+        let expired = self.node.admission.expire(is_saturated, now_us);
+        self.node
+            .doors
+            .answer(expired.into_iter().map(|ticket| (ticket, Err(Refusal::Overloaded))).collect());
+        let more_requests = self.node.admission.has_more(is_saturated);
         if more_requests { now_us } else { replica_us.min(peers_us).min(store_us).min(self.survey_us) }
     }
 

@@ -13,12 +13,18 @@ use crate::error::{Error, ProtocolError};
 use crate::family::cluster::Chart;
 use crate::interpreter::{Interpreter, Unit, Work};
 use crate::limits::{
-    MAX_ASYNC_UNITS, MAX_PENDING_BYTES, MAX_REQUEST_BYTES_BEFORE_LOGIN, MAX_UNREAD_OUTPUT_BYTES,
-    MAX_WAITING_COMMANDS, PAUSE_OUTPUT_BYTES,
+    MAX_ASYNC_MAPS, MAX_ASYNC_UNITS, MAX_PENDING_BYTES, MAX_REQUEST_BYTES_BEFORE_LOGIN,
+    MAX_UNREAD_OUTPUT_BYTES, MAX_WAITING_COMMANDS, PAUSE_OUTPUT_BYTES,
 };
 use crate::login::Login;
 use crate::reply::Form;
 use crate::resp::{Buffer, Protocol, Reader, Writer};
+
+/// Formatting a reply takes about as long as copying it this many times.
+const FORMATTING_FACTOR: usize = 4;
+
+/// Room for more `ASYNC` units than this is given back once it is mostly unused.
+const KEPT_FLIGHTS: usize = 256;
 
 /// Names a request within its session. None is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -70,6 +76,8 @@ pub struct Session {
     ordered_request: Option<RequestId>,
     flights: Map<RequestId, Flight>,
     flight_bytes: usize,
+    /// How many of the flights wait for the map.
+    map_flights: usize,
     ids_issued: u64,
     output: Buffer,
     phase: Phase,
@@ -85,6 +93,7 @@ impl Session {
             ordered_request: None,
             flights: Map::default(),
             flight_bytes: 0,
+            map_flights: 0,
             ids_issued: 0,
             output: Buffer::default(),
             phase: Phase::Open,
@@ -135,6 +144,11 @@ impl Session {
     pub fn is_idle(&self) -> bool {
         let is_waiting = self.ordered.len() > 0 || !self.flights.is_empty();
         !is_waiting && self.buffered_bytes() == 0 && self.interpreter.is_between_units()
+    }
+
+    /// How many of its requests the node is working on.
+    pub fn requests(&self) -> usize {
+        self.flights.len() + usize::from(self.ordered_request.is_some())
     }
 
     /// The bytes to write to the client.
@@ -220,8 +234,14 @@ impl Session {
             return;
         }
         let flight = self.flights.remove(&id);
+        if self.flights.capacity() > KEPT_FLIGHTS.max(8 * self.flights.len()) {
+            self.flights.shrink_to(2 * self.flights.len());
+        }
         match &flight {
-            Some(flight) => self.flight_bytes -= flight.size_bytes,
+            Some(flight) => {
+                self.flight_bytes -= flight.size_bytes;
+                self.map_flights -= usize::from(matches!(flight.awaited, Awaited::Leaders(_)));
+            }
             None => assert_eq!(self.ordered_request.take(), Some(id), "each request is completed once"),
         }
         answer(flight, &mut self.output, &mut self.ordered);
@@ -240,6 +260,7 @@ impl Session {
 
     fn has_room(&self) -> bool {
         self.flights.len() < MAX_ASYNC_UNITS
+            && self.map_flights < MAX_ASYNC_MAPS
             && self.ordered.len() < MAX_WAITING_COMMANDS
             && self.pending_bytes() < MAX_PENDING_BYTES
             && self.output().len() < PAUSE_OUTPUT_BYTES
@@ -263,7 +284,7 @@ impl Session {
                     let work_bytes = frame.work_bytes();
                     let unit = self.interpreter.interpret(frame, node);
                     let written_bytes = std::mem::take(&mut self.interpreter.written_bytes);
-                    *budget_bytes -= (work_bytes + written_bytes) as isize;
+                    *budget_bytes -= (work_bytes + FORMATTING_FACTOR * written_bytes) as isize;
                     unit
                 }
                 Ok(None) => break,
@@ -312,6 +333,7 @@ impl Session {
         };
         let id = self.issue_id();
         self.flight_bytes += size_bytes;
+        self.map_flights += usize::from(matches!(awaited, Awaited::Leaders(_)));
         self.flights.insert(id, Flight { tag, protocol, size_bytes, awaited });
         Some((id, request))
     }

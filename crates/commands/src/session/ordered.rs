@@ -19,6 +19,9 @@ use crate::plan::Plan;
 use crate::reply::{Form, Outputs, Shape, take_before};
 use crate::resp::{Buffer, Protocol, Writer};
 
+/// Room for more waiting commands than this is given back when none is left.
+const KEPT_ENTRIES: usize = 64;
+
 struct Entry {
     work: Work,
     protocol: Protocol,
@@ -80,6 +83,9 @@ impl Ordered {
     fn pop(&mut self) -> Entry {
         let entry = self.queue.pop_front().expect("there is an entry to answer");
         self.size_bytes -= entry.size_bytes;
+        if self.queue.is_empty() {
+            self.queue.shrink_to(KEPT_ENTRIES);
+        }
         entry
     }
 

@@ -76,8 +76,12 @@ struct Attempt {
 
 impl Job {
     #[inline]
-    fn new(asker: Asker, Prepared { shares: parts, writes, bytes }: Prepared, cx: &Context) -> Self {
-        let load = Load::new(parts.iter().map(|(shard, _)| *shard), bytes);
+    fn new(
+        asker: Asker,
+        Prepared { shares: parts, writes, bytes, is_sparse }: Prepared,
+        cx: &Context,
+    ) -> Self {
+        let load = Load::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
         Self { asker, parts, writes, load, came_us: cx.now_us, not_before_us: 0, refusals: 0 }
     }
 
@@ -144,6 +148,10 @@ impl Delegate {
 
     pub fn has_room(&self, cx: &Context) -> bool {
         !self.room.is_full(&cx.settings.limits)
+    }
+
+    pub fn is_saturated(&self, shard: ShardId) -> bool {
+        self.windows.is_saturated(shard)
     }
 
     pub fn set_incarnation(&mut self, incarnation: Option<u32>) {

@@ -20,12 +20,23 @@ const BULKY_BYTES: usize = 4 << 10;
 pub(super) struct Load {
     /// Exact for up to four shards. Longer routes that end alike count as one.
     route: u64,
+    /// [Sparse](crate::Prepared::mark_sparse) requests count as a route of their own.
+    is_sparse: bool,
     bytes: usize,
 }
 
 impl Load {
-    pub fn new(shards: impl Iterator<Item = ShardId>, bytes: usize) -> Self {
-        Self { route: shards.fold(0, |route, shard| route << 16 | (u64::from(shard) + 1)), bytes }
+    pub fn new(shards: impl Iterator<Item = ShardId>, bytes: usize, is_sparse: bool) -> Self {
+        Self { route: shards.fold(0, |route, shard| route << 16 | (u64::from(shard) + 1)), is_sparse, bytes }
+    }
+
+    fn key(self) -> (u64, bool) {
+        (self.route, self.is_sparse)
+    }
+
+    /// Its size if it is not bulky, else 0.
+    pub fn small_bytes(self) -> usize {
+        self.bytes - self.bulk_bytes()
     }
 
     /// Its size if it is bulky, else 0.
@@ -43,7 +54,7 @@ struct Used {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Room {
     all: Used,
-    routes: BTreeMap<u64, Used>,
+    routes: BTreeMap<(u64, bool), Used>,
 }
 
 impl Room {
@@ -64,23 +75,23 @@ impl Room {
     }
 
     pub fn enter(&mut self, load: Load) {
-        for used in [&mut self.all, self.routes.entry(load.route).or_default()] {
+        for used in [&mut self.all, self.routes.entry(load.key()).or_default()] {
             *used = Used { requests: used.requests + 1, bytes: used.bytes + load.bytes };
         }
     }
 
     pub fn leave(&mut self, load: Load) {
-        let route = self.routes.get_mut(&load.route).expect("a request leaves the route that it entered");
+        let route = self.routes.get_mut(&load.key()).expect("a request leaves the route that it entered");
         for used in [&mut self.all, &mut *route] {
             *used = Used { requests: used.requests - 1, bytes: used.bytes - load.bytes };
         }
         if route.requests == 0 {
-            self.routes.remove(&load.route);
+            self.routes.remove(&load.key());
         }
     }
 
     fn used_by(&self, load: Load) -> Used {
-        self.routes.get(&load.route).copied().unwrap_or_default()
+        self.routes.get(&load.key()).copied().unwrap_or_default()
     }
 
     fn has_more_free_than(&self, used: Used, limits: &Limits) -> bool {

@@ -19,7 +19,11 @@ use crate::context::Context;
 use crate::multicast::Directory;
 
 /// No bulky request is sent to a shard while this much of them is under way there.
-const BULK_BYTES: usize = 4 << 20;
+const BULK_BYTES: usize = 2 << 20;
+
+/// This much keeps the fastest leader busy. More would only queue on the link and at the leader, in front of everybody.
+const SATURATED_REQUESTS: usize = 2_048;
+const SATURATED_BYTES: usize = 3 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Windows {
@@ -31,6 +35,7 @@ pub(super) struct Windows {
 #[derive(Clone, Debug, Default)]
 struct Window {
     under_way: usize,
+    small_bytes: usize,
     bulk_bytes: usize,
     /// `None` while it is wide open.
     size: Option<usize>,
@@ -48,6 +53,12 @@ impl Windows {
         self.shards.get(&shard).is_none_or(|window| window.size.is_none_or(|size| window.under_way < size))
     }
 
+    pub fn is_saturated(&self, shard: ShardId) -> bool {
+        let is_full =
+            |window: &Window| window.under_way >= SATURATED_REQUESTS || window.small_bytes >= SATURATED_BYTES;
+        self.shards.get(&shard).is_some_and(is_full)
+    }
+
     pub fn has_room_for_bulk(&self, shard: ShardId) -> bool {
         self.shards.get(&shard).is_none_or(|window| window.bulk_bytes < BULK_BYTES)
     }
@@ -56,12 +67,14 @@ impl Windows {
         let window = self.shards.entry(shard).or_default();
         window.was_empty |= window.under_way == 0;
         window.under_way += 1;
+        window.small_bytes += load.small_bytes();
         window.bulk_bytes += load.bulk_bytes();
     }
 
     pub fn on_ended(&mut self, shard: ShardId, load: Load, took_us: u64, cx: &Context) {
         let window = self.shards.get_mut(&shard).expect("an attempt under way keeps its windows");
         window.under_way -= 1;
+        window.small_bytes -= load.small_bytes();
         window.bulk_bytes -= load.bulk_bytes();
         window.ended_quickly |= took_us < quick_us(cx);
     }

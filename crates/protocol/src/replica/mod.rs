@@ -98,6 +98,11 @@ impl Replica {
         self.inbox.push_back(Input::Submit(ticket, transaction));
     }
 
+    /// Whether it has so much under way at this shard that the host had better keep further requests waiting.
+    pub fn is_saturated(&self, shard: ShardId) -> bool {
+        self.delegate.is_saturated(shard)
+    }
+
     /// A message has come from another node of this cluster.
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
         self.inbox.push_back(Input::Message(from, message));

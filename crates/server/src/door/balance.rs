@@ -36,16 +36,16 @@ pub(super) fn plan(me: usize, loads_percent: &[u64]) -> Option<Move> {
     doors.take(me).find(|&(_, load)| own + load < JOIN_PERCENT).map(|(to, _)| Move { to, percent: 100 })
 }
 
-/// The connections, each given with its recent requests, that come closest to `percent` of all `requests`.
-pub(super) fn pick(mut connections: Vec<(usize, u64)>, requests: u64, percent: u64) -> Vec<usize> {
+/// The connections, each given with its recent work, that come closest to `percent` of `all`.
+pub(super) fn pick(mut connections: Vec<(usize, u64)>, all: u64, percent: u64) -> Vec<usize> {
     if percent < 100 {
         // A little too much will do, or one of two like connections would never go.
-        let mut left = requests * percent / 100;
+        let mut left = all * percent / 100;
         let slack = left / 4;
-        connections.sort_unstable_by_key(|&(_, requests)| Reverse(requests));
-        connections.retain(|&(_, requests)| {
-            let goes = requests > 0 && left > 0 && requests <= left + slack;
-            left = left.saturating_sub(if goes { requests } else { 0 });
+        connections.sort_unstable_by_key(|&(_, work)| Reverse(work));
+        connections.retain(|&(_, work)| {
+            let goes = work > 0 && left > 0 && work <= left + slack;
+            left = left.saturating_sub(if goes { work } else { 0 });
             goes
         });
     }

@@ -48,6 +48,8 @@ struct Handle {
 pub(super) struct Report {
     pub traffic: ClientTraffic,
     pub load_percent: u64,
+    /// The memory that its clients hold.
+    pub held_bytes: usize,
     /// The requests under way, and how long one has taken lately.
     pub requests: usize,
     pub usual_wait_us: u64,
@@ -118,6 +120,12 @@ impl Doors {
     /// How many doors have clients, or one if none has.
     pub fn doors_in_use(&self) -> usize {
         self.handles.iter().filter(|handle| handle.report.lock().traffic.connections > 0).count().max(1)
+    }
+
+    /// The memory that the clients of all doors but this one hold.
+    pub(super) fn held_elsewhere_bytes(&self, door: usize) -> usize {
+        let others = self.handles.iter().enumerate().filter(|&(other, _)| other != door);
+        others.map(|(_, handle)| handle.report.lock().held_bytes).sum()
     }
 
     pub(super) fn seat(&self) -> Arc<()> {

@@ -57,14 +57,20 @@ pub(super) struct Evictor {
 impl Evictor {
     /// Clients may hold a quarter as much as the node's caches.
     pub fn new(memory_bytes: u64) -> Self {
-        let whole_budget_bytes = memory_bytes as usize / 4;
-        let budget_bytes = LEAST_BUDGET_BYTES.max(whole_budget_bytes);
+        let budget_bytes = LEAST_BUDGET_BYTES.max(memory_bytes as usize / 4);
+        let whole_budget_bytes = budget_bytes;
         Self { whole_budget_bytes, budget_bytes, held_bytes: 0, strangers: 0, round_us: 0 }
     }
 
-    /// Notes how many doors divide the budget.
-    pub fn share_with(&mut self, doors: usize) {
-        self.budget_bytes = LEAST_BUDGET_BYTES.max(self.whole_budget_bytes / doors);
+    /// Notes how many doors divide the budget, and what the others' clients hold. Each door may have its equal share, or
+    /// else what the others leave.
+    pub fn share_with(&mut self, doors: usize, others_bytes: usize) {
+        self.budget_bytes =
+            (self.whole_budget_bytes / doors).max(self.whole_budget_bytes.saturating_sub(others_bytes));
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
     }
 
     /// A connection that has logged in goes to another door's evictor.
@@ -125,10 +131,13 @@ impl Evictor {
             goes
         });
 
+        // Here too some room is made, or every read would bring on another round.
+        let is_over = all.iter().map(|(_, conduct)| conduct.held_bytes).sum::<usize>() > self.budget_bytes;
+        let room_bytes = if is_over { self.budget_bytes / 8 * 7 } else { self.budget_bytes };
         self.held_bytes = 0;
         all.sort_unstable_by_key(|(_, conduct)| conduct.held_bytes);
         drop_if(&mut all, Offence::Hoarding, &mut |conduct| {
-            let fits = self.held_bytes + conduct.held_bytes <= self.budget_bytes;
+            let fits = self.held_bytes + conduct.held_bytes <= room_bytes;
             self.held_bytes += if fits { conduct.held_bytes } else { 0 };
             !fits
         });
@@ -184,6 +193,17 @@ mod tests {
         assert!(dropped.iter().map(|(key, _)| *key).rev().eq(1..MAX_STRANGERS / 4 + 2));
         assert_eq!(evictor.due_us(), 2000 + ROUND_US);
         assert_eq!(round(&mut evictor, &all, 2000 + LOGIN_US).len(), all.len() - 1);
+    }
+
+    #[test]
+    fn more_doors_do_not_make_for_a_larger_budget() {
+        let mut evictor = Evictor::new(0);
+        let mut conduct = evictor.greet(false, 0);
+        evictor.observe(&mut conduct, &Sighting { held_bytes: 100 << 20, ..IDLE }, 0);
+        evictor.share_with(8, 100 << 20);
+        assert_eq!(round(&mut evictor, &[conduct], 0), []);
+        evictor.share_with(8, 200 << 20);
+        assert_eq!(round(&mut evictor, &[conduct], 0), [(0, Offence::Hoarding)]);
     }
 
     #[test]

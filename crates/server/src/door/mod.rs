@@ -158,7 +158,10 @@ impl Door {
         }
         let slots = self.node.config.slot_map();
         let prepare = |(ticket, transaction)| {
-            let prepared = Prepared::new(transaction, &slots);
+            let mut prepared = Prepared::new(transaction, &slots);
+            if self.clients.is_sparse(ticket) {
+                prepared.mark_sparse();
+            }
             self.clients.keep(ticket, prepared.clone());
             (ticket, prepared)
         };
@@ -176,6 +179,7 @@ impl Door {
         self.load_percent = 100 * (cpu_us - self.weighed_cpu_us) / (now_us - self.weighed_us);
         (self.weighed_us, self.weighed_cpu_us) = (now_us, cpu_us);
 
+        self.clients.share_budget();
         let doors = &self.node.doors;
         let mut loads_percent = doors.loads_percent();
         loads_percent[self.number] = self.load_percent;
@@ -188,6 +192,6 @@ impl Door {
                 Err(error) => tracing::debug!(%error, "cannot start another thread for clients"),
             }
         }
-        self.clients.forget_recent_requests();
+        self.clients.forget_recent_work();
     }
 }

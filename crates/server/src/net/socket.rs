@@ -65,9 +65,23 @@ impl Socket {
         self.readable |= event.is_readable() || self.hung_up;
     }
 
+    /// Reads once, and no more than `most_bytes` from the kernel.
+    pub fn read_up_to<'a>(
+        &mut self,
+        most_bytes: usize,
+        buffer: &'a mut [u8],
+    ) -> io::Result<Option<&'a [u8]>> {
+        let end = buffer.len().min(self.headroom_bytes() + most_bytes);
+        self.read(&mut buffer[..end])
+    }
+
+    fn headroom_bytes(&self) -> usize {
+        if self.cipher.is_some() { Cipher::HEADROOM_BYTES } else { 0 }
+    }
+
     /// Reads once. `None` is the end of the stream.
     pub fn read<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
-        let start = if self.cipher.is_some() { Cipher::HEADROOM_BYTES } else { 0 };
+        let start = self.headroom_bytes();
         let (end, mut ended) = match self.stream.read(&mut buffer[start..]) {
             Ok(count) => (start + count, count == 0),
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(Some(&[])),

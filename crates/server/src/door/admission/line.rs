@@ -22,6 +22,9 @@ const WRITES_WAIT_US: u64 = 20_000;
 /// A line that a few turns would clear is never too long, however slowly the machine runs.
 const SHORT_REQUESTS: usize = 4 * TURN_REQUESTS;
 
+/// However small its requests are, each takes a kilobyte or so.
+const MAX_REQUESTS: usize = 32 << 10;
+
 #[derive(Default)]
 pub(super) struct Line {
     waiting: VecDeque<Waiting>,
@@ -52,9 +55,20 @@ impl Line {
         self.waiting.is_empty()
     }
 
+    pub fn first(&self) -> Option<&Prepared> {
+        self.waiting.front().map(|waiting| &waiting.transaction)
+    }
+
+    pub fn is_overdue(&self, now_us: u64) -> bool {
+        self.waiting.front().is_some_and(|waiting| now_us.saturating_sub(waiting.came_us) > BURST_WAIT_US)
+    }
+
     pub fn room(&mut self, now_us: u64) -> Room {
         if self.waiting.len() <= SHORT_REQUESTS {
             return Room::Everything;
+        }
+        if self.waiting.len() >= MAX_REQUESTS {
+            return Room::Nothing;
         }
         let wait_us = now_us.saturating_sub(self.waiting[0].came_us);
         self.standing |= wait_us > BURST_WAIT_US || now_us.saturating_sub(self.since_us) > BURST_US;

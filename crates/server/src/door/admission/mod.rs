@@ -6,6 +6,9 @@
 //! Each shard has a [`line`](mod@line) of its own, and the lines take turns. So it is the work for a hot shard that waits and is
 //! refused, and not whatever else comes through the same node. A request that touches the node's own shard stands in that
 //! shard's line, since it costs the most there; any other in that of its first shard.
+//!
+//! [Sparse](Prepared::mark_sparse) requests have lines apart. The other lines also stand still while the replica has enough under way
+//! at a shard that they need. So a client that floods a node queues here, behind itself.
 
 mod line;
 
@@ -20,9 +23,13 @@ use self::line::{Line, Room};
 /// The most requests, and about the most bytes, that the event loop takes in one turn: a few milliseconds' work.
 const TURN_REQUESTS: usize = 128;
 const TURN_BYTES: usize = 1 << 20;
+const TURN_REFUSALS: usize = 16 * TURN_REQUESTS;
 
 /// The lines never hold more than this together, and none gets more while it has more than is free.
-const MAX_BYTES: usize = 256 << 20;
+const MAX_BYTES: usize = 128 << 20;
+
+/// A shard, and whether the line is for sparse requests.
+type LineId = (ShardId, bool);
 
 pub(crate) struct Admission {
     own: ShardId,
@@ -31,9 +38,9 @@ pub(crate) struct Admission {
 
 #[derive(Default)]
 struct Lines {
-    by_shard: BTreeMap<ShardId, Line>,
+    by_shard: BTreeMap<LineId, Line>,
     /// The lines that are not empty, in the order of their turns.
-    turns: VecDeque<ShardId>,
+    turns: VecDeque<LineId>,
     bytes: usize,
 }
 
@@ -42,15 +49,16 @@ impl Admission {
         Self { own, lines: Mutex::default() }
     }
 
-    fn shard_of(&self, request: &Prepared) -> ShardId {
-        request.shards().next().filter(|_| request.share(self.own).is_none()).unwrap_or(self.own)
+    fn line_of(&self, request: &Prepared) -> LineId {
+        let shard = request.shards().next().filter(|_| request.share(self.own).is_none()).unwrap_or(self.own);
+        (shard, request.is_sparse())
     }
 
     /// Takes out the requests for which there is no room.
     pub fn refuse(&self, requests: &mut Vec<(Ticket, Prepared)>, now_us: u64) -> Vec<(Ticket, Prepared)> {
         let Lines { by_shard, bytes, .. } = &mut *self.lines.lock();
         let is_refused = |(_, request): &mut (_, Prepared)| {
-            let line = by_shard.entry(self.shard_of(request)).or_default();
+            let line = by_shard.entry(self.line_of(request)).or_default();
             match line.room(now_us) {
                 _ if *bytes + line.bytes > MAX_BYTES => true,
                 Room::Everything => false,
@@ -64,31 +72,57 @@ impl Admission {
     pub fn push(&self, requests: Vec<(Ticket, Prepared)>, now_us: u64) {
         let Lines { by_shard, turns, bytes } = &mut *self.lines.lock();
         for (ticket, request) in requests {
-            let shard = self.shard_of(&request);
-            let line = by_shard.entry(shard).or_default();
-            turns.extend(line.is_empty().then_some(shard));
+            let id = self.line_of(&request);
+            let line = by_shard.entry(id).or_default();
+            turns.extend(line.is_empty().then_some(id));
             *bytes += request.size_bytes();
             line.push(ticket, request, now_us);
         }
     }
 
-    /// Gives up one turn's requests, and returns whether more are waiting.
-    pub fn take(&self, mut take: impl FnMut(Ticket, Prepared)) -> bool {
+    /// Gives up one turn's requests.
+    pub fn take(&self, is_saturated: impl Fn(ShardId) -> bool, mut take: impl FnMut(Ticket, Prepared)) {
         let Lines { by_shard, turns, bytes } = &mut *self.lines.lock();
-        let floor_bytes = bytes.saturating_sub(TURN_BYTES);
-        for _ in 0..TURN_REQUESTS {
-            let Some(shard) = turns.pop_front() else { break };
-            let line = by_shard.get_mut(&shard).expect("only a line has turns");
-            let (ticket, request) = line.pop().expect("an empty line has no turn");
-            turns.extend((!line.is_empty()).then_some(shard));
-            *bytes -= request.size_bytes();
-            take(ticket, request);
-            if *bytes < floor_bytes {
-                break;
+        let (floor_bytes, mut taken, mut skipped) = (bytes.saturating_sub(TURN_BYTES), 0, 0);
+        while taken < TURN_REQUESTS && *bytes >= floor_bytes && skipped < turns.len() {
+            let id = turns.pop_front().expect("some line has not been skipped");
+            let line = by_shard.get_mut(&id).expect("only a line has turns");
+            if may_move(line, &is_saturated) {
+                let (ticket, request) = line.pop().expect("an empty line has no turn");
+                (*bytes, taken, skipped) = (*bytes - request.size_bytes(), taken + 1, 0);
+                take(ticket, request);
+            } else {
+                skipped += 1;
             }
+            turns.extend((!line.is_empty()).then_some(id));
         }
-        !turns.is_empty()
     }
+
+    /// Takes out some of the requests that have waited for too long in lines that stand still.
+    pub fn expire(&self, is_saturated: impl Fn(ShardId) -> bool, now_us: u64) -> Vec<Ticket> {
+        let Lines { by_shard, turns, bytes } = &mut *self.lines.lock();
+        let mut expired = Vec::new();
+        turns.retain(|id| {
+            let line = by_shard.get_mut(id).expect("only a line has turns");
+            while expired.len() < TURN_REFUSALS && line.is_overdue(now_us) && !may_move(line, &is_saturated) {
+                let (ticket, request) = line.pop().expect("an empty line is not overdue");
+                *bytes -= request.size_bytes();
+                expired.push(ticket);
+            }
+            !line.is_empty()
+        });
+        expired
+    }
+
+    /// Whether [`take`](Self::take) would give up any.
+    pub fn has_more(&self, is_saturated: impl Fn(ShardId) -> bool) -> bool {
+        let Lines { by_shard, turns, .. } = &*self.lines.lock();
+        turns.iter().any(|id| may_move(&by_shard[id], &is_saturated))
+    }
+}
+
+fn may_move(line: &Line, is_saturated: impl Fn(ShardId) -> bool) -> bool {
+    line.first().is_some_and(|request| request.is_sparse() || !request.shards().any(is_saturated))
 }
 
 #[cfg(test)]
@@ -109,6 +143,21 @@ mod tests {
     }
 
     #[test]
+    fn only_sparse_requests_go_to_a_saturated_shard() {
+        let (admission, mut sparse, mut taken) = (Admission::new(0), requests(1, &[1], 1), Vec::new());
+        sparse[0].1.mark_sparse();
+        admission
+            .push([requests(0, &[1], 3), requests(0, &[0, 1], 3), sparse, requests(2, &[2], 1)].concat(), 0);
+        admission.take(|shard| shard == 1, |ticket, _| taken.push(ticket));
+        assert_eq!(taken, [1, 2]);
+        assert!(!admission.has_more(|shard| shard == 1) && admission.has_more(|_| false));
+
+        assert_eq!(admission.expire(|shard| shard == 1, 1_000), []);
+        assert_eq!(admission.expire(|shard| shard == 1, 1_000_000), [0; 6]);
+        assert!(!admission.has_more(|_| false));
+    }
+
+    #[test]
     fn work_for_other_shards_passes_a_hot_shards_standing_line() {
         for (own, hot, sound) in [(1, &[0, 1][..], &[0, 2][..]), (0, &[1], &[2]), (0, &[1], &[0])] {
             let (admission, now_us) = (Admission::new(own), 10_000_000);
@@ -119,7 +168,8 @@ mod tests {
 
             admission.push(more, now_us);
             let mut taken = Vec::new();
-            assert!(admission.take(|ticket, _| taken.push(ticket)));
+            admission.take(|_| false, |ticket, _| taken.push(ticket));
+            assert!(admission.has_more(|_| false));
             assert_eq!((&taken[..3], taken.len()), (&[0, 1, 0][..], TURN_REQUESTS));
         }
     }

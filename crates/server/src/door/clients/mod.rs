@@ -32,12 +32,18 @@ const IN_TRANSIT_BYTES: usize = 1 << 20;
 
 /// Once this much work has been done for one of the two queues, its other connections wait for the next turn: the event
 /// loop may share the thread. Work is counted in bytes, as a [session](Session::poll_request_within) does.
-const TURN_BYTES: usize = 2 << 20;
+const TURN_BYTES: usize = 1 << 20;
 
 /// The work for one connection at a time. One that needs more is **busy**, and queues apart, so that however many of those
 /// there are, a client that asks for little is served at once.
-const QUIET_BYTES: usize = 64 << 10;
-const BUSY_BYTES: usize = 1 << 20;
+const QUIET_BYTES: usize = 16 << 10;
+const BUSY_BYTES: usize = 512 << 10;
+
+/// The most replies with the cluster's map that are written in one turn.
+const TURN_MAPS: usize = 64;
+
+/// With more connections than this, less is read from each at a time, for it may lie unparsed until their next turn.
+const CROWD: usize = 256;
 
 /// A connection's key, and its socket's serial number.
 type ClientId = (usize, u64);
@@ -56,8 +62,9 @@ pub(super) struct Clients {
     /// Empty input is the end of the stream.
     delayed_input: DelayLine<(ClientId, Vec<u8>)>,
     delayed_output: DelayLine<(ClientId, Vec<u8>)>,
-    /// Requests for the map. They share the survey that is under way.
-    surveys: Vec<(ClientId, RequestId)>,
+    /// Requests for the map. The first `surveyed` can be answered, and the rest share the survey that is under way.
+    surveys: VecDeque<(ClientId, RequestId)>,
+    surveyed: usize,
     /// Replies for connections that have moved, by door.
     forwarded: HashMap<usize, Vec<Forwarded>>,
     /// Connections that their last door still owes replies, by serial number: their key, and how many.
@@ -92,7 +99,7 @@ struct Client {
     polling: bool,
     flushing: bool,
     is_busy: bool,
-    recent_requests: u64,
+    recent_work: u64,
     /// By the door that it came from.
     owed_replies: usize,
     _seat: Arc<()>,
@@ -136,7 +143,8 @@ impl Clients {
             usual_wait_us: 0,
             to_poll: Default::default(),
             to_flush: Vec::new(),
-            surveys: Vec::new(),
+            surveys: VecDeque::new(),
+            surveyed: 0,
             forwarded: HashMap::new(),
             newcomers: HashMap::new(),
             closing: None,
@@ -147,7 +155,13 @@ impl Clients {
 
     pub fn report(&self, load_percent: u64) -> Report {
         let traffic = ClientTraffic { connections: self.clients.len(), ..self.traffic };
-        Report { traffic, load_percent, requests: self.tickets.len(), usual_wait_us: self.usual_wait_us }
+        Report {
+            traffic,
+            load_percent,
+            held_bytes: self.evictor.held_bytes(),
+            requests: self.tickets.len(),
+            usual_wait_us: self.usual_wait_us,
+        }
     }
 
     pub fn adopt(&mut self, stream: Channel) {
@@ -170,7 +184,7 @@ impl Clients {
             polling,
             flushing,
             is_busy: false,
-            recent_requests: 0,
+            recent_work: 0,
             owed_replies: 0,
             _seat: self.node.doors.seat(),
         });
@@ -211,8 +225,15 @@ impl Clients {
     }
 
     pub fn on_surveyed(&mut self) {
-        let node = self.node.clone();
-        for (id, request_id) in std::mem::take(&mut self.surveys) {
+        self.surveyed = self.surveys.len();
+    }
+
+    fn answer_surveys(&mut self) {
+        for _ in 0..self.surveyed.min(TURN_MAPS) {
+            let (id, request_id) =
+                self.surveys.pop_front().expect("those that were surveyed are still listed");
+            let node = self.node.clone();
+            self.surveyed -= 1;
             if let Some(client) = self.find(id) {
                 client.session.leaders_found(request_id, &*node);
                 self.poll_soon(id.0);
@@ -223,6 +244,7 @@ impl Clients {
     /// Reads what has come in, and returns the requests in it. Each must in time get its [`Clients::reply`].
     pub fn receive(&mut self, now_us: u64) -> Vec<(Ticket, Transaction)> {
         let mut requests = Vec::new();
+        self.answer_surveys();
         while let Some((id, bytes)) = self.delayed_input.pop(now_us) {
             if let Some(client) = self.find(id) {
                 client.delayed_input_bytes -= bytes.len();
@@ -258,7 +280,9 @@ impl Clients {
         let mut budget_bytes = quantum_bytes as isize;
         self.poll(key, now_us, &mut budget_bytes, requests);
         let work_bytes = read_bytes + (quantum_bytes as isize).abs_diff(budget_bytes);
-        self.clients[key].is_busy = work_bytes >= QUIET_BYTES;
+        let client = &mut self.clients[key];
+        client.is_busy = work_bytes.max(client.session.buffered_bytes()) >= QUIET_BYTES;
+        client.recent_work += work_bytes as u64;
         if budget_bytes <= 0 {
             self.poll_soon(key);
         }
@@ -269,11 +293,12 @@ impl Clients {
     }
 
     fn read(&mut self, key: usize, now_us: u64) -> io::Result<usize> {
+        let read_bytes = if self.node.doors.connections() > CROWD { READ_BYTES / 4 } else { READ_BYTES };
         let client = &mut self.clients[key];
         if !client.wants_to_read() {
             return Ok(0);
         }
-        let bytes = client.socket.read(&mut self.buffer)?;
+        let bytes = client.socket.read_up_to(read_bytes, &mut self.buffer)?;
         client.input_ended = bytes.is_none();
         let bytes = bytes.unwrap_or_default();
         match bytes {
@@ -294,24 +319,31 @@ impl Clients {
         budget_bytes: &mut isize,
         requests: &mut Vec<(Ticket, Transaction)>,
     ) {
-        let Client { socket, session, recent_requests, .. } = &mut self.clients[key];
+        let Client { socket, session, .. } = &mut self.clients[key];
         let id = (key, socket.serial);
         while let Some((request_id, request)) = session.poll_request_within(&*self.node, budget_bytes) {
             match request {
                 Request::Run(transaction) => {
-                    *recent_requests += 1;
                     let destination = Destination::Here(id);
                     let pending = Pending { destination, request_id, came_us: now_us, _transaction: None };
                     requests.push((doors::ticket(self.door, self.tickets.insert(pending)), transaction));
                 }
                 Request::FindLeaders => {
-                    if self.surveys.is_empty() {
+                    if self.surveys.len() == self.surveyed {
                         self.node.mailbox.post(Mail::Survey);
                     }
-                    self.surveys.push((id, request_id));
+                    self.surveys.push_back((id, request_id));
                 }
             }
         }
+    }
+
+    /// Whether a request is all that its client waits for, and little.
+    pub fn is_sparse(&mut self, ticket: Ticket) -> bool {
+        let Destination::Here(id) = self.tickets[doors::split_ticket(ticket).1].destination else {
+            return false;
+        };
+        self.find(id).is_some_and(|client| !client.is_busy && client.session.requests() == 1)
     }
 
     pub fn keep(&mut self, ticket: Ticket, transaction: Prepared) {
@@ -365,7 +397,7 @@ impl Clients {
         }
         self.bounce(now_us);
         let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us()).min(self.evictor.due_us());
-        if self.to_poll.iter().all(VecDeque::is_empty) { due_us } else { now_us }
+        if self.to_poll.iter().all(VecDeque::is_empty) && self.surveyed == 0 { due_us } else { now_us }
     }
 
     fn observe(&mut self, key: usize, now_us: u64) {
@@ -379,9 +411,14 @@ impl Clients {
         self.evictor.observe(conduct, &sighting, now_us);
     }
 
+    pub fn share_budget(&mut self) {
+        let doors = &self.node.doors;
+        self.evictor.share_with(doors.doors_in_use(), doors.held_elsewhere_bytes(self.door));
+    }
+
     fn bounce(&mut self, now_us: u64) {
         if now_us >= self.evictor.due_us() {
-            self.evictor.share_with(self.node.doors.doors_in_use());
+            self.share_budget();
             let all = self.clients.iter().map(|(key, client)| (key, client.conduct)).collect();
             for (key, offence) in self.evictor.round(all, now_us) {
                 offence.log();

@@ -27,18 +27,18 @@ pub(in crate::door) struct Forwarded {
 }
 
 impl Clients {
-    /// The connections that have made about `percent` of the recent requests, among those that are free to go.
+    /// The connections that have taken about `percent` of the recent work, among those that are free to go.
     pub fn pick(&self, percent: u64) -> Vec<usize> {
         let surveying: HashSet<_> = self.surveys.iter().map(|((key, _), _)| *key).collect();
         let free = self.clients.iter().filter(|(key, client)| {
             client.owed_replies == 0 && !client.session.awaits_login() && !surveying.contains(key)
         });
-        let all = self.clients.iter().map(|(_, client)| client.recent_requests).sum();
-        balance::pick(free.map(|(key, client)| (key, client.recent_requests)).collect(), all, percent)
+        let all = self.clients.iter().map(|(_, client)| client.recent_work).sum();
+        balance::pick(free.map(|(key, client)| (key, client.recent_work)).collect(), all, percent)
     }
 
-    pub fn forget_recent_requests(&mut self) {
-        self.clients.iter_mut().for_each(|(_, client)| client.recent_requests = 0);
+    pub fn forget_recent_work(&mut self) {
+        self.clients.iter_mut().for_each(|(_, client)| client.recent_work = 0);
     }
 
     /// Lets go of connections, which door `to` must then [`take_in`](Self::take_in).
