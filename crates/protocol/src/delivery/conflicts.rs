@@ -13,15 +13,18 @@ use std::collections::VecDeque;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Key, Stamp, Swing, View};
 use slab::Slab;
-use smallvec::SmallVec;
 
 use super::counters::Reach;
+use super::line::Line;
 use super::overlay::{Overlay, RowId};
 use crate::context::Context;
 use crate::{Mark, Order, TxnId};
 
 /// Names a place. It is used again once the place is given up.
 pub(super) type PlaceId = usize;
+
+/// An add behind more counters than this does not look at each of them, for then a long line would cost its square.
+const MAX_SUMMED_COUNTERS: usize = 256;
 
 /// Whose place it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,28 +44,6 @@ struct Place {
     flushes: bool,
     blocker: Option<PlaceId>,
     waiters: Vec<PlaceId>,
-}
-
-/// Places in the order of their floors.
-#[derive(Clone, Debug, Default)]
-struct Line(SmallVec<[(Stamp, PlaceId); 1]>);
-
-impl Line {
-    fn insert(&mut self, entry: (Stamp, PlaceId)) {
-        self.0.insert(self.0.partition_point(|other| *other < entry), entry);
-    }
-
-    fn remove(&mut self, entry: (Stamp, PlaceId)) {
-        self.0.remove(self.0.binary_search(&entry).expect("a place stands in its lines"));
-        if self.0.is_empty() && self.0.spilled() {
-            *self = Self::default();
-        }
-    }
-
-    /// Those not known to come after `stamp`, the latest first.
-    fn up_to(&self, stamp: Stamp) -> impl Iterator<Item = PlaceId> {
-        self.0[..self.0.partition_point(|(floor, _)| *floor <= stamp)].iter().rev().map(|(_, place)| *place)
-    }
 }
 
 /// All claims on one key.
@@ -126,8 +107,8 @@ impl Conflicts {
             }
             let queue = &mut self.queues[row];
             if let Claim::Count(swing) = claim {
-                if let (None, [(_, first)]) = (&queue.reach, &queue.counters.0[..]) {
-                    queue.reach = Some(Box::new([self.places[*first].swing(row)].into_iter().collect()));
+                if let (None, Some(first)) = (&queue.reach, queue.counters.places().next()) {
+                    queue.reach = Some(Box::new([self.places[first].swing(row)].into_iter().collect()));
                 }
                 queue.reach.iter_mut().for_each(|reach| reach.add(swing));
             }
@@ -164,7 +145,7 @@ impl Conflicts {
             let queue = &mut self.queues[*row];
             queue.line(claim).remove((place.floor, id));
             queue.exposed_writers -= u32::from(place.exposed && *claim != Claim::Read);
-            if queue.counters.0.is_empty() {
+            if queue.counters.is_empty() {
                 queue.reach = None;
             } else if let (Some(reach), Claim::Count(swing)) = (&mut queue.reach, claim) {
                 reach.remove(swing);
@@ -205,7 +186,7 @@ impl Conflicts {
 
     pub fn is_claimed(&self, row: RowId) -> bool {
         self.queues.get(row).is_some_and(|Queue { readers, counters, writers, .. }| {
-            [readers, counters, writers].iter().any(|line| !line.0.is_empty())
+            [readers, counters, writers].iter().any(|line| !line.is_empty())
         })
     }
 
@@ -215,8 +196,7 @@ impl Conflicts {
 
     pub fn has_exposed_writer(&self, key: &Key, overlay: &Overlay) -> bool {
         overlay.find(key).and_then(|row| self.queues.get(row)).is_some_and(|queue| queue.exposed_writers > 0)
-            || (self.flushes.0.iter().any(|&(_, flush)| self.is_exposed(flush))
-                && !planted(Bug::ReadIgnoresFlush))
+            || (self.flushes.places().any(|flush| self.is_exposed(flush)) && !planted(Bug::ReadIgnoresFlush))
     }
 
     /// Whether the place's holder may go ahead at `stamp`. If not, it is woken when that may have changed.
@@ -274,8 +254,8 @@ impl Conflicts {
                     };
                     let earlier = || queue.counters.up_to(stamp).map(|other| self.places[other].swing(row));
                     // All counters together are known without looking at each, and nearly always suffice.
-                    let passes =
-                        queue.reach.as_deref().is_some_and(is_settled) || is_settled(&earlier().collect());
+                    let passes = queue.reach.as_deref().is_some_and(is_settled)
+                        || (earlier().nth(MAX_SUMMED_COUNTERS).is_none() && is_settled(&earlier().collect()));
                     cx.mark(if passes { Mark::CounterPassed } else { Mark::CounterWaited });
                     (!passes).then_some(blocker)
                 }),

@@ -5,6 +5,9 @@
 //! their positive ones. If no test changes its answer within that range, and nothing overflows, then no
 //! verdict depends on their order, and none need wait for another.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
 use skein_data::planted::{Bug, planted};
 use skein_data::{Record, Swing};
 
@@ -13,8 +16,8 @@ use skein_data::{Record, Swing};
 pub(super) struct Reach {
     down: i128,
     up: i128,
-    /// Sorted.
-    thresholds: Vec<i128>,
+    /// Each with the number of swings that have it.
+    thresholds: BTreeMap<i128, u32>,
 }
 
 impl Reach {
@@ -22,7 +25,7 @@ impl Reach {
         self.down += swing.down;
         self.up += swing.up;
         for &threshold in &swing.thresholds {
-            self.thresholds.insert(self.thresholds.partition_point(|&other| other <= threshold), threshold);
+            *self.thresholds.entry(threshold).or_default() += 1;
         }
     }
 
@@ -30,7 +33,13 @@ impl Reach {
         self.down -= swing.down;
         self.up -= swing.up;
         for &threshold in &swing.thresholds {
-            self.thresholds.remove(self.thresholds.partition_point(|&other| other <= threshold) - 1);
+            let Entry::Occupied(mut count) = self.thresholds.entry(threshold) else {
+                panic!("the swing was added")
+            };
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
         }
     }
 
@@ -43,9 +52,7 @@ impl Reach {
         let crossed = if planted(Bug::CounterOwnConditionsOnly) {
             own.thresholds.iter().any(crosses)
         } else {
-            self.thresholds
-                .get(self.thresholds.partition_point(|&threshold| threshold <= low))
-                .is_some_and(crosses)
+            self.thresholds.range(low + 1..).next().is_some_and(|(threshold, _)| crosses(threshold))
         };
         let fits = low >= i64::MIN.into() && high <= i64::MAX.into();
         !crossed && (fits || planted(Bug::CounterIgnoresOverflow))

@@ -1,7 +1,8 @@
 //! The ended transactions that a shard still remembers.
 //!
 //! A busy shard adds tens of thousands a second, and drops them in batches. Each delegate's come nearly in the order of
-//! their ids, so a sorted list for each is much cheaper than one tree for all.
+//! their ids, so a sorted list for each is much cheaper than one tree for all. The lists are cut into chunks by id, so that
+//! one that comes far out of order does not move all the later ones.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +10,7 @@ use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use skein_data::Blob;
 
-use crate::{Destinations, NodeId, Outcome, TxnId};
+use crate::{Destinations, Outcome, TxnId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ended {
@@ -33,10 +34,15 @@ impl Ended {
     }
 }
 
-/// Stored as one list. No delegate's own list is empty.
+/// Stored as one list. No chunk is empty.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(from = "Vec<(TxnId, Ended)>")]
-pub(crate) struct Ends(BTreeMap<NodeId, Vec<(TxnId, Ended)>>);
+pub(crate) struct Ends(BTreeMap<TxnId, Vec<(TxnId, Ended)>>);
+
+/// The first id that the chunk for `id` could hold.
+fn chunk_of(id: TxnId) -> TxnId {
+    TxnId { sequence: id.sequence / 1_024 * 1_024, ..id }
+}
 
 /// Where `id` is in a sorted list, or else where it would go.
 fn search(list: &[(TxnId, Ended)], id: TxnId) -> Result<usize, usize> {
@@ -52,27 +58,23 @@ impl Ends {
     }
 
     pub fn get(&self, id: TxnId) -> Option<&Ended> {
-        let list = self.0.get(&id.delegate)?;
+        let list = self.0.get(&chunk_of(id))?;
         Some(&list[search(list, id).ok()?].1)
     }
 
     pub fn get_mut(&mut self, id: TxnId) -> Option<&mut Ended> {
-        let list = self.0.get_mut(&id.delegate)?;
+        let list = self.0.get_mut(&chunk_of(id))?;
         search(list, id).ok().map(|at| &mut list[at].1)
     }
 
     pub fn insert(&mut self, id: TxnId, ended: Ended) {
-        let list = self.0.entry(id.delegate).or_default();
+        let list = self.0.entry(chunk_of(id)).or_default();
         let Err(at) = search(list, id) else { panic!("{id:?} ended twice") };
         list.insert(at, (id, ended));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &(TxnId, Ended)> {
         self.0.values().flatten()
-    }
-
-    pub fn by_delegate(&self) -> impl Iterator<Item = (NodeId, impl Iterator<Item = TxnId>)> {
-        self.0.iter().map(|(delegate, list)| (*delegate, list.iter().map(|(id, _)| *id)))
     }
 
     pub fn retain(&mut self, mut keeps: impl FnMut(TxnId, &Ended) -> bool) {

@@ -113,9 +113,16 @@ impl Forgetting {
 
     /// A delegate's last word may have been lost, or it may have restarted, and have no more dealings here.
     fn remind_delegates(&self, env: &mut Env) {
-        for (delegate, mut ids) in env.ledger.ended.by_delegate() {
-            if !self.unlogged.contains(&delegate) && ids.any(|id| !self.is_released(id, env.ledger)) {
-                env.cx.send(delegate, Message::AskRelease);
+        let mut settled = None;
+        for &(id, _) in env.ledger.ended.iter() {
+            if settled == Some(id.delegate) {
+                continue;
+            }
+            if self.unlogged.contains(&id.delegate) {
+                settled = Some(id.delegate);
+            } else if !self.is_released(id, env.ledger) {
+                settled = Some(id.delegate);
+                env.cx.send(id.delegate, Message::AskRelease);
             }
         }
     }

@@ -15,6 +15,9 @@ use crate::{
     TxnId,
 };
 
+/// About what the ledger keeps of a transaction besides its part.
+const ENTRY_BYTES: usize = 64;
+
 /// One entry of a shard's log. This is a stored format: add variants only at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
@@ -125,9 +128,12 @@ impl Ledger {
 
     pub fn checkpoint(&self) -> Checkpoint {
         let floors = self.open.values().map(|proposed| proposed.window.floor_ms);
+        // Open parts can be megabytes, which a growing buffer would copy again and again.
+        let open_bytes: usize = self.open.values().map(|proposed| proposed.part.len() + ENTRY_BYTES).sum();
+        let buffer = Vec::with_capacity(open_bytes + ENTRY_BYTES * self.ended.len());
         Checkpoint {
             position: self.position,
-            ledger: postcard::to_stdvec(self).expect("a ledger can be encoded").into(),
+            ledger: postcard::to_io(self, buffer).expect("a ledger can be encoded").into(),
             token_floor_ms: floors.fold(self.window.floor_ms, u64::min),
         }
     }

@@ -28,6 +28,7 @@ mod ends;
 mod forgetting;
 mod inspecting;
 mod ledger;
+mod line;
 mod overlay;
 mod proposing;
 mod reads;
@@ -43,6 +44,7 @@ use std::sync::Arc;
 pub(crate) use applying::{Applying, Written};
 pub(crate) use ledger::Ledger;
 pub use ledger::{Delivery, Entry, Proposed};
+use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Map, Stamp, View};
 
@@ -183,6 +185,7 @@ impl Scheduler {
     }
 
     pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, env: &mut Env) {
+        self.throttle.charge(RECORD_COST_BYTES, env.cx);
         match request {
             Request::Part { id, destinations, part } => self.on_part(id, destinations, part, store, env),
             Request::Read(id, part) => match part.walk() {
@@ -203,6 +206,7 @@ impl Scheduler {
         while self.has_time(env.cx)
             && let Some((place, holder)) = self.conflicts.poll_woken()
         {
+            self.throttle.charge(RECORD_COST_BYTES, env.cx);
             match holder {
                 Holder::Transaction(id) => self.step(id, store, env),
                 Holder::Reads => self.step_reads(place, store, env),

@@ -165,6 +165,7 @@ impl Scheduler {
         let Some(Applied { verdict, cost, .. }) =
             run_within(allowance, &part, window, Stamp::default(), &view)
         else {
+            self.throttle.charge_attempt(env.cx);
             return self.defer_read(id, part, env);
         };
         self.throttle.charge(cost.total_bytes().max(part.handling_bytes()), env.cx);

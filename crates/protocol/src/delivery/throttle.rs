@@ -10,7 +10,6 @@
 
 use std::collections::VecDeque;
 
-use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Cost, Map, View};
 
@@ -53,7 +52,12 @@ impl Share {
     /// The least that it costs a leader to take the part in, before anything is read.
     pub(crate) fn handling_bytes(&self) -> u64 {
         let flush_bytes = if self.flushes() { FLUSH_BYTES } else { 0 };
-        self.packed().len() as u64 + self.steps.len() as u64 * RECORD_COST_BYTES / 2 + flush_bytes
+        // A part's bytes are sent, logged and synced by every replica, which costs far more than reading as many.
+        3 * self.packed().len() as u64 + self.memory_bytes() + flush_bytes
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        (self.packed().len() + size_of_val(&self.steps[..])) as u64
     }
 }
 
@@ -72,15 +76,19 @@ impl Throttle {
         *if is_cheap { &mut self.cheap_bytes } else { &mut self.expensive_bytes } += bytes;
     }
 
+    /// Notes a run that gave up. Most do so early, at their first large record.
+    pub fn charge_attempt(&mut self, cx: &Context) {
+        self.charge(cx.settings.limits.cheap_bytes / 8, cx);
+    }
+
     /// Queues a request, or else an open transaction. One that is half done goes first, for it holds keys and memory.
     pub fn defer(&mut self, id: TxnId, request: Option<Request>, goes_first: bool, cx: &mut Context) {
         cx.mark(Mark::Throttled);
-        self.charge(cx.settings.limits.cheap_bytes / 4, cx);
         if self.holds(id) {
             return;
         }
         let bytes = match &request {
-            Some(Request::Part { part, .. } | Request::Read(_, part)) => part.handling_bytes(),
+            Some(Request::Part { part, .. } | Request::Read(_, part)) => part.memory_bytes(),
             _ => 0,
         };
         self.queued.insert(id, bytes);

@@ -87,6 +87,7 @@ impl Scheduler {
         let run = || run_within(allowance, part, proposed.window, stamp, &self.overlay.over(store));
         let applied = (known_bytes <= allowance).then(run).flatten();
         if applied.is_none() {
+            self.throttle.charge_attempt(env.cx);
             self.throttle.defer(id, None, decision.is_some() || known_bytes > allowance, env.cx);
         }
         applied

@@ -1,0 +1,83 @@
+//! The places that claim one key in one way, in the order of their floors.
+//!
+//! Nearly every line has one place or a few. A hot key's can have many thousands, which leave in any order.
+
+use std::collections::BTreeSet;
+
+use skein_data::Stamp;
+use smallvec::SmallVec;
+
+use super::conflicts::PlaceId;
+
+/// A line that grows longer than this becomes a tree, until it is empty again.
+const MAX_FEW: usize = 64;
+
+/// One of the two is empty.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Line {
+    few: SmallVec<[(Stamp, PlaceId); 1]>,
+    #[expect(clippy::box_collection, reason = "every key in the overlay has three lines")]
+    many: Option<Box<BTreeSet<(Stamp, PlaceId)>>>,
+}
+
+impl Line {
+    pub fn is_empty(&self) -> bool {
+        self.few.is_empty() && self.many.is_none()
+    }
+
+    pub fn insert(&mut self, entry: (Stamp, PlaceId)) {
+        if self.few.len() == MAX_FEW {
+            self.many = Some(Box::new(std::mem::take(&mut self.few).into_iter().collect()));
+        }
+        match &mut self.many {
+            Some(many) => _ = many.insert(entry),
+            None => self.few.insert(self.few.partition_point(|other| *other < entry), entry),
+        }
+    }
+
+    pub fn remove(&mut self, entry: (Stamp, PlaceId)) {
+        let is_spent = match &mut self.many {
+            Some(many) => {
+                assert!(many.remove(&entry), "a place stands in its lines");
+                many.is_empty()
+            }
+            None => {
+                self.few.remove(self.few.binary_search(&entry).expect("a place stands in its lines"));
+                self.few.is_empty() && self.few.spilled()
+            }
+        };
+        if is_spent {
+            *self = Self::default();
+        }
+    }
+
+    /// All of them, the earliest first.
+    pub fn places(&self) -> impl Iterator<Item = PlaceId> {
+        self.few.iter().chain(self.many.iter().flat_map(|many| many.iter())).map(|(_, place)| *place)
+    }
+
+    /// Those not known to come after `stamp`, the latest first.
+    pub fn up_to(&self, stamp: Stamp) -> impl Iterator<Item = PlaceId> {
+        let few = self.few[..self.few.partition_point(|(floor, _)| *floor <= stamp)].iter().rev();
+        let many = self.many.iter().flat_map(move |many| many.range(..=(stamp, PlaceId::MAX)).rev());
+        few.chain(many).map(|(_, place)| *place)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_keeps_its_order_at_any_length() {
+        let entry = |place: PlaceId| (Stamp { counter: place as u64 / 2, shard: 0 }, place);
+        for length in [3, MAX_FEW, MAX_FEW + 1, 3 * MAX_FEW] {
+            let mut line = Line::default();
+            let shuffled = || (0..length).map(|at| at * 7 % length);
+            shuffled().for_each(|place| line.insert(entry(place)));
+            assert!(line.places().eq(0..length) && line.up_to(entry(0).0).eq([1, 0]));
+            shuffled().for_each(|place| line.remove(entry(place)));
+            assert!(line.is_empty());
+        }
+    }
+}
