@@ -13,6 +13,7 @@ mod full_disks;
 mod genuine;
 mod harness;
 mod like_redis;
+mod limits;
 mod locked;
 mod operations;
 mod origins;

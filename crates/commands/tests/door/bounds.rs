@@ -2,8 +2,9 @@
 
 use skein_commands::Session;
 use skein_commands::limits::{
-    MAX_ASYNC_UNITS, MAX_COMMANDS_BEFORE_LOGIN, MAX_INLINE_BYTES, MAX_MERGED_COMMANDS, MAX_PENDING_BYTES,
-    MAX_REQUEST_BYTES_BEFORE_LOGIN, MAX_UNREAD_OUTPUT_BYTES, MAX_WORDS, PAUSE_OUTPUT_BYTES,
+    MAX_ASYNC_MAPS, MAX_ASYNC_UNITS, MAX_COMMANDS_BEFORE_LOGIN, MAX_INLINE_BYTES, MAX_MERGED_COMMANDS,
+    MAX_PENDING_BYTES, MAX_REQUEST_BYTES_BEFORE_LOGIN, MAX_UNREAD_OUTPUT_BYTES, MAX_WORDS,
+    PAUSE_OUTPUT_BYTES,
 };
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_VALUE_BYTES};
 
@@ -112,6 +113,34 @@ fn a_watch_that_is_too_large_never_lets_exec_run_unguarded() {
         let replies = Door::default().ask(&[&watch[..], b"MULTI\nSET a 1\nEXEC\nEXISTS a\n"].concat());
         assert_begin(&replies[replies.len() - 2..], &["-EXECABORT", ":0"]);
     }
+}
+
+#[test]
+fn a_session_does_no_more_at_a_time_than_its_budget_allows() {
+    let long_key =
+        encode(&[vec!["HMGET".into(), "k".repeat(MAX_KEY_BYTES)], vec!["f".into(); 3_000]].concat());
+    for input in [b"COMMAND\n".repeat(1_000), b"MULTI\nCOMMAND\nDISCARD\n".repeat(1_000), long_key.repeat(20)]
+    {
+        let (memory, mut session, mut turns) = (Memory::default(), Session::new(1), 0);
+        session.receive(&input);
+        let mut budget_bytes = 0;
+        while budget_bytes <= 0 {
+            (budget_bytes, turns) = (64 << 10, turns + 1);
+            assert_eq!(session.poll_request_within(&memory, &mut budget_bytes), None);
+        }
+        assert!(turns >= 20, "it took only {turns} turns");
+        assert_eq!(
+            String::from_utf8_lossy(session.output()).lines().collect::<Vec<_>>(),
+            Door::default().ask(&input)
+        );
+    }
+}
+
+#[test]
+fn waiting_scans_and_maps_count_toward_the_limits() {
+    let scan = [b"ASYNC 1\n", &encode(&["SCAN", "0", "TYPE", &"x".repeat(MAX_VALUE_BYTES)])[..]].concat();
+    assert!(flood(&mut Session::new(1), &scan) <= MAX_PENDING_BYTES / MAX_VALUE_BYTES);
+    assert_eq!(flood(&mut Session::new(1), b"ASYNC 1\nCLUSTER NODES\n"), MAX_ASYNC_MAPS);
 }
 
 #[test]

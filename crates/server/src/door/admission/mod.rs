@@ -152,7 +152,7 @@ mod tests {
         assert_eq!(taken, [1, 2]);
         assert!(!admission.has_more(|shard| shard == 1) && admission.has_more(|_| false));
 
-        assert_eq!(admission.expire(|shard| shard == 1, 1_000), []);
+        assert!(admission.expire(|shard| shard == 1, 1_000).is_empty());
         assert_eq!(admission.expire(|shard| shard == 1, 1_000_000), [0; 6]);
         assert!(!admission.has_more(|_| false));
     }
