@@ -218,9 +218,12 @@ impl Delegate {
         if job.load.bulk_bytes() > 0 && !job.shards().all(|shard| self.windows.has_room_for_bulk(shard)) {
             return false;
         }
-        let is_one_of_few = || self.room.requests_like(job.load) <= cx.settings.limits.least_window;
         job.shards().all(|shard| self.windows.has_room(shard))
-            || job.parts.len() == 1 && is_one_of_few() && !planted(Bug::WindowShutsOutItsOwnShard)
+            || self.is_one_of_few(job, cx) && !planted(Bug::WindowShutsOutItsOwnShard)
+    }
+
+    fn is_one_of_few(&self, job: &Job, cx: &Context) -> bool {
+        job.parts.len() == 1 && self.room.requests_like(job.load) <= cx.settings.limits.least_window
     }
 
     fn attempt(&mut self, job: Job, directory: &mut Directory, cx: &mut Context) {
@@ -243,7 +246,10 @@ impl Delegate {
         }
         let Attempt { job, sent_us, stranded, .. } = self.sent.remove(&id.sequence)?;
         if !stranded {
-            job.shards().for_each(|shard| self.windows.on_ended(shard, job.load, cx.now_us - sent_us, cx));
+            // That a few sparse requests got past a flood does not show that the flood is being served.
+            let is_telling = !(job.load.is_sparse && self.is_one_of_few(&job, cx));
+            let took_us = if is_telling { cx.now_us - sent_us } else { u64::MAX };
+            job.shards().for_each(|shard| self.windows.on_ended(shard, job.load, took_us, cx));
             self.resumed |= job.load.bulk_bytes() > 0 && !self.held.is_empty();
         }
         if !job.is_read() {

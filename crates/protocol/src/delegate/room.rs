@@ -21,7 +21,7 @@ pub(super) struct Load {
     /// Exact for up to four shards. Longer routes that end alike count as one.
     route: u64,
     /// [Sparse](crate::Prepared::mark_sparse) requests count as a route of their own.
-    is_sparse: bool,
+    pub is_sparse: bool,
     bytes: usize,
 }
 

@@ -14,6 +14,9 @@ use crate::{Mark, Message, NodeId, Outcome, Request, TxnId};
 /// How far along a chain of waits a sweep looks for its cause.
 const LONGEST_CHAIN: usize = 8;
 
+/// The most transactions that one sweep chases or abandons. Those behind a hot key all fall overdue together.
+const OVERDUE_PER_SWEEP: usize = 512;
+
 impl Open {
     fn may_be_abandoned(&self) -> bool {
         (!self.inherited || planted(Bug::AbandonInherited))
@@ -106,7 +109,9 @@ impl Scheduler {
         let (now_us, refuse_us) = (env.cx.now_us, env.cx.settings.timing.refuse_us);
         let (mut to_chase, mut to_abandon) = (Vec::new(), Vec::new());
         for (&id, open) in &mut self.open {
-            if open.may_be_abandoned() && now_us - open.opened_us > refuse_us {
+            if to_chase.len() + to_abandon.len() == OVERDUE_PER_SWEEP {
+                break;
+            } else if open.may_be_abandoned() && now_us - open.opened_us > refuse_us {
                 to_abandon.push(id);
             } else if open.outcome.is_none() && !open.abandoned && open.chase.fire(now_us) {
                 to_chase.push(id);
