@@ -43,6 +43,7 @@ const BUSY_BYTES: usize = 512 << 10;
 const TURN_MAPS: usize = 64;
 
 /// With more connections than this, less is read from each at a time, for it may lie unparsed until their next turn.
+/// From a quiet one very little is, since all of them may turn out to be busy at once.
 const CROWD: usize = 256;
 
 /// A connection's key, and its socket's serial number.
@@ -281,7 +282,8 @@ impl Clients {
         self.poll(key, now_us, &mut budget_bytes, requests);
         let work_bytes = read_bytes + (quantum_bytes as isize).abs_diff(budget_bytes);
         let client = &mut self.clients[key];
-        client.is_busy = work_bytes.max(client.session.buffered_bytes()) >= QUIET_BYTES;
+        client.is_busy =
+            client.socket.readable || work_bytes.max(client.session.buffered_bytes()) >= QUIET_BYTES;
         client.recent_work += work_bytes as u64;
         if budget_bytes <= 0 {
             self.poll_soon(key);
@@ -293,8 +295,12 @@ impl Clients {
     }
 
     fn read(&mut self, key: usize, now_us: u64) -> io::Result<usize> {
-        let read_bytes = if self.node.doors.connections() > CROWD { READ_BYTES / 4 } else { READ_BYTES };
         let client = &mut self.clients[key];
+        let read_bytes = match client.is_busy {
+            _ if self.node.doors.connections() <= CROWD => READ_BYTES,
+            true => READ_BYTES / 4,
+            false => QUIET_BYTES / 8,
+        };
         if !client.wants_to_read() {
             return Ok(0);
         }
