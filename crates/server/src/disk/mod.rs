@@ -54,6 +54,10 @@ impl Store {
         self.applied.load(Acquire)
     }
 
+    fn warm(&self, key: &Key) -> usize {
+        self.reader.warm(key).unwrap_or_else(|error| self.node.halt(error))
+    }
+
     fn get_if_cached(&self, key: &Key) -> Result<Option<Record>, Skipped> {
         self.reader.get_if_cached(key).unwrap_or_else(|error| self.node.halt(error))
     }

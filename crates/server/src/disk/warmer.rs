@@ -195,7 +195,10 @@ fn fetch_expensive(store: &Store, share: &Share) -> Option<()> {
     let mut look = |key: &Key| {
         cost.records += 1;
         let record = seen.entry(key.clone()).or_insert_with(|| {
-            let record = store.get(key);
+            let record = store.get_if_small(key).unwrap_or_else(|| {
+                cost.bytes += store.warm(key) as u64;
+                None
+            });
             cost.bytes += Cost::of(key, record.as_ref()).bytes;
             record
         });

@@ -137,6 +137,12 @@ impl Reader {
         self.try_get(key, Patience::GiveUp)
     }
 
+    /// Has the system cache the key's record, and returns its encoded size. Unlike [`get`](Self::get), this copies nothing
+    /// while it holds a lock that other readers need.
+    pub fn warm(&self, key: &Key) -> Result<usize, Error> {
+        Unanswered::after_waiting(self.look(key, Patience::Wait, <[u8]>::len))
+    }
+
     fn try_get(&self, key: &Key, patience: Patience) -> Result<Result<Option<Record>, Skipped>, Error> {
         let decode = |value: &[u8]| encoding::decode_record(value, self.store.shelf.folder());
         match self.look(key, patience, decode) {
