@@ -188,7 +188,12 @@ impl Door {
             && let keys @ [_, ..] = &self.clients.pick(percent)[..]
         {
             match doors.open(to, &self.node, &self.warmer) {
-                Ok(()) => doors.post(to, DoorMail::Moved(self.clients.hand_over(keys, to))),
+                Ok(()) => {
+                    let movers = self.clients.hand_over(keys, to);
+                    // First, or the other door would count their memory twice.
+                    doors.report(self.number, self.clients.report(self.load_percent));
+                    doors.post(to, DoorMail::Moved(movers));
+                }
                 Err(error) => tracing::debug!(%error, "cannot start another thread for clients"),
             }
         }
