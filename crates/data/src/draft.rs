@@ -10,7 +10,7 @@ use crate::{Blob, Cost, Due, Fault, Key, Op, Output, Part, Record, Rejection, St
 use crate::{Value, Version, View, Write};
 
 /// A record larger than this is read from the view, and paid for, only once.
-const REREAD_BYTES: usize = 512;
+const REREAD_BYTES: u64 = 512;
 
 pub(crate) struct Draft<'a, V> {
     view: &'a V,
@@ -182,12 +182,14 @@ impl<'a, V: View> Draft<'a, V> {
         if let Some(record) = self.read.get(key) {
             return Ok(Some(record.clone()));
         }
-        let found = look(self.view, key, self.allowance_bytes);
-        self.is_exhausted |= found.is_none();
-        let record = found.flatten();
-        self.spent += Cost::of(key, record.as_ref());
+        let Some(record) = look(self.view, key, self.allowance_bytes) else {
+            self.is_exhausted = true;
+            return Err(Fault::TooExpensive);
+        };
+        let cost = Cost::of(key, record.as_ref());
+        self.spent += cost;
         self.afford(0)?;
-        if let Some(record) = record.as_ref().filter(|record| record.size_bytes() > REREAD_BYTES) {
+        if let Some(record) = record.as_ref().filter(|_| cost.bytes > REREAD_BYTES) {
             self.read.insert(key.clone(), record.clone());
         }
         Ok(record)

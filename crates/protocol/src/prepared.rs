@@ -66,6 +66,8 @@ impl Prepared {
 pub struct Share {
     part: Part,
     packed: Packed,
+    /// See [`Part::flushes`].
+    flushes: bool,
     /// It means something only on this node, and is not sent.
     fetched: OnceLock<Fetched>,
 }
@@ -97,7 +99,12 @@ impl Share {
     }
 
     fn new(part: Part, packed: Packed) -> Self {
-        Self { part, packed, fetched: OnceLock::new() }
+        Self { flushes: part.flushes(), part, packed, fetched: OnceLock::new() }
+    }
+
+    /// As [`Part::flushes`], without going through the steps.
+    pub(crate) fn flushes(&self) -> bool {
+        self.flushes
     }
 
     pub(crate) fn packed(&self) -> &Packed {

@@ -25,6 +25,7 @@ impl Line {
         self.few.is_empty() && self.many.is_none()
     }
 
+    #[inline]
     pub fn insert(&mut self, entry: (Stamp, PlaceId)) {
         if self.few.len() == MAX_FEW {
             self.many = Some(Box::new(std::mem::take(&mut self.few).into_iter().collect()));
@@ -35,6 +36,7 @@ impl Line {
         }
     }
 
+    #[inline]
     pub fn remove(&mut self, entry: (Stamp, PlaceId)) {
         let is_spent = match &mut self.many {
             Some(many) => {

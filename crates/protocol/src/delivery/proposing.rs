@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, Part, ShardId, Stamp, View};
+use skein_data::{Claim, ShardId, Stamp, View};
 use smallvec::SmallVec;
 
 use super::overlay::RowId;
@@ -172,7 +172,7 @@ impl Scheduler {
     fn has_free_way(
         &mut self,
         id: TxnId,
-        part: &Part,
+        part: &Share,
         stamp: Stamp,
         store: &impl View,
         cx: &mut Context,
@@ -200,12 +200,12 @@ impl Scheduler {
         self.chase(id, env);
     }
 
-    fn take_place(&mut self, id: TxnId, part: &Part, stamp: Stamp) -> PlaceId {
+    fn take_place(&mut self, id: TxnId, part: &Share, stamp: Stamp) -> PlaceId {
         let claims = part.claims_by(|key| Some(self.overlay.row(key)));
         self.enter(id, part, claims, stamp)
     }
 
-    fn enter(&mut self, id: TxnId, part: &Part, claims: Vec<(RowId, Claim)>, stamp: Stamp) -> PlaceId {
+    fn enter(&mut self, id: TxnId, part: &Share, claims: Vec<(RowId, Claim)>, stamp: Stamp) -> PlaceId {
         let place = self.conflicts.enter(Holder::Transaction(id), claims, stamp, &mut self.overlay);
         if part.flushes() {
             self.conflicts.claim_everything(place);

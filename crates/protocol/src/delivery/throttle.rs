@@ -50,6 +50,7 @@ struct Queued {
 
 impl Share {
     /// The least that it costs a leader to take the part in, before anything is read.
+    #[inline]
     pub(crate) fn handling_bytes(&self) -> u64 {
         let flush_bytes = if self.flushes() { FLUSH_BYTES } else { 0 };
         // A part's bytes are sent, logged and synced by every replica, which costs far more than reading as many.
