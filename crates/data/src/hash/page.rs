@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Blob;
 
-/// About what an entry takes besides a small field's name and value.
-const ENTRY_BYTES: usize = 8;
+/// What an entry counts for besides a small field's name and value. It is more than it takes, for each must be decoded.
+const ENTRY_BYTES: usize = 32;
 
 /// Some fields of a hash.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

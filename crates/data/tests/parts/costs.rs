@@ -91,7 +91,7 @@ fn a_small_field_costs_nothing_for_its_large_neighbours() {
     }
     let (read, written) =
         database.traffic(transaction([("a", HashOp::Increment(names.next().unwrap(), 1).into())]));
-    assert!(read < 1_000 && written < 1_000, "{read} bytes read, {written} written");
+    assert!(read < 4_000 && written < 4_000, "{read} bytes read, {written} written");
 }
 
 #[test]

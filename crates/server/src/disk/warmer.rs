@@ -28,6 +28,9 @@ const MAX_ERRANDS: usize = 4096;
 /// The most steps of a request that is not expensive for their number alone.
 const MAX_CHEAP_STEPS: usize = (CHEAP_COST_BYTES / RECORD_COST_BYTES) as usize;
 
+/// Doors and links fetch for thousands of requests in a turn, so they stop well short of what a leader calls cheap.
+const MAX_CHEAP_BYTES: u64 = CHEAP_COST_BYTES / 4;
+
 const BULK_THREADS: usize = 2;
 
 /// An expensive request that has waited this long for those threads is passed on without fetching. There are then more
@@ -152,7 +155,7 @@ impl Warmer {
         let mut look = |key: &Key| {
             let record = get(key).map_err(|skipped| reason = skipped).ok()?;
             cost += Cost::of(key, record.as_ref());
-            (cost.total_bytes() <= CHEAP_COST_BYTES).then_some(record)
+            (cost.total_bytes() <= CHEAP_COST_BYTES && cost.bytes <= MAX_CHEAP_BYTES).then_some(record)
         };
         let is_done =
             share.fetch(self.store.applied(), &mut look) && fetch_pages(&share.steps, &mut look).is_some();

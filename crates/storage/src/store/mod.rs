@@ -122,8 +122,7 @@ impl Reader {
     ///
     /// A token from before a durable checkpoint's floor may or may not still be found.
     pub fn get(&self, key: &Key) -> Result<Option<Record>, Error> {
-        let decode = |value: &[u8]| encoding::decode_record(value, self.store.shelf.folder());
-        Unanswered::after_waiting(self.look(key, Patience::Wait, decode))?
+        Unanswered::after_waiting(self.look_and_decode(key, Patience::Wait))
     }
 
     /// What [`get`](Self::get) would return, unless the record is large.
@@ -144,12 +143,22 @@ impl Reader {
     }
 
     fn try_get(&self, key: &Key, patience: Patience) -> Result<Result<Option<Record>, Skipped>, Error> {
-        let decode = |value: &[u8]| encoding::decode_record(value, self.store.shelf.folder());
-        match self.look(key, patience, decode) {
-            Ok(decoded) => decoded.map(Ok),
+        match self.look_and_decode(key, patience) {
+            Ok(record) => Ok(Ok(record)),
             Err(Unanswered::Skipped(why)) => Ok(Err(why)),
             Err(Unanswered::Failed(error)) => Err(error),
         }
+    }
+
+    /// Rows in memory are read under a lock that every reader of a hot key needs, and decoding a page of a hash takes far
+    /// longer than copying it. So pages are decoded afterwards.
+    #[inline]
+    fn look_and_decode(&self, key: &Key, patience: Patience) -> Result<Option<Record>, Unanswered> {
+        let decode = |value: &[u8]| encoding::decode_record(value, self.store.shelf.folder());
+        if key.space == Space::Page {
+            return Ok(decode(&self.look(key, patience, <[u8]>::to_vec)?)?);
+        }
+        Ok(self.look(key, patience, decode)??)
     }
 
     /// Brings what it takes to look up the keys `read`, and to write the keys `written`, into the processor's cache.
