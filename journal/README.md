@@ -24,6 +24,7 @@ A few words come up everywhere:
 - [Convoys](convoys.md)
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)
+- [What a transaction may cost](cost-limits.md)
 - [Verifying a leader before a write](verifying-leaders.md)
 - [Replacing a server](replacing-a-server.md)
 - [Restarting one of five while another is down](five-replicas.md)
