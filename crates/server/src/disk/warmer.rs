@@ -31,6 +31,9 @@ const MAX_CHEAP_STEPS: usize = (CHEAP_COST_BYTES / RECORD_COST_BYTES) as usize;
 /// Doors and links fetch for thousands of requests in a turn, so they stop well short of what a leader calls cheap.
 const MAX_CHEAP_BYTES: u64 = CHEAP_COST_BYTES / 4;
 
+/// And once they have read this much in one turn, the rest of its requests count as expensive too.
+const TURN_BYTES: u64 = 1 << 20;
+
 const BULK_THREADS: usize = 2;
 
 /// An expensive request that has waited this long for those threads is passed on without fetching. There are then more
@@ -66,12 +69,13 @@ impl Warmer {
         let shard = self.store.node.me.shard;
         // Another replica's requests go to the leader, which fetches for itself.
         if self.store.node.leads.load(Relaxed) {
+            let mut read_bytes = 0;
             let mut skipped = Vec::with_capacity(requests.len());
             for some in requests.chunks(PREFETCHED_PARTS) {
                 let shares = || some.iter().map(|(_, request)| request.share(shard));
                 let keys = shares().flatten().flat_map(|share| share.lookups()).map(|(_, key)| key);
                 self.store.reader.prefetch(keys, std::iter::empty());
-                skipped.extend(shares().map(|share| self.fetch_cached(share?).err()));
+                skipped.extend(shares().map(|share| self.fetch_cached(share?, &mut read_bytes).err()));
             }
             let mut reasons = skipped.iter();
             let detoured = requests.extract_if(.., |_| reasons.next().is_some_and(Option::is_some));
@@ -101,9 +105,10 @@ impl Warmer {
         admit(&self.store.node, requests);
     }
 
-    /// Gives a peer's message back, unless it takes a detour and comes later as mail.
-    pub fn pass_message(&self, from: NodeId, message: Message) -> Option<Message> {
-        match share_in(&message).map(|share| self.fetch_cached(share)) {
+    /// Gives a peer's message back, unless it takes a detour and comes later as mail. `read_bytes` adds up what was read
+    /// in this turn.
+    pub fn pass_message(&self, from: NodeId, message: Message, read_bytes: &mut u64) -> Option<Message> {
+        match share_in(&message).map(|share| self.fetch_cached(share, read_bytes)) {
             None | Some(Ok(())) => return Some(message),
             Some(Err(Skipped::Large)) => self.pass_to_bulk(Bulk::Peer(from, message)),
             Some(Err(Skipped::Uncached)) => self.run_errand(move |warmer| {
@@ -134,8 +139,15 @@ impl Warmer {
         });
     }
 
-    fn fetch_cached(&self, share: &Share) -> Result<(), Skipped> {
-        self.fetch_cheap(share, |key| self.store.get_if_cached(key))
+    fn fetch_cached(&self, share: &Share, read_bytes: &mut u64) -> Result<(), Skipped> {
+        if *read_bytes > TURN_BYTES {
+            return Err(Skipped::Large);
+        }
+        self.fetch_cheap(share, |key| {
+            let record = self.store.get_if_cached(key)?;
+            *read_bytes += record.as_ref().map_or(0, Record::size_bytes) as u64;
+            Ok(record)
+        })
     }
 
     fn fetch_uncached(&self, share: &Share) -> Result<(), Skipped> {
@@ -146,7 +158,7 @@ impl Warmer {
     fn fetch_cheap(
         &self,
         share: &Share,
-        get: impl Fn(&Key) -> Result<Option<Record>, Skipped>,
+        mut get: impl FnMut(&Key) -> Result<Option<Record>, Skipped>,
     ) -> Result<(), Skipped> {
         if share.steps.len() > MAX_CHEAP_STEPS {
             return share.lookups().next().map_or(Ok(()), |_| Err(Skipped::Large));

@@ -159,9 +159,10 @@ impl Links {
 
 /// Has a peer's request fetched for before it is told.
 fn warmed(warmer: &Warmer, mut tell: impl FnMut(NodeId, PeerNews)) -> impl FnMut(NodeId, PeerNews) {
+    let mut read_bytes = 0;
     move |peer, news| match news {
         PeerNews::Message(message) => warmer
-            .pass_message(peer, message)
+            .pass_message(peer, message, &mut read_bytes)
             .into_iter()
             .for_each(|message| tell(peer, PeerNews::Message(message))),
         news => tell(peer, news),
