@@ -10,6 +10,7 @@
 
 use std::collections::VecDeque;
 
+use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Cost, Map, View};
 
@@ -55,6 +56,12 @@ impl Share {
         let flush_bytes = if self.flushes() { FLUSH_BYTES } else { 0 };
         // A part's bytes are sent, logged and synced by every replica, which costs far more than reading as many.
         3 * self.packed().len() as u64 + self.memory_bytes() + flush_bytes
+    }
+
+    /// What a run of the part takes besides its [`Cost`], which counts a record once however many steps use it.
+    #[inline]
+    pub(super) fn steps_bytes(&self) -> u64 {
+        self.steps.len() as u64 * RECORD_COST_BYTES
     }
 
     fn memory_bytes(&self) -> u64 {

@@ -97,8 +97,8 @@ impl Scheduler {
         let Some(Applied { verdict, cost, .. }) = self.run_or_defer(id, stamp, None, store, env) else {
             return;
         };
-        self.throttle.charge(cost.total_bytes(), env.cx);
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
+        self.throttle.charge(cost.total_bytes().max(open.part.steps_bytes()), env.cx);
         let vote = Vote { id, ballot: self.ballot, stamp, verdict };
         if open.vote.replace(vote.clone()).is_some() {
             env.cx.mark(Mark::Revoted);
@@ -118,6 +118,8 @@ impl Scheduler {
         };
         let Open { proposed, part, .. } = &self.open[&id];
         applied.settle(part, proposed.window, &decision.verdicts);
+        self.throttle
+            .charge(applied.cost.total_bytes().max(part.steps_bytes()) + decision.size_bytes(), env.cx);
         env.cx.trace(|| Event::Delivered(id, decision.stamp));
         self.log_delivery(id, decision, Ending::Proven, applied.writes, applied.cost, env);
         self.close(id);
@@ -145,6 +147,7 @@ impl Scheduler {
         applied.settle_alone(part, window);
         let Applied { verdict, writes, cost } = applied;
         let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict] });
+        self.throttle.charge(cost.total_bytes().max(part.steps_bytes()) + decision.size_bytes(), env.cx);
         if planted(Bug::SolitaryToldEarly) {
             self.announce(id, Outcome::Decided(decision.clone()), env);
         }
@@ -165,7 +168,6 @@ impl Scheduler {
     ) {
         let ending = ending(Outcome::Decided(decision.clone()));
         let is_tentative = matches!(ending, Ending::IfHeld(_));
-        self.throttle.charge(cost.total_bytes() + decision.size_bytes(), env.cx);
         self.forgetting.ends += decision.weight() - 1;
         let index = self.log_end(id, Entry::Deliver(id, decision, cost.bytes), ending, env);
         self.throttle.on_delivered(index, cost);
