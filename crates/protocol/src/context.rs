@@ -35,6 +35,8 @@ pub(crate) struct Context {
     pub loopback: VecDeque<Message>,
     pub outbox: Outbox,
     pub marks: [u64; Mark::ALL.len()],
+    /// See [`Replica::steps`](crate::Replica::steps).
+    pub steps: u64,
 }
 
 impl Context {
@@ -57,6 +59,7 @@ impl Context {
             loopback,
             outbox: Outbox::default(),
             marks: [0; _],
+            steps: 0,
         }
     }
 
@@ -111,6 +114,11 @@ impl Context {
 
     pub fn mark(&mut self, mark: Mark) {
         self.marks[mark as usize] += 1;
+    }
+
+    /// Counts the elements that a loop over a queue or a table visits. The simulator charges time for them.
+    pub fn count_steps(&mut self, steps: usize) {
+        self.steps += steps as u64;
     }
 
     pub fn replicas_of(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + use<> {

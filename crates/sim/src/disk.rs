@@ -1,7 +1,7 @@
 //! What survives a crash.
 
-use skein_data::{MapStore, Records, Space};
-use skein_protocol::{Checkpoint, Delivery, Position, Save, Stored};
+use skein_data::{MapStore, Records, Space, Write};
+use skein_protocol::{Checkpoint, Position, Save, Stored};
 
 /// A machine's durable state.
 #[derive(Clone, Debug, Default)]
@@ -62,8 +62,9 @@ impl Disk {
 }
 
 impl Image {
-    pub fn apply(&mut self, delivery: &Delivery) {
-        self.data.write(delivery.apply(&self.data));
+    /// Takes the writes of one delivery.
+    pub fn write(&mut self, writes: Vec<Write>) {
+        self.data.write(writes);
         self.deliveries += 1;
     }
 

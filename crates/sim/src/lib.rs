@@ -9,6 +9,7 @@
 //! - `storm` is the adversary. From the seed it draws a cluster, a workload and faults, many of them aimed at the
 //!   moments at which they hurt most.
 //! - `calm` ends a run: the faults stop, and it looks the world over to see that everything finishes.
+//! - `load` takes the place of those two in a load run: steady traffic, one fault, and bounds on the recovery.
 //! - `run` and `sweep` play one seed and many.
 
 mod agenda;
@@ -19,6 +20,7 @@ mod dice;
 mod disk;
 mod fault;
 mod listed;
+mod load;
 mod run;
 mod storm;
 mod sweep;
@@ -27,5 +29,6 @@ pub mod world;
 pub use check::{Invariant, Violation};
 pub use coverage::Coverage;
 pub use disk::Disk;
-pub use run::{Run, run, trace};
+pub use load::Report;
+pub use run::{Run, run, run_load, trace};
 pub use sweep::{Summary, sweep};

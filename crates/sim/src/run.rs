@@ -6,8 +6,9 @@ use std::io::{self, Write};
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
-use crate::check::{Invariant, Violation};
+use crate::check::{Invariant, Verdict, Violation};
 use crate::coverage::Coverage;
+use crate::load::{Load, Report};
 use crate::storm::Storm;
 use crate::world::{Line, World};
 
@@ -32,7 +33,13 @@ thread_local! {
 /// Plays `seed`.
 pub fn run(seed: u64) -> Run {
     let (mut world, storm) = Storm::draw(seed);
-    play(seed, &mut world, storm)
+    play(seed, &mut world, |world| weather_out(storm, world))
+}
+
+/// Plays the load run of `seed`. There is a report unless it failed before its end.
+pub fn run_load(seed: u64) -> (Run, Option<Report>) {
+    let (mut world, mut load) = Load::draw(seed);
+    (play(seed, &mut world, |world| load.play(world)), load.report)
 }
 
 /// Plays `seed`, and writes down its cluster and all that happens to it.
@@ -41,20 +48,22 @@ pub fn trace(seed: u64, out: &mut impl Write) -> io::Result<Run> {
     writeln!(out, "{:?}\n{:?}\ntime in ticks of {} us", world.settings, world.weather, storm.tick_us)?;
     let tick_us = storm.tick_us as f64;
     world.take_lines();
-    let run = play(seed, &mut world, storm);
+    let run = play(seed, &mut world, |world| weather_out(storm, world));
     for Line { at_us, node, text, .. } in world.take_lines() {
         writeln!(out, "{:8.2} {node:?} {text}", at_us as f64 / tick_us)?;
     }
     Ok(run)
 }
 
-fn play(seed: u64, world: &mut World, mut storm: Storm) -> Run {
+fn weather_out(mut storm: Storm, world: &mut World) -> Verdict {
+    storm.rage(world)?;
+    crate::calm::settle(world, &storm)
+}
+
+fn play(seed: u64, world: &mut World, course: impl FnOnce(&mut World) -> Verdict) -> Run {
     blame_panics_on_seeds();
     SEED.set(Some(seed));
-    let verdict = panic::catch_unwind(AssertUnwindSafe(|| {
-        storm.rage(world)?;
-        crate::calm::settle(world, &storm)
-    }));
+    let verdict = panic::catch_unwind(AssertUnwindSafe(|| course(world)));
     SEED.set(None);
     Run {
         violation: verdict.unwrap_or_else(|panic| Err(panicked(&*panic))).err(),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 
-use crate::{Coverage, Run, Violation, run};
+use crate::{Coverage, Run, Violation};
 
 /// A sweep stops once this many seeds have failed. More would only be more of the same.
 const MAX_FAILURES: usize = 20;
@@ -35,8 +35,13 @@ impl Summary {
     }
 }
 
-/// Plays `seeds` on `jobs` threads, and shows `progress` the summary so far after each.
-pub fn sweep(seeds: Range<u64>, jobs: NonZeroUsize, mut progress: impl FnMut(&Summary)) -> Summary {
+/// Plays `seeds` with `run` on `jobs` threads, and shows `progress` the summary so far after each.
+pub fn sweep(
+    seeds: Range<u64>,
+    jobs: NonZeroUsize,
+    run: fn(u64) -> Run,
+    mut progress: impl FnMut(&Summary),
+) -> Summary {
     let (next, mut summary) = (AtomicU64::new(seeds.start), Summary::default());
     std::thread::scope(|scope| {
         let (sender, runs) = mpsc::sync_channel(64 * jobs.get());

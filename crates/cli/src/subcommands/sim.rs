@@ -20,6 +20,9 @@ pub struct Args {
     /// Play the seeds from A up to, but not including, B
     #[arg(long, group = "which", value_name = "A..B", value_parser = parse_range)]
     seeds: Option<Range<u64>>,
+    /// Play load runs: steady traffic and one fault, after which the backlog must drain in time
+    #[arg(long, conflicts_with_all = ["trace", "reach_all"])]
+    load: bool,
     /// Print all that happens under --seed
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,
@@ -35,8 +38,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match args.seeds {
         Some(seeds) => {
             let jobs = args.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
-            play_many(seeds, jobs, args.reach_all)
+            play_many(seeds, jobs, args.load, args.reach_all)
         }
+        None if args.load => play_load(args.seed.unwrap_or_default()),
         None => play_one(args.seed.unwrap_or_default(), args.trace),
     }
 }
@@ -57,11 +61,22 @@ fn play_one(seed: u64, trace: bool) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, reach_all: bool) -> anyhow::Result<()> {
+fn play_load(seed: u64) -> anyhow::Result<()> {
+    let (run, report) = skein_sim::run_load(seed);
+    report.inspect(|report| say!("{report}"));
+    match run.violation {
+        Some(violation) => bail!("load seed {seed} breaks {violation}"),
+        None => say!("Load seed {seed} passes: {} requests, {} events.", run.requests, run.events),
+    }
+    Ok(())
+}
+
+fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, load: bool, reach_all: bool) -> anyhow::Result<()> {
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} seeds, {eta} left")?;
     let bar = ProgressBar::new(seeds.end - seeds.start).with_style(style);
     let began = Instant::now();
-    let summary = skein_sim::sweep(seeds, jobs, |so_far| bar.set_position(so_far.seeds));
+    let run = if load { |seed| skein_sim::run_load(seed).0 } else { skein_sim::run };
+    let summary = skein_sim::sweep(seeds, jobs, run, |so_far| bar.set_position(so_far.seeds));
     bar.finish_and_clear();
 
     say!("{}", summary.coverage);
@@ -72,7 +87,8 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, reach_all: bool) -> anyhow::
     say!("{} requests and {} events in {seconds:.1} s", summary.requests, summary.events);
     say!("seeds: {} passed, {failed} failed", summary.seeds - failed);
     if let Some((seed, _)) = summary.failures.first() {
-        bail!("some seeds fail; `skein sim --seed {seed} --trace` shows the first");
+        let option = if load { "--load" } else { "--trace" };
+        bail!("some seeds fail; `skein sim --seed {seed} {option}` shows the first");
     }
     let unreached = summary.coverage.unreached();
     ensure!(!reach_all || unreached.is_empty(), "never reached {}; play more seeds", unreached.join(", "));

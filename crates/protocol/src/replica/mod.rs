@@ -281,6 +281,12 @@ impl Replica {
         Mark::ALL.iter().copied().zip(self.cx.marks)
     }
 
+    /// How many transactions, requests and claims it has visited in loops whose length depends on its backlog. This is the
+    /// work that cannot be told from its input and its effects.
+    pub fn steps(&self) -> u64 {
+        self.cx.steps
+    }
+
     /// The replica's state in a few numbers.
     pub fn status(&self) -> Status {
         let (role, waiting) = match self.group.waiting(&self.cx) {

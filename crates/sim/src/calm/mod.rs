@@ -1,6 +1,6 @@
 //! The end of a run: the faults have stopped, and everything must finish.
 
-mod settled;
+pub(crate) mod settled;
 
 use skein_data::{Answer, Transaction};
 use skein_protocol::NodeId;

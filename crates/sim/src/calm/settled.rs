@@ -37,7 +37,7 @@ pub(crate) fn check_settled(world: &World) -> Verdict {
     }
     for id in checkers.agreement.decided() {
         for shard in checkers.genuineness.destinations(id) {
-            let delivered = checkers.replication.deliveries(shard).contains(&id);
+            let delivered = checkers.replication.has_delivered(shard, id);
             ensure!(delivered, Invariant::Liveness, "{id:?} was decided, but shard {shard} never applies it");
         }
     }

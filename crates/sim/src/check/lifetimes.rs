@@ -3,8 +3,8 @@
 //! That it ends once and for everybody follows from strict serializability, to whose one machine an expiry is a
 //! request that deletes a key with a deadline.
 
-use skein_data::{Answer, Deadline, Key, LifetimeOp, Map, Op, Output, Records, ShardId, SlotMap, Space};
-use skein_data::{Transaction, Version};
+use skein_data::{Answer, Deadline, Key, LifetimeOp, Map, Op, Output, ShardId, SlotMap, Space};
+use skein_data::{Transaction, Version, Write};
 use skein_protocol::{Delivery, Ticket};
 
 use super::{Invariant, Verdict, ensure};
@@ -70,8 +70,9 @@ impl Lifetimes {
         Ok(())
     }
 
-    pub fn on_stored(&mut self, store: &Records) {
-        for (key, record) in store.iter().take_while(|(key, _)| key.space == Space::Data) {
+    pub fn on_stored(&mut self, writes: &[Write]) {
+        for (key, record) in writes.iter().filter(|(key, _)| key.space == Space::Data) {
+            let Some(record) = record else { continue };
             self.deadlines_ms.extend(record.deadline_ms.map(|at_ms| ((key.clone(), record.version), at_ms)));
         }
     }

@@ -49,6 +49,12 @@ pub enum Invariant {
     Liveness,
     /// Logs and queues stay within their limits, and what has ended is forgotten.
     BoundedMemory,
+    /// Soon after a fault under load, the backlog has drained and latency is back within its bound.
+    Recovery,
+    /// No leader is replaced merely because there is too much to do.
+    StableLeaders,
+    /// The work in one turn of an event loop, and for one request, does not grow with the backlog.
+    BoundedWork,
     /// No assertion fails.
     NoPanic,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::ShardId;
+use skein_data::{Map, ShardId};
 use skein_protocol::{Ballot, NodeId, TxnId};
 
 use super::{Invariant, Verdict, ensure};
@@ -11,15 +11,24 @@ pub(crate) struct Replication {
     elected: BTreeSet<(ShardId, u64)>,
     /// For each shard, what the first replica to get so far applied.
     deliveries: Vec<Vec<TxnId>>,
+    delivered: Map<(ShardId, TxnId), ()>,
 }
 
 impl Replication {
     pub fn new(shards: u16) -> Self {
-        Self { elected: BTreeSet::new(), deliveries: vec![Vec::new(); shards.into()] }
+        Self {
+            elected: BTreeSet::new(),
+            delivered: Map::default(),
+            deliveries: vec![Vec::new(); shards.into()],
+        }
     }
 
     pub fn deliveries(&self, shard: ShardId) -> &[TxnId] {
         &self.deliveries[usize::from(shard)]
+    }
+
+    pub fn has_delivered(&self, shard: ShardId, id: TxnId) -> bool {
+        self.delivered.contains_key(&(shard, id))
     }
 
     pub fn on_elected(&mut self, node: NodeId, ballot: Ballot) -> Verdict {
@@ -39,7 +48,8 @@ impl Replication {
             );
             return Ok(false);
         }
-        ensure!(!deliveries.contains(&id), Invariant::Replication, "{node:?} applies {id:?} twice");
+        let is_new = self.delivered.insert((node.shard, id), ()).is_none();
+        ensure!(is_new, Invariant::Replication, "{node:?} applies {id:?} twice");
         deliveries.push(id);
         Ok(true)
     }

@@ -6,11 +6,11 @@
 //! only supplies the names of versions, and says which request to try next. For a sound protocol the first guess is
 //! always right, which keeps the search linear; a wrong guess can cost time, but never let an anomaly pass.
 
-use skein_data::{Answer, MapStore, Part, Records, TokenWindow};
+use skein_data::{Answer, MapStore, Part, Records, TokenWindow, Write};
 
 use super::hidden;
 use super::history::{Call, History};
-use super::{Invariant, Verdict, ensure};
+use super::{Invariant, Verdict, Violation, ensure};
 
 /// The search gives up after trying this many requests in vain.
 const MAX_WRONG_GUESSES: u32 = 20_000;
@@ -51,6 +51,39 @@ pub(crate) fn check(history: &History) -> Verdict {
     Ok(())
 }
 
+/// For histories too long to search. It tries one order only: each write where the replicas decided it, and whatever
+/// changed nothing at the first moment after its asking at which it fits. Each must have its place before its answer.
+pub(crate) fn check_without_search(history: &History) -> Verdict {
+    let candidates: Vec<_> = history.calls.iter().enumerate().filter_map(Candidate::of).collect();
+    let mut moments = Vec::new();
+    for one in &candidates {
+        match one.call.decided {
+            Some(decided) if !one.inert => moments.push((decided.instant, one)),
+            _ if one.answer.is_some() => moments.push((one.call.asked, one)),
+            _ => {}
+        }
+    }
+    moments.sort_by_key(|(instant, _)| *instant);
+    let (mut state, mut unplaced) = (State::new(), Vec::<&Candidate>::new());
+    let unexplained = |one: &Candidate| Violation {
+        invariant: Invariant::StrictSerializability,
+        evidence: format!("the order of the decisions does not explain the answer to #{}", one.ticket),
+    };
+    for (instant, next) in moments {
+        let fits = |one: &Candidate, state: &State| one.writes(state).is_some_and(|writes| writes.is_empty());
+        if instant == next.call.asked {
+            unplaced.extend((!fits(next, &state)).then_some(next));
+            continue;
+        }
+        if let Some(late) = unplaced.iter().chain([&next]).find(|one| one.call.answered < instant) {
+            return Err(unexplained(late));
+        }
+        state.write(next.writes(&state).ok_or_else(|| unexplained(next))?);
+        unplaced.retain(|one| !fits(one, &state));
+    }
+    unplaced.first().map_or(Ok(()), |one| Err(unexplained(one)))
+}
+
 impl<'a> Candidate<'a> {
     fn of((ticket, call): (usize, &'a Call)) -> Option<Self> {
         let answer = match &call.reply {
@@ -73,13 +106,20 @@ impl<'a> Candidate<'a> {
         self.answer.is_none_or(|answer| *answer == Answer::of(&verdict)).then_some(verdict)
     }
 
+    /// What it writes in `state`, if it fits.
+    fn writes(&self, state: &State) -> Option<Vec<Write>> {
+        let stamp = self.call.decided.map(|decided| decided.stamp).unwrap_or_default();
+        Some(
+            skein_data::apply(&self.whole, TokenWindow::default(), stamp, &self.verdict(state)?, state)
+                .writes,
+        )
+    }
+
     /// The state after it, if it fits.
     fn run(&self, state: &State) -> Option<State> {
-        let stamp = self.call.decided.map(|decided| decided.stamp).unwrap_or_default();
-        let applied =
-            skein_data::apply(&self.whole, TokenWindow::default(), stamp, &self.verdict(state)?, state);
+        let writes = self.writes(state)?;
         let mut state = state.clone();
-        state.write(applied.writes);
+        state.write(writes);
         Some(state)
     }
 }

@@ -17,7 +17,7 @@ use skein_protocol::NodeId;
 
 use self::plots::{Clocks, Move, Plot};
 use self::workload::Kind;
-pub(crate) use self::workload::Workload;
+pub(crate) use self::workload::{Workload, transaction};
 use crate::agenda::Agenda;
 use crate::check::Verdict;
 use crate::dice::Dice;

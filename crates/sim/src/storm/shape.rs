@@ -7,7 +7,7 @@ use skein_data::SlotMap;
 use skein_protocol::{Limits, Order, Settings, Timing};
 
 use crate::dice::Dice;
-use crate::world::Weather;
+use crate::world::{Cpu, Weather};
 
 const MESSAGE_KINDS: [&str; 10] =
     ["append", "group", "ack", "proposal", "vote", "outcome", "part", "read", "chase", "forget"];
@@ -89,5 +89,12 @@ pub(super) fn weather(tick_us: u64, dice: &mut Dice) -> Weather {
         give_back_percent: dice.pick(&[0, 0, 30, 100]),
         snapshot_failure_percent: dice.pick(&[0, 50]),
         batch_percent: dice.pick(&[0, 0, 20, 80]),
+        cpu: cpu(tick_us, dice),
     }
+}
+
+/// At the slowest, a turn that answers one message takes a quarter of a tick.
+fn cpu(tick_us: u64, dice: &mut Dice) -> Cpu {
+    let (slowdown, turn_bytes) = dice.pick(&[(0, 200), (0, 20_000), (2, 200), (20, 20_000)]);
+    Cpu { slowdown: slowdown * tick_us / 1_000, turn_requests: dice.pick(&[1, 100]), turn_bytes }
 }

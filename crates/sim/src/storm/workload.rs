@@ -280,7 +280,7 @@ fn jointly(mut steps: Vec<(Key, Op)>, number: usize, dice: &mut Dice) -> Vec<(Ke
     JointOp::steps(0, &pairs).chain(steps).collect()
 }
 
-fn transaction(steps: impl IntoIterator<Item = (Key, Op)>) -> Transaction {
+pub(crate) fn transaction(steps: impl IntoIterator<Item = (Key, Op)>) -> Transaction {
     let steps = steps.into_iter().zip(0..).map(|((key, op), position)| Step { position, key, op });
     Transaction { steps: steps.collect(), token: None }
 }

@@ -1,9 +1,7 @@
-//! What a real node does for its replica: hand it input, let it work, and carry out its effects.
+//! What a real node does with its replica's effects, and the slow work that follows from them.
 
-use std::sync::Arc;
-
-use skein_data::{MapStore, Part};
-use skein_protocol::{Effect, Event, Leg, Message, NodeId, Prepared, Request, Share};
+use skein_data::MapStore;
+use skein_protocol::{Effect, Event, NodeId};
 
 use super::machine::{Process, StoreJob};
 use super::{Device, Input, Local, Moment, Step, Topic, World, narration};
@@ -11,123 +9,11 @@ use crate::check::{self, Verdict};
 use crate::coverage::Sight;
 
 impl World {
-    fn process(&mut self, node: NodeId) -> &mut Process {
+    pub(super) fn process(&mut self, node: NodeId) -> &mut Process {
         self.machine_mut(node).process.as_mut().expect("only a running node does anything")
     }
 
-    pub(super) fn hand_in(&mut self, node: NodeId, input: Input) -> Verdict {
-        let (machine, now_us) = (self.machine(node), self.now_us);
-        if machine.process.is_none() {
-            return Ok(());
-        }
-        if machine.paused_until_us > now_us {
-            self.input(machine.paused_until_us - now_us, node, input);
-            return Ok(());
-        }
-        if let Input::Message(from, message) = &input {
-            self.narrate(node, Topic::of(message), || {
-                format!("from {from:?}: {}", narration::message(message))
-            });
-        }
-        let order = self.machine(node).order;
-        let process = self.process(node);
-        let replica = &mut process.replica;
-        let fetch = |share: &Share| {
-            _ = share.fetch(process.applied, |key| Some(process.store.data.get(key).cloned()))
-        };
-        match input {
-            Input::Alarm => return self.ring(node),
-            Input::Request(ticket, transaction) => {
-                let request = Prepared::new(transaction, &replica.settings().slots);
-                request.share(node.shard).into_iter().for_each(fetch);
-                replica.handle_request(ticket, request);
-            }
-            Input::Message(from, mut message) => {
-                if let Message::Request(Request::Part { part, .. } | Request::Read(_, part)) = &mut message {
-                    // Only the part itself crosses a real network.
-                    *part = Arc::new(Part::clone(part).into());
-                    fetch(part);
-                }
-                replica.handle_message(from, message);
-            }
-            Input::Unsent(to, message) => replica.handle_unsent(to, message),
-            Input::PeerLost(peer) => replica.handle_peer_lost(peer),
-            Input::Saved(receipt) => {
-                process.awaits_receipt = false;
-                replica.handle_saved(receipt);
-            }
-            Input::Applied(index) => replica.handle_applied(index),
-            Input::Checkpointed(index) => replica.handle_checkpointed(index),
-            Input::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
-            Input::RequestCheckpoint => replica.request_checkpoint(),
-            Input::FindDue { now_ms, most } => {
-                let (data, has_deadlines) =
-                    (&process.store.data, !process.store.data.due(u64::MAX).is_empty());
-                replica.handle_due(data.due(now_ms).into_iter().take(most).collect(), has_deadlines);
-            }
-            Input::Walk(Leg { id, walk, end, now_ms }) => {
-                replica.handle_walked(id, process.store.data.walk(&walk, end, now_ms));
-            }
-            Input::HandOver => _ = replica.hand_over(),
-            Input::Leave => replica.leave(),
-            Input::Order => order.into_iter().for_each(|order| order.give(replica)),
-        }
-        if self.dice.percent(self.weather.batch_percent) {
-            let at_us = (now_us + self.dice.up_to(self.weather.jitter_us)).min(self.process(node).alarm_us);
-            self.set_alarm(node, at_us);
-            return Ok(());
-        }
-        self.advance(node)
-    }
-
-    pub(super) fn set_alarm(&mut self, node: NodeId, at_us: u64) {
-        let (at_us, now_us) = (at_us.max(self.now_us), self.now_us);
-        let process = self.process(node);
-        process.alarm_us = at_us;
-        if at_us < process.ringing_us {
-            process.ringing_us = at_us;
-            self.input(at_us - now_us, node, Input::Alarm);
-        }
-    }
-
-    fn ring(&mut self, node: NodeId) -> Verdict {
-        let now_us = self.now_us;
-        let process = self.process(node);
-        if now_us < process.ringing_us {
-            return Ok(());
-        }
-        process.ringing_us = u64::MAX;
-        match process.alarm_us {
-            alarm_us if alarm_us > now_us => self.set_alarm(node, alarm_us),
-            _ => self.advance(node)?,
-        }
-        Ok(())
-    }
-
-    fn advance(&mut self, node: NodeId) -> Verdict {
-        let (now, number) = (self.clocks(node), self.number(node));
-        let is_full = self.now_us < self.machines[number].full_until_us;
-        let Some(process) = &mut self.machines[number].process else { return Ok(()) };
-        process.replica.set_disk_full(is_full);
-        let alarm_us = process.replica.advance(now, &process.store.data);
-        let known_moments = self.moments.len();
-        for ((mark, count), seen) in process.replica.marks().zip(&mut process.marks) {
-            if count != *seen {
-                self.coverage.marks[mark as usize] += count - std::mem::replace(seen, count);
-                self.moments.push((node, Moment::Mark(mark)));
-            }
-        }
-        self.narrate_marks(node, known_moments);
-        self.set_alarm(node, alarm_us);
-        while let Some(effect) = self.process(node).replica.poll_effect() {
-            let moment = Step::of(&effect).map(|step| (node, Moment::Step(step)));
-            self.moments.extend(moment.filter(|moment| !self.moments.contains(moment)));
-            self.carry_out(node, effect)?;
-        }
-        self.check_commit(node)
-    }
-
-    fn check_commit(&mut self, node: NodeId) -> Verdict {
+    pub(super) fn check_commit(&mut self, node: NodeId) -> Verdict {
         let process = self.process(node);
         let commit = process.replica.status().commit_index;
         // With no save under way, the disk says which block that is.
@@ -144,7 +30,7 @@ impl World {
         check::durability::check_committed(node, committed, shard.iter().map(|machine| &machine.disk))
     }
 
-    fn carry_out(&mut self, node: NodeId, effect: Effect) -> Verdict {
+    pub(super) fn carry_out(&mut self, node: NodeId, effect: Effect) -> Verdict {
         match effect {
             Effect::Send(to, message) => {
                 self.checkers.genuineness.on_send(self.replica_on(node), to, &message)?;
@@ -177,6 +63,7 @@ impl World {
             Effect::Reply(ticket, reply) => {
                 self.narrate(node, Topic::Client, || narration::reply(ticket, &reply));
                 self.coverage.see(Sight::of(&reply));
+                self.answered.push(ticket);
                 self.checkers.on_reply(ticket, reply, self.true_wall_us())?;
             }
             Effect::Report(event) => {
@@ -248,8 +135,9 @@ impl World {
             Some(StoreJob::Apply(index, deliveries)) => {
                 for delivery in &deliveries {
                     self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
-                    process.store.apply(delivery);
-                    self.checkers.lifetimes.on_stored(&process.store.data);
+                    let writes = delivery.apply(&process.store.data);
+                    self.checkers.lifetimes.on_stored(&writes);
+                    process.store.write(writes);
                 }
                 process.applied = index;
                 self.narrate(node, Topic::Disk, || narration::applied(index, &deliveries));

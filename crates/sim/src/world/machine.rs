@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use skein_data::ShardId;
 use skein_protocol::{
-    Checkpoint, Delivery, Generation, Index, Mark, NodeId, Now, Origin, Replica, Replicas, Save, Settings,
+    Checkpoint, Delivery, Effect, Generation, Index, Mark, NodeId, Now, Origin, Prepared, Replica, Replicas,
+    Save, Settings, Ticket,
 };
 
 use super::predecessor::Predecessor;
@@ -74,6 +75,12 @@ pub enum Device {
 pub(crate) struct Process {
     pub replica: Replica,
     pub store: Image,
+    /// Clients' requests that wait for a turn of the event loop.
+    pub(super) requests: VecDeque<(Ticket, Prepared)>,
+    /// All else that does.
+    pub(super) inputs: VecDeque<Input>,
+    /// The effects of the turn that is under way.
+    pub(super) turn: Option<Vec<Effect>>,
     /// The last block that the store has applied in this life.
     pub(super) applied: Index,
     pub(super) recovered: bool,
@@ -140,6 +147,9 @@ impl World {
         machine.process = Some(Box::new(Process {
             replica,
             store: store.unwrap_or_default(),
+            requests: VecDeque::new(),
+            inputs: VecDeque::new(),
+            turn: None,
             applied: 0,
             recovered: false,
             save: None,

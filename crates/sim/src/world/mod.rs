@@ -4,17 +4,20 @@
 //! shows them to the checkers. It has no will of its own. The adversary, or a test's script, submits requests and
 //! breaks things between calls of [`World::step`].
 
+mod cpu;
 mod host;
 mod machine;
 mod moment;
 mod narration;
 mod network;
 mod predecessor;
+mod turns;
 mod weather;
 
 use skein_data::{Answer, ShardId, Transaction};
 use skein_protocol::{Index, Leg, Message, NodeId, Origin, Receipt, Refusal, Role, Settings, Status, Ticket};
 
+pub(crate) use self::cpu::{Cpu, Meter};
 pub use self::machine::Device;
 pub(crate) use self::machine::Machine;
 use self::machine::Order;
@@ -27,7 +30,7 @@ use crate::check::{Checkers, Invariant, Verdict, ensure, serializability};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
 
-/// No sound run comes near this. One that gets here is spinning.
+/// No sound run of a few requests comes near this. One that gets here is spinning.
 const MAX_EVENTS: u64 = 5_000_000;
 
 /// What the operator initializes every shard with.
@@ -43,7 +46,11 @@ pub struct World {
     pub(crate) coverage: Coverage,
     /// What has just happened, for the adversary to aim at.
     pub(crate) moments: Vec<(NodeId, Moment)>,
+    /// The requests that have just been answered or refused.
+    pub(crate) answered: Vec<Ticket>,
+    pub(crate) meter: Meter,
     pub(crate) events: u64,
+    pub(crate) max_events: u64,
     now_us: u64,
     /// Counts the starts and crashes of all machines.
     lives: u32,
@@ -69,6 +76,7 @@ enum Local {
 /// Something for a replica's attention.
 enum Input {
     Alarm,
+    TurnOver,
     Request(Ticket, Transaction),
     Message(NodeId, Message),
     Unsent(NodeId, Message),
@@ -99,7 +107,10 @@ impl World {
             machines: std::iter::repeat_with(Machine::new).take(count + shards).collect(),
             coverage: Coverage::default(),
             moments: Vec::new(),
+            answered: Vec::new(),
+            meter: Meter::default(),
             events: 0,
+            max_events: MAX_EVENTS,
             now_us: 0,
             lives: 0,
             epoch_us,
@@ -196,12 +207,13 @@ impl World {
     /// Plays the next event, if one is due by `until_us`. If none is, it moves the time there and returns false.
     pub fn step(&mut self, until_us: u64) -> Verdict<bool> {
         self.moments.clear();
+        self.answered.clear();
         let Some((at_us, event)) = self.agenda.pop_due(until_us) else {
             self.now_us = self.now_us.max(until_us);
             return Ok(false);
         };
         (self.now_us, self.events) = (at_us, self.events + 1);
-        ensure!(self.events < MAX_EVENTS, Invariant::Liveness, "the cluster is busy without end");
+        ensure!(self.events < self.max_events, Invariant::Liveness, "the cluster is busy without end");
         match event {
             Event::Arrival { from, life, to, message } => self.arrive(from, life, to, message)?,
             Event::Local { node, life, what } => match (self.find_life(node, life), what) {

@@ -1,10 +1,12 @@
-//! How well the network and the disks behave in general, apart from any one fault.
+//! How well the network, the disks and the processors behave in general, apart from any one fault.
 
+use super::Cpu;
 use crate::dice::Dice;
 
 /// Delays and chances. The default is a perfect world in which nothing takes any time.
 #[derive(Clone, Debug, Default)]
 pub struct Weather {
+    pub(crate) cpu: Cpu,
     /// The least that a message takes.
     pub(crate) delay_us: u64,
     /// The most that an ordinary message takes beyond that.
@@ -38,7 +40,7 @@ impl Weather {
 
     /// The same network and disks on a good day.
     pub(crate) fn calmed(&self) -> Self {
-        Self { jitter_us: self.jitter_us, disk_us: self.disk_us, ..Self::exact(self.delay_us) }
+        Self { cpu: self.cpu, jitter_us: self.jitter_us, disk_us: self.disk_us, ..Self::exact(self.delay_us) }
     }
 
     pub(super) fn transit_us(&self, link: usize, kind: &'static str, dice: &mut Dice) -> u64 {

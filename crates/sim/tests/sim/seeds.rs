@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 #[test]
 fn no_seed_fails_and_every_rare_branch_is_reached() {
     let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let summary = skein_sim::sweep(0..3_000, NonZeroUsize::new(jobs).unwrap(), |_| {});
+    let summary = skein_sim::sweep(0..3_000, NonZeroUsize::new(jobs).unwrap(), skein_sim::run, |_| {});
     assert_eq!(summary.failures, []);
     assert_eq!(summary.coverage.unreached(), [""; 0]);
 }

@@ -1,0 +1,270 @@
+//! Open-loop clients. Requests arrive at random, however the cluster fares. After a refusal, a broken connection or a
+//! timeout, a client sends the same token to another node.
+
+use skein_data::{Answer, Condition, Key, Op, Output, Token, TokenUse, Transaction};
+use skein_protocol::{NodeId, Ticket};
+
+use super::scenario::{SECOND, Scenario, Skew, Workload};
+use crate::agenda::Agenda;
+use crate::check::Verdict;
+use crate::dice::Dice;
+use crate::storm::transaction;
+use crate::world::World;
+
+pub(super) struct Clients {
+    workload: Workload,
+    nodes: Vec<NodeId>,
+    /// Each holds its balance less the opening one, so that none needs to be set up.
+    accounts: Vec<Key>,
+    /// For each account, its weight and those of all before it.
+    weights: Vec<u64>,
+    dice: Dice,
+    agenda: Agenda<Timer>,
+    /// Requests a second.
+    pub rate: u64,
+    /// In the order of their arrival.
+    pub requests: Vec<Request>,
+    /// By ticket, the request that it was a try of.
+    tries: Vec<usize>,
+    /// The requests that are neither answered nor given up.
+    pub backlog: usize,
+    max_backlog: usize,
+    pub answers: u64,
+    pub refusals: u64,
+}
+
+pub(super) struct Request {
+    pub arrived_us: u64,
+    /// `None` for good if it was shed or given up.
+    pub answered_us: Option<u64>,
+    accounts: Vec<usize>,
+    /// What is sent, until it is answered.
+    transaction: Transaction,
+    /// That is the read with which an optimistic transfer begins.
+    writes_next: bool,
+    node: NodeId,
+    /// The try whose answer the client waits for.
+    awaited: Option<Ticket>,
+}
+
+enum Timer {
+    Arrival,
+    Timeout(Ticket),
+    Resend(usize),
+}
+
+impl Clients {
+    pub fn new(scenario: &Scenario, rate: u64, world: &World, seed: u64) -> Self {
+        let (workload, slots) = (scenario.workload.clone(), world.settings.slots);
+        let account = |number: usize| {
+            let shard = (number % usize::from(scenario.shards)) as u16;
+            let mut names = (0..).map(|salt| format!("{{{number}.{salt}}}"));
+            Key::data(names.find(|name| slots.shard_of(name.as_bytes()) == shard).expect("names never end"))
+        };
+        let weight = |rank: u64| match workload.skew {
+            Skew::Even => 1,
+            Skew::SquareRoot => (1_000_000_000_000 / rank).isqrt(),
+            Skew::Zipf => 1_000_000 / rank,
+        };
+        let mut total = 0;
+        let weights = (1..=workload.accounts as u64).map(weight).map(|weight| {
+            total += weight;
+            total
+        });
+        let mut agenda = Agenda::new();
+        agenda.add(world.now_us(), Timer::Arrival);
+        Self {
+            nodes: world.nodes().collect(),
+            accounts: (0..workload.accounts).map(account).collect(),
+            weights: weights.collect(),
+            workload,
+            dice: Dice::new(seed),
+            agenda,
+            rate,
+            requests: Vec::new(),
+            tries: Vec::new(),
+            backlog: 0,
+            max_backlog: scenario.client_backlog(),
+            answers: 0,
+            refusals: 0,
+        }
+    }
+
+    /// Plays the cluster and its clients up to `until_us`.
+    pub fn run_until(&mut self, until_us: u64, world: &mut World) -> Verdict {
+        loop {
+            let next_us = self.agenda.next_us().unwrap_or(until_us).min(until_us);
+            if world.step(next_us)? {
+                for at in 0..world.answered.len() {
+                    self.on_reply(world.answered[at], world);
+                }
+                continue;
+            }
+            match self.agenda.pop_due(next_us) {
+                Some((_, Timer::Arrival)) => self.arrive(world),
+                Some((_, Timer::Timeout(ticket))) => {
+                    self.close(ticket).into_iter().for_each(|number| self.resend(number, world))
+                }
+                Some((_, Timer::Resend(number))) => self.resend(number, world),
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// The node's connections break.
+    pub fn on_crash(&mut self, node: NodeId, now_us: u64) {
+        for number in 0..self.requests.len() {
+            let request = &mut self.requests[number];
+            if request.node == node && request.awaited.take().is_some() {
+                self.back_off(number, now_us);
+            }
+        }
+    }
+
+    fn arrive(&mut self, world: &mut World) {
+        if self.rate == 0 {
+            return;
+        }
+        // A geometric distribution stands in for the exponential one, for it needs no floating point.
+        let tenths =
+            1 + std::iter::repeat_with(|| self.dice.percent(90)).take_while(|&more| more).count() as u64;
+        self.agenda.add(world.now_us() + (tenths * SECOND / 10 + self.rate / 2) / self.rate, Timer::Arrival);
+
+        let (number, accounts) = (self.requests.len(), self.draw_accounts());
+        let reads = self.dice.percent(self.workload.reads_percent);
+        let writes_next = !reads && self.dice.percent(self.workload.optimistic_percent);
+        let shard = world.settings.slots.shard_of(&self.accounts[accounts[0]].name);
+        let node =
+            if self.workload.to_leader { NodeId { shard, replica: 0 } } else { self.dice.pick(&self.nodes) };
+        let transaction =
+            if reads || writes_next { self.read(&accounts) } else { self.transfer(number, &accounts) };
+        let (arrived_us, answered_us, awaited) = (world.now_us(), None, None);
+        self.requests.push(Request {
+            arrived_us,
+            answered_us,
+            accounts,
+            transaction,
+            writes_next,
+            node,
+            awaited,
+        });
+        if self.backlog < self.max_backlog {
+            self.backlog += 1;
+            self.send(number, world);
+        }
+    }
+
+    fn draw_accounts(&mut self) -> Vec<usize> {
+        let mut accounts = Vec::new();
+        while accounts.len() < self.workload.width {
+            let point = self.dice.up_to(self.weights[self.weights.len() - 1] - 1);
+            let account = self.weights.partition_point(|&weight| weight <= point);
+            accounts.extend((!accounts.contains(&account)).then_some(account));
+        }
+        accounts
+    }
+
+    fn read(&self, accounts: &[usize]) -> Transaction {
+        let keys = accounts.iter().map(|&account| &self.accounts[account]);
+        transaction(keys.flat_map(|key| [Op::Get, Op::Version].map(|op| (key.clone(), op))))
+    }
+
+    /// What a transfer adds to each of its accounts. The first half pay.
+    fn draw_changes(&mut self) -> Vec<i64> {
+        let (width, amount) = (self.workload.width, 1 + self.dice.up_to(9) as i64);
+        let mut changes: Vec<_> =
+            (0..width).map(|at| if at < width / 2 { -amount } else { amount }).collect();
+        changes[0] -= changes.iter().sum::<i64>();
+        changes
+    }
+
+    fn transfer(&mut self, number: usize, accounts: &[usize]) -> Transaction {
+        let mut steps = Vec::new();
+        for (&account, change) in accounts.iter().zip(self.draw_changes()) {
+            let covered = Op::Require(Condition::AtLeast(-change - self.workload.balance));
+            let ops = (change < 0).then_some(covered).into_iter().chain([Op::Add(change)]);
+            steps.extend(ops.map(|op| (self.accounts[account].clone(), op)));
+        }
+        once(number, steps)
+    }
+
+    /// The second half of an optimistic transfer, unless the read has shown that a payer is short.
+    fn overwrite(&mut self, number: usize, read: &[(u32, Output)]) -> Option<Transaction> {
+        let (mut steps, changes) = (Vec::new(), self.draw_changes());
+        for ((&account, outputs), change) in
+            self.requests[number].accounts.iter().zip(read.chunks(2)).zip(changes)
+        {
+            let (value, version) = match outputs {
+                [(_, Output::String(text)), (_, Output::Version(version))] => {
+                    (String::from_utf8_lossy(text).parse().expect("an account holds a number"), *version)
+                }
+                _ => (0, None),
+            };
+            if self.workload.balance + value + change < 0 {
+                return None;
+            }
+            let ops =
+                [Op::Guard(Condition::Unchanged(version)), Op::Set((value + change).to_string().into())];
+            steps.extend(ops.map(|op| (self.accounts[account].clone(), op)));
+        }
+        Some(once(number, steps))
+    }
+
+    fn send(&mut self, number: usize, world: &mut World) {
+        let request = &mut self.requests[number];
+        request.awaited = world.submit(request.node, request.transaction.clone());
+        let Some(ticket) = request.awaited else { return self.back_off(number, world.now_us()) };
+        self.tries.push(number);
+        self.agenda.add(world.now_us() + self.workload.timeout_us, Timer::Timeout(ticket));
+    }
+
+    /// Stops waiting for a try. Returns its request, if the client was still waiting.
+    fn close(&mut self, ticket: Ticket) -> Option<usize> {
+        let number = self.tries[ticket as usize];
+        self.requests[number].awaited.take_if(|awaited| *awaited == ticket).map(|_| number)
+    }
+
+    fn on_reply(&mut self, ticket: Ticket, world: &mut World) {
+        let Some(number) = self.close(ticket) else { return };
+        let next = match (world.reply(ticket), self.requests[number].writes_next) {
+            (Some(Ok(Answer::Committed(read))), true) => self.overwrite(number, read),
+            (Some(Ok(_)), _) => None,
+            _ => {
+                self.refusals += 1;
+                return self.back_off(number, world.now_us());
+            }
+        };
+        let request = &mut self.requests[number];
+        if let Some(write) = next {
+            (request.transaction, request.writes_next) = (write, false);
+            return self.send(number, world);
+        }
+        (request.answered_us, request.transaction) = (Some(world.now_us()), Transaction::default());
+        (self.backlog, self.answers) = (self.backlog - 1, self.answers + 1);
+    }
+
+    fn back_off(&mut self, number: usize, now_us: u64) {
+        let backoff_us = self.workload.backoff_us;
+        self.agenda.add(now_us + backoff_us + self.dice.up_to(4 * backoff_us), Timer::Resend(number));
+    }
+
+    fn resend(&mut self, number: usize, world: &mut World) {
+        let request = &mut self.requests[number];
+        if self.workload.give_up_us.is_some_and(|after_us| world.now_us() - request.arrived_us >= after_us) {
+            self.backlog -= 1;
+            return;
+        }
+        let last = request.node;
+        while request.node == last {
+            request.node = self.dice.pick(&self.nodes);
+        }
+        self.send(number, world);
+    }
+}
+
+/// A transaction with a token, which lives with its first key.
+fn once(number: usize, steps: Vec<(Key, Op)>) -> Transaction {
+    let key = Key::token(format!("{}{number}", String::from_utf8_lossy(&steps[0].0.name)));
+    let token = Token { key, sent_ms: None, purpose: TokenUse::Once { fingerprint: 0 } };
+    Transaction { token: Some(token), ..transaction(steps) }
+}

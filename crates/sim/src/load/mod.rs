@@ -1,0 +1,211 @@
+//! Load runs, which look for convoys and for overload that outlasts its cause.
+//!
+//! A seed draws a [`scenario`] and finds its capacity. Then [`clients`] offer 70% of that, one fault comes and goes, and
+//! the figures in the [`report`] must keep their bounds. All the checkers of an ordinary run watch as well.
+
+mod clients;
+mod report;
+mod scenario;
+
+use skein_data::ShardId;
+use skein_protocol::NodeId;
+
+use self::clients::Clients;
+pub use self::report::Report;
+use self::report::{LATENCY_US, Period};
+use self::scenario::{DELAY_US, Fault, MS, SECOND, Scenario};
+use crate::calm::settled;
+use crate::check::{Invariant, Verdict, Violation, ensure, serializability};
+use crate::dice::Dice;
+use crate::world::World;
+
+/// By then a new cluster has its leaders.
+const BOOT_US: u64 = 100 * MS;
+
+/// How often the figures are taken.
+const PERIOD_US: u64 = 500 * MS;
+
+/// This long after the last arrival, nothing may be left to do.
+const DRAIN_US: u64 = SECOND;
+
+/// A cluster that holds this rate is scaled down further, as far as [`MAX_SCALE`].
+const HIGH_RATE: u64 = 3_000;
+const MAX_SCALE: usize = 16;
+
+/// Every workload must hold this rate.
+const LOW_RATE: u64 = 30;
+
+/// One seed's load run.
+pub(crate) struct Load {
+    scenario: Scenario,
+    dice: Dice,
+    /// Once the capacity is known.
+    pub report: Option<Report>,
+}
+
+/// A cluster with its clients.
+struct Bench<'a> {
+    world: &'a mut World,
+    clients: Clients,
+    periods: Vec<Period>,
+}
+
+impl Load {
+    /// The cluster is a stand-in until [`Load::play`] has found the scale.
+    pub fn draw(seed: u64) -> (World, Self) {
+        // Generators whose seeds are close begin with related numbers.
+        let mut dice = Dice::new(Dice::new(seed).any());
+        let scenario = Scenario::draw(seed, &mut dice);
+        (scenario.cluster(0), Self { scenario, dice, report: None })
+    }
+
+    pub fn play(&mut self, world: &mut World) -> Verdict {
+        let rate = match self.scenario.rate {
+            Some(rate) => rate,
+            None => self.find_capacity()? * 7 / 10,
+        };
+        *world = self.scenario.cluster(self.dice.any());
+        let Scenario { fault, fault_us, .. } = self.scenario;
+        let mut bench = Bench::start(&self.scenario, rate, world, self.dice.any())?;
+        bench.run_period(SECOND, false)?;
+        bench.begin_fault(fault, fault_us);
+        bench.run(fault_us, true)?;
+        bench.end_fault(fault);
+        let healed_us = bench.world.now_us();
+        bench.clients.rate = rate;
+        bench.run(fault.recovery_us() + SECOND, false)?;
+        let last_arrival_us = bench.world.now_us();
+        bench.clients.rate = 0;
+        while bench.world.now_us() < last_arrival_us + DRAIN_US
+            && check_drained(&bench.clients, bench.world).is_err()
+        {
+            bench.clients.run_until(bench.world.now_us() + 20 * MS, bench.world)?;
+        }
+
+        let Bench { clients, mut periods, .. } = bench;
+        for period in &mut periods {
+            period.p99_us = report::p99_us(&clients.requests, period.began_us, period.ended_us);
+        }
+        let recovery_us = report::recovery_us(&clients.requests, healed_us, last_arrival_us);
+        let report =
+            self.report.insert(Report { scenario: self.scenario.clone(), rate, periods, recovery_us });
+        serializability::check_without_search(&world.checkers.history)?;
+        report.check_recovery()?;
+        check_drained(&clients, world)?;
+        settled::check_converged(world)?;
+        report.check_leaders()?;
+        report.check_work()
+    }
+
+    /// The highest rate at which p99 is within its bound without a fault, to within a fifth.
+    fn find_capacity(&mut self) -> Verdict<u64> {
+        let mut rate = HIGH_RATE;
+        while self.holds(rate)? {
+            if self.scenario.scale < MAX_SCALE {
+                self.scenario.scale *= 2;
+            } else {
+                rate = rate * 5 / 4;
+            }
+        }
+        loop {
+            rate = rate * 4 / 5;
+            ensure!(rate >= LOW_RATE, Invariant::Recovery, "no rate holds, even without a fault");
+            if self.holds(rate)? {
+                return Ok(rate);
+            }
+        }
+    }
+
+    /// Tries the rate on a new cluster, for a second or for as long as a thousand requests take.
+    fn holds(&mut self, rate: u64) -> Verdict<bool> {
+        let world = &mut self.scenario.cluster(self.dice.any());
+        let Bench { mut clients, .. } = Bench::start(&self.scenario, rate, world, self.dice.any())?;
+        let ends_us = BOOT_US + SECOND.max(1_000 * SECOND / rate);
+        while world.now_us() < ends_us + LATENCY_US {
+            clients.run_until(world.now_us() + LATENCY_US, world)?;
+            // By Little's law, the mean wait is then over the bound.
+            if clients.backlog as u64 > 20 + rate * LATENCY_US / SECOND {
+                return Ok(false);
+            }
+        }
+        Ok(report::p99_us(&clients.requests, BOOT_US, ends_us).is_some_and(|p99_us| p99_us <= LATENCY_US))
+    }
+}
+
+fn check_drained(clients: &Clients, world: &World) -> Verdict {
+    let as_backlog = |violation: Violation| Violation { invariant: Invariant::Recovery, ..violation };
+    ensure!(clients.backlog == 0, Invariant::Recovery, "{} requests are left over", clients.backlog);
+    settled::check_answered(world).map_err(as_backlog)?;
+    settled::check_settled(world).map_err(as_backlog)
+}
+
+impl<'a> Bench<'a> {
+    fn start(scenario: &Scenario, rate: u64, world: &'a mut World, seed: u64) -> Verdict<Self> {
+        world.run_until(BOOT_US)?;
+        Ok(Self { clients: Clients::new(scenario, rate, world, seed), world, periods: Vec::new() })
+    }
+
+    fn run(&mut self, for_us: u64, is_faulty: bool) -> Verdict {
+        let mut starts = (0..for_us).step_by(PERIOD_US as usize);
+        starts.try_for_each(|start_us| self.run_period(PERIOD_US.min(for_us - start_us), is_faulty))
+    }
+
+    fn run_period(&mut self, for_us: u64, is_faulty: bool) -> Verdict {
+        let Self { world, clients, periods } = self;
+        let (began_us, earlier_marks) = (world.now_us(), world.coverage.marks);
+        (clients.answers, clients.refusals, world.meter) = Default::default();
+        clients.run_until(began_us + for_us, world)?;
+        let open = world.nodes().filter_map(|node| world.status(node)).map(|status| status.open_transactions);
+        periods.push(Period {
+            began_us,
+            ended_us: world.now_us(),
+            is_faulty,
+            answers: clients.answers,
+            refusals: clients.refusals,
+            marks: std::array::from_fn(|mark| world.coverage.marks[mark] - earlier_marks[mark]),
+            meter: world.meter.clone(),
+            backlog: clients.backlog,
+            open: open.max().unwrap_or(0),
+            p99_us: None,
+        });
+        Ok(())
+    }
+
+    fn begin_fault(&mut self, fault: Fault, for_us: u64) {
+        let world = &mut *self.world;
+        match fault {
+            Fault::ShardDown(shard) => world.replicas_of(shard).for_each(|node| self.kill(node)),
+            Fault::ShardPause(shard) => self.pause(shard, for_us),
+            Fault::Cut(shard) => {
+                let leader = world.leader(shard).unwrap_or(NodeId { shard, replica: 0 });
+                for node in world.nodes() {
+                    world.hold(leader, node, for_us);
+                    world.hold(node, leader, for_us);
+                }
+            }
+            Fault::PauseAll => world.nodes().for_each(|node| world.pause(node, for_us)),
+            Fault::Overload(factor) => self.clients.rate *= factor,
+            Fault::CrashAll(shard) => {
+                self.pause(shard, for_us);
+                self.clients.rate *= 3;
+            }
+        }
+    }
+
+    fn end_fault(&mut self, fault: Fault) {
+        if matches!(fault, Fault::CrashAll(_)) {
+            self.world.nodes().for_each(|node| self.kill(node));
+        }
+        self.world.nodes().for_each(|node| self.world.start(node));
+    }
+
+    fn pause(&mut self, shard: ShardId, for_us: u64) {
+        self.world.replicas_of(shard).for_each(|node| self.world.pause(node, for_us));
+    }
+
+    fn kill(&mut self, node: NodeId) {
+        self.world.crash(node, 0);
+        self.world.nodes().for_each(|peer| self.world.hint_lost(peer, node, DELAY_US));
+        self.clients.on_crash(node, self.world.now_us());
+    }
+}

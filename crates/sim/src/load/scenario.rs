@@ -1,0 +1,181 @@
+//! What a load seed draws: a cluster, a transfer workload and a fault. They follow the family of `skein bench --workload`.
+//!
+//! To keep runs short, a cluster is **scaled down**: its processors are slower, and its rates and its limits smaller, by
+//! one factor. Timers and message delays stay as they are, so queues are as long in time as those of a real cluster.
+
+use skein_data::{ShardId, SlotMap};
+use skein_protocol::{Limits, Settings};
+
+use crate::dice::Dice;
+use crate::world::{Cpu, Weather, World};
+
+pub(super) const MS: u64 = 1_000;
+pub(super) const SECOND: u64 = 1_000 * MS;
+pub(super) const DELAY_US: u64 = MS;
+
+/// No sound run comes near this.
+const MAX_EVENTS: u64 = 200_000_000;
+
+#[derive(Clone, Debug)]
+pub(super) struct Scenario {
+    pub shards: u16,
+    pub scale: usize,
+    /// Requests a second. If not given, it is 70% of the capacity.
+    pub rate: Option<u64>,
+    pub workload: Workload,
+    pub fault: Fault,
+    pub fault_us: u64,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Workload {
+    pub accounts: usize,
+    pub skew: Skew,
+    /// What each account starts with. A transfer moves 1 to 10.
+    pub balance: i64,
+    /// The accounts in each request.
+    pub width: usize,
+    pub reads_percent: u64,
+    /// The share of the transfers that read their accounts, and then overwrite them under a guard.
+    pub optimistic_percent: u64,
+    /// Whether a request's first try goes to the first replica of its first account's shard, or to any node.
+    pub to_leader: bool,
+    pub timeout_us: u64,
+    /// A client waits for 1 to 5 times this after a refusal.
+    pub backoff_us: u64,
+    /// A request this old is not sent again.
+    pub give_up_us: Option<u64>,
+}
+
+/// How the chance of the n-th account falls with n.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Skew {
+    Even,
+    SquareRoot,
+    Zipf,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fault {
+    ShardDown(ShardId),
+    ShardPause(ShardId),
+    /// The shard's leader is cut off from all other nodes, though not from its clients.
+    Cut(ShardId),
+    PauseAll,
+    /// The rate is multiplied by this.
+    Overload(u64),
+    /// The shard is paused under three times the rate, and at the end every node is killed and restarted.
+    CrashAll(ShardId),
+}
+
+impl Scenario {
+    /// Of every twenty seeds, the first two are the benchmark's named workloads.
+    pub fn draw(seed: u64, dice: &mut Dice) -> Self {
+        match seed % 20 {
+            0 => Self::tight_accounts(),
+            1 => Self::cross_shard_reads(),
+            _ => Self::random(dice),
+        }
+    }
+
+    /// Each account and each processor is as busy as with 8,000 requests a second on 40 accounts and 8 shards.
+    fn tight_accounts() -> Self {
+        let workload = Workload {
+            accounts: 12,
+            skew: Skew::Even,
+            balance: 20,
+            width: 2,
+            reads_percent: 0,
+            optimistic_percent: 0,
+            to_leader: false,
+            timeout_us: 500 * MS,
+            backoff_us: 10 * MS,
+            give_up_us: None,
+        };
+        Self {
+            shards: 4,
+            scale: 2,
+            rate: Some(2_400),
+            workload,
+            fault: Fault::ShardDown(1),
+            fault_us: SECOND,
+        }
+    }
+
+    fn cross_shard_reads() -> Self {
+        let tight = Self::tight_accounts();
+        let workload = Workload { balance: 1_000_000, reads_percent: 20, ..tight.workload };
+        Self { workload, fault_us: 3 * SECOND, ..tight }
+    }
+
+    fn random(dice: &mut Dice) -> Self {
+        let (shards, width) = (dice.pick(&[2, 3, 3, 4]), dice.pick(&[2, 2, 2, 3, 4, 6, 8]));
+        let workload = Workload {
+            accounts: dice.pick(&[8, 12, 24, 60, 300, 3_000]).max(3 * width),
+            skew: dice.pick(&[Skew::Even, Skew::Even, Skew::SquareRoot, Skew::Zipf]),
+            balance: dice.pick(&[10, 20, 100, 1_000, 1_000_000, 1_000_000]),
+            width,
+            reads_percent: dice.pick(&[0, 0, 2, 20, 50, 90]),
+            optimistic_percent: dice.pick(&[0, 0, 0, 5, 30, 100]),
+            to_leader: dice.percent(50),
+            timeout_us: dice.pick(&[250, 500, 500, 1_000]) * MS,
+            backoff_us: dice.pick(&[5, 10, 10, 50]) * MS,
+            give_up_us: Some(dice.pick(&[250, 500, 1_000, 1_500]) * MS),
+        };
+        let shard = dice.index(shards.into()) as ShardId;
+        let fault = dice.pick(&[
+            Fault::ShardDown(shard),
+            Fault::ShardPause(shard),
+            Fault::Cut(shard),
+            Fault::PauseAll,
+            Fault::Overload(3),
+            Fault::Overload(10),
+            Fault::CrashAll(shard),
+        ]);
+        let lengths_ms: &[u64] = match fault {
+            Fault::ShardDown(_) | Fault::ShardPause(_) => &[200, 1_000, 1_000, 3_000, 8_000],
+            Fault::Cut(_) | Fault::PauseAll => &[200, 1_000, 3_000],
+            Fault::Overload(_) | Fault::CrashAll(_) => &[1_000, 2_000],
+        };
+        let fault_us = dice.pick(lengths_ms) * MS;
+        Self { shards, scale: dice.pick(&[4, 8, 16]), rate: None, workload, fault, fault_us }
+    }
+
+    /// The most requests that the clients work on. They shed any more.
+    pub fn client_backlog(&self) -> usize {
+        16_000 / self.scale.max(4)
+    }
+
+    /// A new cluster, in which nothing is lost and a dead node refuses connections.
+    pub fn cluster(&self, seed: u64) -> World {
+        let usual = Settings::new(SlotMap::even(self.shards), 3, DELAY_US);
+        let settings = Settings { limits: scaled_down(usual.limits.clone(), self.scale), ..usual };
+        let weather = Weather {
+            cpu: Cpu::scaled_down(self.scale),
+            disk_us: MS,
+            give_back_percent: 100,
+            ..Weather::exact(DELAY_US)
+        };
+        let mut world = World::new(settings, weather, 10_000 * SECOND, seed);
+        world.max_events = MAX_EVENTS;
+        world
+    }
+}
+
+/// Those that bound one request, or that do not depend on the rate, stay as they are.
+fn scaled_down(usual: Limits, by: usize) -> Limits {
+    let less = |limit: u64| limit / by as u64;
+    Limits {
+        requests: usual.requests / by,
+        held: usual.held / by,
+        least_window: usual.least_window / by,
+        open: usual.open / by,
+        forget_batch: less(usual.forget_batch),
+        block_bytes: less(usual.block_bytes),
+        backlog_bytes: less(usual.backlog_bytes),
+        turn_bytes: less(usual.turn_bytes),
+        checkpoint_bytes: less(usual.checkpoint_bytes),
+        retained_bytes: less(usual.retained_bytes),
+        ..usual
+    }
+}

@@ -1,0 +1,198 @@
+//! A node's event loop: it hands its replica the input that has gathered, lets it work, and carries out its effects.
+//!
+//! Such a **turn** takes as long as the [`Cpu`](super::Cpu) says. Its effects come at its end, and until then new input
+//! waits and timers are late.
+
+use std::sync::Arc;
+
+use skein_data::{MapStore, Part, Transaction};
+use skein_protocol::{Effect, Leg, Message, NodeId, Prepared, Request, Share, Ticket};
+
+use super::cpu::{Turn, Work};
+use super::machine::Process;
+use super::{Input, Moment, Step, Topic, World, narration};
+use crate::check::Verdict;
+
+impl Process {
+    fn fetch(&self, share: &Share) {
+        _ = share.fetch(self.applied, |key| Some(self.store.data.get(key).cloned()))
+    }
+}
+
+impl World {
+    pub(super) fn hand_in(&mut self, node: NodeId, mut input: Input) -> Verdict {
+        let (machine, now_us) = (self.machine(node), self.now_us);
+        let Some(process) = &machine.process else { return Ok(()) };
+        if machine.paused_until_us > now_us {
+            self.input(machine.paused_until_us - now_us, node, input);
+            return Ok(());
+        }
+        if let Input::Message(_, Message::Request(Request::Part { part, .. } | Request::Read(_, part))) =
+            &mut input
+        {
+            // Only the part itself crosses a real network.
+            *part = Arc::new(Part::clone(part).into());
+            process.fetch(part);
+        }
+        match input {
+            Input::Alarm => return self.ring(node),
+            Input::TurnOver => return self.end_turn(node),
+            Input::Request(ticket, transaction) => self.admit(node, ticket, transaction),
+            input => self.process(node).inputs.push_back(input),
+        }
+        if self.process(node).turn.is_some() {
+            return Ok(());
+        }
+        if self.dice.percent(self.weather.batch_percent) {
+            let at_us = (now_us + self.dice.up_to(self.weather.jitter_us)).min(self.process(node).alarm_us);
+            self.set_alarm(node, at_us);
+            return Ok(());
+        }
+        self.begin_turn(node)
+    }
+
+    /// Puts a client's request in line for the event loop.
+    fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) {
+        let request = Prepared::new(transaction, &self.settings.slots);
+        let process = self.process(node);
+        request.share(node.shard).into_iter().for_each(|share| process.fetch(share));
+        process.requests.push_back((ticket, request));
+    }
+
+    pub(super) fn set_alarm(&mut self, node: NodeId, at_us: u64) {
+        let (at_us, now_us) = (at_us.max(self.now_us), self.now_us);
+        let process = self.process(node);
+        process.alarm_us = at_us;
+        if at_us < process.ringing_us {
+            process.ringing_us = at_us;
+            self.input(at_us - now_us, node, Input::Alarm);
+        }
+    }
+
+    fn ring(&mut self, node: NodeId) -> Verdict {
+        let now_us = self.now_us;
+        let process = self.process(node);
+        if now_us < process.ringing_us {
+            return Ok(());
+        }
+        process.ringing_us = u64::MAX;
+        match process.alarm_us {
+            // The end of the turn sets the alarm again.
+            _ if process.turn.is_some() => {}
+            alarm_us if alarm_us > now_us => self.set_alarm(node, alarm_us),
+            _ => self.begin_turn(node)?,
+        }
+        Ok(())
+    }
+
+    fn begin_turn(&mut self, node: NodeId) -> Verdict {
+        let (now, cpu, mut work) = (self.clocks(node), self.weather.cpu, Work::default());
+        for _ in 0..self.process(node).inputs.len() {
+            match self.process(node).inputs.pop_front().expect("the inputs were just counted") {
+                Input::Message(from, message) if !work.try_receive(from, &message, cpu.turn_bytes) => {
+                    self.process(node).inputs.push_back(Input::Message(from, message))
+                }
+                input => {
+                    work.items += 1;
+                    self.feed(node, input)
+                }
+            }
+        }
+        self.meter.most_unread = self.process(node).inputs.len().max(self.meter.most_unread);
+        let is_full = self.now_us < self.machine(node).full_until_us;
+        let Process { replica, requests, store, alarm_us, .. } = self.process(node);
+        for (ticket, request) in requests.drain(..requests.len().min(cpu.turn_requests)) {
+            work.requests += 1;
+            replica.handle_request(ticket, request)
+        }
+        replica.set_disk_full(is_full);
+        let earlier_steps = replica.steps();
+        *alarm_us = replica.advance(now, &store.data);
+        work.steps = replica.steps() - earlier_steps;
+        let effects: Vec<_> = std::iter::from_fn(|| replica.poll_effect()).collect();
+        effects.iter().filter(|effect| !is_report(effect)).for_each(|effect| work.add_effect(effect));
+        self.take_marks(node);
+
+        let took_us = cpu.duration_us(&work);
+        self.meter.add(Turn { node, began_us: self.now_us, took_us, work });
+        if took_us == 0 {
+            self.process(node).turn = Some(effects);
+            return self.end_turn(node);
+        }
+        // The checkers must hear what the replica has concluded even if it crashes before it has told anybody else.
+        let (reports, effects) = effects.into_iter().partition(is_report);
+        self.process(node).turn = Some(effects);
+        self.input(took_us, node, Input::TurnOver);
+        self.carry_out_all(node, reports)
+    }
+
+    fn end_turn(&mut self, node: NodeId) -> Verdict {
+        let process = self.process(node);
+        let effects = process.turn.take().expect("only a turn that has begun ends");
+        let has_input = !process.inputs.is_empty() || !process.requests.is_empty();
+        let alarm_us = if has_input { 0 } else { process.alarm_us };
+        self.set_alarm(node, alarm_us);
+        self.carry_out_all(node, effects)?;
+        self.check_commit(node)
+    }
+
+    fn carry_out_all(&mut self, node: NodeId, effects: Vec<Effect>) -> Verdict {
+        effects.into_iter().try_for_each(|effect| {
+            let moment = Step::of(&effect).map(|step| (node, Moment::Step(step)));
+            self.moments.extend(moment.filter(|moment| !self.moments.contains(moment)));
+            self.carry_out(node, effect)
+        })
+    }
+
+    fn take_marks(&mut self, node: NodeId) {
+        let (number, known_moments) = (self.number(node), self.moments.len());
+        let Some(process) = &mut self.machines[number].process else { return };
+        for ((mark, count), seen) in process.replica.marks().zip(&mut process.marks) {
+            if count != *seen {
+                self.coverage.marks[mark as usize] += count - std::mem::replace(seen, count);
+                self.moments.push((node, Moment::Mark(mark)));
+            }
+        }
+        self.narrate_marks(node, known_moments);
+    }
+
+    fn feed(&mut self, node: NodeId, input: Input) {
+        if let Input::Message(from, message) = &input {
+            self.narrate(node, Topic::of(message), || {
+                format!("from {from:?}: {}", narration::message(message))
+            });
+        }
+        let order = self.machine(node).order;
+        let process = self.process(node);
+        let replica = &mut process.replica;
+        match input {
+            Input::Alarm | Input::TurnOver | Input::Request(..) => unreachable!("these are never queued"),
+            Input::Message(from, message) => replica.handle_message(from, message),
+            Input::Unsent(to, message) => replica.handle_unsent(to, message),
+            Input::PeerLost(peer) => replica.handle_peer_lost(peer),
+            Input::Saved(receipt) => {
+                process.awaits_receipt = false;
+                replica.handle_saved(receipt);
+            }
+            Input::Applied(index) => replica.handle_applied(index),
+            Input::Checkpointed(index) => replica.handle_checkpointed(index),
+            Input::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
+            Input::RequestCheckpoint => replica.request_checkpoint(),
+            Input::FindDue { now_ms, most } => {
+                let (data, has_deadlines) =
+                    (&process.store.data, !process.store.data.due(u64::MAX).is_empty());
+                replica.handle_due(data.due(now_ms).into_iter().take(most).collect(), has_deadlines);
+            }
+            Input::Walk(Leg { id, walk, end, now_ms }) => {
+                replica.handle_walked(id, process.store.data.walk(&walk, end, now_ms));
+            }
+            Input::HandOver => _ = replica.hand_over(),
+            Input::Leave => replica.leave(),
+            Input::Order => order.into_iter().for_each(|order| order.give(replica)),
+        }
+    }
+}
+
+fn is_report(effect: &Effect) -> bool {
+    matches!(effect, Effect::Report(_))
+}
