@@ -158,3 +158,26 @@ fn a_deadline_stays_the_same_if_its_proposal_meets_a_fence() -> Outcome {
     }
     Ok(())
 }
+
+/// A leader has been replaced without knowing it, and the first that a follower hears from it again is a poll.
+pub fn a_deposed_leader_polls_its_old_follower() -> Outcome {
+    let (mut stage, old) = (Stage::new(settings(1))?, node("s0a")?);
+    for follower in [node("s0b")?, node("s0c")?] {
+        stage.world.cut(old, follower, 400 * DELAY_US);
+        stage.world.cut(follower, old, 400 * DELAY_US);
+    }
+    stage.run(350 * DELAY_US)?;
+    let heir = stage.world.leader(0).filter(|&heir| heir != old).ok_or("nobody takes over")?;
+    stage.world.cut(heir, old, 200 * DELAY_US);
+    let write = stage.ask("s0b", "set x0 new")?;
+    stage.run(50 * DELAY_US)?;
+    stage.committed_after_us(write)?;
+    stage.ask("s0a", "get x0")?;
+    stage.run(500 * DELAY_US)?;
+    Ok(stage.world.check_history()?)
+}
+
+#[test]
+fn a_follower_does_not_confirm_a_deposed_leaders_read() -> Outcome {
+    a_deposed_leader_polls_its_old_follower()
+}

@@ -33,6 +33,7 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
     match bug {
         Bug::RestartTrustsRecoveringPeers => Some(five::two_lose_their_disks_while_the_last_witness_is_away),
         Bug::RestartIgnoresClocks => Some(failover::a_clock_is_acked_and_then_lost_with_its_disk),
+        Bug::PollIgnoresPromise => Some(failover::a_deposed_leader_polls_its_old_follower),
         Bug::StandbyAwaitsItsBatch => Some(rolling::a_shards_nodes_restart_in_turn),
         Bug::WritesToUnverifiedLeader => Some(crate::refusing::a_shard_has_long_had_no_majority),
         Bug::FullShardGrows => Some(crate::full_disks::a_shard_grows_only_while_a_majority_has_room),
