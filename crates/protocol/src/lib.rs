@@ -25,7 +25,9 @@
 //! - `reaper` has the delegate expire keys that nobody touches.
 //! - `gossip` spreads who leads each shard while clients ask for the slot map.
 //! - `replica` wires them together.
+//! - `admission` is where a host keeps its clients' requests until the replica has time for them.
 
+mod admission;
 mod context;
 mod delegate;
 mod delivery;
@@ -49,6 +51,7 @@ mod shard_clock;
 mod status;
 mod time;
 
+pub use admission::{Admission, TURN_REQUESTS};
 pub use delivery::{Delivery, Entry, Proposed};
 pub use disk::{Block, Checkpoint, HardState, Receipt, Save, Stored};
 pub use effect::{Effect, Event, Leg, Refusal, Ticket};

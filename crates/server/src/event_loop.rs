@@ -88,7 +88,7 @@ impl EventLoop {
         self.replica.handle_applied(self.disk.applied());
         self.hear_peers(events);
         let requests = &mut self.requests;
-        self.node.admission.take(
+        self.node.admission.lock().take(
             |shard| self.replica.is_saturated(shard),
             |ticket, request| requests.push((ticket, request)),
         );
@@ -106,11 +106,11 @@ impl EventLoop {
             store_us = now_us + STORE_POLL_US;
         }
         let is_saturated = |shard| self.replica.is_saturated(shard);
-        let expired = self.node.admission.expire(is_saturated, now_us);
+        let expired = self.node.admission.lock().expire(is_saturated, now_us);
         self.node
             .doors
             .answer(expired.into_iter().map(|ticket| (ticket, Err(Refusal::Overloaded))).collect());
-        let more_requests = self.node.admission.has_more(is_saturated);
+        let more_requests = self.node.admission.lock().has_more(is_saturated);
         if more_requests { now_us } else { replica_us.min(peers_us).min(store_us).min(self.survey_us) }
     }
 

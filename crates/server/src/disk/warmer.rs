@@ -232,7 +232,7 @@ fn share_in(message: &Message) -> Option<&Share> {
 
 fn admit(node: &Node, requests: Vec<(Ticket, Prepared)>) {
     if !requests.is_empty() {
-        node.admission.push(requests, node.clock.monotonic_us());
+        node.admission.lock().push(requests, node.clock.monotonic_us());
         node.mailbox.ring();
     }
 }

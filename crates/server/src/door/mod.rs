@@ -7,7 +7,6 @@
 //! door shares the event loop's thread. When that gets busy its connections move to a door with a thread of its own, and
 //! a door that gets busy opens yet another ([`balance`]).
 
-mod admission;
 mod balance;
 mod clients;
 mod doors;
@@ -22,7 +21,6 @@ use skein_data::{Answer, Transaction};
 use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
 
-pub(crate) use self::admission::Admission;
 use self::clients::{Clients, Forwarded, Mover};
 pub(crate) use self::doors::Doors;
 pub(crate) use self::traffic::ClientTraffic;
@@ -166,7 +164,8 @@ impl Door {
             (ticket, prepared)
         };
         let mut requests = requests.into_iter().map(prepare).collect();
-        for (ticket, _) in self.node.admission.refuse(&mut requests, now_us) {
+        let refused = self.node.admission.lock().refuse(&mut requests, now_us);
+        for (ticket, _) in refused {
             self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);
         }
         self.warmer.pass_requests(requests);

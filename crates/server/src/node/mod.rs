@@ -11,7 +11,8 @@ mod settings;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_protocol::{NodeId, Waiting};
+use parking_lot::Mutex;
+use skein_protocol::{Admission, NodeId, TURN_REQUESTS, Waiting};
 use skein_storage::DataDir;
 use skein_trust::Keys;
 use tokio::sync::mpsc::UnboundedSender;
@@ -21,7 +22,7 @@ use self::nap::Nap;
 use self::roster::Roster;
 use crate::clock::Clock;
 use crate::disk::DiskSpace;
-use crate::door::{Admission, Doors};
+use crate::door::Doors;
 use crate::insight::Insight;
 use crate::mail::Mail;
 use crate::mailbox::Mailbox;
@@ -39,7 +40,7 @@ pub(crate) struct Node {
     pub clock: Clock,
 
     /// The way to the event loop for clients' requests, and for all else.
-    pub admission: Admission,
+    pub admission: Mutex<Admission>,
     pub mailbox: Mailbox<Mail>,
     /// The way to the doors.
     pub doors: Doors,
@@ -79,7 +80,7 @@ impl Node {
             clock: Clock::new(),
             mailbox,
             doors: Doors::default(),
-            admission: Admission::new(place.shard),
+            admission: Mutex::new(Admission::new(place.shard, TURN_REQUESTS)),
             leads: false.into(),
             runtime: tokio::runtime::Handle::current(),
             cut: false.into(),

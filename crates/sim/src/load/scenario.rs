@@ -154,6 +154,7 @@ impl Scenario {
             cpu: Cpu::scaled_down(self.scale),
             disk_us: MS,
             give_back_percent: 100,
+            sparse_percent: 100,
             ..Weather::exact(DELAY_US)
         };
         let mut world = World::new(settings, weather, 10_000 * SECOND, seed);

@@ -90,6 +90,7 @@ pub(super) fn weather(tick_us: u64, dice: &mut Dice) -> Weather {
         snapshot_failure_percent: dice.pick(&[0, 50]),
         batch_percent: dice.pick(&[0, 0, 20, 80]),
         cpu: cpu(tick_us, dice),
+        sparse_percent: dice.pick(&[0, 50]),
     }
 }
 

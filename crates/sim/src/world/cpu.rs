@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use skein_protocol::{Append, Block, Effect, GroupMessage, Message, NodeId, Request};
+use skein_protocol::{Append, Block, Effect, GroupMessage, Message, NodeId, Request, TURN_REQUESTS};
 
 const TURN_NS: u64 = 2_000;
 /// A system call and the network stack, for each peer that a turn reads from or writes to.
@@ -22,8 +22,6 @@ const LOG_BYTE_NS: u64 = 20;
 /// One of the [steps](skein_protocol::Replica::steps) that the protocol counts.
 const STEP_NS: u64 = 40;
 
-/// The requests that a server takes in one turn.
-const TURN_REQUESTS: usize = 128;
 /// What a server reads from one socket in one turn.
 const TURN_BYTES: usize = 256 << 10;
 /// The size of a message, apart from the blocks of the log in it.

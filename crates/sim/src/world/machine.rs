@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use skein_data::ShardId;
 use skein_protocol::{
-    Checkpoint, Delivery, Effect, Generation, Index, Mark, NodeId, Now, Origin, Prepared, Replica, Replicas,
-    Save, Settings, Ticket,
+    Admission, Checkpoint, Delivery, Effect, Generation, Index, Mark, NodeId, Now, Origin, Replica, Replicas,
+    Save, Settings,
 };
 
 use super::predecessor::Predecessor;
@@ -76,7 +76,7 @@ pub(crate) struct Process {
     pub replica: Replica,
     pub store: Image,
     /// Clients' requests that wait for a turn of the event loop.
-    pub(super) requests: VecDeque<(Ticket, Prepared)>,
+    pub(super) admission: Admission,
     /// All else that does.
     pub(super) inputs: VecDeque<Input>,
     /// The effects of the turn that is under way.
@@ -138,6 +138,7 @@ impl World {
         let life = self.new_life();
         let settings = Settings { generation: self.machine(node).generation, ..self.settings.clone() };
         let (nonce, now) = (self.dice.any(), self.clocks(node));
+        let admission = Admission::new(node.shard, self.weather.cpu.turn_requests);
         let machine = self.machine_mut(node);
         let (checkpoint, store) = machine.disk.store.clone().unzip();
         let mut replica =
@@ -147,7 +148,7 @@ impl World {
         machine.process = Some(Box::new(Process {
             replica,
             store: store.unwrap_or_default(),
-            requests: VecDeque::new(),
+            admission,
             inputs: VecDeque::new(),
             turn: None,
             applied: 0,

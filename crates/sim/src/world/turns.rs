@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use skein_data::{MapStore, Part, Transaction};
-use skein_protocol::{Effect, Leg, Message, NodeId, Prepared, Request, Share, Ticket};
+use skein_data::{MapStore, Part, ShardId, Transaction};
+use skein_protocol::{Effect, Leg, Message, NodeId, Prepared, Refusal, Request, Share, Ticket};
 
 use super::cpu::{Turn, Work};
 use super::machine::Process;
@@ -37,7 +37,11 @@ impl World {
         match input {
             Input::Alarm => return self.ring(node),
             Input::TurnOver => return self.end_turn(node),
-            Input::Request(ticket, transaction) => self.admit(node, ticket, transaction),
+            Input::Request(ticket, transaction) => {
+                if !self.admit(node, ticket, transaction) {
+                    return self.carry_out(node, Effect::Reply(ticket, Err(Refusal::Overloaded)));
+                }
+            }
             input => self.process(node).inputs.push_back(input),
         }
         if self.process(node).turn.is_some() {
@@ -51,12 +55,18 @@ impl World {
         self.begin_turn(node)
     }
 
-    /// Puts a client's request in line for the event loop.
-    fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) {
-        let request = Prepared::new(transaction, &self.settings.slots);
+    /// Puts a client's request in line for the event loop, if there is room.
+    fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) -> bool {
+        let (mut request, now_us) = (Prepared::new(transaction, &self.settings.slots), self.now_us);
+        if self.dice.percent(self.weather.sparse_percent) {
+            request.mark_sparse();
+        }
         let process = self.process(node);
         request.share(node.shard).into_iter().for_each(|share| process.fetch(share));
-        process.requests.push_back((ticket, request));
+        let mut requests = vec![(ticket, request)];
+        let refused = process.admission.refuse(&mut requests, now_us);
+        process.admission.push(requests, now_us);
+        refused.is_empty()
     }
 
     pub(super) fn set_alarm(&mut self, node: NodeId, at_us: u64) {
@@ -100,11 +110,11 @@ impl World {
         }
         self.meter.most_unread = self.process(node).inputs.len().max(self.meter.most_unread);
         let is_full = self.now_us < self.machine(node).full_until_us;
-        let Process { replica, requests, store, alarm_us, .. } = self.process(node);
-        for (ticket, request) in requests.drain(..requests.len().min(cpu.turn_requests)) {
+        let Process { replica, admission, store, alarm_us, .. } = self.process(node);
+        admission.take(is_saturated, |ticket, request| {
             work.requests += 1;
             replica.handle_request(ticket, request)
-        }
+        });
         replica.set_disk_full(is_full);
         let earlier_steps = replica.steps();
         *alarm_us = replica.advance(now, &store.data);
@@ -129,7 +139,7 @@ impl World {
     fn end_turn(&mut self, node: NodeId) -> Verdict {
         let process = self.process(node);
         let effects = process.turn.take().expect("only a turn that has begun ends");
-        let has_input = !process.inputs.is_empty() || !process.requests.is_empty();
+        let has_input = !process.inputs.is_empty() || process.admission.has_more(is_saturated);
         let alarm_us = if has_input { 0 } else { process.alarm_us };
         self.set_alarm(node, alarm_us);
         self.carry_out_all(node, effects)?;
@@ -191,6 +201,11 @@ impl World {
             Input::Order => order.into_iter().for_each(|order| order.give(replica)),
         }
     }
+}
+
+/// Only clients that pipeline thousands of requests are held back for that, and none is simulated.
+fn is_saturated(_: ShardId) -> bool {
+    false
 }
 
 fn is_report(effect: &Effect) -> bool {

@@ -25,6 +25,8 @@ pub struct Weather {
     pub(crate) snapshot_failure_percent: u64,
     /// The chance that a host gathers more input before it lets its replica work.
     pub(crate) batch_percent: u64,
+    /// The share of the requests that are all that their clients wait for.
+    pub(crate) sparse_percent: u64,
     /// The kinds of message that are always slow on some links, each with the share of such links. One late
     /// message seldom does harm, for the next makes up for it; a kind that is late throughout does.
     pub(crate) starved: Vec<(&'static str, u64)>,

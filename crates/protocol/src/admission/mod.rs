@@ -14,14 +14,13 @@ mod line;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use parking_lot::Mutex;
 use skein_data::ShardId;
-use skein_protocol::{Prepared, Ticket};
 
 use self::line::{Line, Room};
+use crate::{Prepared, Ticket};
 
 /// The most requests, and about the most bytes, that the event loop takes in one turn: a few milliseconds' work.
-const TURN_REQUESTS: usize = 128;
+pub const TURN_REQUESTS: usize = 128;
 const TURN_BYTES: usize = 1 << 20;
 const TURN_REFUSALS: usize = 16 * TURN_REQUESTS;
 
@@ -31,13 +30,10 @@ const MAX_BYTES: usize = 128 << 20;
 /// A shard, and whether the line is for sparse requests.
 type LineId = (ShardId, bool);
 
-pub(crate) struct Admission {
+/// One node's lines. Its host keeps them beside the replica, so that other threads can fill them.
+pub struct Admission {
     own: ShardId,
-    lines: Mutex<Lines>,
-}
-
-#[derive(Default)]
-struct Lines {
+    turn_requests: usize,
     by_shard: BTreeMap<LineId, Line>,
     /// The lines that are not empty, in the order of their turns.
     turns: VecDeque<LineId>,
@@ -45,20 +41,23 @@ struct Lines {
 }
 
 impl Admission {
-    pub fn new(own: ShardId) -> Self {
-        Self { own, lines: Mutex::default() }
+    /// For a node of the shard `own`. Only a slower processor needs other `turn_requests` than [`TURN_REQUESTS`].
+    pub fn new(own: ShardId, turn_requests: usize) -> Self {
+        Self { own, turn_requests, by_shard: BTreeMap::new(), turns: VecDeque::new(), bytes: 0 }
     }
 
-    fn line_of(&self, request: &Prepared) -> LineId {
-        let shard = request.shards().next().filter(|_| request.share(self.own).is_none()).unwrap_or(self.own);
+    fn line_of(own: ShardId, request: &Prepared) -> LineId {
+        let shard = request.shards().next().filter(|_| request.share(own).is_none()).unwrap_or(own);
         (shard, request.is_sparse())
     }
 
     /// Takes out the requests for which there is no room.
-    pub fn refuse(&self, requests: &mut Vec<(Ticket, Prepared)>, now_us: u64) -> Vec<(Ticket, Prepared)> {
-        let Lines { by_shard, bytes, .. } = &mut *self.lines.lock();
+    pub fn refuse(&mut self, requests: &mut Vec<(Ticket, Prepared)>, now_us: u64) -> Vec<(Ticket, Prepared)> {
+        let Self { by_shard, bytes, .. } = self;
         let is_refused = |(_, request): &mut (_, Prepared)| {
-            let line = by_shard.entry(self.line_of(request)).or_default();
+            let line = by_shard
+                .entry(Self::line_of(self.own, request))
+                .or_insert_with(|| Line::new(self.turn_requests));
             match line.room(now_us) {
                 _ if *bytes + line.bytes > MAX_BYTES => true,
                 Room::Everything => false,
@@ -69,11 +68,12 @@ impl Admission {
         requests.extract_if(.., is_refused).collect()
     }
 
-    pub fn push(&self, requests: Vec<(Ticket, Prepared)>, now_us: u64) {
-        let Lines { by_shard, turns, bytes } = &mut *self.lines.lock();
+    /// Puts requests in line.
+    pub fn push(&mut self, requests: Vec<(Ticket, Prepared)>, now_us: u64) {
+        let Self { by_shard, turns, bytes, .. } = self;
         for (ticket, request) in requests {
-            let id = self.line_of(&request);
-            let line = by_shard.entry(id).or_default();
+            let id = Self::line_of(self.own, &request);
+            let line = by_shard.entry(id).or_insert_with(|| Line::new(self.turn_requests));
             turns.extend(line.is_empty().then_some(id));
             *bytes += request.size_bytes();
             line.push(ticket, request, now_us);
@@ -81,10 +81,10 @@ impl Admission {
     }
 
     /// Gives up one turn's requests.
-    pub fn take(&self, is_saturated: impl Fn(ShardId) -> bool, mut take: impl FnMut(Ticket, Prepared)) {
-        let Lines { by_shard, turns, bytes } = &mut *self.lines.lock();
+    pub fn take(&mut self, is_saturated: impl Fn(ShardId) -> bool, mut take: impl FnMut(Ticket, Prepared)) {
+        let Self { by_shard, turns, bytes, .. } = self;
         let (floor_bytes, mut taken, mut skipped) = (bytes.saturating_sub(TURN_BYTES), 0, 0);
-        while taken < TURN_REQUESTS && *bytes >= floor_bytes && skipped < turns.len() {
+        while taken < self.turn_requests && *bytes >= floor_bytes && skipped < turns.len() {
             let id = turns.pop_front().expect("some line has not been skipped");
             let line = by_shard.get_mut(&id).expect("only a line has turns");
             if may_move(line, &is_saturated) {
@@ -99,8 +99,8 @@ impl Admission {
     }
 
     /// Takes out some of the requests that have waited for too long in lines that stand still.
-    pub fn expire(&self, is_saturated: impl Fn(ShardId) -> bool, now_us: u64) -> Vec<Ticket> {
-        let Lines { by_shard, turns, bytes } = &mut *self.lines.lock();
+    pub fn expire(&mut self, is_saturated: impl Fn(ShardId) -> bool, now_us: u64) -> Vec<Ticket> {
+        let Self { by_shard, turns, bytes, .. } = self;
         let mut expired = Vec::new();
         turns.retain(|id| {
             let line = by_shard.get_mut(id).expect("only a line has turns");
@@ -116,7 +116,7 @@ impl Admission {
 
     /// Whether [`take`](Self::take) would give up any.
     pub fn has_more(&self, is_saturated: impl Fn(ShardId) -> bool) -> bool {
-        let Lines { by_shard, turns, .. } = &*self.lines.lock();
+        let Self { by_shard, turns, .. } = self;
         turns.iter().any(|id| may_move(&by_shard[id], &is_saturated))
     }
 }
@@ -144,7 +144,8 @@ mod tests {
 
     #[test]
     fn only_sparse_requests_go_to_a_saturated_shard() {
-        let (admission, mut sparse, mut taken) = (Admission::new(0), requests(1, &[1], 1), Vec::new());
+        let (admission, mut sparse, mut taken) =
+            (&mut Admission::new(0, TURN_REQUESTS), requests(1, &[1], 1), Vec::new());
         sparse[0].1.mark_sparse();
         admission
             .push([requests(0, &[1], 3), requests(0, &[0, 1], 3), sparse, requests(2, &[2], 1)].concat(), 0);
@@ -160,7 +161,7 @@ mod tests {
     #[test]
     fn work_for_other_shards_passes_a_hot_shards_standing_line() {
         for (own, hot, sound) in [(1, &[0, 1][..], &[0, 2][..]), (0, &[1], &[2]), (0, &[1], &[0])] {
-            let (admission, now_us) = (Admission::new(own), 10_000_000);
+            let (admission, now_us) = (&mut Admission::new(own, TURN_REQUESTS), 10_000_000);
             admission.push(requests(0, hot, 100 * TURN_REQUESTS), 0);
             let mut more = [requests(0, hot, 1), requests(1, sound, 1)].concat();
             let refused = admission.refuse(&mut more, now_us);

@@ -6,9 +6,7 @@
 
 use std::collections::VecDeque;
 
-use skein_protocol::{Prepared, Ticket};
-
-use super::TURN_REQUESTS;
+use crate::{Prepared, Ticket};
 
 /// A line in which requests wait this long, or that has not been empty for this long, is no burst.
 const BURST_WAIT_US: u64 = 500_000;
@@ -20,13 +18,14 @@ const READS_WAIT_US: u64 = 6_000;
 const WRITES_WAIT_US: u64 = 20_000;
 
 /// A line that a few turns would clear is never too long, however slowly the machine runs.
-const SHORT_REQUESTS: usize = 4 * TURN_REQUESTS;
+const SHORT_TURNS: usize = 4;
 
 /// However small its requests are, each takes a kilobyte or so.
 const MAX_REQUESTS: usize = 32 << 10;
 
 #[derive(Default)]
 pub(super) struct Line {
+    short_requests: usize,
     waiting: VecDeque<Waiting>,
     pub bytes: usize,
     /// When it was last empty.
@@ -51,6 +50,10 @@ pub(super) enum Room {
 }
 
 impl Line {
+    pub fn new(turn_requests: usize) -> Self {
+        Self { short_requests: SHORT_TURNS * turn_requests, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
@@ -64,7 +67,7 @@ impl Line {
     }
 
     pub fn room(&mut self, now_us: u64) -> Room {
-        if self.waiting.len() <= SHORT_REQUESTS {
+        if self.waiting.len() <= self.short_requests {
             return Room::Everything;
         }
         if self.waiting.len() >= MAX_REQUESTS {
@@ -99,6 +102,9 @@ impl Line {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::TURN_REQUESTS;
+
+    const SHORT_REQUESTS: usize = SHORT_TURNS * TURN_REQUESTS;
 
     fn burst(line: &mut Line, count: usize, now_us: u64) {
         let request = Prepared::new(skein_data::Transaction::default(), &skein_data::SlotMap::even(1));
@@ -113,7 +119,7 @@ mod tests {
 
     #[test]
     fn a_burst_is_admitted_but_a_standing_line_sheds_reads_and_then_writes() {
-        let line = &mut Line::default();
+        let line = &mut Line::new(TURN_REQUESTS);
         burst(line, TURN_REQUESTS, 0);
         burst(line, 10 * TURN_REQUESTS, BURST_WAIT_US);
         assert_eq!(line.room(BURST_WAIT_US), Room::Everything);
@@ -141,14 +147,14 @@ mod tests {
 
     #[test]
     fn a_line_that_moves_but_never_clears_is_shed_after_four_seconds() {
-        assert_eq!(keep_busy(&mut Line::default(), 0, 3_990_000), Room::Everything);
-        assert_eq!(keep_busy(&mut Line::default(), 0, 4_020_000), Room::Nothing);
+        assert_eq!(keep_busy(&mut Line::new(TURN_REQUESTS), 0, 3_990_000), Room::Everything);
+        assert_eq!(keep_busy(&mut Line::new(TURN_REQUESTS), 0, 4_020_000), Room::Nothing);
     }
 
     #[test]
     fn a_line_that_was_emptied_by_refusing_has_cleared_only_after_a_fifth_of_a_second() {
         for (calm_us, room) in [(199_000, Room::Nothing), (200_000, Room::Everything)] {
-            let (line, refused_us) = (&mut Line::default(), 4_020_000);
+            let (line, refused_us) = (&mut Line::new(TURN_REQUESTS), 4_020_000);
             assert_eq!(keep_busy(line, 0, refused_us), Room::Nothing);
             while turn(line) {}
             assert_eq!(keep_busy(line, refused_us + calm_us, refused_us + calm_us + 30_000), room);
@@ -157,7 +163,7 @@ mod tests {
 
     #[test]
     fn a_short_line_is_never_shed() {
-        let line = &mut Line::default();
+        let line = &mut Line::new(TURN_REQUESTS);
         burst(line, SHORT_REQUESTS, 0);
         assert_eq!(line.room(100 * BURST_US), Room::Everything);
     }
