@@ -18,6 +18,7 @@ mod files;
 mod log;
 mod quarantine;
 mod reserve;
+#[cfg_attr(any(feature = "rocksdb", feature = "fjall"), path = "rivals/mod.rs")]
 mod store;
 
 pub use data_dir::{DataDir, Loaded};
