@@ -18,7 +18,6 @@ mod files;
 mod log;
 mod quarantine;
 mod reserve;
-#[cfg_attr(any(feature = "rocksdb", feature = "fjall"), path = "rivals/mod.rs")]
 mod store;
 
 pub use data_dir::{DataDir, Loaded};
