@@ -41,10 +41,12 @@ tests:
       - { series: 'skein_save_seconds{job="skein"}', values: 0.03x40 }
       - { series: 'skein_transactions_applied_total{job="skein"}', values: 0+1000x40 }
       - { series: 'skein_quarantined_copies{job="skein"}', values: 1x40 }
+      - { series: 'skein_damaged_tables{job="skein"}', values: 1x40 }
+      - { series: 'skein_tables_repaired_total{job="skein"}', values: 0x20 1x19 }
       - { series: 'skein_disk_full{job="skein"}', values: 1x40 }
       - { series: 'skein_store_bytes{job="skein"}', values: 100e9x40 }
       - { series: 'skein_disk_free_bytes{job="skein"}', values: 20e9x40 }
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
-        exp_samples: [{ labels: "{}", value: 12 }]
+        exp_samples: [{ labels: "{}", value: 14 }]

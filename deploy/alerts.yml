@@ -89,6 +89,19 @@ groups:
         annotations:
           summary: "{{ $labels.node }} takes more than 25 ms to sync its log."
 
+      - alert: SkeinTableDamaged
+        expr: skein_damaged_tables > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} has a damaged table that it cannot repair."
+
+      - alert: SkeinTableRepaired
+        expr: increase(skein_tables_repaired_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has repaired a table that its disk had damaged."
+
       - alert: SkeinDataQuarantined
         expr: skein_quarantined_copies > 0
         for: 30m

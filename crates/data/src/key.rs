@@ -24,6 +24,8 @@ pub enum Space {
     Page,
     /// The timetable: an entry for each deadline that a key was given.
     Deadline,
+    /// The elements of ordered collections. A store keeps those of one key in the order of their bytes.
+    Element,
     /// Has no records, and one key that stands for a whole shard.
     All,
 }
@@ -55,6 +57,20 @@ impl Key {
         Self { space: Space::Token, name: name.into() }
     }
 
+    /// The key of one element of the ordered collection `owner`. Those of one owner sort as their elements do.
+    pub fn element(owner: &[u8], element: &[u8]) -> Self {
+        Self {
+            space: Space::Element,
+            name: [&(owner.len() as u32).to_be_bytes(), owner, element].concat().into(),
+        }
+    }
+
+    /// The owner and the element in the name of an [`element`](Self::element)'s key.
+    pub fn in_element_name(name: &[u8]) -> (&[u8], &[u8]) {
+        let (length, rest) = name.split_first_chunk().expect("an element's name begins with a length");
+        rest.split_at(u32::from_be_bytes(*length) as usize)
+    }
+
     /// The key of the steps that concern all keys.
     pub fn all() -> Self {
         Self { space: Space::All, name: Blob::default() }
@@ -68,6 +84,7 @@ impl fmt::Debug for Key {
             Space::Token => "token ",
             Space::Page => "page ",
             Space::Deadline => "deadline ",
+            Space::Element => "element ",
             Space::All => "all keys",
         };
         write!(f, "{prefix}{}", self.name.escape_ascii())

@@ -25,6 +25,8 @@ pub struct Status {
     pub log_ballot: Ballot,
     /// The end of its log.
     pub log_index: Index,
+    /// The last block that it has dropped from its log.
+    pub log_base_index: Index,
     /// The bytes of log that it keeps.
     pub log_bytes: u64,
     /// How much of the log it knows a majority to hold.

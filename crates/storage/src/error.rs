@@ -14,6 +14,15 @@ pub enum Error {
         /// What is wrong with it.
         what: String,
     },
+    /// Part of a table cannot be read. The rest of the store is sound, and the same call works again after a
+    /// [repair](crate::Reader::repair).
+    #[error("{path} is damaged ({what}); this node must repair that range from a peer")]
+    Damaged {
+        /// The table.
+        path: PathBuf,
+        /// What is wrong with it.
+        what: String,
+    },
     /// There is no room. Nothing is lost, and the same call may be made again.
     #[error("the disk that holds {path} is full; free some space and the node will carry on")]
     DiskFull {

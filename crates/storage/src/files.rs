@@ -1,8 +1,7 @@
 //! Small files that are replaced atomically, and large ones that are handled gently.
 
-use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Instant;
@@ -12,12 +11,36 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{At, Error};
+use crate::fs::{self, File};
 
 /// The most that background work writes before it waits for the disk. The log's next save may queue
 /// behind that much, and no more.
 pub(crate) const BURST_BYTES: usize = 1 << 20;
 /// Freeing this much takes the disk about as long as a burst.
 const SHRINK_STEP_BYTES: u64 = 4 << 20;
+
+/// The largest physical sector in common use, and so the least that can be written without touching more.
+pub(crate) const PAGE_BYTES: usize = 4096;
+
+/// A buffer that has grown past this for one large save is not kept.
+const MAX_KEPT_BUFFER_BYTES: usize = 4 << 20;
+
+/// Memory that is aligned as direct I/O demands.
+#[derive(Default)]
+pub(crate) struct Pages(Vec<u8>);
+
+impl Pages {
+    /// Whole pages, at least `bytes` long. They hold zeros, or what was last put there.
+    pub fn get(&mut self, bytes: usize) -> &mut [u8] {
+        let bytes = bytes.next_multiple_of(PAGE_BYTES);
+        let needed = bytes + PAGE_BYTES;
+        if !(needed..=MAX_KEPT_BUFFER_BYTES.max(2 * needed)).contains(&self.0.len()) {
+            self.0 = vec![0; needed.next_power_of_two()];
+        }
+        let start = self.0.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        &mut self.0[start..start + bytes]
+    }
+}
 
 /// Makes the creation, renaming and removal of the files in `folder` durable.
 pub(crate) fn sync_folder(folder: &Path) -> Result<(), Error> {
@@ -74,6 +97,34 @@ pub(crate) fn open_for_random_reads(path: &Path) -> Result<File, Error> {
     #[cfg(target_os = "linux")]
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random).map_err(io::Error::from).at(path)?;
     Ok(file)
+}
+
+/// Opens a file to be read from the disk itself. That finds damage which the cache hides, and evicts nothing from it.
+pub(crate) fn open_for_direct_reads(path: &Path) -> io::Result<File> {
+    #[cfg(target_os = "linux")]
+    let flags = rustix::fs::OFlags::DIRECT.bits() as i32;
+    #[cfg(not(target_os = "linux"))]
+    let flags = 0;
+    File::options().read(true).custom_flags(flags).open(path)
+}
+
+/// Reads `bytes` at the beginning of a page, as direct I/O demands it.
+pub(crate) fn read_pages<'a>(
+    file: &File,
+    pages: &'a mut Pages,
+    bytes: usize,
+    offset: u64,
+) -> io::Result<&'a [u8]> {
+    let (pages, mut done) = (pages.get(bytes), 0);
+    while done < bytes {
+        match file.read_at(&mut pages[done..], offset + done as u64) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(read) => done += read,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(&pages[..bytes])
 }
 
 /// Fills `bytes` if the system has them in memory, and says whether it had. `None` if it cannot tell.

@@ -9,9 +9,21 @@
 //!   checkpoint, and the node applies the log again from there.
 //!
 //! Both live in a [`DataDir`]. Everything that is read from it is checked against a checksum, and nothing
-//! is ever repaired by guessing: on [`Error::Corrupt`] the node moves both to its [`Quarantine`], and its
-//! peers send it a snapshot ([`Reader::export`], [`Reader::stage`], [`Writer::install`]).
+//! is ever repaired by guessing. After [`Error::Damaged`] a peer sends the keys that are missing. After [`Error::Corrupt`]
+//! the node moves both to its [`Quarantine`], and its peers send it a snapshot.
+//!
+//! This is the store's interface. Tables, runs and merges do not show in it.
+//!
+//! | To | Call |
+//! | --- | --- |
+//! | Read a key | [`Reader::get`], or a form of it that never waits |
+//! | Read in order | [`Reader::elements`] of a collection, [`Reader::walk`] over all keys, [`Reader::due`] for deadlines |
+//! | Write | [`Writer::write`], [`Writer::checkpoint`] |
+//! | Copy or move slots, or back up | [`Reader::pin`], then [`Pinned::export_slots`] or [`Pinned::link_into`] |
+//! | Copy it all to a peer | [`Reader::export`], [`Reader::stage`], [`Writer::install`] |
+//! | Find and mend damage | [`Reader::scrub`], [`Reader::repair`], [`Reader::answer_repair`] |
 
+mod compression;
 mod data_dir;
 mod error;
 mod files;
@@ -20,9 +32,12 @@ mod quarantine;
 mod reserve;
 mod store;
 
+/// All that the log and the store do to files goes through this, so that tests can put a faulty disk under them.
+use std::fs;
+
 pub use data_dir::{DataDir, Loaded};
 pub use error::Error;
 pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};
 pub use reserve::Reserve;
-pub use store::{Reader, Skipped, Staged, Stock, Writer};
+pub use store::{Direction, MAX_PATCH_BYTES, Pinned, Reader, Repairs, Skipped, Staged, Stock, Writer};

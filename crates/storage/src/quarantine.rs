@@ -10,12 +10,12 @@
 //! A copy is only ever renamed, so it needs no room, and nothing here depends on how the log and the store lay out
 //! their files.
 
-use std::fs;
 use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
 
 use crate::error::{At, Error};
 use crate::files;
+use crate::fs;
 
 const KEEP: &str = "keep";
 const PARTIAL: &str = "partial";

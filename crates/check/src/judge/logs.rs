@@ -13,6 +13,14 @@ pub fn judge_log(node: &str, log: &str, injuries: &[Injury]) -> Vec<Violation> {
     // Several layers may log one discovery, so it counts once between two starts.
     let discoveries =
         log.split(": started ").filter_map(|life| life.lines().find(|line| line.contains(" is damaged (")));
-    let unexplained = discoveries.skip(damaged).map(|line| violation("damage from nowhere", line));
+    // A table stays damaged through a restart that comes before its repair.
+    let mut tables = std::collections::HashSet::new();
+    let is_new = |line: &&str| {
+        line.split(' ')
+            .find(|word| word.ends_with(".table"))
+            .is_none_or(|table| tables.insert(table.to_owned()))
+    };
+    let unexplained =
+        discoveries.filter(is_new).skip(damaged).map(|line| violation("damage from nowhere", line));
     panics.map(|line| violation("panic", line)).chain(unexplained).collect()
 }

@@ -239,6 +239,9 @@ fn a_node_that_panics_or_ruins_its_own_disk_is_caught() {
         "INFO run: started id=s0a\nERROR store is damaged (a checksum)\nERROR s0a is damaged (a checksum)\n";
     assert!(judge_log("s0a", complaint, &flip).is_empty());
     assert_eq!(judge_log("s0a", &complaint.repeat(2), &flip)[0].kind, "damage from nowhere");
+    let table = |name| format!("INFO run: started id=s0a\nERROR store/{name}.table is damaged (block 1)\n");
+    assert!(judge_log("s0a", &table("1").repeat(2), &flip).is_empty());
+    assert_eq!(judge_log("s0a", &(table("1") + &table("2")), &flip)[0].kind, "damage from nowhere");
     assert_eq!(judge_log("s0b", "thread 'main' panicked at a.rs", &flip)[0].kind, "panic");
 }
 

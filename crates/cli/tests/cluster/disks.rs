@@ -79,7 +79,7 @@ pub fn check_archive(cluster: &Cluster, through: &str) {
     }
 }
 
-fn snapshots_installed(cluster: &Cluster, id: &str) -> u64 {
+pub fn snapshots_installed(cluster: &Cluster, id: &str) -> u64 {
     cluster.metric(id, "skein_protocol_events_total", |labels| labels.contains("SnapshotInstalled"))
 }
 
@@ -137,8 +137,8 @@ fn a_table_damaged_under_a_running_leader_is_never_served() {
         cluster.log(&victim).contains("is damaged")
     });
     cluster.make_leader(&victim);
-    assert!(snapshots_installed(&cluster, &victim) > 0);
     check_archive(&cluster, &victim);
+    eventually("the repair", || cluster.metric(&victim, "skein_tables_repaired_total", |_| true) > 0);
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod locked;
 mod operations;
 mod origins;
 mod quarantine;
+mod repair;
 mod slot_map;
 mod strangers;
 #[cfg(target_os = "linux")]

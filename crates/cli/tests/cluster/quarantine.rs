@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use skein_check::disk;
-use skein_cluster::{ClusterStatus, Fault};
+use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use crate::disks::{archive_value, check_archive, fill_archive};
 use crate::harness::{Cluster, eventually, fails_saying, ok, skein, succeeds, text};
@@ -20,7 +20,7 @@ fn tables(copy: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 /// A shard whose stores are at rest, and hold no dead tables.
-fn archive() -> Cluster {
+pub fn archive() -> Cluster {
     let cluster = Cluster::start(1);
     fill_archive(&cluster);
     for id in cluster.ids() {
@@ -41,22 +41,22 @@ fn wait_for_merges(cluster: &Cluster, id: &str) {
 }
 
 /// A node's store, and the bits that were flipped in it.
-struct Damage {
+pub struct Damage {
     data: PathBuf,
     tables: BTreeMap<PathBuf, Vec<u8>>,
     flipped: Vec<(PathBuf, usize)>,
 }
 
 impl Damage {
-    /// Flips a bit in each table that holds the key `past:{number}`, at the offset that `aim` picks, given the table's size
+    /// Flips a bit in each table that holds the key `past:{number}`, at each offset that `aim` picks, given the table
     /// and the value's offset.
-    fn new(cluster: &Cluster, id: &str, number: u64, aim: fn(usize, usize) -> usize) -> Self {
+    pub fn new(cluster: &Cluster, id: &str, number: u64, aim: fn(&[u8], usize) -> Vec<usize>) -> Self {
         let (data, value) = (cluster.local.data_dir(id), archive_value(number));
         let flipped = tables(&data).into_iter().filter_map(|(name, bytes)| {
             let at = bytes.windows(32).position(|window| window == &value.as_bytes()[..32])?;
-            Some((name, aim(bytes.len(), at)))
+            Some(aim(&bytes, at).into_iter().map(move |at| (name.clone(), at)))
         });
-        let flipped: Vec<_> = flipped.collect();
+        let flipped: Vec<_> = flipped.flatten().collect();
         assert!(!flipped.is_empty(), "past:{number} is in no table of {id}");
         flipped.iter().for_each(|(name, at)| disk::flip_bit_at(&data.join(name), *at, 0).unwrap());
         Self { tables: tables(&data), flipped, data }
@@ -85,6 +85,14 @@ impl Damage {
     }
 }
 
+/// A table ends with two copies of the list of its blocks. Without either, no start gets far enough for a repair.
+fn both_lists(table: &[u8], _value: usize) -> Vec<usize> {
+    let end = table.len();
+    let length =
+        (4..end / 2).step_by(4).find(|length| table[end - length..] == table[end - 2 * length..end - length]);
+    vec![end - 1, end - 1 - length.unwrap()]
+}
+
 /// The shard answers nothing, and every way of looking at it says why.
 fn assert_waits(cluster: &Cluster, quarantined: &[&str]) {
     for id in quarantined {
@@ -105,14 +113,15 @@ fn assert_waits(cluster: &Cluster, quarantined: &[&str]) {
 }
 
 #[test]
-fn two_replicas_damaged_in_different_keys_keep_their_data() {
+fn two_replicas_damaged_beyond_repair_keep_their_data() {
     let cluster = archive();
     cluster.make_leader("s0a");
     // The intact replica misses a commit, so that the first to be rebuilt copies from the other damaged one.
     cluster.fault(Fault::Pause, "s0b");
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
-    let damages = [("s0a", 1), ("s0c", 2)].map(|(id, key)| Damage::new(&cluster, id, key, |_, value| value));
-    assert!(cluster.connect("s0a").call("GET past:1").map_or(true, |answer| answer.is_error("TRYAGAIN")));
+    ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    let damages = [("s0a", 1), ("s0c", 2)].map(|(id, key)| Damage::new(&cluster, id, key, both_lists));
+    ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
     cluster.fault(Fault::Resume, "s0b");
 
     damages.iter().for_each(Damage::assert_quarantined);
@@ -130,12 +139,11 @@ fn two_replicas_damaged_in_different_keys_keep_their_data() {
 }
 
 #[test]
-fn one_bit_in_a_table_of_every_replica_loses_nothing() {
+fn an_unreadable_table_on_every_replica_loses_nothing() {
     let cluster = archive();
     let ids = cluster.ids();
     ids.iter().for_each(|id| cluster.fault(Fault::Kill, id));
-    // The end of a table is read at every start.
-    let damages: Vec<_> = ids.iter().map(|id| Damage::new(&cluster, id, 1, |bytes, _| bytes - 1)).collect();
+    let damages: Vec<_> = ids.iter().map(|id| Damage::new(&cluster, id, 1, both_lists)).collect();
     let copies: Vec<_> = damages.iter().map(|damage| contents(&damage.data)).collect();
     // The second restart must not take the empty copy for the one to keep.
     (0..2).for_each(|_| ids.iter().for_each(|id| cluster.fault(Fault::Restart, id)));
@@ -201,4 +209,16 @@ fn a_copy_from_before_an_unsafe_recovery_is_left_to_the_operator() {
     eventually("a line in the status", || {
         succeeds(&mut skein(cluster.local.dir(), "status")).contains("stays until you delete it")
     });
+}
+
+#[test]
+fn a_running_node_that_no_peer_can_repair_keeps_its_copy() {
+    let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 1);
+    fill_archive(&cluster);
+    wait_for_merges(&cluster, "s0a");
+    let damage = Damage::new(&cluster, "s0a", 1, |_, value| vec![value]);
+    assert!(cluster.connect("s0a").call("GET past:1").map_or(true, |answer| answer.is_error("TRYAGAIN")));
+    eventually("the quarantine", || damage.copy().exists());
+    damage.put_back(&cluster, "s0a");
+    check_archive(&cluster, "s0a");
 }

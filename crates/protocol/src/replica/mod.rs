@@ -304,6 +304,7 @@ impl Replica {
             excluded: self.group.saved().membership.excluded(),
             log_ballot: self.group.log().tail().ballot,
             log_index: self.group.log().tail().index,
+            log_base_index: self.group.log().base().index,
             log_bytes: self.group.log().bytes_after(0),
             commit_index: self.group.commit(),
             applied_index: self.applying.applied(),

@@ -40,7 +40,7 @@ impl View for Batch<'_> {
     fn get(&self, key: &Key) -> Option<Record> {
         match self.store.get_if_cached(key) {
             Ok(found) => return found,
-            Err(Skipped::Large) => return self.store.get(key),
+            Err(Skipped::Large | Skipped::Damaged) => return self.store.get(key),
             Err(Skipped::Uncached) => {}
         }
         for part in self.unread.take().iter().map(|delivery| delivery.proposed.part.unpack()) {

@@ -5,6 +5,7 @@
 
 mod applier;
 pub(crate) mod quarantine;
+pub(crate) mod repair;
 mod saver;
 pub(crate) mod snapshot;
 mod space;
@@ -20,6 +21,8 @@ use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Origin, Save};
 use skein_storage::{Log, Reader, Reserve, Skipped, Writer};
 
 use self::applier::Job;
+pub(crate) use self::repair::Repairing;
+use self::repair::patiently;
 pub(crate) use self::space::DiskSpace;
 use self::walker::Scan;
 pub(crate) use self::warmer::Warmer;
@@ -40,7 +43,7 @@ pub(crate) struct Disk {
     scans: mpsc::SyncSender<Scan>,
 }
 
-/// The store as certifying sees it. A read that fails stops the node, for it has no right answer.
+/// The store as certifying sees it. A read that fails waits for a repair or stops the node, for it has no right answer.
 #[derive(Clone)]
 struct Store {
     node: Arc<Node>,
@@ -55,21 +58,31 @@ impl Store {
     }
 
     fn warm(&self, key: &Key) -> usize {
-        self.reader.warm(key).unwrap_or_else(|error| self.node.halt(error))
+        patiently(&self.node, || self.reader.warm(key))
     }
 
     fn get_if_cached(&self, key: &Key) -> Result<Option<Record>, Skipped> {
         self.reader.get_if_cached(key).unwrap_or_else(|error| self.node.halt(error))
     }
+
+    /// Waits for the disk, but not for a repair.
+    fn get_if_sound(&self, key: &Key) -> Result<Option<Record>, Skipped> {
+        self.reader.get_if_small(key).unwrap_or_else(|error| self.node.halt(error))
+    }
 }
 
 impl View for Store {
     fn get(&self, key: &Key) -> Option<Record> {
-        self.reader.get(key).unwrap_or_else(|error| self.node.halt(error))
+        patiently(&self.node, || self.reader.get(key))
     }
 
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
-        self.reader.get_if_small(key).unwrap_or_else(|error| self.node.halt(error)).ok()
+        loop {
+            match self.get_if_sound(key) {
+                Err(Skipped::Damaged) => drop(self.get(key)),
+                found => return found.ok(),
+            }
+        }
     }
 }
 
@@ -92,6 +105,7 @@ impl Disk {
         reserve: Reserve,
     ) -> io::Result<Self> {
         let store = Store { node: node.clone(), reader, applied: Arc::default() };
+        repair::start(node, &store.reader)?;
         let view = store.clone();
         let watcher = thread::Builder::new()
             .name("disk-space".into())

@@ -66,10 +66,8 @@ async fn settle(node: &Node, dir: &DataDir, reader: &Reader, origin: Origin) -> 
         sleep(ROUND).await;
     }
     let reader = reader.clone();
-    if let Err(error) = blocking(move || reader.export(io::sink(), Default::default(), BYTES_PER_S)).await {
-        node.end(Err(error.into()));
-        return Ok(());
-    }
+    // What this finds is repaired, and then it is done again.
+    blocking(move || reader.export(io::sink(), Default::default(), BYTES_PER_S)).await?;
     blocking(move || quarantine.release()).await?;
     tracing::info!("has a verified copy from its peers, and has deleted the quarantined one");
     Ok(())

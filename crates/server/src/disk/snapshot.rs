@@ -71,20 +71,20 @@ pub(crate) fn lend(node: Arc<Node>, reader: Reader, origin: Option<Origin>, stre
         };
         match export() {
             Ok(checkpoint) => tracing::info!(index = checkpoint.position.index, "sent a snapshot"),
-            Err(error @ Error::Transfer(_)) => tracing::warn!("{error}"),
+            Err(error @ (Error::Transfer(_) | Error::Damaged { .. })) => tracing::warn!("{error}"),
             Err(error) => node.end(Err(error.into())),
         }
     });
 }
 
 /// A blocking stream that fails when the peer falls silent or this node is cut off.
-struct Transfer {
+pub(super) struct Transfer {
     node: Arc<Node>,
     stream: Channel,
 }
 
 impl Transfer {
-    fn new(node: Arc<Node>, stream: Channel) -> io::Result<Self> {
+    pub fn new(node: Arc<Node>, stream: Channel) -> io::Result<Self> {
         stream.tcp.set_nonblocking(false)?;
         stream.tcp.set_read_timeout(Some(SILENCE))?;
         stream.tcp.set_write_timeout(Some(SILENCE))?;

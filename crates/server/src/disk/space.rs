@@ -20,6 +20,9 @@ const RECLAIM_FOR: Duration = Duration::from_secs(60);
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
 const IDLE_CHECKPOINT_EVERY: Duration = Duration::from_secs(60);
 
+/// On a disk with room they do once writes have stopped for this long, so that an idle shard gives back what was deleted.
+const QUIET_FOR: Duration = Duration::from_secs(10);
+
 /// What this thread and the others tell each other.
 #[derive(Default)]
 pub(crate) struct DiskSpace {
@@ -37,6 +40,7 @@ pub(super) fn run(node: &Node, mut reserve: Reserve, store: &Reader) {
     let DiskSpace { is_full, is_shard_full, is_reclaiming, log_allowance_bytes, write_failed } =
         &node.disk_space;
     let (mut full_at, mut checkpoint_at) = (None, Instant::now());
+    let (mut unsaved_bytes, mut written_at) = (0, Instant::now());
     loop {
         // A disk that cannot even be asked will soon fail a save, which says why.
         let full = reserve.review(store.reclaim_bytes(), write_failed.swap(false, Relaxed)).unwrap_or(false);
@@ -50,11 +54,21 @@ pub(super) fn run(node: &Node, mut reserve: Reserve, store: &Reader) {
         store.set_reclaiming(full_at.is_some());
         is_reclaiming.store(full_at.is_some(), Relaxed);
         log_allowance_bytes.store(reserve.log_allowance_bytes(), Relaxed);
-        let interval = if store.unsaved_bytes() > 0 { CHECKPOINT_EVERY } else { IDLE_CHECKPOINT_EVERY };
-        if full_at.is_some() && checkpoint_at.elapsed() >= interval {
+        if std::mem::replace(&mut unsaved_bytes, store.unsaved_bytes()) != unsaved_bytes {
+            written_at = Instant::now();
+        }
+        let interval = if unsaved_bytes > 0 { CHECKPOINT_EVERY } else { IDLE_CHECKPOINT_EVERY };
+        let is_quiet = written_at.elapsed() >= QUIET_FOR && !keeps_log_for_a_peer(node, store);
+        if (full_at.is_some() || is_quiet) && checkpoint_at.elapsed() >= interval {
             checkpoint_at = Instant::now();
             node.mailbox.post(Mail::CheckpointWanted);
         }
         park_timeout(REVIEW_EVERY);
     }
+}
+
+/// That log spans only so many checkpoints, so needless ones would soon leave the peer to copy a whole snapshot.
+fn keeps_log_for_a_peer(node: &Node, store: &Reader) -> bool {
+    let checkpointed = store.checkpointed();
+    node.insight.readings.lock().status.as_ref().is_none_or(|status| status.log_base_index < checkpointed)
 }

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use skein_data::{Key, View};
 use skein_protocol::Leg;
 
-use super::Store;
+use super::{Store, patiently};
 use crate::mail::Mail;
 
 /// With this many scans waiting, a leg is dropped. Its delegate asks again, or refuses.
@@ -19,16 +19,16 @@ pub(super) enum Scan {
 pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
     let Store { node, reader, .. } = store;
     for scan in scans {
-        let mail = match scan {
-            Scan::FindDue { now_ms, most } => reader.due(now_ms, most).map(|due| {
+        node.mailbox.post(match scan {
+            Scan::FindDue { now_ms, most } => {
+                let due = patiently(node, || reader.due(now_ms, most));
                 // The event loop is about to look them up, and should not wait for the disk.
                 due.iter().for_each(|due| drop(store.get(&Key::data(due.name.clone()))));
                 Mail::Due { due, has_deadlines: reader.has_deadlines() }
-            }),
-            Scan::Walk(Leg { id, walk, end, now_ms }) => {
-                reader.walk(&walk, end, now_ms).map(|walked| Mail::Walked(id, walked))
             }
-        };
-        node.mailbox.post(mail.unwrap_or_else(|error| node.halt(error)));
+            Scan::Walk(Leg { id, walk, end, now_ms }) => {
+                Mail::Walked(id, patiently(node, || reader.walk(&walk, end, now_ms)))
+            }
+        });
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A few small records that the system has cached take microseconds, and are fetched on the spot. Requests that need the
 //! disk take a detour through a pool of threads, and the others overtake them. Requests that read many or large records
-//! have threads of their own, so that they hold up neither the caller nor that pool.
+//! have threads of their own, so that they hold up neither the caller nor that pool. So have those that wait for a repair.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -40,12 +40,17 @@ const BULK_THREADS: usize = 2;
 /// than the leader can run, and it will refuse most of them unread.
 const BULK_WAIT_US: u64 = 100_000;
 
+/// One that has waited this long for a repair is passed on too. The leader then waits itself, and so is replaced.
+const REPAIR_WAIT_US: u64 = 5_000_000;
+
 #[derive(Clone)]
 pub(crate) struct Warmer {
     store: Store,
     errands: Arc<AtomicUsize>,
     /// The expensive requests, each with the time at which it came.
     bulk: mpsc::Sender<(u64, Bulk)>,
+    /// The same for those that need damaged records.
+    damaged: mpsc::Sender<(u64, Bulk)>,
 }
 
 enum Bulk {
@@ -55,13 +60,18 @@ enum Bulk {
 
 impl Warmer {
     pub(super) fn start(store: Store) -> io::Result<Self> {
-        let (bulk, queue) = mpsc::channel();
-        let queue = Arc::new(Mutex::new(queue));
-        for _ in 0..BULK_THREADS {
-            let (store, queue) = (store.clone(), queue.clone());
-            thread::Builder::new().name("bulk-warmer".into()).spawn(move || run_bulk(&store, &queue))?;
-        }
-        Ok(Self { store, errands: Arc::default(), bulk })
+        let start = |name: &str, threads, wait_us| {
+            let (sender, queue) = mpsc::channel();
+            let queue = Arc::new(Mutex::new(queue));
+            for _ in 0..threads {
+                let (store, queue) = (store.clone(), queue.clone());
+                thread::Builder::new().name(name.into()).spawn(move || run_bulk(&store, &queue, wait_us))?;
+            }
+            io::Result::Ok(sender)
+        };
+        let bulk = start("bulk-warmer", BULK_THREADS, BULK_WAIT_US)?;
+        let damaged = start("repair-warmer", 1, REPAIR_WAIT_US)?;
+        Ok(Self { store, errands: Arc::default(), bulk, damaged })
     }
 
     /// Passes clients' requests on to the event loop.
@@ -83,7 +93,7 @@ impl Warmer {
             for ((ticket, request), reason) in detoured.zip(skipped.iter().flatten()) {
                 match reason {
                     Skipped::Uncached => cold.push((ticket, request)),
-                    Skipped::Large => self.pass_to_bulk(Bulk::Client(ticket, request)),
+                    &reason => self.divert(Bulk::Client(ticket, request), reason),
                 }
             }
             while !cold.is_empty() {
@@ -94,15 +104,15 @@ impl Warmer {
         admit(&self.store.node, requests);
     }
 
-    fn fetch_and_admit(&self, mut requests: Vec<(Ticket, Prepared)>) {
-        let shard = self.store.node.me.shard;
-        let is_expensive = |(_, request): &mut (_, Prepared)| {
-            request.share(shard).is_some_and(|share| self.fetch_uncached(share).is_err())
-        };
-        for (ticket, request) in requests.extract_if(.., is_expensive) {
-            self.pass_to_bulk(Bulk::Client(ticket, request));
+    fn fetch_and_admit(&self, requests: Vec<(Ticket, Prepared)>) {
+        let (shard, mut fetched) = (self.store.node.me.shard, Vec::new());
+        for (ticket, request) in requests {
+            match request.share(shard).map(|share| self.fetch_uncached(share)) {
+                Some(Err(reason)) => self.divert(Bulk::Client(ticket, request), reason),
+                _ => fetched.push((ticket, request)),
+            }
         }
-        admit(&self.store.node, requests);
+        admit(&self.store.node, fetched);
     }
 
     /// Gives a peer's message back, unless it takes a detour and comes later as mail. `read_bytes` adds up what was read
@@ -110,10 +120,12 @@ impl Warmer {
     pub fn pass_message(&self, from: NodeId, message: Message, read_bytes: &mut u64) -> Option<Message> {
         match share_in(&message).map(|share| self.fetch_cached(share, read_bytes)) {
             None | Some(Ok(())) => return Some(message),
-            Some(Err(Skipped::Large)) => self.pass_to_bulk(Bulk::Peer(from, message)),
+            Some(Err(reason @ (Skipped::Large | Skipped::Damaged))) => {
+                self.divert(Bulk::Peer(from, message), reason)
+            }
             Some(Err(Skipped::Uncached)) => self.run_errand(move |warmer| {
-                if share_in(&message).is_some_and(|share| warmer.fetch_uncached(share).is_err()) {
-                    warmer.pass_to_bulk(Bulk::Peer(from, message));
+                if let Some(Err(reason)) = share_in(&message).map(|share| warmer.fetch_uncached(share)) {
+                    warmer.divert(Bulk::Peer(from, message), reason);
                 } else {
                     warmer.store.node.mailbox.post(Mail::Warmed(from, message));
                 }
@@ -122,9 +134,10 @@ impl Warmer {
         None
     }
 
-    fn pass_to_bulk(&self, request: Bulk) {
+    fn divert(&self, request: Bulk, reason: Skipped) {
         let now_us = self.store.node.clock.monotonic_us();
-        self.bulk.send((now_us, request)).expect("the bulk warmers outlive every sender");
+        let queue = if reason == Skipped::Damaged { &self.damaged } else { &self.bulk };
+        queue.send((now_us, request)).expect("the bulk warmers outlive every sender");
     }
 
     fn run_errand(&self, errand: impl FnOnce(&Self) + Send + 'static) {
@@ -151,7 +164,7 @@ impl Warmer {
     }
 
     fn fetch_uncached(&self, share: &Share) -> Result<(), Skipped> {
-        self.fetch_cheap(share, |key| self.store.get_if_small(key).ok_or(Skipped::Large))
+        self.fetch_cheap(share, |key| self.store.get_if_sound(key))
     }
 
     /// Fetches what the share needs, unless that is expensive or `get` skips some of it.
@@ -187,14 +200,14 @@ fn fetch_pages(steps: &[Step], look: &mut impl FnMut(&Key) -> Option<Option<Reco
     Some(())
 }
 
-fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>) {
+fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>, wait_us: u64) {
     let node = &store.node;
     for (came_us, request) in std::iter::from_fn(|| queue.lock().recv().ok()) {
         let share = match &request {
             Bulk::Client(_, request) => request.share(node.me.shard),
             Bulk::Peer(_, message) => share_in(message),
         };
-        if let Some(share) = share.filter(|_| node.clock.monotonic_us() < came_us + BULK_WAIT_US) {
+        if let Some(share) = share.filter(|_| node.clock.monotonic_us() < came_us + wait_us) {
             fetch_expensive(store, share);
         }
         match request {

@@ -125,6 +125,7 @@ fn gauges(
             node.disk_space.is_full.load(Relaxed).into(),
         ),
         ("skein_quarantined_copies", "Copies of its data in quarantine.", findings.quarantined.len() as u64),
+        ("skein_damaged_tables", "Tables that are damaged and not yet replaced.", findings.damaged_tables),
         ("skein_open_transactions", "Proposed and not ended.", status.open_transactions as u64),
         ("skein_stuck_transactions", "Under way for more than a second.", findings.stuck_count),
         ("skein_remembered_transactions", "Ended and not forgotten.", status.remembered_transactions as u64),
@@ -141,6 +142,21 @@ fn counters(node: &Node, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sa
         ("skein_requests_answered", "Requests that got an answer.", clients.answered),
         ("skein_requests_refused", "Requests that got TRYAGAIN.", clients.refused),
         ("skein_transactions_applied", "The shard's transactions, as this replica applies them.", applied),
+        (
+            "skein_scrubbed_bytes",
+            "Bytes of tables verified in the background.",
+            node.repairing.scrubbed_bytes.load(Relaxed),
+        ),
+        (
+            "skein_tables_repaired",
+            "Damaged tables that were replaced.",
+            node.repairing.repaired_tables.load(Relaxed),
+        ),
+        (
+            "skein_repair_fetched_bytes",
+            "Bytes fetched from peers for that.",
+            node.repairing.fetched_bytes.load(Relaxed),
+        ),
         ("skein_clients_dropped", "Clients that did not log in, stalled or held too much.", clients.dropped),
         ("skein_clients_moved", "Connections handed from one thread to another.", clients.moved),
         (

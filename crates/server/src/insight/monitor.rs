@@ -44,6 +44,7 @@ pub(crate) struct Findings {
     pub store_bytes: u64,
     pub disk_free_bytes: u64,
     pub quarantined: Vec<Quarantined>,
+    pub damaged_tables: u64,
     pub concerns: Vec<String>,
 }
 
@@ -93,6 +94,7 @@ impl Monitor {
             store_bytes: self.reader.disk_bytes(),
             disk_free_bytes: free_bytes(&self.data),
             quarantined: self.quarantine.copies().unwrap_or_default(),
+            damaged_tables: self.reader.damage().len() as u64,
             concerns: Vec::new(),
         };
         let mut present = of_shard(&self.node, &findings);
@@ -186,6 +188,10 @@ fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
             "disk_filling",
             format!("has only {free} of disk left; make room, or replace it with a larger server"),
         );
+    }
+    if findings.damaged_tables > 0 {
+        let advice = "it serves the rest, and repairs them from its peers; check that those are up, and check its disk";
+        note("damaged_tables", format!("has damaged tables, {} of them; {advice}", findings.damaged_tables));
     }
     if !findings.quarantined.is_empty() {
         let paths: Vec<_> = findings.quarantined.iter().map(|copy| copy.path.to_string_lossy()).collect();

@@ -61,6 +61,10 @@ pub struct NodeStatus {
     pub disk_free_bytes: u64,
     /// The folders of its quarantined copies.
     pub quarantined: Vec<String>,
+    /// Its tables that are damaged and not yet replaced.
+    pub damaged_tables: u64,
+    /// Those that it has repaired since it started.
+    pub repaired_tables: u64,
     /// Its work in the last half second.
     pub recent: Recent,
     /// If it leads, how the others keep up.
@@ -116,6 +120,8 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
         store_bytes: findings.store_bytes,
         disk_free_bytes: findings.disk_free_bytes,
         quarantined: findings.quarantined.iter().map(|copy| copy.path.display().to_string()).collect(),
+        damaged_tables: findings.damaged_tables,
+        repaired_tables: node.repairing.repaired_tables.load(Relaxed),
         recent: findings.recent,
         followers: findings.followers,
         concerns: findings.concerns,

@@ -39,6 +39,8 @@ pub(crate) enum Purpose {
     Status,
     /// Nothing but the greeting itself.
     News,
+    /// The dialler wants a range of keys, if the store has this origin.
+    Repair(skein_protocol::Origin),
 }
 
 #[derive(Serialize, Deserialize)]

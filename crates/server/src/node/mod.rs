@@ -21,7 +21,7 @@ use self::machine::Machine;
 use self::nap::Nap;
 use self::roster::Roster;
 use crate::clock::Clock;
-use crate::disk::DiskSpace;
+use crate::disk::{DiskSpace, Repairing};
 use crate::door::Doors;
 use crate::insight::Insight;
 use crate::mail::Mail;
@@ -56,6 +56,7 @@ pub(crate) struct Node {
     /// Only its traffic with other shards is.
     pub secluded: AtomicBool,
     pub disk_space: DiskSpace,
+    pub repairing: Repairing,
     pub machine: Machine,
     pub nap: Nap,
     pub insight: Insight,
@@ -86,6 +87,7 @@ impl Node {
             cut: false.into(),
             secluded: false.into(),
             disk_space: DiskSpace::default(),
+            repairing: Repairing::default(),
             machine,
             nap: Nap::new(machine.is_crowded),
             stopping: false.into(),

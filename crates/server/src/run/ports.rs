@@ -10,7 +10,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
-use crate::disk::snapshot;
+use crate::disk::{repair, snapshot};
 use crate::insight::overview;
 use crate::mail::Mail;
 use crate::net::Errand;
@@ -57,6 +57,9 @@ async fn admit_peer(node: Arc<Node>, reader: Reader, tcp: TcpStream) {
                 node.mailbox.post(Mail::Links(Errand::Accepted(hello.from, Box::new(ready(stream)?))))
             }
             Purpose::Snapshot(origin) => snapshot::lend(node.clone(), reader, origin, ready(stream)?),
+            Purpose::Repair(origin) => {
+                repair::answer(node.clone(), reader, hello.from, origin, ready(stream)?)?
+            }
             Purpose::Status => drop(tokio::spawn(overview::answer(node.clone(), stream))),
             Purpose::News => {}
         }

@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 
-use super::segment::{Pages, Segment};
+use super::segment::Segment;
 use crate::Error;
 use crate::files::BURST_BYTES;
+use crate::files::Pages;
 
 /// Enough to fill a segment twice as large as the current one while three quarters of that are used.
 const ZEROS_PER_SAVED_BYTE: u64 = 3;

@@ -4,7 +4,7 @@
 //! magic | six header fields | body length | body checksum | header checksum | body | zeros to a whole page
 //! ```
 //!
-//! All before the body are little-endian `u64`s. The checksums are seeded with a random salt of the log's
+//! The body is [compressed](crate::compression). All before it are little-endian `u64`s. The checksums are seeded with a random salt of the log's
 //! own, so that no client can store a value that recovery would take for a frame. On disk it is cut into [`sector`]s.
 
 use serde::{Deserialize, Serialize};
@@ -12,15 +12,12 @@ use skein_protocol::{Block, HardState, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::sector;
-use super::segment::Pages;
+use crate::compression::{self, Buffer};
+use crate::files::Pages;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"skeinlg1");
 const WORDS: usize = 10;
 const HEADER_BYTES: usize = WORDS * 8;
-/// The most that a body takes beside its blocks.
-const BODY_OVERHEAD: usize = 512;
-/// The most that a block takes beside its payload.
-pub(super) const BLOCK_OVERHEAD: usize = 32;
 
 /// A frame's place among the others.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,6 +43,13 @@ pub(super) struct Body<Blocks = Vec<Block>> {
     pub blocks: Blocks,
 }
 
+impl Body {
+    /// Reads the body of a sound [`Frame`].
+    pub fn decode(packed: &[u8]) -> Option<Self> {
+        postcard::from_bytes(compression::unpack(packed, &mut Buffer::new())?).ok()
+    }
+}
+
 /// A frame whose header is sound. Its body may not be.
 pub(super) struct Frame {
     pub header: Header,
@@ -62,18 +66,18 @@ pub(super) enum Flaw {
     Damaged,
 }
 
-/// Lays out a frame in `buffer`. The body's blocks must take no more than `blocks_bytes`.
+/// Lays out a frame in `buffer`.
 pub(super) fn encode<'a>(
     buffer: &'a mut Pages,
     salt: u64,
     header: Header,
     body: &Body<impl Serialize>,
-    blocks_bytes: usize,
 ) -> &'a [u8] {
-    let pages = buffer.get(sector::room_for(HEADER_BYTES + BODY_OVERHEAD + blocks_bytes));
-    let body =
-        postcard::to_slice(body, &mut pages[HEADER_BYTES..]).expect("the buffer has room for the body");
-    let (body_bytes, body_checksum) = (body.len(), xxh3_64_with_seed(body, salt));
+    let mut packed = Vec::new();
+    compression::pack(&postcard::to_stdvec(body).expect("a body can be encoded"), &mut packed);
+    let (body_bytes, body_checksum) = (packed.len(), xxh3_64_with_seed(&packed, salt));
+    let pages = buffer.get(sector::room_for(HEADER_BYTES + body_bytes));
+    pages[HEADER_BYTES..][..body_bytes].copy_from_slice(&packed);
     let Header { number, is_edit, first_edit, end_edit, base_index, last_index } = header;
     let words = [
         MAGIC,
@@ -89,9 +93,8 @@ pub(super) fn encode<'a>(
     let (checked, checksum) = pages[..HEADER_BYTES].split_at_mut(HEADER_BYTES - 8);
     checked.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
     checksum.copy_from_slice(&xxh3_64_with_seed(checked, salt).to_le_bytes());
-    let frame = &mut pages[..sector::room_for(HEADER_BYTES + body_bytes)];
-    sector::seal(frame, HEADER_BYTES + body_bytes, salt);
-    frame
+    sector::seal(pages, HEADER_BYTES + body_bytes, salt);
+    pages
 }
 
 /// The frame that `pages` begin with.

@@ -28,7 +28,8 @@ use skein_protocol::{Block, Save, Stored};
 
 use self::frame::{Body, Header};
 use self::pool::Pool;
-use self::segment::{Pages, Segment};
+use self::segment::Segment;
+use crate::files::Pages;
 use crate::{Error, files};
 
 /// A replica's log on disk.
@@ -64,7 +65,7 @@ impl Log {
         let (salt, mut segment) = Pool::create(folder)?;
         let Stored { hard, base, .. } = Stored::default();
         let body = Body { hard, base, after_index: 0, blocks: Vec::<Block>::new() };
-        segment.write(0, frame::encode(&mut Pages::default(), salt, Header::default(), &body, 0))
+        segment.write(0, frame::encode(&mut Pages::default(), salt, Header::default(), &body))
     }
 
     /// Reads the log in `folder`.
@@ -102,9 +103,8 @@ impl Log {
         }
         let header = self.next_header(save);
         let blocks = &save.blocks;
-        let payload_bytes = blocks.iter().map(|block| block.payload.len() + frame::BLOCK_OVERHEAD).sum();
         let body = Body { hard: save.hard, base: save.base, after_index: save.after.index, blocks };
-        let frame = frame::encode(&mut self.buffer, self.salt, header, &body, payload_bytes);
+        let frame = frame::encode(&mut self.buffer, self.salt, header, &body);
         let frame_bytes = frame.len() as u64;
 
         // With no spare at hand the current segment grows. That is slower, but never waits for another thread.

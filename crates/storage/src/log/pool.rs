@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 use super::filling::Filling;
-use super::segment::{Pages, Segment};
+use super::segment::Segment;
+use crate::files::Pages;
 use crate::{Error, files};
 
 const LIST: &str = "segments";

@@ -10,14 +10,15 @@
 //! can rule that out, which is why a restarted replica asks its peers before it takes part.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fs;
 use std::path::Path;
 
 use skein_protocol::Stored;
 
 use super::frame::{self, Body, Flaw, Frame, Header};
-use super::segment::{PAGE_BYTES, Segment};
+use super::segment::Segment;
 use crate::error::{At, Error};
+use crate::files::PAGE_BYTES;
+use crate::fs;
 
 /// The state of a log that has been read.
 pub(super) struct Recovered {
@@ -86,7 +87,7 @@ impl Survey {
                 end_edit = end_edit.max(header.end_edit);
             }
             let number = header.number;
-            let body = postcard::from_bytes(&body).map_err(|_| format!("frame {number} makes no sense"))?;
+            let body = Body::decode(&body).ok_or_else(|| format!("frame {number} makes no sense"))?;
             let found = Found { header, body, segment_at, end_offset: offset as u64 };
             if self.sound.insert(number, found).is_some() {
                 return Err(format!("frame {number} is there twice"));

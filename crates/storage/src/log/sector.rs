@@ -9,7 +9,7 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::segment::PAGE_BYTES;
+use crate::files::PAGE_BYTES;
 
 const SECTOR_BYTES: usize = 512;
 const CONTENT_BYTES: usize = SECTOR_BYTES - 8;

@@ -1,40 +1,17 @@
 //! One file of the log, written past the page cache.
 
-use std::fs::{File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::error::{At, Error};
 use crate::files;
-
-/// The largest physical sector in common use, and so the least that can be written without touching more.
-pub(super) const PAGE_BYTES: usize = 4096;
-
-/// A buffer that has grown past this for one large save is not kept.
-const MAX_KEPT_BUFFER_BYTES: usize = 4 << 20;
+use crate::fs::File;
 
 #[cfg(target_os = "linux")]
 const DIRECT: Option<i32> = Some(rustix::fs::OFlags::DIRECT.union(rustix::fs::OFlags::DSYNC).bits() as i32);
 #[cfg(not(target_os = "linux"))]
 const DIRECT: Option<i32> = None;
-
-/// Memory that is aligned as direct I/O demands.
-#[derive(Default)]
-pub(super) struct Pages(Vec<u8>);
-
-impl Pages {
-    /// Whole pages, at least `bytes` long. They hold zeros, or what was last put there.
-    pub fn get(&mut self, bytes: usize) -> &mut [u8] {
-        let bytes = bytes.next_multiple_of(PAGE_BYTES);
-        let needed = bytes + PAGE_BYTES;
-        if !(needed..=MAX_KEPT_BUFFER_BYTES.max(2 * needed)).contains(&self.0.len()) {
-            self.0 = vec![0; needed.next_power_of_two()];
-        }
-        let start = self.0.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-        &mut self.0[start..start + bytes]
-    }
-}
 
 /// An open segment.
 pub(super) struct Segment {
@@ -62,7 +39,7 @@ impl Segment {
 
     pub fn open(folder: &Path, number: u64) -> Result<Self, Error> {
         let path = Self::path(folder, number);
-        let open = |flags| OpenOptions::new().write(true).custom_flags(flags).open(&path);
+        let open = |flags| File::options().write(true).custom_flags(flags).open(&path);
         let (file, direct) = match DIRECT.map(open) {
             Some(Ok(file)) => (file, true),
             Some(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => return Err(error).at(&path),

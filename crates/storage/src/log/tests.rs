@@ -1,12 +1,12 @@
-use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use proptest::prelude::*;
 use skein_protocol::{Ballot, HardState, Position};
 use tempfile::TempDir;
 
-use super::segment::PAGE_BYTES;
 use super::*;
+use crate::files::PAGE_BYTES;
+use crate::fs::{self, File};
 
 /// A log beside a model of what it should hold.
 struct Rig {
@@ -35,7 +35,9 @@ impl Rig {
     fn try_save(&mut self, base: u64, after: u64, sizes: &[usize], reset: bool) -> Result<(), Error> {
         let hard = HardState { clock: self.model.hard.clock + 1, ..HardState::default() };
         let ballot = Ballot { round: hard.clock as u32, owner: Some(0), ..Ballot::default() };
-        let block = |&size| Block { ballot, payload: vec![hard.clock as u8 | 1; size].into() };
+        // They do not compress, so a frame's size is known.
+        let mut rng = fastrand::Rng::with_seed(hard.clock);
+        let block = |&size| Block { ballot, payload: (0..size).map(|_| rng.u8(1..0xfe)).collect() };
         let save = Save::new(hard, position(base), position(after), sizes.iter().map(block).collect(), reset);
         self.log.save(&save)?;
         let old_base = if reset { base } else { self.model.base.index };
@@ -178,7 +180,10 @@ fn a_save_that_is_torn_between_any_sectors_of_a_reused_segment_is_undone() {
 }
 
 fn block_of(bytes: usize) -> Block {
-    Block { ballot: Ballot::default(), payload: vec![0xab; bytes].into() }
+    Block {
+        ballot: Ballot::default(),
+        payload: std::iter::repeat_with(|| fastrand::u8(..)).take(bytes).collect(),
+    }
 }
 
 fn segments(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {

@@ -31,7 +31,8 @@ pub(crate) type Listener = Box<dyn Fn(Result<u64, Error>) + Send + Sync>;
 pub(super) struct Pending {
     pub checkpoint: Checkpoint,
     pub rows: Frozen,
-    bytes: u64,
+    sequence: u64,
+    pub bytes: u64,
 }
 
 pub(super) struct Catalog {
@@ -58,6 +59,7 @@ pub(super) enum Task {
     Flush(Arc<Pending>),
     Collect(u64),
     Purge,
+    Rest,
     Stop,
 }
 
@@ -88,8 +90,9 @@ impl Catalog {
         self.changed.wait_while(&mut self.work.lock(), |work| !work.has_room());
     }
 
-    pub fn enqueue(&self, checkpoint: Checkpoint, rows: Frozen, bytes: u64) {
-        self.update(|work| work.pending.push_back(Arc::new(Pending { checkpoint, rows, bytes })));
+    pub fn enqueue(&self, checkpoint: Checkpoint, memory: &Memory, bytes: u64) {
+        let pending = Pending { checkpoint, rows: memory.freeze(), sequence: memory.sequence(), bytes };
+        self.update(|work| work.pending.push_back(Arc::new(pending)));
     }
 
     pub fn end_merge(&self, id: u64) {
@@ -110,8 +113,8 @@ impl Catalog {
         self.work.lock().reclaiming
     }
 
-    /// Sleeps until there is something to do.
-    pub fn next_task(&self, may_flush: bool, may_purge: bool) -> Task {
+    /// Sleeps until there is something to do, or for about `patience`.
+    pub fn next_task(&self, may_flush: bool, may_purge: bool, patience: Duration) -> Task {
         let mut work = self.work.lock();
         loop {
             if work.stopped {
@@ -122,8 +125,9 @@ impl Catalog {
                 return Task::Flush(pending.clone());
             } else if work.reclaiming && may_purge {
                 return Task::Purge;
+            } else if self.changed.wait_for(&mut work, patience).timed_out() {
+                return Task::Rest;
             }
-            self.changed.wait(&mut work);
         }
     }
 
@@ -160,17 +164,18 @@ impl Catalog {
         }
         let mut layout = Layout::clone(&self.layout());
         layout.checkpoint = pending.checkpoint.clone();
+        let (since, until) = (mem::replace(&mut layout.sequence, pending.sequence), pending.sequence);
         if pending.rows.iter().any(|rows| rows.hides_older) {
-            SPACES
-                .into_iter()
-                .filter(|space| space.is_flushed())
-                .for_each(|space| layout.runs_mut(space).clear());
+            for space in SPACES.into_iter().filter(|space| space.is_flushed()) {
+                layout.runs_mut(space).clear();
+                layout.raise_horizon(space, until);
+            }
         }
         for (space, run) in runs {
-            layout.runs_mut(space).insert(0, run);
+            layout.runs_mut(space).insert(0, Run { since, until, ..run });
         }
         self.publish(layout)?;
-        memory.retire();
+        memory.retire(pending.sequence);
         self.update(|work| drop(work.pending.pop_front()));
         (self.listener)(Ok(pending.checkpoint.position.index));
         Ok(())
@@ -186,11 +191,18 @@ impl Catalog {
         self.publish(layout).map(|()| true)
     }
 
+    /// Runs `read` while no row moves from memory to disk, and no snapshot is installed.
+    pub fn hold<T>(&self, read: impl FnOnce(Arc<Layout>) -> T) -> T {
+        let _editing = self.editing.lock();
+        read(self.layout())
+    }
+
     /// Replaces the whole store.
     pub fn install(&self, layout: Layout, memory: &Memory) -> Result<(), Error> {
         let _editing = self.editing.lock();
+        let sequence = layout.sequence;
         self.publish(layout)?;
-        memory.clear();
+        memory.clear(sequence);
         self.update(|work| work.pending.clear());
         Ok(())
     }

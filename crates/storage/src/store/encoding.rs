@@ -1,9 +1,10 @@
 //! Keys and records as bytes. This is a stored format.
 
+use std::ops::Bound;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Due, Hash, Kind, Record, SLOTS, Space, Version, slot_of};
+use skein_data::{Blob, Due, Hash, Key, Kind, Record, SLOTS, Space, Version, slot_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Error;
@@ -23,7 +24,7 @@ const PLACE_HASH_BITS: u32 = if cfg!(test) { 1 } else { 32 };
 ///
 /// Places compare in one instruction, and are the same on every replica, so one can serve as the cursor of a
 /// scan.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Place(pub u64);
 
 impl Place {
@@ -33,12 +34,13 @@ impl Place {
     /// What is left for a hash beside a time, which has room for the next five centuries.
     const BITS_IN_TIME: u32 = 18;
 
-    /// A hash's pages lie close together, and the timetable is in the order of time.
+    /// A hash's pages lie close together, a collection's elements share a place, and the timetable is in the order of time.
     pub fn of(space: Space, name: &[u8]) -> Self {
         let spread = |Self(place), bits: u32| Self(place >> bits << bits | xxh3_64(name) >> (64 - bits));
         match space {
             Space::Page => spread(Self::of_key(Hash::in_page_name(name).0), 16),
             Space::Deadline => spread(Self::at_time(Due::in_entry(name).0), Self::BITS_IN_TIME),
+            Space::Element => Self::of_key(Key::in_element_name(name).0),
             _ => Self::of_key(name),
         }
     }
@@ -55,6 +57,37 @@ impl Place {
                 | xxh3_64(family) >> 48 << 32
                 | xxh3_64(name) >> (64 - PLACE_HASH_BITS),
         )
+    }
+}
+
+/// A key of some space, as the store sorts it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct SortKey {
+    pub place: Place,
+    pub name: Blob,
+}
+
+/// A range of one space's keys.
+pub(super) type Bounds = (Bound<SortKey>, Bound<SortKey>);
+
+impl SortKey {
+    pub fn of(space: Space, name: &[u8]) -> Self {
+        Self { place: Place::of(space, name), name: name.into() }
+    }
+
+    pub fn is_before(&self, place: Place, name: &[u8]) -> bool {
+        self.place.cmp(&place).then_with(|| (*self.name).cmp(name)).is_lt()
+    }
+}
+
+/// Whether some key may lie both after `start` and before `end`.
+pub(super) fn may_meet(start: Bound<&SortKey>, end: Bound<&SortKey>) -> bool {
+    match (start, end) {
+        (Bound::Unbounded, _) | (_, Bound::Unbounded) => true,
+        (Bound::Included(start), Bound::Included(end)) => start <= end,
+        (Bound::Included(start) | Bound::Excluded(start), Bound::Included(end) | Bound::Excluded(end)) => {
+            start < end
+        }
     }
 }
 

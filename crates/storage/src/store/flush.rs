@@ -1,19 +1,21 @@
-//! The store's one standing worker. It writes checkpoints to disk, starts a thread for each merge, and
-//! purges tables while the disk is full.
+//! The store's one standing worker. It writes checkpoints to disk, looks for garbage, starts a thread for
+//! each merge, and purges tables while the disk is full.
 
 use std::hint::black_box;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use skein_data::Space;
 
 use super::catalog::{Pending, Task};
 use super::encoding::Place;
+use super::garbage::{self, Tolerance};
 use super::layout::SPACES;
 use super::merge::Merge;
+use super::pace::Urgency;
 use super::purge::Purge;
 use super::run::{Run, RunWriter};
 use super::{Store, policy};
@@ -27,7 +29,10 @@ const MAX_RUNS: usize = 48;
 const ROWS_FETCHED_AT_ONCE: usize = 32;
 /// About what a table adds to a row: lengths, and a share of the locator and of a checksum.
 const ROW_OVERHEAD_BYTES: usize = 9;
-const PAUSE_WHEN_FULL: Duration = Duration::from_millis(500);
+const PAUSE_WHEN_FULL: Duration = Duration::from_millis(if cfg!(test) { 5 } else { 500 });
+const SURVEY_EVERY: Duration = Duration::from_millis(if cfg!(test) { 20 } else { 2_000 });
+/// A store that has saved all its writes this long ago is idle.
+const IDLE_AFTER: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 5_000 });
 
 struct Flusher<'a> {
     store: &'a Arc<Store>,
@@ -40,6 +45,12 @@ struct Flusher<'a> {
     wants_pass: bool,
     /// The present pass has had to leave a table out.
     skipped: bool,
+    /// For each space with too much garbage, the ids of the runs to merge. The merge waits for others to end.
+    wasteful: [Option<Vec<u64>>; SPACES.len()],
+    written_at: Instant,
+    surveyed_at: Instant,
+    /// Whether the last survey was of an idle store. `None` if the store has changed since.
+    surveyed_idle: Option<bool>,
 }
 
 /// A merge under way.
@@ -48,6 +59,7 @@ struct Merging {
     space: Space,
     /// The ids of its inputs and its output.
     runs: Vec<u64>,
+    is_for_garbage: bool,
     thread: JoinHandle<Result<(), Error>>,
 }
 
@@ -60,6 +72,10 @@ pub(super) fn run(store: &Arc<Store>) {
         unpurged: Vec::new(),
         wants_pass: true,
         skipped: false,
+        wasteful: Default::default(),
+        written_at: Instant::now(),
+        surveyed_at: Instant::now(),
+        surveyed_idle: None,
     };
     if let Err(error) = flusher.work() {
         store.catalog.fail(error);
@@ -76,14 +92,19 @@ impl Flusher<'_> {
         self.start_merges()?;
         loop {
             let may_purge = self.wants_pass || self.skipped || !self.unpurged.is_empty();
-            let outcome = match self.store.catalog.next_task(!self.swamped(), may_purge) {
+            let outcome = match self.store.catalog.next_task(!self.swamped(), may_purge, SURVEY_EVERY) {
                 Task::Stop => return Ok(()),
                 Task::Flush(pending) => self.flush(&pending),
                 Task::Collect(id) => self.collect(id),
                 Task::Purge => self.purge_next(),
+                Task::Rest => Ok(()),
             };
             match outcome {
-                Ok(()) => self.start_merges()?,
+                // What ran into damage is planned anew once that has been repaired.
+                Ok(()) | Err(Error::Damaged { .. }) => {
+                    self.survey()?;
+                    self.start_merges()?;
+                }
                 // A flush stays in the queue. A merge is planned anew after the next flush.
                 Err(error @ Error::DiskFull { .. }) => {
                     if !mem::replace(&mut self.disk_full, true) {
@@ -101,7 +122,7 @@ impl Flusher<'_> {
     fn make_room(&mut self) -> Result<(), Error> {
         while self.store.catalog.is_reclaiming() && !self.store.catalog.stopped() {
             match self.purge_next() {
-                Err(Error::DiskFull { .. }) => break,
+                Err(Error::DiskFull { .. } | Error::Damaged { .. }) => break,
                 result => result?,
             }
             if self.unpurged.is_empty() {
@@ -129,13 +150,53 @@ impl Flusher<'_> {
         // Some room is left for the log.
         let room_bytes = self.free_bytes() / 8 * 7;
         let done =
-            if self.is_merging(purge.run()) { Ok(false) } else { purge.carry_out(self.store, room_bytes) };
+            if self.is_busy(purge.run()) { Ok(false) } else { purge.carry_out(self.store, room_bytes) };
         self.skipped |= !matches!(done, Ok(true));
         done.map(drop)
     }
 
-    fn is_merging(&self, run: &Run) -> bool {
-        self.merges.iter().any(|merge| merge.runs.contains(&run.id))
+    /// Looks for garbage, if it is time and anything has changed.
+    fn survey(&mut self) -> Result<(), Error> {
+        if self.surveyed_at.elapsed() < SURVEY_EVERY {
+            return Ok(());
+        }
+        if self.store.unsaved_bytes() > 0 {
+            self.written_at = Instant::now();
+        }
+        let (layout, is_idle) = (self.store.catalog.layout(), self.written_at.elapsed() >= IDLE_AFTER);
+        let tolerance = if is_idle { Tolerance::IDLE } else { Tolerance::BUSY };
+        if self.surveyed_idle.replace(is_idle) != Some(is_idle) {
+            for space in SPACES {
+                let runs = layout.runs(space);
+                let is_collecting =
+                    self.merges.iter().any(|merge| merge.space == space && merge.is_for_garbage);
+                let chosen = match is_collecting {
+                    true => Ok(None),
+                    false if runs.iter().any(Run::is_damaged) => Ok(None),
+                    false => garbage::survey(self.store, &layout, space, tolerance),
+                };
+                self.wasteful[space as usize] = match chosen {
+                    Err(Error::Damaged { .. }) => None,
+                    chosen => chosen?.map(|chosen| runs[chosen].iter().map(|run| run.id).collect()),
+                };
+            }
+        }
+        if layout.tables().any(|table| table.damage().is_some()) {
+            self.surveyed_idle = None;
+        }
+        let is_wasteful =
+            self.wasteful.iter().any(Option::is_some) || self.merges.iter().any(|merge| merge.is_for_garbage);
+        self.store.shelf.pace.set_urgency(match (is_idle, is_wasteful) {
+            (true, _) => Urgency::Idle,
+            (_, true) => Urgency::Wasteful,
+            _ => Urgency::Routine,
+        });
+        self.surveyed_at = Instant::now();
+        Ok(())
+    }
+
+    fn is_busy(&self, run: &Run) -> bool {
+        run.is_damaged() || self.merges.iter().any(|merge| merge.runs.contains(&run.id))
     }
 
     fn free_bytes(&self) -> u64 {
@@ -163,7 +224,10 @@ impl Flusher<'_> {
     fn flush(&mut self, pending: &Arc<Pending>) -> Result<(), Error> {
         let runs = self.write_runs(pending)?;
         self.store.catalog.commit_flush(pending, runs, &self.store.memory)?;
-        self.wants_pass = true;
+        (self.wants_pass, self.surveyed_idle) = (true, None);
+        if pending.bytes > 0 {
+            self.written_at = Instant::now();
+        }
         if mem::take(&mut self.disk_full) {
             tracing::info!("the store has room on its disk again");
         }
@@ -180,7 +244,7 @@ impl Flusher<'_> {
             rows.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
             let bytes: usize =
                 rows.iter().map(|(_, name, value)| name.len() + value.len() + ROW_OVERHEAD_BYTES).sum();
-            let mut writer = RunWriter::new(&self.store.shelf, space, seed, bytes as u64);
+            let mut writer = RunWriter::new(&self.store.shelf, seed, bytes as u64);
             for some in rows.chunks(ROWS_FETCHED_AT_ONCE) {
                 // In this order the rows lie all over memory. These loads wait for their cache misses together.
                 let ends = some.iter().flat_map(|(_, name, value)| [name.first(), value.last()]);
@@ -196,34 +260,54 @@ impl Flusher<'_> {
     fn collect(&mut self, id: u64) -> Result<(), Error> {
         let at =
             self.merges.iter().position(|merge| merge.id == id).expect("only a merge that began can end");
+        self.surveyed_idle = None;
         self.merges.swap_remove(at).thread.join().expect("a merge does not panic")
     }
 
     fn start_merges(&mut self) -> Result<(), Error> {
         let layout = self.store.catalog.layout();
         for space in SPACES {
-            if self.merges.iter().filter(|merge| merge.space == space).count() >= MAX_MERGES_PER_SPACE {
-                continue;
-            }
-            let runs = layout.runs(space);
-            let floor_ms = layout.checkpoint.token_floor_ms;
-            let shapes: Vec<_> =
-                runs.iter().map(|run| policy::Shape::of(run, self.is_merging(run), floor_ms)).collect();
-            if let Some(chosen) = policy::choose(&shapes).and_then(|chosen| self.affordable(runs, chosen)) {
-                self.start(space, Merge::new(&layout, space, chosen))?;
+            let (runs, merges) =
+                (layout.runs(space), self.merges.iter().filter(|merge| merge.space == space).count());
+            let wasteful = self.wasteful[space as usize].as_ref().and_then(|ids| {
+                let first = runs.iter().position(|run| run.id == ids[0])?;
+                let end = 1 + runs.iter().position(|run| Some(&run.id) == ids.last())?;
+                // Runs that have come since the survey may have killed more.
+                Some(if space == Space::Token { first } else { 0 }..end)
+            });
+            let (chosen, is_for_garbage) = match wasteful {
+                Some(chosen) if !runs[chosen.clone()].iter().any(|run| self.is_busy(run)) => {
+                    self.wasteful[space as usize] = None;
+                    (Some(chosen), true)
+                }
+                Some(_) if runs.len() < policy::CROWD => continue,
+                _ if merges >= MAX_MERGES_PER_SPACE => continue,
+                _ => {
+                    let shape = |run: &Run| policy::Shape { bytes: run.bytes(), busy: self.is_busy(run) };
+                    (policy::choose(&runs.iter().map(shape).collect::<Vec<_>>()), false)
+                }
+            };
+            if let Some(chosen) = chosen.and_then(|chosen| self.affordable(runs, chosen)) {
+                self.start(space, Merge::new(&layout, space, chosen), is_for_garbage)?;
             }
         }
         Ok(())
     }
 
-    fn start(&mut self, space: Space, merge: Merge) -> Result<(), Error> {
+    fn start(&mut self, space: Space, merge: Merge, is_for_garbage: bool) -> Result<(), Error> {
         let (id, runs, store) = (merge.id, merge.run_ids.clone(), self.store.clone());
         let thread = thread::Builder::new().name("store-merge".into()).spawn(move || {
             let outcome = merge.run(&store);
             store.catalog.end_merge(id);
             outcome
         });
-        self.merges.push(Merging { id, space, runs, thread: thread.at(self.store.shelf.folder())? });
+        self.merges.push(Merging {
+            id,
+            space,
+            runs,
+            is_for_garbage,
+            thread: thread.at(self.store.shelf.folder())?,
+        });
         Ok(())
     }
 }

@@ -18,12 +18,17 @@ use crate::{Error, files};
 const FILE: &str = "layout";
 
 /// Each space has its own runs, because each has its own order, or its own way for records to die.
-pub(super) const SPACES: [Space; 4] = [Space::Data, Space::Token, Space::Page, Space::Deadline];
+pub(super) const SPACES: [Space; 5] =
+    [Space::Data, Space::Token, Space::Page, Space::Deadline, Space::Element];
 
 /// The store as of one checkpoint.
 #[derive(Clone, Default)]
 pub(super) struct Layout {
     pub checkpoint: Checkpoint,
+    /// The [sequence number](super::repair) of the last write that it holds.
+    pub sequence: u64,
+    /// For each space, the sequence number up to which rows have been dropped without a trace, or replaced by a repair.
+    horizons: [u64; SPACES.len()],
     /// Of the locator hash in all its tables.
     pub seed: u64,
     /// For each space, its runs from the newest to the oldest.
@@ -34,6 +39,8 @@ pub(super) struct Layout {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Listing {
     checkpoint: Checkpoint,
+    sequence: u64,
+    horizons: [u64; SPACES.len()],
     seed: u64,
     runs: [Vec<ListedRun>; SPACES.len()],
 }
@@ -41,6 +48,8 @@ pub(super) struct Listing {
 #[derive(Serialize, Deserialize)]
 struct ListedRun {
     first: Place,
+    since: u64,
+    until: u64,
     tables: Vec<(u64, Facts)>,
 }
 
@@ -61,6 +70,7 @@ impl Layout {
         files::sync_folder(shelf.folder())?;
         let layout =
             Self::from_listing(listing, |number, facts| Table::open(shelf.listed_file(number), facts))?;
+        layout.tables().for_each(|table| table.set_verified_at(None));
         let listed: HashSet<_> = layout.tables().map(|table| table.file.number).collect();
         for stray in files::numbers(shelf.folder())?.into_iter().filter(|number| !listed.contains(number)) {
             shelf.listed_file(stray).set_listed(false);
@@ -77,10 +87,13 @@ impl Layout {
     pub fn listing(&self) -> Listing {
         let list = |run: &Run| ListedRun {
             first: run.first,
-            tables: run.tables.iter().map(|table| (table.file.number, table.facts)).collect(),
+            since: run.since,
+            until: run.until,
+            tables: run.tables.iter().map(|table| (table.file.number, table.facts.clone())).collect(),
         };
         let runs = self.runs.each_ref().map(|runs| runs.iter().map(list).collect());
-        Listing { checkpoint: self.checkpoint.clone(), seed: self.seed, runs }
+        let Self { sequence, horizons, seed, .. } = *self;
+        Listing { checkpoint: self.checkpoint.clone(), sequence, horizons, seed, runs }
     }
 
     /// Gets each listed table from `open`, in the order of [`tables`](Self::tables).
@@ -88,12 +101,13 @@ impl Layout {
         listing: Listing,
         mut open: impl FnMut(u64, Facts) -> Result<Arc<Table>, Error>,
     ) -> Result<Self, Error> {
-        let mut layout = Self { checkpoint: listing.checkpoint, seed: listing.seed, ..Self::default() };
-        for (runs, listed) in layout.runs.iter_mut().zip(listing.runs) {
-            for ListedRun { first, tables } in listed {
+        let Listing { checkpoint, sequence, horizons, seed, runs } = listing;
+        let mut layout = Self { checkpoint, sequence, horizons, seed, ..Self::default() };
+        for (runs, listed) in layout.runs.iter_mut().zip(runs) {
+            for ListedRun { first, since, until, tables } in listed {
                 let tables = tables.into_iter().map(|(number, facts)| open(number, facts));
                 let run = Run::new(tables.collect::<Result<_, _>>()?);
-                runs.push(Run { first, ..run });
+                runs.push(Run { first, since, until, ..run });
             }
         }
         Ok(layout)
@@ -107,6 +121,25 @@ impl Layout {
         &mut self.runs[space as usize]
     }
 
+    pub fn horizon(&self, space: Space) -> u64 {
+        self.horizons[space as usize]
+    }
+
+    pub fn raise_horizon(&mut self, space: Space, sequence: u64) {
+        self.horizons[space as usize] = self.horizon(space).max(sequence);
+    }
+
+    /// Puts `tables` in the place of one table of the run `id`, and returns whether that was still there.
+    pub fn replace(&mut self, space: Space, id: u64, old: &Arc<Table>, tables: Vec<Arc<Table>>) -> bool {
+        let runs = self.runs_mut(space);
+        // A snapshot may have been installed meanwhile, and may have kept this very table under other runs.
+        let Some(run) = runs.iter_mut().find(|run| run.id == id) else { return false };
+        let Some(at) = run.tables.iter().position(|table| Arc::ptr_eq(table, old)) else { return false };
+        run.tables.splice(at..=at, tables);
+        runs.retain(|run| !run.tables.is_empty());
+        true
+    }
+
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.runs.iter().flatten().flat_map(|run| &run.tables)
     }
@@ -114,7 +147,7 @@ impl Layout {
     /// The record that was under `key` at the checkpoint.
     pub fn record(&self, key: &Key, folder: &Path) -> Result<Option<Record>, Error> {
         Unanswered::after_waiting(
-            self.get(key, Patience::Wait, |value| encoding::decode_record(value, folder)),
+            self.get(key, self.sequence, Patience::Wait, |value| encoding::decode_record(value, folder)),
         )?
     }
 
@@ -127,13 +160,15 @@ impl Layout {
     /// The tables that may hold `key`, from the newest to the oldest.
     fn tables_for(&self, key: &Key) -> impl Iterator<Item = &Table> {
         let place = Place::of(key.space, &key.name);
-        self.runs(key.space).iter().filter_map(move |run| run.table_for(place))
+        self.runs(key.space).iter().filter_map(move |run| run.table_for(place, &key.name))
     }
 
-    /// Shows `read` the newest thing that any run says about `key`.
+    /// Shows `read` the newest thing that any run says about `key`. The caller has seen no write of it up to `sequence`
+    /// that the layout lacks.
     pub fn get<T>(
         &self,
         key: &Key,
+        sequence: u64,
         patience: Patience,
         mut read: impl FnMut(&[u8]) -> T,
     ) -> Result<T, Unanswered> {
@@ -141,8 +176,15 @@ impl Layout {
         // The processor waits for all these cache misses at once.
         let tables: SmallVec<[_; 32]> = self.tables_for(key).inspect(|table| table.prefetch(hash)).collect();
         for table in tables {
-            if let Some(found) = table.get(&key.name, hash, patience, &mut read)? {
-                return Ok(found);
+            match table.get(&key.name, hash, patience, &mut read) {
+                Ok(None) => {}
+                Ok(Some(found)) => return Ok(found),
+                Err(Unanswered::Failed(error @ Error::Damaged { .. })) => {
+                    if let Some(value) = self.get_despite(error, table, key, sequence)? {
+                        return patience.allows(value.len()).map(|()| read(&value));
+                    }
+                }
+                Err(unanswered) => return Err(unanswered),
             }
         }
         Ok(read(ABSENT))

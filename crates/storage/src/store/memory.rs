@@ -2,16 +2,22 @@
 //!
 //! Keys are spread over stripes, each behind a lock of its own that is held for one lookup at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::mem;
+use std::ops::Bound;
 use std::sync::Arc;
+use std::sync::atomic::{
+    AtomicU64,
+    Ordering::{Acquire, Release},
+};
 
 use parking_lot::Mutex;
-use skein_data::{Key, Record, Space};
+use skein_data::{Blob, Key, Record, Space};
 
 use super::encoding::{self, ABSENT};
 use super::rows::{Hashed, Row, Rows};
+use super::table::Direction;
 
 const STRIPES: usize = 32;
 /// A larger cache of rows would no longer fit in the processor's, and slow every lookup that misses it.
@@ -25,7 +31,16 @@ pub(super) struct Memory {
     /// Seeded at random, because clients choose the keys.
     hasher: foldhash::quality::RandomState,
     generation_bytes: usize,
+    /// The [sequence number](super::repair) of the last write that is complete, and of the last `FLUSHALL` that has begun.
+    sequence: Apart,
+    emptied_at: AtomicU64,
+    /// The names of the written elements, each with its last sequence number. Only that space pays for an order.
+    elements: Mutex<BTreeMap<Blob, u64>>,
 }
+
+/// Changes with every write, so it shares no cache line with what readers need.
+#[repr(align(128))]
+struct Apart(AtomicU64);
 
 /// Aligned so that two stripes' locks share no cache line.
 #[derive(Default)]
@@ -96,11 +111,14 @@ impl WrittenRows<'_> {
 }
 
 impl Memory {
-    pub fn new(cache_bytes: u64) -> Self {
+    pub fn new(cache_bytes: u64, sequence: u64) -> Self {
         Self {
             stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
             hasher: foldhash::quality::RandomState::default(),
             generation_bytes: cache_bytes.min(MAX_CACHE_BYTES) as usize / STRIPES / 2,
+            sequence: Apart(sequence.into()),
+            emptied_at: 0.into(),
+            elements: Mutex::default(),
         }
     }
 
@@ -115,7 +133,7 @@ impl Memory {
             return Err(Miss { key, stripe, departures: layers.departures });
         };
         if layers.young.bytes() + value.len() <= self.generation_bytes {
-            layers.young.put(key, |buffer| buffer.extend_from_slice(value));
+            layers.young.put(key, 0, |buffer| buffer.extend_from_slice(value));
         }
         Ok(read(value))
     }
@@ -140,26 +158,42 @@ impl Memory {
             mem::swap(&mut layers.young, &mut layers.old);
             layers.young.clear();
         }
-        layers.young.put(miss.key, |buffer| buffer.extend_from_slice(value));
+        layers.young.put(miss.key, 0, |buffer| buffer.extend_from_slice(value));
+    }
+
+    pub fn sequence(&self) -> u64 {
+        self.sequence.0.load(Acquire)
+    }
+
+    /// What is put from now on belongs to the next write.
+    pub fn end_write(&self) {
+        self.sequence.0.store(self.sequence() + 1, Release);
     }
 
     /// Sets or removes a key. Returns the memory that this took.
     pub fn put(&self, key: &Key, record: Option<&Record>) -> usize {
+        let sequence = self.sequence() + 1;
+        let mut index_bytes = 0;
+        if key.space == Space::Element {
+            self.elements.lock().insert(key.name.clone(), sequence);
+            index_bytes = 2 * size_of::<(Blob, u64)>() + key.name.len();
+        }
         let (key, stripe) = self.locate(key);
         let layers = &mut *stripe.0.lock();
         layers.young.remove(key);
         layers.old.remove(key);
         let before = layers.active.bytes();
-        layers.active.put(key, |buffer| {
+        layers.active.put(key, sequence, |buffer| {
             if let Some(record) = record {
                 encoding::encode_record(record, buffer);
             }
         });
-        layers.active.bytes() - before
+        layers.active.bytes() - before + index_bytes
     }
 
     /// Removes all keys but the tokens, for `FLUSHALL`.
     pub fn remove_all(&self) {
+        self.emptied_at.store(self.sequence() + 1, Release);
         for stripe in &self.stripes {
             let layers = &mut *stripe.0.lock();
             layers.active.remove_all();
@@ -185,6 +219,34 @@ impl Memory {
         copy
     }
 
+    /// Shows `visit` every row of a space that was written after `since`, the last checkpoint, and up to `until`. Of one
+    /// key's rows the newest comes last. Returns false if a `FLUSHALL` has taken some of them away.
+    pub fn history(&self, space: Space, [since, until]: [u64; 2], mut visit: impl FnMut(Row<'_>)) -> bool {
+        let mut show =
+            |rows: &Rows| rows.history(until).filter(|row| row.space == space).for_each(&mut visit);
+        for stripe in &self.stripes {
+            let layers = stripe.0.lock();
+            layers.frozen.iter().rev().for_each(|rows| show(rows));
+            show(&layers.active);
+        }
+        self.emptied_at.load(Acquire) <= since
+    }
+
+    /// The first `most` names of written elements between two bounds, which must be in order.
+    pub fn elements(
+        &self,
+        bounds: (Bound<&[u8]>, Bound<&[u8]>),
+        direction: Direction,
+        most: usize,
+    ) -> Vec<Blob> {
+        let elements = self.elements.lock();
+        let names = elements.range::<[u8], _>(bounds).map(|(name, _)| name.clone());
+        match direction {
+            Direction::Ascending => names.take(most).collect(),
+            Direction::Descending => names.rev().take(most).collect(),
+        }
+    }
+
     /// Sets the active rows aside. They stay readable until they are [`retire`](Self::retire)d.
     pub fn freeze(&self) -> Frozen {
         let freeze = |stripe: &Stripe| {
@@ -198,8 +260,9 @@ impl Memory {
         self.stripes.iter().map(freeze).collect()
     }
 
-    /// Lets go of the oldest frozen rows, which readers must by now be able to find on disk.
-    pub fn retire(&self) {
+    /// Lets go of the oldest frozen rows, which end at `sequence` and which readers must by now be able to find on disk.
+    pub fn retire(&self, sequence: u64) {
+        self.elements.lock().retain(|_, written| *written > sequence);
         for stripe in &self.stripes {
             let layers = &mut *stripe.0.lock();
             layers.retired = layers.frozen.pop_back().filter(|rows| !rows.is_oversized());
@@ -207,8 +270,11 @@ impl Memory {
         }
     }
 
-    /// Forgets everything.
-    pub fn clear(&self) {
+    /// Forgets everything, and goes on after `sequence`.
+    pub fn clear(&self, sequence: u64) {
+        self.sequence.0.store(sequence, Release);
+        self.emptied_at.store(0, Release);
+        self.elements.lock().clear();
         for stripe in &self.stripes {
             let layers = &mut *stripe.0.lock();
             *layers = Layers { departures: layers.departures + 1, ..Layers::default() };

@@ -55,8 +55,13 @@ impl Merge {
     pub fn run(mut self, store: &Store) -> Result<(), Error> {
         let Store { catalog, shelf, .. } = store;
         let input_bytes = self.inputs.iter().map(Run::bytes).sum();
+        let written = self
+            .inputs
+            .iter()
+            .fold((u64::MAX, 0), |(since, until), run| (since.min(run.since), until.max(run.until)));
         let mut cursors = Cursors::new(std::mem::take(&mut self.inputs), self.space, Place::default())?;
-        let mut output = RunWriter::new(shelf, self.space, self.seed, input_bytes);
+        let mut output = RunWriter::new(shelf, self.seed, input_bytes);
+        (output.run.since, output.run.until) = written;
         for count in 0.. {
             let Some(at) = cursors.least() else { break };
             let row = &cursors.0[at];
@@ -105,6 +110,12 @@ impl Merge {
             }
             runs.insert(at, Run { id: self.id, ..output.clone() });
             runs.retain(|run| !run.tables.is_empty());
+            // Tokens and pages are judged by a checkpoint that may be later than the inputs.
+            if matches!(self.space, Space::Token | Space::Page) {
+                layout.raise_horizon(self.space, layout.sequence);
+            } else if self.reaches_bottom {
+                layout.raise_horizon(self.space, output.until);
+            }
             true
         })
     }

@@ -9,20 +9,28 @@
 //! lists the runs and the checkpoint that they add up to. It is the only thing that is ever replaced, so a
 //! checkpoint, a merge and the arrival of a snapshot are all atomic in the same way, and a reader never
 //! waits for any of them.
+//!
+//! Merges keep the runs few ([`policy`]) and free dead rows ([`garbage`]). Damage is looked for ([`scrub`]), and mended with a
+//! peer's help ([`repair`]).
 
 mod catalog;
 mod cursors;
+mod elements;
 mod encoding;
 mod flush;
+mod garbage;
 mod index;
 mod layout;
 mod memory;
 mod merge;
 mod pace;
+mod pinned;
 mod policy;
 mod purge;
+mod repair;
 mod rows;
 mod run;
+mod scrub;
 mod snapshot;
 mod stretch;
 mod table;
@@ -42,7 +50,10 @@ use smallvec::SmallVec;
 use self::catalog::{Catalog, Listener};
 use self::layout::Layout;
 use self::memory::{Memory, Spot};
+pub use self::pinned::Pinned;
+pub use self::repair::{MAX_PATCH_BYTES, Repairs};
 pub use self::snapshot::{Staged, Stock};
+pub use self::table::Direction;
 use self::table::{Patience, Shelf, Unanswered};
 use crate::error::{At, Error};
 
@@ -64,6 +75,20 @@ struct Store {
     dirty_bytes: AtomicU64,
 }
 
+impl Store {
+    /// Lookups read locators from the files meanwhile, so a start takes no longer for more keys.
+    fn load_locators(&self) {
+        let mut tables: Vec<_> = self.catalog.layout().tables().cloned().collect();
+        // Every lookup visits every run, so a byte saves the most reads in a small table.
+        tables.sort_by_key(|table| table.bytes());
+        tables.into_iter().take_while(|_| !self.catalog.stopped()).for_each(|table| table.load_locator());
+    }
+
+    fn unsaved_bytes(&self) -> u64 {
+        self.dirty_bytes.load(Relaxed) + self.catalog.pending_bytes()
+    }
+}
+
 /// Makes an empty store in an empty folder.
 pub(crate) fn create(folder: &Path) -> Result<(), Error> {
     Layout::empty().save(folder)
@@ -80,25 +105,25 @@ pub(crate) fn open(
     let shelf = Shelf::new(folder, memory_bytes - row_cache_bytes)?;
     let layout = Layout::load(&shelf, log_base)?;
     let checkpoint = layout.checkpoint.clone();
+    let memory = Memory::new(row_cache_bytes, layout.sequence);
     let catalog = Catalog::new(folder, layout, listener);
-    let store = Arc::new(Store {
-        memory: Memory::new(row_cache_bytes),
-        catalog,
-        shelf,
-        earliest_ms: 0.into(),
-        dirty_bytes: 0.into(),
-    });
+    let store = Arc::new(Store { memory, catalog, shelf, earliest_ms: 0.into(), dirty_bytes: 0.into() });
     let flusher = thread::Builder::new().name("store-flush".into());
     let flusher = flusher.spawn({
         let store = store.clone();
         move || flush::run(&store)
     });
-    let writer = Writer {
+    let mut writer = Writer {
         store: store.clone(),
-        flusher: Some(flusher.at(folder)?),
+        threads: vec![flusher.at(folder)?],
         dirty_bytes: 0,
         dirty_since: Instant::now(),
     };
+    let loader = thread::Builder::new().name("store-load".into()).spawn({
+        let store = store.clone();
+        move || store.load_locators()
+    });
+    writer.threads.push(loader.at(folder)?);
     Ok((Reader { store }, writer, checkpoint))
 }
 
@@ -109,6 +134,8 @@ pub enum Skipped {
     Uncached,
     /// It would have copied more than [`CHEAP_COST_BYTES`](skein_data::limits::CHEAP_COST_BYTES).
     Large,
+    /// It has run into [`Error::Damaged`].
+    Damaged,
 }
 
 /// Reads the store, from any thread.
@@ -146,6 +173,7 @@ impl Reader {
         match self.look_and_decode(key, patience) {
             Ok(record) => Ok(Ok(record)),
             Err(Unanswered::Skipped(why)) => Ok(Err(why)),
+            Err(Unanswered::Failed(Error::Damaged { .. })) => Ok(Err(Skipped::Damaged)),
             Err(Unanswered::Failed(error)) => Err(error),
         }
     }
@@ -195,7 +223,7 @@ impl Reader {
 
     /// The size of the writes that are only in memory.
     pub fn unsaved_bytes(&self) -> u64 {
-        self.store.dirty_bytes.load(Relaxed) + self.store.catalog.pending_bytes()
+        self.store.unsaved_bytes()
     }
 
     /// The free space that the store needs to give any back: for saving what is in memory, and then for rewriting one table.
@@ -216,7 +244,7 @@ impl Reader {
         let Store { memory, catalog, .. } = &*self.store;
         // In this order: a flush shows its runs before it lets go of its rows.
         memory.get(key, |value| patience.allows(value.len()).map(|()| read(value))).unwrap_or_else(|miss| {
-            catalog.layout().get(key, patience, |value| {
+            catalog.layout().get(key, u64::MAX, patience, |value| {
                 memory.fill(&miss, value);
                 read(value)
             })
@@ -227,13 +255,15 @@ impl Reader {
 /// Changes the store. Dropping it gives up whatever is not durable yet, as a crash would.
 pub struct Writer {
     store: Arc<Store>,
-    flusher: Option<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
     dirty_bytes: u64,
     dirty_since: Instant,
 }
 
 impl Writer {
     /// Makes the changes in memory. A concurrent reader may see some before the others.
+    ///
+    /// All replicas must make the same calls in the same order, for a [repair](Reader::repair) goes by their number.
     pub fn write(&mut self, writes: Vec<Write>) {
         if self.dirty_bytes == 0 {
             self.dirty_since = Instant::now();
@@ -248,6 +278,7 @@ impl Writer {
                 self.store.earliest_ms.fetch_min(Due::in_entry(&key.name).0, SeqCst);
             }
         }
+        self.store.memory.end_write();
         self.store.dirty_bytes.store(self.dirty_bytes, Relaxed);
     }
 
@@ -267,7 +298,7 @@ impl Writer {
             shelf.pace.follow(self.dirty_bytes, self.dirty_since.elapsed());
         }
         catalog.wait_for_room();
-        catalog.enqueue(checkpoint, memory.freeze(), self.dirty_bytes);
+        catalog.enqueue(checkpoint, memory, self.dirty_bytes);
         self.mark_clean();
     }
 
@@ -291,8 +322,6 @@ impl Drop for Writer {
     fn drop(&mut self) {
         self.store.catalog.stop();
         self.store.shelf.pace.hurry();
-        if let Some(flusher) = self.flusher.take() {
-            drop(flusher.join());
-        }
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }

@@ -11,21 +11,48 @@ use parking_lot::{Condvar, Mutex};
 
 /// Each flush and each merge may write this many times as fast as the store is written to.
 const HEADROOM: f64 = 3.0;
-const MIN_BYTES_PER_S: f64 = 2e6;
+
+/// How much background work there is reason to do, however little is being written.
+#[derive(Clone, Copy)]
+pub(super) enum Urgency {
+    Routine,
+    /// Much of the store is garbage. Small deletes can make a lot.
+    Wasteful,
+    /// Nothing is being written, so there is no save to hold up.
+    Idle,
+}
 
 pub(super) struct Pace {
-    bytes_per_s: Mutex<f64>,
+    limit: Mutex<Limit>,
     changed: Condvar,
+}
+
+struct Limit {
+    bytes_per_s: f64,
+    urgency: Urgency,
+}
+
+impl Limit {
+    fn bytes_per_s(&self) -> f64 {
+        self.bytes_per_s.max(match self.urgency {
+            Urgency::Routine => 2e6,
+            Urgency::Wasteful => 24e6,
+            Urgency::Idle => 200e6,
+        })
+    }
 }
 
 impl Pace {
     pub fn new() -> Self {
-        Self { bytes_per_s: Mutex::new(MIN_BYTES_PER_S), changed: Condvar::new() }
+        Self {
+            limit: Mutex::new(Limit { bytes_per_s: 0.0, urgency: Urgency::Routine }),
+            changed: Condvar::new(),
+        }
     }
 
     /// Sets the pace for a store that has taken in `bytes` over `time`.
     pub fn follow(&self, bytes: u64, time: Duration) {
-        self.set(MIN_BYTES_PER_S.max(HEADROOM * bytes as f64 / time.as_secs_f64()));
+        self.set(HEADROOM * bytes as f64 / time.as_secs_f64());
     }
 
     /// Lifts the limit, until the next [`follow`](Self::follow).
@@ -33,20 +60,25 @@ impl Pace {
         self.set(f64::INFINITY);
     }
 
+    pub fn set_urgency(&self, urgency: Urgency) {
+        self.limit.lock().urgency = urgency;
+        self.changed.notify_all();
+    }
+
     /// Sleeps until it is time for a writer, who last wrote at `last`, to write `bytes` more.
     pub fn wait(&self, last: Instant, bytes: usize) {
-        let mut bytes_per_s = self.bytes_per_s.lock();
+        let mut limit = self.limit.lock();
         loop {
-            let due = last + Duration::from_secs_f64(bytes as f64 / *bytes_per_s);
+            let due = last + Duration::from_secs_f64(bytes as f64 / limit.bytes_per_s());
             if due <= Instant::now() {
                 return;
             }
-            self.changed.wait_until(&mut bytes_per_s, due);
+            self.changed.wait_until(&mut limit, due);
         }
     }
 
     fn set(&self, bytes_per_s: f64) {
-        *self.bytes_per_s.lock() = bytes_per_s;
+        self.limit.lock().bytes_per_s = bytes_per_s;
         self.changed.notify_all();
     }
 }

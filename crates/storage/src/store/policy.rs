@@ -4,62 +4,30 @@
 //! levels would rewrite each record ten times or more. The disk is shared with the log, whereas one more run
 //! costs a read only one more cache line. So runs are merged by *tiers*: a run is rewritten only
 //! when several times its size has gathered on top of it.
+//!
+//! That bounds the number of runs and not the space that they waste, which [`garbage`](super::garbage) sees to.
 
 use std::ops::Range;
 
-use super::run::Run;
-
 /// A run is merged with all newer ones once they are this many times its size.
 const GROWTH: u64 = 6;
-/// The oldest run is, once it is large, merged sooner: what lies on top of it may all be overwrites.
-const LARGE_BYTES: u64 = 1 << 30;
-const LARGE_GROWTH: u64 = 2;
 /// Sizes that rise slowly and steadily would escape the rules above. At this many runs the newest are merged.
 pub(super) const CROWD: usize = 24;
 
 /// What the policy needs to know of a run.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Shape {
-    bytes: u64,
-    /// The size of its tables in which at least half of the records are dead.
-    stale_bytes: u64,
-    /// Whether it is being merged.
-    busy: bool,
+    pub bytes: u64,
+    /// Whether it is being merged, or waits for a repair.
+    pub busy: bool,
 }
 
-impl Shape {
-    pub fn of(run: &Run, busy: bool, floor_ms: u64) -> Self {
-        let stale = run.tables.iter().filter(|table| table.facts.half_dead_ms < floor_ms);
-        Self { bytes: run.bytes(), stale_bytes: stale.map(|table| table.bytes()).sum(), busy }
-    }
-}
-
-/// Chooses neighbours to merge among `runs`, which go from the newest to the oldest.
+/// Chooses among `runs`, which go from the newest to the oldest: the newest, down to the oldest that they have outgrown.
 pub(super) fn choose(runs: &[Shape]) -> Option<Range<usize>> {
-    stale(runs).or_else(|| outgrown(runs))
-}
-
-/// The most of the oldest runs that are mostly stale. Only a merge that takes in the oldest run can drop a
-/// record for good.
-fn stale(runs: &[Shape]) -> Option<Range<usize>> {
-    let (mut bytes, mut stale_bytes, mut chosen) = (0, 0, None);
-    for (at, run) in runs.iter().enumerate().rev().take_while(|(_, run)| !run.busy) {
-        bytes += run.bytes;
-        stale_bytes += run.stale_bytes;
-        if run.stale_bytes > 0 && 2 * stale_bytes > bytes {
-            chosen = Some(at..runs.len());
-        }
-    }
-    chosen
-}
-
-/// The newest runs, down to the oldest one that they have outgrown.
-fn outgrown(runs: &[Shape]) -> Option<Range<usize>> {
     let idle = runs.iter().take_while(|run| !run.busy).count();
     let (mut newer_bytes, mut chosen) = (0, (idle >= CROWD).then_some(0..CROWD / 2));
     for (at, run) in runs[..idle].iter().enumerate() {
-        let large = at + 1 == runs.len() && run.bytes >= LARGE_BYTES;
-        if newer_bytes >= run.bytes * if large { LARGE_GROWTH } else { GROWTH } {
+        if newer_bytes >= run.bytes * GROWTH {
             chosen = Some(0..at + 1);
         }
         newer_bytes += run.bytes;
@@ -73,7 +41,7 @@ mod tests {
 
     /// Flushes runs of these sizes. Returns the bytes written for each byte flushed, and the most runs seen.
     fn grow(sizes: impl Iterator<Item = u64>) -> (f64, usize) {
-        let shape = |bytes| Shape { bytes, stale_bytes: 0, busy: false };
+        let shape = |bytes| Shape { bytes, busy: false };
         let (mut runs, mut flushed, mut merged, mut most_runs) = (Vec::new(), 0, 0, 0);
         for bytes in sizes {
             runs.insert(0, shape(bytes));
@@ -101,8 +69,8 @@ mod tests {
 
     #[test]
     fn a_busy_run_is_left_alone() {
-        let run = |bytes, stale_bytes, busy| Shape { bytes, stale_bytes, busy };
-        assert_eq!(choose(&[run(100, 0, false), run(1, 0, false), run(1, 1, true)]), Some(0..2));
-        assert_eq!(choose(&[run(9, 9, false), run(1, 0, true), run(1, 1, false)]), Some(2..3));
+        let run = |bytes, busy| Shape { bytes, busy };
+        assert_eq!(choose(&[run(100, false), run(1, false), run(1, true)]), Some(0..2));
+        assert_eq!(choose(&[run(100, false), run(1, true), run(1, false)]), None);
     }
 }

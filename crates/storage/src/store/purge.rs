@@ -9,11 +9,11 @@ use skein_data::Space;
 
 use super::Store;
 use super::cursors::Cursors;
-use super::encoding::{self, ABSENT, Place};
+use super::encoding::{ABSENT, Place};
 use super::layout::Layout;
 use super::merge::Merge;
-use super::run::{Run, RunWriter};
-use super::table::{Patience, Table, Unanswered};
+use super::run::{Run, RunWriter, any_has};
+use super::table::Table;
 use crate::Error;
 
 /// A table is rewritten if at least one part in this many is dead.
@@ -54,18 +54,12 @@ impl<'a> Purge<'a> {
         if new_bytes > room_bytes {
             return Ok(false);
         }
-        let mut output = RunWriter::new(&store.shelf, self.space, self.layout.seed, new_bytes);
+        let mut output = RunWriter::new(&store.shelf, self.layout.seed, new_bytes);
         self.visit_live(store, |place, name, value| output.add(place, name, value).map(drop))?;
         output.finish_table()?;
         store.catalog.commit_edit(|layout| {
-            let runs = layout.runs_mut(self.space);
-            let is_it = |table: &Arc<Table>| Arc::ptr_eq(table, self.table);
-            // A snapshot may have been installed meanwhile, and may have kept this very table under other runs.
-            let Some(run) = runs.iter_mut().find(|run| run.id == self.run().id) else { return false };
-            let Some(at) = run.tables.iter().position(is_it) else { return false };
-            run.tables.splice(at..=at, output.run.tables);
-            runs.retain(|run| !run.tables.is_empty());
-            true
+            layout.raise_horizon(self.space, layout.sequence);
+            layout.replace(self.space, self.run().id, self.table, output.run.tables)
         })?;
         Ok(true)
     }
@@ -84,25 +78,14 @@ impl<'a> Purge<'a> {
         while let Some(row) = cursors.0.first() {
             let (place, name) = (row.place, row.name());
             all_bytes += (name.len() + row.value().len()) as u64;
-            if place >= self.run().first && !self.is_in(newer, place, name)? {
+            if place >= self.run().first && !any_has(newer, self.layout.seed, place, name)? {
                 let value = if rules.is_dead(name, row.value(), store)? { ABSENT } else { row.value() };
-                if value != ABSENT || self.is_in(&older[1..], place, name)? {
+                if value != ABSENT || any_has(&older[1..], self.layout.seed, place, name)? {
                     visit(place, name, value)?;
                 }
             }
             cursors.pass(0)?;
         }
         Ok(all_bytes)
-    }
-
-    /// Whether any of these runs has a row for the key.
-    fn is_in(&self, runs: &[Run], place: Place, name: &[u8]) -> Result<bool, Error> {
-        let hash = encoding::locator_hash(name, self.layout.seed);
-        for table in runs.iter().filter_map(|run| run.table_for(place)) {
-            if Unanswered::after_waiting(table.get(name, hash, Patience::Wait, &mut |_| ()))?.is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }

@@ -12,8 +12,9 @@ use super::encoding::HEADER_BYTES;
 use super::index::Index;
 use super::layout::SPACES;
 
-/// A row begins with its space, its name's length and its value's length.
-const HEAD_BYTES: usize = 1 + 4 + 4;
+/// A row begins with its space, its name's length, its value's length and its sequence number.
+const HEAD_BYTES: usize = 1 + 4 + 4 + 4;
+const VALUE_LENGTH: std::ops::Range<usize> = 5..9;
 
 const LINE_BYTES: usize = 64;
 /// How far beyond its last row a buffer is kept in the processor's cache.
@@ -31,6 +32,8 @@ pub(super) struct Row<'a> {
     pub space: Space,
     pub name: &'a [u8],
     pub value: &'a [u8],
+    /// The low bits of the sequence number of its write.
+    sequence: u32,
 }
 
 #[derive(Default)]
@@ -75,17 +78,18 @@ impl Rows {
     }
 
     /// Sets `key` to whatever `encode` appends to the buffer that it is given.
-    pub fn put(&mut self, key: Hashed<'_>, encode: impl FnOnce(&mut Vec<u8>)) {
+    pub fn put(&mut self, key: Hashed<'_>, sequence: u64, encode: impl FnOnce(&mut Vec<u8>)) {
         let Self { index, buffer, .. } = self;
         let start = buffer.len();
         buffer.push(key.key.space as u8);
         buffer.extend_from_slice(&(key.key.name.len() as u32).to_le_bytes());
         buffer.extend_from_slice(&[0; 4]);
+        buffer.extend_from_slice(&(sequence as u32).to_le_bytes());
         buffer.extend_from_slice(&key.key.name);
         let value_start = buffer.len();
         encode(buffer);
         let value_bytes = (buffer.len() - value_start) as u32;
-        buffer[start + 5..start + HEAD_BYTES].copy_from_slice(&value_bytes.to_le_bytes());
+        buffer[start..][VALUE_LENGTH].copy_from_slice(&value_bytes.to_le_bytes());
 
         let offset = u32::try_from(start).expect("a checkpoint comes long before 4 GiB of rows");
         index.insert(key.hash, offset, |offset| key.is_at(offset, buffer));
@@ -113,7 +117,9 @@ impl Rows {
         for (hash, row) in old.index.iter().map(|(hash, offset)| (hash, old.row(offset))) {
             if !row.space.is_flushed() {
                 let key = Key { space: row.space, name: row.name.into() };
-                self.put(Hashed { key: &key, hash }, |buffer| buffer.extend_from_slice(row.value));
+                self.put(Hashed { key: &key, hash }, row.sequence.into(), |buffer| {
+                    buffer.extend_from_slice(row.value)
+                });
             }
         }
     }
@@ -124,8 +130,14 @@ impl Rows {
         for (row, bytes) in Row::all_in(&self.buffer).filter(|(row, _)| row.space == space) {
             let (start, value_bytes) = (buffer.len(), row.value.len().min(HEADER_BYTES));
             buffer.extend_from_slice(&bytes[..HEAD_BYTES + row.name.len() + value_bytes]);
-            buffer[start + 5..start + HEAD_BYTES].copy_from_slice(&(value_bytes as u32).to_le_bytes());
+            buffer[start..][VALUE_LENGTH].copy_from_slice(&(value_bytes as u32).to_le_bytes());
         }
+    }
+
+    /// All rows that were put up to `sequence`, the oldest first.
+    pub fn history(&self, sequence: u64) -> impl Iterator<Item = Row<'_>> {
+        let is_early = move |row: &Row<'_>| (sequence as u32).wrapping_sub(row.sequence).cast_signed() >= 0;
+        Row::all_in(&self.buffer).map(|(row, _)| row).filter(is_early)
     }
 
     /// The rows, in no order.
@@ -143,7 +155,12 @@ impl<'a> Row<'a> {
         let length =
             |at: usize| u32::from_le_bytes([head[at], head[at + 1], head[at + 2], head[at + 3]]) as usize;
         let (name, rest) = rest.split_at(length(1));
-        Self { space: SPACES[usize::from(head[0])], name, value: &rest[..length(5)] }
+        Self {
+            space: SPACES[usize::from(head[0])],
+            name,
+            value: &rest[..length(5)],
+            sequence: length(9) as u32,
+        }
     }
 
     /// The rows of a buffer, each with its bytes there.

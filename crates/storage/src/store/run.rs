@@ -1,52 +1,91 @@
 //! Runs: sequences of tables that do not overlap, and how they are written.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use skein_data::Space;
 
-use super::encoding::{self, ABSENT, Place};
-use super::table::{Builder, Shelf, Table, fresh_number};
+use super::encoding::{self, Bounds, Place};
+use super::table::{Builder, Direction, OwnedRow, Patience, Shelf, Table, Unanswered, fresh_number};
 use crate::Error;
 
 /// Where a table of small rows runs out of blocks.
 const USUAL_TABLE_BYTES: u64 = 48 << 20;
 
-/// Tables in order, with at most one record for each key. All keys of one place are in one table.
+/// Tables in order, with at most one record for each key.
 #[derive(Clone)]
 pub(super) struct Run {
     /// Identifies the run while the store is open.
     pub id: u64,
     /// Keys before this place have been merged into another run, and no longer count here.
     pub first: Place,
+    /// Its rows were written after the first of these [sequence numbers](super::repair), and up to the second.
+    pub since: u64,
+    pub until: u64,
     pub tables: Vec<Arc<Table>>,
 }
 
 impl Run {
     pub fn new(tables: Vec<Arc<Table>>) -> Self {
-        Self { id: fresh_number(), first: Place::default(), tables }
+        Self { id: fresh_number(), first: Place::default(), since: 0, until: 0, tables }
     }
 
     pub fn bytes(&self) -> u64 {
         self.tables.iter().map(|table| table.bytes()).sum()
     }
 
-    /// The only table that can hold a key of this place.
-    pub fn table_for(&self, place: Place) -> Option<&Table> {
-        let at = self.tables.partition_point(|table| table.facts.last < place);
+    /// The only table that can hold this key.
+    pub fn table_for(&self, place: Place, name: &[u8]) -> Option<&Table> {
+        let at = self.tables.partition_point(|table| table.facts.last.is_before(place, name));
         self.tables.get(at).filter(|_| place >= self.first).map(|table| &**table)
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.tables.iter().any(|table| table.damage().is_some())
+    }
+
+    /// Shows `visit` the rows within `bounds`, until it breaks.
+    pub fn scan(
+        &self,
+        space: Space,
+        bounds: &Bounds,
+        direction: Direction,
+        mut visit: impl FnMut(OwnedRow) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>, Error> {
+        let mut visit =
+            |row: OwnedRow| if row.0.place < self.first { ControlFlow::Continue(()) } else { visit(row) };
+        let mut tables = self.tables.iter();
+        while let Some(table) =
+            if direction == Direction::Ascending { tables.next() } else { tables.next_back() }
+        {
+            if table.scan(space, bounds, direction, &mut visit)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
     }
 
     /// Gives up the keys before `place`.
     pub fn cut(&mut self, place: Place) {
-        self.tables.retain(|table| table.facts.last >= place);
+        self.tables.retain(|table| table.facts.last.place >= place);
         self.first = self.first.max(place);
     }
+}
+
+/// Whether any of these runs has a row for the key, be it a record or one that hides a record.
+pub(super) fn any_has(runs: &[Run], seed: u64, place: Place, name: &[u8]) -> Result<bool, Error> {
+    let hash = encoding::locator_hash(name, seed);
+    for table in runs.iter().filter_map(|run| run.table_for(place, name)) {
+        if Unanswered::after_waiting(table.get(name, hash, Patience::Wait, &mut |_| ()))?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Writes a run, starting a new table whenever one is full.
 pub(super) struct RunWriter {
     shelf: Arc<Shelf>,
-    space: Space,
     seed: u64,
     expected_bytes: u64,
     builder: Option<Builder>,
@@ -55,15 +94,16 @@ pub(super) struct RunWriter {
 
 impl RunWriter {
     /// `seed` is that of the layout which the run will join.
-    pub fn new(shelf: &Arc<Shelf>, space: Space, seed: u64, expected_bytes: u64) -> Self {
-        Self { shelf: shelf.clone(), space, seed, expected_bytes, builder: None, run: Run::new(Vec::new()) }
+    pub fn new(shelf: &Arc<Shelf>, seed: u64, expected_bytes: u64) -> Self {
+        Self { shelf: shelf.clone(), seed, expected_bytes, builder: None, run: Run::new(Vec::new()) }
     }
 
-    /// Adds a record, or [`ABSENT`] to hide an older one, in the order of places and then of names. Returns
-    /// whether that finished a table, so that `run` now holds all that was added before `place`.
+    /// Adds a record, or [`ABSENT`](encoding::ABSENT) to hide an older one, in the order of places and then of names. Returns
+    /// whether that finished a table, and `run` now holds exactly what was added before `place`.
     pub fn add(&mut self, place: Place, name: &[u8], value: &[u8]) -> Result<bool, Error> {
-        let full = self.builder.as_ref().is_some_and(|builder| builder.is_full() && builder.last < place);
-        if full {
+        let full_at =
+            self.builder.as_ref().filter(|builder| builder.is_full()).map(|builder| builder.last.place);
+        if full_at.is_some() {
             self.finish_table()?;
         }
         let builder = match &mut self.builder {
@@ -75,10 +115,7 @@ impl RunWriter {
             }
         };
         builder.add(place, encoding::locator_hash(name, self.seed), name, value)?;
-        if self.space == Space::Token {
-            builder.dies_at(if value == ABSENT { 0 } else { encoding::deadline_ms(value) });
-        }
-        Ok(full)
+        Ok(full_at.is_some_and(|last| last < place))
     }
 
     /// Makes all that was added part of `run`.

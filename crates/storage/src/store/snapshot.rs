@@ -13,7 +13,6 @@
 //! is quick, and needs little room.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::File;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::thread;
@@ -28,6 +27,7 @@ use super::table::{Facts, Shelf, Table};
 use crate::data_dir::FORMAT;
 use crate::error::{At, Error};
 use crate::files::{self, BURST_BYTES};
+use crate::fs::File;
 
 const MAGIC: [u8; 8] = *b"skeinsnp";
 const MAX_LISTING_BYTES: u64 = 1 << 30;
@@ -66,11 +66,11 @@ impl Staged {
 }
 
 impl Reader {
-    /// The tables of the last durable checkpoint.
+    /// The tables of the last durable checkpoint, but for damaged ones.
     pub fn stock(&self) -> Stock {
-        Stock(
-            self.store.catalog.layout().tables().map(|table| (table.facts.checksum, table.clone())).collect(),
-        )
+        let layout = self.store.catalog.layout();
+        let sound = layout.tables().filter(|table| table.damage().is_none());
+        Stock(sound.map(|table| (table.facts.checksum, table.clone())).collect())
     }
 
     /// Sends the store as of its last durable checkpoint, which it returns, at no more than `bytes_per_s`.
@@ -97,17 +97,13 @@ impl Reader {
             if is_in_stock {
                 continue;
             }
-            let path = &table.file.path;
-            let mut file = File::open(path).at(path)?;
             let send = |chunk: &[u8]| {
                 thread::sleep(due.saturating_duration_since(Instant::now()));
                 due =
                     Instant::now() + Duration::from_secs_f64(chunk.len() as f64 / bytes_per_s.max(1) as f64);
                 sink.write_all(chunk).map_err(Error::Transfer)
             };
-            if !copy(table.facts, |chunk| file.read_exact(chunk).at(path), send)? {
-                return Err(Error::corrupt(path, "its checksum is wrong"));
-            }
+            table.read_file(send)?;
         }
         sink.flush().map_err(Error::Transfer)?;
         Ok(checkpoint)
@@ -131,11 +127,11 @@ impl Reader {
             let path = &table.path;
             let mut file = File::create_new(path).at(path)?;
             let receive = |chunk: &mut [u8]| source.read_exact(chunk).map_err(Error::Transfer);
-            if !copy(facts, receive, |chunk| file.write_all(chunk).and_then(|()| file.sync_data()).at(path))?
+            if !copy(&facts, receive, |chunk| file.write_all(chunk).and_then(|()| file.sync_data()).at(path))?
             {
                 return Err(Error::Transfer(garbled("a table is garbled")));
             }
-            Table::open(table, facts)
+            Table::open(table, facts).inspect(|table| table.load_locator())
         })?;
         Ok(Staged { layout, shelf })
     }
@@ -161,7 +157,7 @@ fn read_array<const N: usize>(source: &mut impl Read) -> io::Result<[u8; N]> {
 
 /// Moves a table's file a chunk at a time. Returns whether its checksum was right.
 fn copy(
-    facts: Facts,
+    facts: &Facts,
     mut read: impl FnMut(&mut [u8]) -> Result<(), Error>,
     mut write: impl FnMut(&[u8]) -> Result<(), Error>,
 ) -> Result<bool, Error> {

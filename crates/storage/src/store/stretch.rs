@@ -60,7 +60,12 @@ impl Reader {
             return Ok(Vec::new());
         }
         // An entry that is written from here on lowers it again, whether this search sees it or not.
-        let mut from = Place::at_time(earliest_ms.swap(u64::MAX, SeqCst));
+        let from_ms = earliest_ms.swap(u64::MAX, SeqCst);
+        self.due_from(from_ms, now_ms, most).inspect_err(|_| _ = earliest_ms.fetch_min(from_ms, SeqCst))
+    }
+
+    fn due_from(&self, from_ms: u64, now_ms: u64, most: usize) -> Result<Vec<Due>, Error> {
+        let (earliest_ms, mut from) = (&self.store.earliest_ms, Place::at_time(from_ms));
         let (mut due, mut wants_more) = (Vec::new(), true);
         while wants_more && from < Place::END {
             from = self.stretch(Space::Deadline, [from, Place::END], MAX_ROWS, |entry, _| {

@@ -1,17 +1,19 @@
 //! Writes one table.
 
-use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use super::{Facts, Table, TableFile, block_checksum, locator};
+use super::{ENDS_COPIES, Facts, Table, TableFile, block_checksum, locator};
+use crate::compression;
 use crate::error::{At, Error};
 use crate::files::BURST_BYTES;
-use crate::store::encoding::{self, Place};
+use crate::fs::File;
+use crate::store::encoding::{self, Place, SortKey};
 
 /// A block ends with the row that takes it past this size, or to this many rows: a lookup copies and checks all of it.
 const BLOCK_BYTES: usize = 1 << 10;
@@ -32,14 +34,16 @@ pub(in crate::store) struct Builder {
     written_bytes: usize,
     written_at: Instant,
     hasher: Xxh3Default,
-    /// Where in `buffer` the current block begins.
-    block_start: usize,
+    /// The rows of the current block, and where the last one's name lies among them.
+    block: Vec<u8>,
+    last_name: Range<usize>,
     block_rows: usize,
     ends: Vec<u32>,
     /// Each row's locator hash and block.
     keys: Vec<(u64, u16)>,
-    deaths_ms: Vec<u64>,
-    pub last: Place,
+    first: Option<SortKey>,
+    /// Its name is up to date only at the end of a block.
+    pub last: SortKey,
 }
 
 impl Builder {
@@ -57,12 +61,13 @@ impl Builder {
             written_bytes: 0,
             written_at: Instant::now(),
             hasher: Xxh3Default::new(),
-            block_start: 0,
+            block: Vec::new(),
+            last_name: 0..0,
             block_rows: 0,
             ends: Vec::new(),
             keys: Vec::new(),
-            deaths_ms: Vec::new(),
-            last: Place::default(),
+            first: None,
+            last: SortKey::default(),
         })
     }
 
@@ -74,8 +79,9 @@ impl Builder {
     }
 
     pub fn add(&mut self, place: Place, hash: u64, name: &[u8], value: &[u8]) -> Result<(), Error> {
-        assert!(place >= self.last, "rows come in order");
-        self.last = place;
+        assert!(place >= self.last.place, "rows come in order");
+        self.last.place = place;
+        self.first.get_or_insert_with(|| SortKey { place, name: name.into() });
         // Reading a small row must not cost as much as a large one beside it.
         if name.len() + value.len() > 4 * BLOCK_BYTES
             && self.block_rows > 0
@@ -84,9 +90,10 @@ impl Builder {
             self.end_block();
         }
         self.keys.push((hash, self.ends.len() as u16));
-        encoding::put_row(name, value, &mut self.buffer);
+        encoding::put_row(name, value, &mut self.block);
+        self.last_name = self.block.len() - value.len() - name.len()..self.block.len() - value.len();
         self.block_rows += 1;
-        let is_long = self.buffer.len() - self.block_start >= BLOCK_BYTES || self.block_rows >= BLOCK_ROWS;
+        let is_long = self.block.len() >= BLOCK_BYTES || self.block_rows >= BLOCK_ROWS;
         if is_long && self.ends.len() + 1 < MAX_BLOCKS {
             self.end_block();
             self.write_if_due()?;
@@ -94,15 +101,10 @@ impl Builder {
         Ok(())
     }
 
-    /// Notes that the last row will be dead once the token floor is past this time.
-    pub fn dies_at(&mut self, time_ms: u64) {
-        self.deaths_ms.push(time_ms);
-    }
-
     /// Makes the file's contents durable, though not yet its name.
     pub fn finish(mut self) -> Result<Arc<Table>, Error> {
         let full = self.is_full();
-        if self.buffer.len() > self.block_start {
+        if self.block_rows > 0 {
             self.end_block();
         }
         let buckets = locator::build(self.salt, &self.keys);
@@ -111,32 +113,34 @@ impl Builder {
             self.write_if_due()?;
         }
         let ends: Vec<_> = self.ends.iter().flat_map(|end| end.to_le_bytes()).collect();
-        self.buffer.extend_from_slice(&ends);
+        self.buffer.extend_from_slice(&ends.repeat(ENDS_COPIES));
         // The file may have held a longer table. The last write syncs its size too.
         self.handle.set_len((self.written_bytes + self.buffer.len()) as u64).at(&self.file.path)?;
         self.write()?;
         let facts = Facts {
             bytes: self.written_bytes as u64,
             checksum: self.hasher.digest128(),
+            first: self.first.expect("a table has a row"),
             last: self.last,
-            half_dead_ms: match self.deaths_ms.len() {
-                0 => u64::MAX,
-                count => *self.deaths_ms.select_nth_unstable(count / 2).1,
-            },
             full,
             blocks: self.ends.len() as u32,
             buckets: buckets.len() as u32,
             ends_checksum: xxh3_64(&ends),
             salt: self.salt,
         };
-        Table::open(self.file, facts)
+        Table::open(self.file, facts).inspect(|table| table.load_locator())
     }
 
     fn end_block(&mut self) {
-        let checksum = block_checksum(self.salt, self.ends.len(), &self.buffer[self.block_start..]);
+        let start = self.buffer.len();
+        compression::pack(&self.block, &mut self.buffer);
+        let checksum = block_checksum(self.salt, self.ends.len(), &self.buffer[start..]);
         self.buffer.extend_from_slice(&checksum);
-        (self.block_start, self.block_rows) = (self.buffer.len(), 0);
-        self.ends.push(u32::try_from(self.written_bytes + self.block_start).expect("a table is below 4 GiB"));
+        self.last.name = self.block[self.last_name.clone()].into();
+        self.block.clear();
+        self.block_rows = 0;
+        self.ends
+            .push(u32::try_from(self.written_bytes + self.buffer.len()).expect("a table is below 4 GiB"));
     }
 
     fn write_if_due(&mut self) -> Result<(), Error> {
@@ -153,7 +157,6 @@ impl Builder {
         self.handle.write_all(&self.buffer).and_then(|()| self.handle.sync_data()).at(&self.file.path)?;
         self.written_bytes += self.buffer.len();
         self.buffer.clear();
-        self.block_start = 0;
         Ok(())
     }
 }

@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use skein_data::Space;
 
 use super::Table;
-use crate::error::{At, Error};
+use crate::Error;
+use crate::compression::Buffer;
 use crate::store::encoding::{self, Place};
 
 const CHUNK_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
@@ -22,7 +22,8 @@ pub(in crate::store) struct Cursor {
     /// Whole blocks, and where they lie in the file.
     chunk: Vec<u8>,
     chunk_span: Range<usize>,
-    /// In `chunk`: the current row, and the rest of its block.
+    /// The current block's rows, and among them the current row and the rest.
+    rows: Vec<u8>,
     name: Range<usize>,
     value: Range<usize>,
     rest: Range<usize>,
@@ -32,14 +33,15 @@ pub(in crate::store) struct Cursor {
 impl Cursor {
     /// A cursor at the first row that is not before `from`, if there is one.
     pub fn at(mut tables: Vec<Arc<Table>>, space: Space, from: Place) -> Result<Option<Self>, Error> {
-        tables.retain(|table| table.facts.last >= from);
+        tables.retain(|table| table.facts.last.place >= from);
         let Some(first) = tables.first() else { return Ok(None) };
         let mut cursor = Self {
-            next_block: first.last_block_before(space, from)?,
+            next_block: first.last_block(space, |key| key.place < from)?,
             tables: tables.into(),
             space,
             chunk: Vec::new(),
             chunk_span: 0..0,
+            rows: Vec::new(),
             name: 0..0,
             value: 0..0,
             rest: 0..0,
@@ -54,11 +56,11 @@ impl Cursor {
     }
 
     pub fn name(&self) -> &[u8] {
-        &self.chunk[self.name.clone()]
+        &self.rows[self.name.clone()]
     }
 
     pub fn value(&self) -> &[u8] {
-        &self.chunk[self.value.clone()]
+        &self.rows[self.value.clone()]
     }
 
     /// Moves to the next row. Returns false if there is none.
@@ -66,7 +68,7 @@ impl Cursor {
         if self.rest.is_empty() && !self.enter_next_block()? {
             return Ok(false);
         }
-        let mut rest = &self.chunk[self.rest.clone()];
+        let mut rest = &self.rows[self.rest.clone()];
         let (name, value) = encoding::take_row(&mut rest)
             .ok_or_else(|| Error::corrupt(&self.tables[0].file.path, "a row makes no sense"))?;
         self.place = Place::of(self.space, name);
@@ -88,33 +90,14 @@ impl Cursor {
             let past = table.ends.partition_point(|&end| end as usize <= span.end + CHUNK_BYTES);
             self.chunk_span = span.start..table.ends[past - 1] as usize;
             self.chunk.resize(self.chunk_span.len(), 0);
-            table.handle.read_exact_at(&mut self.chunk, span.start as u64).at(&table.file.path)?;
+            table.read_at(&mut self.chunk, span.start as u64)?;
         }
         let start = span.start - self.chunk_span.start;
-        let rows = table.checked_rows(self.next_block, &self.chunk[start..start + span.len()])?;
-        self.rest = start..start + rows.len();
+        let packed = table.checked(self.next_block, &self.chunk[start..start + span.len()])?;
+        self.rows.clear();
+        self.rows.extend_from_slice(table.unpack(packed, &mut Buffer::new())?);
+        self.rest = 0..self.rows.len();
         self.next_block += 1;
         Ok(true)
-    }
-}
-
-impl Table {
-    /// The last block that begins before `place`, or else the first. Tables have no index by place, which only
-    /// this would use, so it bisects the blocks themselves.
-    fn last_block_before(&self, space: Space, place: Place) -> Result<usize, Error> {
-        let (mut low, mut high, mut bytes) = (0, self.ends.len(), Vec::new());
-        while high - low > 1 {
-            let middle = low.midpoint(high);
-            let span = self.span(middle);
-            bytes.resize(span.len(), 0);
-            self.handle.read_exact_at(&mut bytes, span.start as u64).at(&self.file.path)?;
-            let first = encoding::take_row(&mut self.checked_rows(middle, &bytes)?);
-            *if first.is_some_and(|(name, _)| Place::of(space, name) < place) {
-                &mut low
-            } else {
-                &mut high
-            } = middle;
-        }
-        Ok(low)
     }
 }

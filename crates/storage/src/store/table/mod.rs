@@ -1,8 +1,8 @@
 //! Tables: immutable files of rows, made to be asked for one key at a time.
 //!
 //! ```text
-//! block | block | ... | the locator's buckets | where each block ends
-//! block = rows in the order of their places | checksum
+//! block | block | ... | the locator's buckets | where each block ends | the same again
+//! block = rows in the order of their places, compressed if that pays | checksum
 //! ```
 //!
 //! On a busy server a lookup's cost is its cache misses. A Bloom filter, an index and a block cache take
@@ -11,40 +11,48 @@
 
 mod builder;
 mod cursor;
+mod damage;
 mod locator;
+mod scan;
 mod shelf;
 mod spares;
 
-use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use skein_data::limits::CHEAP_COST_BYTES;
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub(super) use self::builder::Builder;
 pub(super) use self::cursor::Cursor;
+use self::damage::Health;
+pub(super) use self::damage::{Diagnosis, Hole};
 use self::locator::{BUCKET_BYTES, Bucket};
+pub use self::scan::Direction;
+pub(super) use self::scan::OwnedRow;
 pub(super) use self::shelf::{Shelf, TableFile, fresh_number};
 use super::Skipped;
-use super::encoding::{self, Place};
+use super::encoding::{self, SortKey};
+use crate::compression::{self, Buffer};
 use crate::error::{At, Error};
 use crate::files::{self, BURST_BYTES};
+use crate::fs::File;
+
+/// Without the list of its blocks none of a table can be read, so it is stored more than once.
+const ENDS_COPIES: usize = 2;
 
 /// What the layout records about a table.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Facts {
     pub bytes: u64,
     /// XXH3 of the whole file.
     pub checksum: u128,
-    /// The place of its last row.
-    pub last: Place,
-    /// Once the token floor is past this, half of its records are dead.
-    pub half_dead_ms: u64,
+    /// The keys of its first row and of its last.
+    pub first: SortKey,
+    pub last: SortKey,
     /// Whether it was ended for its size, and so belongs to a large run.
     full: bool,
     blocks: u32,
@@ -96,8 +104,10 @@ impl From<Error> for Unanswered {
 
 /// An open table.
 pub(super) struct Table {
-    /// The locator, or nothing if the memory budget had no room for it and it is read from the file.
-    buckets: Box<[Bucket]>,
+    /// The locator. Until it is loaded, or if the memory budget had no room for it, it is read from the file.
+    buckets: OnceLock<Box<[Bucket]>>,
+    has_room_for_locator: bool,
+    health: Health,
     /// Where each block ends.
     ends: Box<[u32]>,
     pub facts: Facts,
@@ -110,22 +120,40 @@ impl Table {
     pub fn open(mut file: TableFile, facts: Facts) -> Result<Arc<Self>, Error> {
         let path = &file.path;
         let handle = files::open_for_random_reads(path)?;
-        let mut ends = vec![0; facts.blocks as usize * 4];
-        if handle.metadata().at(path)?.len() != facts.bytes || facts.bytes < ends.len() as u64 {
+        if handle.metadata().at(path)?.len() != facts.bytes {
             return Err(Error::corrupt(path, "its size is wrong"));
         }
-        let offset = facts.bytes - ends.len() as u64;
-        handle.read_exact_at(&mut ends, offset).at(path)?;
-        if xxh3_64(&ends) != facts.ends_checksum {
-            return Err(Error::corrupt(path, "its list of blocks fails its checksum"));
+        let mut ends = vec![0; facts.blocks as usize * 4];
+        let is_sound = |copy: usize| {
+            let offset = facts.bytes.saturating_sub((copy * ends.len()) as u64);
+            handle.read_exact_at(&mut ends, offset).is_ok() && xxh3_64(&ends) == facts.ends_checksum
+        };
+        if !(1..=ENDS_COPIES).any(is_sound) {
+            return Err(Error::corrupt(path, "its list of blocks cannot be read, or fails its checksum"));
         }
-        let ends = ends.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
-        let in_memory = file.reserve(u64::from(facts.buckets) * BUCKET_BYTES as u64, facts.full);
-        let mut table = Self { buckets: Box::default(), ends, facts, handle, file };
-        if in_memory {
-            table.buckets = table.read_buckets()?;
+        Ok(Arc::new(Self {
+            buckets: OnceLock::new(),
+            has_room_for_locator: file.reserve(u64::from(facts.buckets) * BUCKET_BYTES as u64, facts.full),
+            health: Health::new(),
+            ends: ends.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect(),
+            facts,
+            handle,
+            file,
+        }))
+    }
+
+    /// Brings the locator into memory, if there is room. A failure leaves the table marked as damaged.
+    pub fn load_locator(&self) {
+        if self.has_room_for_locator
+            && self.buckets.get().is_none()
+            && let Ok(buckets) = self.read_buckets()
+        {
+            drop(self.buckets.set(buckets));
         }
-        Ok(Arc::new(table))
+    }
+
+    fn buckets(&self) -> &[Bucket] {
+        self.buckets.get().map_or(&[], |buckets| buckets)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -135,10 +163,10 @@ impl Table {
     /// Has the processor start on the cache line at which a lookup of `hash` will begin, and on the next. One lookup in
     /// six goes on to that, which with a dozen tables to ask would be two misses in a row.
     pub fn prefetch(&self, hash: u64) {
-        if let Some(last) = self.buckets.len().checked_sub(1) {
+        if let Some(last) = self.buckets().len().checked_sub(1) {
             let home = locator::home(hash, self.facts.buckets) as usize;
-            prefetch_index(&self.buckets, home);
-            prefetch_index(&self.buckets, last.min(home + 1));
+            prefetch_index(self.buckets(), home);
+            prefetch_index(self.buckets(), last.min(home + 1));
         }
     }
 
@@ -152,7 +180,7 @@ impl Table {
     ) -> Result<Option<T>, Unanswered> {
         for number in locator::path(hash, self.facts.buckets) {
             let fetched;
-            let bucket = match self.buckets.get(number as usize) {
+            let bucket = match self.buckets().get(number as usize) {
                 Some(bucket) => bucket,
                 None => {
                     fetched = self.fetch_bucket(number, patience)?;
@@ -180,9 +208,11 @@ impl Table {
     ) -> Result<Option<T>, Unanswered> {
         let span = self.span(block);
         patience.allows(span.len())?;
-        let mut bytes = SmallVec::<[u8; 2048]>::from_elem(0, span.len());
+        let (mut bytes, mut buffer) = (Buffer::from_elem(0, span.len()), Buffer::new());
         self.read(&mut bytes, span.start as u64, patience)?;
-        let mut rows = self.checked_rows(block, &bytes)?;
+        let packed = self.checked(block, &bytes)?;
+        patience.allows(compression::unpacked_bytes(packed))?;
+        let mut rows = self.unpack(packed, &mut buffer)?;
         while let Some((row_name, value)) = encoding::take_row(&mut rows) {
             if row_name == name {
                 return Ok(Some(read(value)));
@@ -195,12 +225,17 @@ impl Table {
         block.checked_sub(1).map_or(0, |before| self.ends[before] as usize)..self.ends[block] as usize
     }
 
-    /// The rows of the block numbered `block`, given its bytes.
-    fn checked_rows<'a>(&self, block: usize, bytes: &'a [u8]) -> Result<&'a [u8], Error> {
+    /// The packed rows of the block numbered `block`, given its bytes.
+    fn checked<'a>(&self, block: usize, bytes: &'a [u8]) -> Result<&'a [u8], Error> {
         match bytes.split_last_chunk() {
             Some((rows, checksum)) if *checksum == block_checksum(self.facts.salt, block, rows) => Ok(rows),
-            _ => Err(Error::corrupt(&self.file.path, format!("block {block} fails its checksum"))),
+            _ => Err(self.damaged(format!("block {block} fails its checksum"))),
         }
+    }
+
+    fn unpack<'a>(&self, packed: &'a [u8], buffer: &'a mut Buffer) -> Result<&'a [u8], Error> {
+        compression::unpack(packed, buffer)
+            .ok_or_else(|| Error::corrupt(&self.file.path, "a block makes no sense"))
     }
 
     fn read(&self, bytes: &mut [u8], offset: u64, patience: Patience) -> Result<(), Unanswered> {
@@ -212,7 +247,12 @@ impl Table {
             }
             return if was_cached { Ok(()) } else { Err(Unanswered::Skipped(Skipped::Uncached)) };
         }
-        Ok(self.handle.read_exact_at(bytes, offset).at(&self.file.path)?)
+        Ok(self.read_at(bytes, offset)?)
+    }
+
+    /// A sector that the disk cannot read is damage like any other.
+    fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
+        self.handle.read_exact_at(bytes, offset).map_err(|error| self.damaged(error.to_string()))
     }
 
     fn bucket_offset(&self, number: u32) -> u64 {
@@ -221,7 +261,7 @@ impl Table {
 
     fn checked_bucket(&self, number: u32, bytes: [u8; BUCKET_BYTES]) -> Result<Bucket, Error> {
         Bucket::unseal(self.facts.salt, number, bytes)
-            .ok_or_else(|| Error::corrupt(&self.file.path, format!("bucket {number} fails its checksum")))
+            .ok_or_else(|| self.damaged(format!("bucket {number} fails its checksum")))
     }
 
     fn fetch_bucket(&self, number: u32, patience: Patience) -> Result<Bucket, Unanswered> {
@@ -237,7 +277,7 @@ impl Table {
         while buckets.len() < count {
             chunk.truncate(count - buckets.len());
             let offset = self.bucket_offset(buckets.len() as u32);
-            self.handle.read_exact_at(chunk.as_flattened_mut(), offset).at(&self.file.path)?;
+            self.read_at(chunk.as_flattened_mut(), offset)?;
             for bytes in &chunk {
                 buckets.push(self.checked_bucket(buckets.len() as u32, *bytes)?);
             }

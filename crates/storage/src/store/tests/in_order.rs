@@ -27,7 +27,7 @@ impl Rig {
         self.write_all(apply_alone(&part, TokenWindow::default(), Stamp::default(), &self.model).writes);
     }
 
-    fn fill_hash(&mut self, name: &str, fields: usize) {
+    pub(super) fn fill_hash(&mut self, name: &str, fields: usize) {
         self.run(name, (0..fields).map(|n| HashOp::Set(n.to_string().into(), vec![7; 100].into()).into()));
         self.checkpoint(0);
     }

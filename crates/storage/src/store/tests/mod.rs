@@ -13,7 +13,9 @@ use tempfile::TempDir;
 use super::*;
 
 mod in_order;
+mod ranges;
 mod reuse;
+mod space;
 
 const KEYS: u16 = 300;
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -39,8 +41,11 @@ fn key(number: u16) -> Key {
     if number.is_multiple_of(2) { Key::token(name) } else { Key::data(name) }
 }
 
+/// Its value does not compress.
 fn record(stamp: u64, size: usize) -> Record {
-    let value = Value::String(vec![stamp as u8; size].into());
+    let mut bytes = vec![0; size];
+    fastrand::Rng::with_seed(stamp ^ (size as u64) << 32).fill(&mut bytes);
+    let value = Value::String(bytes.into());
     Record { value, version: Version { adds: stamp, ..Version::default() }, deadline_ms: Some(stamp) }
 }
 
@@ -325,7 +330,10 @@ fn a_flipped_bit_is_never_served_nor_sent() {
             rig.try_check()?;
             rig.reader.export(std::io::sink(), Default::default(), u64::MAX)
         });
-        assert!(matches!(outcome, Err(Error::Corrupt { .. })), "trial {trial}: {outcome:?}");
+        assert!(
+            matches!(outcome, Err(Error::Corrupt { .. } | Error::Damaged { .. })),
+            "trial {trial}: {outcome:?}"
+        );
     }
 }
 
@@ -347,8 +355,9 @@ fn a_merge_reports_the_damage_that_it_finds() {
         (0..KEYS).for_each(|number| rig.write(key(number), Some(record(2, 40))));
         rig.checkpoint(0);
     }
-    let error = std::iter::repeat_with(|| rig.reports.recv_timeout(PATIENCE).unwrap()).find_map(Result::err);
-    assert!(matches!(error, Some(Error::Corrupt { .. })));
+    rig.settle();
+    eventually("the discovery", || !rig.reader.damage().is_empty());
+    assert!(matches!(&rig.reader.damage()[..], [Error::Damaged { path: found, .. }] if found == path));
 }
 
 #[test]

@@ -92,5 +92,8 @@ fn a_write_that_the_disk_lost_does_not_bring_back_the_table_before() {
     }
     // The two tables are alike in all but the value.
     let outcome = rig.reopen(|_| fs::write(&before[1].1, &before[0].0).unwrap());
-    assert!(matches!(outcome.and_then(|rig| rig.try_check()), Err(Error::Corrupt { .. })));
+    assert!(matches!(
+        outcome.and_then(|rig| rig.try_check()),
+        Err(Error::Corrupt { .. } | Error::Damaged { .. })
+    ));
 }

@@ -1,0 +1,80 @@
+//! Damage to tables is found and repaired with no operator, and no replica is rebuilt for it.
+
+use skein_cluster::{ClusterStatus, Fault};
+
+use crate::disks::{archive_value, check_archive, snapshots_installed};
+use crate::harness::{Cluster, eventually, skein, succeeds, text};
+use crate::quarantine::{Damage, archive};
+
+const IDS: [&str; 3] = ["s0a", "s0b", "s0c"];
+
+/// Flips a bit of `past:1` on the first replica, of `past:2` on the second, and of `past:3` on the third.
+fn damage_all(cluster: &Cluster) {
+    IDS.into_iter()
+        .zip(1..)
+        .for_each(|(id, key)| drop(Damage::new(cluster, id, key, |_, value| vec![value])));
+}
+
+fn metric(cluster: &Cluster, id: &str, name: &str) -> u64 {
+    cluster.metric(id, name, |_| true)
+}
+
+fn wait_for_repair(cluster: &Cluster, id: &str) {
+    eventually("the repair", || {
+        metric(cluster, id, "skein_tables_repaired_total") > 0
+            && metric(cluster, id, "skein_damaged_tables") == 0
+    });
+    // The store has sixteen times as much.
+    assert!((1..1 << 20).contains(&metric(cluster, id, "skein_repair_fetched_bytes_total")));
+    assert_eq!(snapshots_installed(cluster, id), 0);
+    assert!(!cluster.local.data_dir(id).join("quarantine").exists());
+}
+
+#[test]
+fn the_scrub_finds_a_flipped_bit_on_every_replica_before_any_client_does() {
+    let cluster = archive();
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    damage_all(&cluster);
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.wait_until(ClusterStatus::is_whole);
+    IDS.into_iter().for_each(|id| wait_for_repair(&cluster, id));
+    for id in IDS {
+        cluster.make_leader(id);
+        check_archive(&cluster, id);
+    }
+}
+
+#[test]
+fn keys_that_are_damaged_on_running_replicas_can_be_changed_under_load() {
+    let cluster = archive();
+    damage_all(&cluster);
+    let load = cluster.load();
+    // Each replica must read the old value to apply this, by which time its peers may have overwritten theirs.
+    for key in 1..=3 {
+        cluster.ask("s0a", &[format!("APPEND past:{key} !")]);
+    }
+    IDS.into_iter().for_each(|id| wait_for_repair(&cluster, id));
+    for id in IDS {
+        cluster.make_leader(id);
+        for key in 1..=3 {
+            assert!(
+                cluster.ask(id, &[format!("GET past:{key}")]) == text(archive_value(key) + "!"),
+                "past:{key} on {id}"
+            );
+        }
+    }
+    cluster.audit(load);
+}
+
+#[test]
+fn damage_that_waits_for_a_peer_shows_in_the_status() {
+    let cluster = archive();
+    IDS[1..].iter().for_each(|id| cluster.fault(Fault::Pause, id));
+    Damage::new(&cluster, "s0a", 1, |_, value| vec![value]);
+    eventually("a line in the status", || {
+        succeeds(&mut skein(cluster.local.dir(), "status")).contains("s0a has damaged tables")
+    });
+    assert!(metric(&cluster, "s0a", "skein_damaged_tables") > 0);
+    cluster.fault(Fault::Resume, "s0c");
+    wait_for_repair(&cluster, "s0a");
+}

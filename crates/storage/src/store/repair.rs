@@ -1,0 +1,319 @@
+//! Repairing a damaged range of keys from a peer.
+//!
+//! Replicas have different tables and are at different places in the log, so a peer can give neither the damaged block
+//! nor simply its present records. But all replicas of one history make the same [writes](super::Writer::write) in the
+//! same order, so counting them gives a **sequence number** that means the same everywhere.
+//!
+//! Let a hole lie in a run that ends at `until`, in a store that has come to `now`. **The range as of any sequence number
+//! from `until` to `now` can stand in for the hole.** For a key that has been written after `until` has a row above the
+//! run, which wins; and any other key has had one value all that time. The peer picks a number in that window which it
+//! can still show: any since its last checkpoint, for memory keeps every version, or else one between two of its runs.
+//!
+//! Rows that vanish without a trace would spoil this on either side, so a layout has a **horizon** for each space, and
+//! no number below that is used.
+//!
+//! The answer is a **patch**. It serves lookups at once, from memory. It goes to disk only when a checkpoint has passed
+//! its number, because a restart applies the log again from the checkpoint. Then the table is written anew, read back,
+//! and swapped for the damaged one.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::Included;
+use std::ops::{ControlFlow, RangeBounds};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skein_data::{Key, Space};
+
+use super::encoding::{ABSENT, Bounds, SortKey};
+use super::layout::{Layout, SPACES};
+use super::run::{Run, RunWriter};
+use super::table::{Diagnosis, Direction, Hole, OwnedRow, Table};
+use super::{Reader, Store};
+use crate::{Error, files};
+
+/// The most that a peer reads for one hole. A replica that lacks more is better rebuilt.
+pub const MAX_PATCH_BYTES: usize = 64 << 20;
+
+/// What is asked of a peer.
+#[derive(Serialize, Deserialize)]
+struct Request {
+    space: Space,
+    bounds: Bounds,
+    /// Keys that have not been written after this may be left out.
+    since: u64,
+    /// The least and the greatest sequence number that will do.
+    window: [u64; 2],
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    Patch(Patch),
+    /// The peer lags, or has damage of its own there.
+    Later,
+    /// It no longer has the range as it was, or the range is too large.
+    Unable,
+}
+
+/// A range of keys as of one sequence number.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Patch {
+    sequence: u64,
+    /// It has every key that was written after this, deleted ones too. `None` if it has all records instead.
+    since: Option<u64>,
+    rows: BTreeMap<SortKey, Vec<u8>>,
+    /// The id of the run that it was fetched for.
+    #[serde(skip)]
+    run: u64,
+}
+
+/// How far [`Reader::repair`] has come.
+#[derive(Debug, Default)]
+pub struct Repairs {
+    /// The tables that have been replaced.
+    pub finished: Vec<PathBuf>,
+    /// The bytes that peers have sent.
+    pub fetched_bytes: u64,
+    /// A patch waits for the next checkpoint.
+    pub wants_checkpoint: bool,
+    /// For some hole every peer, if there is any, has said that it is unable to help.
+    pub is_hopeless: bool,
+}
+
+/// A damaged table, and where it lies.
+struct Site<'a> {
+    layout: &'a Layout,
+    space: Space,
+    /// Its run, and then the older ones.
+    runs: &'a [Run],
+    table: &'a Arc<Table>,
+}
+
+impl Reader {
+    /// What is wrong with each damaged table.
+    pub fn damage(&self) -> Vec<Error> {
+        let describe = |table: &Arc<Table>| {
+            Some(Error::Damaged { path: table.file.path.clone(), what: table.damage()?.into() })
+        };
+        self.store.catalog.layout().tables().filter_map(describe).collect()
+    }
+
+    /// Takes every damaged table as far toward its repair as it can now go. Only one thread may do so at a time.
+    ///
+    /// `ask` carries a request to [`answer_repair`](Self::answer_repair) at one of the `peers`, and brings the answer if it
+    /// can. **Those must be replicas of the same history.**
+    pub fn repair(
+        &self,
+        peers: usize,
+        mut ask: impl FnMut(usize, &[u8]) -> Option<Vec<u8>>,
+    ) -> Result<Repairs, Error> {
+        let (layout, mut repairs) = (self.store.catalog.layout(), Repairs::default());
+        let mut patched = Vec::new();
+        for site in layout.damaged() {
+            let diagnosis = site.table.diagnose(site.space);
+            for hole in diagnosis.holes.iter().filter(|hole| site.patch(hole).is_none()) {
+                site.fetch(&self.store, hole, peers, &mut ask, &mut repairs);
+            }
+            let patches: Option<Vec<_>> = diagnosis.holes.iter().map(|hole| site.patch(hole)).collect();
+            patched.extend(patches.map(|patches| (site, diagnosis, patches)));
+        }
+        // Only now, because lookups wait for the patches and this takes long.
+        for (site, diagnosis, patches) in patched {
+            if patches.iter().any(|patch| patch.sequence > layout.sequence) {
+                repairs.wants_checkpoint = true;
+                continue;
+            }
+            match site.rewrite(&self.store, &diagnosis, &patches) {
+                Ok(true) => repairs.finished.push(site.table.file.path.clone()),
+                Ok(false) | Err(Error::Damaged { .. } | Error::DiskFull { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(repairs)
+    }
+
+    /// Answers a request from a peer's [`repair`](Self::repair).
+    pub fn answer_repair(&self, request: &[u8]) -> Vec<u8> {
+        let request = files::unseal(request).filter(|request: &Request| SPACES.contains(&request.space));
+        files::seal(&request.map_or(Reply::Later, |request| self.store.read_range(&request)))
+    }
+}
+
+impl Store {
+    fn read_range(&self, request: &Request) -> Reply {
+        let Request { space, ref bounds, since, window: [least, most] } = *request;
+        let mut rows = BTreeMap::new();
+        let (layout, sequence, is_intact) = self.catalog.hold(|layout| {
+            let sequence = layout.last_shown(space, most.min(self.memory.sequence()));
+            let is_intact = sequence <= layout.sequence
+                || self.memory.history(space, [layout.sequence, sequence], |row| {
+                    let key = SortKey::of(space, row.name);
+                    rows.extend(bounds.contains(&key).then(|| (key, row.value.to_vec())));
+                });
+            (layout, sequence, is_intact)
+        });
+        if sequence < least.max(layout.horizon(space)) || !is_intact {
+            return if is_intact && most < layout.sequence { Reply::Unable } else { Reply::Later };
+        }
+        // Beyond the horizon every deleted key still has its row, so the older runs need not be read.
+        let wanted_since = Some(since).filter(|&since| since >= layout.horizon(space));
+        let mut since = wanted_since.map(|since| since.min(layout.sequence));
+        let mut bytes: usize = rows.iter().map(|(key, value)| key.name.len() + value.len()).sum();
+        let is_wanted = |run: &&Run| run.until <= sequence && Some(run.until) > wanted_since;
+        for run in layout.runs(space).iter().filter(is_wanted) {
+            since = since.min(Some(run.since));
+            let take = |(key, value): OwnedRow| {
+                bytes += key.name.len() + value.len();
+                rows.entry(key).or_insert(value);
+                if bytes > MAX_PATCH_BYTES { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            };
+            match run.scan(space, bounds, Direction::Ascending, take) {
+                Ok(ControlFlow::Continue(())) => {}
+                Ok(ControlFlow::Break(())) => break,
+                Err(_) => return Reply::Later,
+            }
+        }
+        if bytes > MAX_PATCH_BYTES {
+            Reply::Unable
+        } else {
+            Reply::Patch(Patch { sequence, since, rows, run: 0 })
+        }
+    }
+}
+
+impl Layout {
+    /// The greatest sequence number up to `most` that does not fall inside a run.
+    fn last_shown(&self, space: Space, mut most: u64) -> u64 {
+        while let Some(run) = self.runs(space).iter().find(|run| run.since < most && most < run.until) {
+            most = run.since;
+        }
+        most
+    }
+
+    /// Within a space the oldest come first, for the repair of a newer one may have to read them.
+    fn damaged(&self) -> impl Iterator<Item = Site<'_>> {
+        SPACES.into_iter().flat_map(move |space| {
+            let runs = self.runs(space);
+            (0..runs.len()).rev().flat_map(move |at| {
+                let damaged = runs[at].tables.iter().filter(|table| table.damage().is_some());
+                damaged.map(move |table| Site { layout: self, space, runs: &runs[at..], table })
+            })
+        })
+    }
+
+    /// What `table` says about `key`, although a lookup there has failed with `error`. The caller has seen no write of the
+    /// key above this table, up to `sequence`.
+    pub(super) fn get_despite(
+        &self,
+        error: Error,
+        table: &Table,
+        key: &Key,
+        sequence: u64,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let site = self.damaged().find(|site| std::ptr::eq(&**site.table, table));
+        let (Some(site), Some(diagnosis)) = (site, table.diagnosis()) else { return Err(error) };
+        let key = SortKey::of(key.space, &key.name);
+        if let Some(hole) = diagnosis.holes.iter().find(|hole| hole.bounds.contains(&key)) {
+            let patch = site.patch(hole).filter(|patch| patch.sequence <= sequence).ok_or(error)?;
+            return Ok(patch
+                .rows
+                .get(&key)
+                .cloned()
+                .or_else(|| patch.since.is_none().then(|| ABSENT.to_vec())));
+        }
+        // The locator is damaged, or has sent the lookup to a hole in vain.
+        let (bounds, mut found) = ((Included(key.clone()), Included(key)), None);
+        let mut take = |(_, value)| {
+            found = Some(value);
+            ControlFlow::Break(())
+        };
+        let scanned = table.scan(site.space, &bounds, Direction::Ascending, &mut take);
+        scanned.inspect_err(|_| table.forget_diagnosis()).map(|_| found)
+    }
+}
+
+impl Site<'_> {
+    /// The least sequence number that can stand in for a hole.
+    fn least_sequence(&self) -> u64 {
+        self.runs[0].until.max(self.layout.horizon(self.space))
+    }
+
+    /// The hole's patch, if it has one that is still good.
+    fn patch(&self, hole: &Hole) -> Option<Arc<Patch>> {
+        let is_good =
+            |patch: &Arc<Patch>| patch.run == self.runs[0].id && patch.sequence >= self.least_sequence();
+        hole.patch.lock().clone().filter(is_good)
+    }
+
+    fn fetch(
+        &self,
+        store: &Store,
+        hole: &Hole,
+        peers: usize,
+        ask: &mut impl FnMut(usize, &[u8]) -> Option<Vec<u8>>,
+        repairs: &mut Repairs,
+    ) {
+        let (run, window) = (&self.runs[0], [self.least_sequence(), store.memory.sequence()]);
+        let request = files::seal(&Request {
+            space: self.space,
+            bounds: hole.bounds.clone(),
+            since: run.since,
+            window,
+        });
+        let mut unable = 0;
+        for peer in 0..peers {
+            let Some(reply) = ask(peer, &request) else { continue };
+            match files::unseal(&reply) {
+                Some(Reply::Patch(patch)) if (window[0]..=window[1]).contains(&patch.sequence) => {
+                    repairs.fetched_bytes += reply.len() as u64;
+                    *hole.patch.lock() = Some(Arc::new(Patch { run: run.id, ..patch }));
+                    return;
+                }
+                Some(Reply::Unable) => unable += 1,
+                _ => {}
+            }
+        }
+        repairs.is_hopeless |= unable == peers;
+    }
+
+    /// Replaces the table by its sound blocks and its patches. Returns false if the layout has changed too much meanwhile.
+    fn rewrite(&self, store: &Store, diagnosis: &Diagnosis, patches: &[Arc<Patch>]) -> Result<bool, Error> {
+        let mut patched = BTreeMap::new();
+        for (hole, patch) in diagnosis.holes.iter().zip(patches) {
+            // What the patch does not have must not show through from below.
+            for run in self.runs[1..].iter().filter(|_| patch.since.is_none()) {
+                let hide = |(key, _)| {
+                    patched.insert(key, ABSENT.to_vec());
+                    ControlFlow::Continue(())
+                };
+                _ = run.scan(self.space, &hole.bounds, Direction::Ascending, hide)?;
+            }
+            patched.extend(patch.rows.clone());
+        }
+        store.shelf.pace.hurry();
+        let mut output = RunWriter::new(&store.shelf, self.layout.seed, self.table.bytes());
+        let mut add = |(key, value): OwnedRow| output.add(key.place, &key.name, &value).map(drop);
+        let mut patched = patched.into_iter().peekable();
+        for &block in &diagnosis.sound {
+            let rows = self.table.rows(self.space, block).inspect_err(|_| self.table.forget_diagnosis())?;
+            std::iter::from_fn(|| patched.next_if(|(key, _)| *key < rows[0].0)).try_for_each(&mut add)?;
+            rows.into_iter().try_for_each(&mut add)?;
+        }
+        patched.try_for_each(add)?;
+        output.finish_table()?;
+        output.run.tables.iter().try_for_each(|table| table.verify(|_| ()))?;
+
+        store.catalog.commit_edit(|layout| {
+            if patches.iter().any(|patch| patch.sequence < layout.horizon(self.space)) {
+                return false;
+            }
+            for patch in patches {
+                layout.raise_horizon(self.space, patch.sequence);
+                for run in layout.runs_mut(self.space).iter_mut().filter(|run| run.id == patch.run) {
+                    run.since = run.since.min(patch.since.unwrap_or(0));
+                }
+            }
+            layout.replace(self.space, self.runs[0].id, self.table, output.run.tables)
+        })
+    }
+}

@@ -1,0 +1,146 @@
+//! What is known of a table's health.
+//!
+//! Any read that fails marks the table as damaged, for good: it will be replaced. A **diagnosis** then reads every block,
+//! and finds the **holes**, which are the ranges of keys that the unreadable blocks may have held.
+
+use std::ops::Bound::{Excluded, Included};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use skein_data::Space;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::Table;
+use crate::Error;
+use crate::files::{self, BURST_BYTES, Pages};
+use crate::fs::File;
+use crate::store::encoding::Bounds;
+use crate::store::repair::Patch;
+
+pub(super) struct Health {
+    /// What was first found wrong.
+    damage: OnceLock<String>,
+    diagnosis: Mutex<Option<Arc<Diagnosis>>>,
+    /// When it was last written or verified. `None` if that was before the store was opened.
+    verified_at: Mutex<Option<Instant>>,
+}
+
+pub(in crate::store) struct Diagnosis {
+    /// The blocks that can be read, in order.
+    pub sound: Vec<usize>,
+    /// In order. There is none if the damage is in the locator or the list of blocks, or only on disk and not in the cache.
+    pub holes: Vec<Hole>,
+}
+
+pub(in crate::store) struct Hole {
+    pub bounds: Bounds,
+    /// What a peer has sent for it.
+    pub patch: Mutex<Option<Arc<Patch>>>,
+}
+
+impl Health {
+    pub fn new() -> Self {
+        Self {
+            damage: OnceLock::new(),
+            diagnosis: Mutex::default(),
+            verified_at: Some(Instant::now()).into(),
+        }
+    }
+}
+
+impl Table {
+    /// Marks the table as damaged.
+    pub(super) fn damaged(&self, what: String) -> Error {
+        self.health.damage.get_or_init(|| what.clone());
+        Error::Damaged { path: self.file.path.clone(), what }
+    }
+
+    /// What was first found wrong with it.
+    pub fn damage(&self) -> Option<&str> {
+        self.health.damage.get().map(String::as_str)
+    }
+
+    pub fn diagnosis(&self) -> Option<Arc<Diagnosis>> {
+        self.health.diagnosis.lock().clone()
+    }
+
+    /// Finds the holes, unless that has been done.
+    pub fn diagnose(&self, space: Space) -> Arc<Diagnosis> {
+        if let Some(diagnosis) = self.diagnosis() {
+            return diagnosis;
+        }
+        files::read_ahead(&self.handle, self.bytes() as usize, 0);
+        let (mut sound, mut holes) = (Vec::new(), Vec::new());
+        let (mut start, mut is_in_hole) = (Included(self.facts.first.clone()), false);
+        let hole = |bounds| Hole { bounds, patch: Mutex::default() };
+        for block in 0..self.ends.len() {
+            let Ok(rows) = self.rows(space, block) else {
+                is_in_hole = true;
+                continue;
+            };
+            let before = std::mem::replace(&mut start, Excluded(rows[rows.len() - 1].0.clone()));
+            holes
+                .extend(std::mem::take(&mut is_in_hole).then(|| hole((before, Excluded(rows[0].0.clone())))));
+            sound.push(block);
+        }
+        holes.extend(is_in_hole.then(|| hole((start, Included(self.facts.last.clone())))));
+        self.health.diagnosis.lock().insert(Arc::new(Diagnosis { sound, holes })).clone()
+    }
+
+    /// For when a block that was found sound has failed since.
+    pub fn forget_diagnosis(&self) {
+        *self.health.diagnosis.lock() = None;
+    }
+
+    pub fn verified_at(&self) -> Option<Instant> {
+        *self.health.verified_at.lock()
+    }
+
+    pub fn set_verified_at(&self, at: Option<Instant>) {
+        *self.health.verified_at.lock() = at;
+    }
+
+    /// Reads the whole file from the disk, past the system's cache, and checks it. `pause` is told of each chunk's size.
+    pub fn verify(&self, mut pause: impl FnMut(usize)) -> Result<(), Error> {
+        let file = files::open_for_direct_reads(&self.file.path);
+        let (mut pages, mut hasher) = (Pages::default(), Xxh3Default::new());
+        let mut hash = |file: &File| {
+            for offset in (0..self.bytes()).step_by(BURST_BYTES) {
+                let bytes = (self.bytes() - offset).min(BURST_BYTES as u64) as usize;
+                hasher.update(files::read_pages(file, &mut pages, bytes, offset)?);
+                pause(bytes);
+            }
+            std::io::Result::Ok(hasher.digest128())
+        };
+        let checksum = match &file {
+            Ok(file) => hash(file),
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+                return Err(self.damaged("it is missing".into()));
+            }
+            // The file system has no direct reads, or the process is out of descriptors.
+            Err(_) => hash(&self.handle),
+        };
+        if checksum.map_err(|error| self.damaged(error.to_string()))? != self.facts.checksum {
+            return Err(self.damaged("its checksum is wrong".into()));
+        }
+        self.set_verified_at(Some(Instant::now()));
+        Ok(())
+    }
+
+    /// Shows `visit` the file, a chunk at a time, and then checks it.
+    pub fn read_file(&self, mut visit: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
+        let (mut chunk, mut hasher) = (Vec::new(), Xxh3Default::new());
+        for offset in (0..self.bytes()).step_by(BURST_BYTES) {
+            chunk.resize((self.bytes() - offset).min(BURST_BYTES as u64) as usize, 0);
+            self.read_at(&mut chunk, offset)?;
+            hasher.update(&chunk);
+            visit(&chunk)?;
+        }
+        if hasher.digest128() == self.facts.checksum {
+            Ok(())
+        } else {
+            Err(self.damaged("its checksum is wrong".into()))
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! The store takes little more room than what is alive in it.
+
+use super::*;
+
+const VALUE_BYTES: u64 = 1_000;
+const LIVE_BYTES: u64 = 1_000 * VALUE_BYTES;
+
+impl Rig {
+    fn set(&mut self, numbers: impl Iterator<Item = u64>, stamp: Option<u64>) {
+        let write = |number| {
+            (
+                Key::data(format!("{number}")),
+                stamp.map(|stamp| record(stamp << 16 | number, VALUE_BYTES as usize)),
+            )
+        };
+        self.writer.write(numbers.map(write).collect());
+        self.checkpoint(0);
+        self.settle();
+    }
+}
+
+#[test]
+fn overwrites_do_not_pile_up_on_a_store_that_is_never_idle() {
+    let mut rig = Rig::new(0);
+    rig.set(0..1_000, Some(0));
+    (1..=15).for_each(|stamp| rig.set((0..200).map(|step| (stamp * 200 + step) % 1_000), Some(stamp)));
+    rig.write(key(1), None);
+    eventually("a merge", || rig.reader.disk_bytes() < LIVE_BYTES * 3 / 2);
+}
+
+#[test]
+fn an_idle_store_gives_back_the_room_of_what_was_deleted() {
+    let mut rig = Rig::new(0);
+    rig.set(0..1_000, Some(0));
+    rig.set(0..150, None);
+    eventually("a merge", || rig.reader.disk_bytes() < LIVE_BYTES * 95 / 100);
+    rig.set(150..1_000, None);
+    eventually("another", || rig.reader.disk_bytes() == 0);
+}
+
+#[test]
+fn data_that_only_grows_is_not_taken_for_garbage() {
+    let mut rig = Rig::new(0);
+    (0..4).for_each(|round| rig.set(round * 250..(round + 1) * 250, Some(0)));
+    let (store, idle) = (&rig.reader.store, garbage::Tolerance::IDLE);
+    assert_eq!(garbage::survey(store, &store.catalog.layout(), Space::Data, idle).unwrap(), None);
+}
+
+#[test]
+fn values_that_compress_take_less_room_and_still_count_as_large() {
+    let mut rig = Rig::new(0);
+    let value = Value::String("all work and no play ".repeat(5_000).into());
+    rig.write(key(1), Some(Record { value, ..record(1, 0) }));
+    rig.checkpoint(0);
+    rig.settle();
+    assert!(rig.reader.disk_bytes() < 2_000);
+    assert_eq!(rig.reader.get_if_small(&key(1)).unwrap(), Err(Skipped::Large));
+    rig.check();
+}
