@@ -15,7 +15,6 @@
 //! A swap deletes nothing. It moves the old pair to the [`Quarantine`], renames the folder with the new pair to
 //! `incoming`, which is its commit point, and moves that pair into place. Each start finishes what a crash has left.
 
-use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -23,6 +22,7 @@ use std::sync::Arc;
 use skein_protocol::{Checkpoint, Stored};
 
 use crate::error::{At, Error};
+use crate::fs::{self, File, TryLockError};
 use crate::{Log, Quarantine, Reader, Writer, files, store};
 
 /// The version of everything in the folder, and of snapshots.
@@ -134,15 +134,21 @@ impl DataDir {
     }
 
     fn claim(&self, cluster: &str, node: &str) -> Result<(), Error> {
+        // First, for a start that finds the identity takes the folder to be durable.
+        files::sync_folder(&self.path.join(".."))?;
         self.mark_damaged()?;
         let identity = format!("format {FORMAT}\ncluster {cluster}\nnode {node}\n");
-        files::replace(&self.path, IDENTITY, identity.as_bytes())?;
-        files::sync_folder(&self.path.join(".."))
+        files::replace(&self.path, IDENTITY, identity.as_bytes())
     }
 
     fn swap_if_asked(&self) -> Result<(), Error> {
-        self.finish_swap()?;
         let (quarantine, restore) = (self.quarantine(), self.path.join(RESTORE));
+        // A killed process may have left renames that we can see, and that a power cut would undo.
+        files::sync_folder(&self.path)?;
+        if files::exists(&quarantine.folder)? {
+            files::sync_folder(&quarantine.folder)?;
+        }
+        self.finish_swap()?;
         let replacement = if files::exists(&restore)? {
             check_restorable(&restore)?;
             quarantine.admit(&self.path, &PARTS)?;

@@ -1,0 +1,111 @@
+//! A shard's history of writes, and what a store must show at each point of it.
+
+use fastrand::Rng;
+use skein_data::{
+    Due, Key, MapStore, Record, Records, SLOTS, Space, Value, Version, Walk, Walked, Write, cursor_at,
+};
+use skein_protocol::{Ballot, Block, Checkpoint, Position};
+
+use crate::{Direction, Error, Reader};
+
+const KEYS: u64 = 120;
+const OWNER: &[u8] = b"board";
+/// For how many blocks a token is kept.
+const TOKEN_BLOCKS: u64 = 15;
+
+/// One write for each block of the log.
+pub struct History {
+    pub blocks: Vec<Block>,
+    /// The records after each number of blocks.
+    states: Vec<Records>,
+}
+
+pub fn position(index: u64) -> Position {
+    Position { index, ballot: Ballot::default() }
+}
+
+pub fn checkpoint(index: u64) -> Checkpoint {
+    Checkpoint {
+        position: position(index),
+        ledger: Default::default(),
+        token_floor_ms: index.saturating_sub(TOKEN_BLOCKS),
+    }
+}
+
+pub fn writes_in(block: &Block) -> Vec<Write> {
+    postcard::from_bytes(&block.payload).unwrap()
+}
+
+fn key(number: u64) -> Key {
+    let name = format!("{{{}}}{number}", number % 7);
+    match number % 6 {
+        0 => Key::token(name),
+        1 => Key::element(OWNER, name.as_bytes()),
+        2 => Due { deadline_ms: number, name: name.into() }.entry(),
+        _ => Key::data(name),
+    }
+}
+
+fn write(index: u64, rng: &mut Rng) -> Write {
+    let (key, compresses) = (key(rng.u64(..KEYS)), rng.bool());
+    let bytes: Vec<_> =
+        (0..rng.usize(..400)).map(|_| if compresses { index as u8 } else { rng.u8(..) }).collect();
+    let record = Record {
+        value: Value::String(bytes.into()),
+        version: Version { adds: index, ..Version::default() },
+        deadline_ms: (key.space == Space::Token).then_some(index),
+    };
+    (key, (rng.u8(..4) > 0).then_some(record))
+}
+
+impl History {
+    pub fn new(blocks: u64, rng: &mut Rng) -> Self {
+        let mut history = Self { blocks: Vec::new(), states: vec![Records::new()] };
+        let (most_writes, mut state) = (rng.choice([4, 12, 40]).unwrap(), Records::new());
+        for index in 1..=blocks {
+            let count = if index == 1 { KEYS } else { rng.u64(..most_writes) };
+            let mut writes = Vec::from_iter((rng.u8(..100) == 0).then(|| (Key::all(), None)));
+            writes.extend((0..count).map(|_| write(index, rng)));
+            let payload = postcard::to_stdvec(&writes).unwrap().into();
+            history.blocks.push(Block { ballot: Ballot::default(), payload });
+            state.write(writes);
+            history.states.push(state.clone());
+        }
+        history
+    }
+
+    pub fn end(&self) -> u64 {
+        self.blocks.len() as u64
+    }
+
+    /// Looks up every key in a store that has applied `index` blocks. Returns the first failure.
+    pub fn check_keys(&self, reader: &Reader, index: u64) -> Result<(), Error> {
+        let is_alive = |record: &Record| record.deadline_ms.is_none_or(|date| date + TOKEN_BLOCKS >= index);
+        let check = |key: Key| {
+            let expected = self.states[index as usize].get(&key).cloned().filter(is_alive);
+            assert_eq!(reader.get(&key)?.filter(is_alive), expected, "{key:?} after block {index}");
+            Ok(())
+        };
+        Vec::from_iter((0..KEYS).map(key).map(check)).into_iter().collect()
+    }
+
+    /// The same for all that is read in order.
+    pub fn check_ranges(&self, reader: &Reader, index: u64) -> Result<(), Error> {
+        let (state, end) = (&self.states[index as usize], cursor_at(SLOTS));
+        let (whole, mut walked) = (Walk { cursor: 0, names_wanted: Some(1_000) }, Walked::default());
+        while walked.next < end {
+            walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole }, end, 0)?);
+        }
+        walked.keys.sort_by(|a, b| a.0.cmp(&b.0));
+        assert_eq!(walked, state.walk(&whole, end, 0));
+        assert_eq!(reader.due(KEYS, usize::MAX)?, state.due(KEYS));
+        let elements = state.iter().filter(|(key, _)| key.space == Space::Element);
+        let elements =
+            elements.map(|(key, record)| (Key::in_element_name(&key.name).1.into(), record.clone()));
+        assert_eq!(
+            reader.elements(OWNER, .., Direction::Descending, usize::MAX)?,
+            Vec::from_iter(elements.rev())
+        );
+        Ok(())
+    }
+}
