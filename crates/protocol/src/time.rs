@@ -46,11 +46,12 @@ pub(crate) struct Stopwatch {
     awake_us: u64,
     wake_us: u64,
     debt_us: u64,
+    busy_us: u64,
 }
 
 impl Stopwatch {
     pub fn new(now: Now) -> Self {
-        Self { host_us: now.monotonic_us, awake_us: 0, wake_us: 0, debt_us: 0 }
+        Self { host_us: now.monotonic_us, awake_us: 0, wake_us: 0, debt_us: 0, busy_us: 0 }
     }
 
     /// Moves on to `now`, and returns the time awake.
@@ -58,7 +59,7 @@ impl Stopwatch {
         let elapsed_us = now.monotonic_us.saturating_sub(self.host_us);
         self.host_us += elapsed_us;
         let counted_us = elapsed_us.min(self.wake_us.saturating_sub(self.awake_us) + STALL_US);
-        let late_us = elapsed_us - counted_us + STALL_US;
+        let late_us = (elapsed_us - counted_us + STALL_US).saturating_sub(std::mem::take(&mut self.busy_us));
         let stalled_us = if late_us > HARMFUL_STALL_US { late_us } else { 0 };
         self.debt_us = (self.debt_us + stalled_us.min(SLUGGISH_US / 3))
             .saturating_sub(counted_us / 10)
@@ -71,10 +72,14 @@ impl Stopwatch {
         Stalls { debt_us: self.debt_us }
     }
 
-    /// Notes when the next timer is due, and returns that moment on the host's clock. The work just done may take
-    /// `busy_us`, and that is no stall.
-    pub fn set_alarm(&mut self, wake_us: u64, busy_us: u64) -> u64 {
-        self.wake_us = wake_us.max(self.awake_us + busy_us);
+    /// Notes time since the last reading that went into work, and so was no stall.
+    pub fn excuse(&mut self, busy_us: u64) {
+        self.busy_us += busy_us;
+    }
+
+    /// Notes when the next timer is due, and returns that moment on the host's clock.
+    pub fn set_alarm(&mut self, wake_us: u64) -> u64 {
+        self.wake_us = wake_us;
         self.host_us + wake_us.saturating_sub(self.awake_us)
     }
 }
@@ -100,5 +105,23 @@ impl Backoff {
             *self = Self::new(now_us, (2 * self.interval_us).min(Self::LONGEST_US.max(self.interval_us)));
         }
         due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_turns_make_a_replica_sluggish_unless_it_was_working() {
+        for (busy_us, is_sluggish) in [(0, true), (70_000, false)] {
+            let mut stopwatch = Stopwatch::new(Now::default());
+            for turn in 1..20 {
+                stopwatch.excuse(busy_us);
+                let awake_us = stopwatch.read(Now { monotonic_us: turn * 80_000, wall_us: 0 });
+                stopwatch.set_alarm(awake_us);
+            }
+            assert_eq!(stopwatch.stalls().is_sluggish(), is_sluggish);
+        }
     }
 }

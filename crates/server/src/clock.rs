@@ -23,3 +23,9 @@ impl Clock {
         Now { monotonic_us: self.monotonic_us(), wall_us: wall.as_micros() as u64 }
     }
 }
+
+/// The processor time that this thread has used. Unlike the other clocks, this takes a system call.
+pub(crate) fn thread_cpu_us() -> u64 {
+    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000
+}

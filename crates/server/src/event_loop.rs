@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use skein_protocol::{Effect, Event, NodeId, Prepared, Refusal, Replica, Ticket};
 
+use crate::clock::thread_cpu_us;
 use crate::disk::Disk;
 use crate::door::Door;
 use crate::insight::Readings;
@@ -20,6 +21,9 @@ const PUBLISH_US: u64 = 5_000;
 
 /// How often the store's progress is looked at while the replica waits for it. Otherwise nobody is woken for it.
 const STORE_POLL_US: u64 = 500;
+
+/// How often the thread's processor time is read at most, and so how much of it may be credited to the wrong turn.
+const CPU_READ_US: u64 = 10_000;
 
 /// How many stuck transactions are described to an operator.
 const MAX_STUCK: usize = 20;
@@ -36,6 +40,8 @@ pub(crate) struct EventLoop {
     /// When the replica will know who leads each shard, if clients are waiting for that.
     survey_us: u64,
     publish_us: u64,
+    /// When the thread's processor time was last read, and what it was.
+    cpu_read: (u64, u64),
 }
 
 impl Worker for EventLoop {
@@ -73,6 +79,7 @@ impl EventLoop {
             door,
             inbox,
             requests: Vec::new(),
+            cpu_read: (0, 0),
             survey_us,
             publish_us,
         };
@@ -94,6 +101,7 @@ impl EventLoop {
         );
         requests.drain(..).for_each(|(ticket, request)| self.replica.handle_request(ticket, request));
 
+        self.report_busy_time();
         let replica_us = self.replica.advance(self.node.clock.now(), &self.disk);
         self.carry_out_effects(now_us);
 
@@ -112,6 +120,15 @@ impl EventLoop {
             .answer(expired.into_iter().map(|ticket| (ticket, Err(Refusal::Overloaded))).collect());
         let more_requests = self.node.admission.lock().has_more(is_saturated);
         if more_requests { now_us } else { replica_us.min(peers_us).min(store_us).min(self.survey_us) }
+    }
+
+    fn report_busy_time(&mut self) {
+        let now_us = self.node.clock.monotonic_us();
+        if now_us >= self.cpu_read.0 + CPU_READ_US {
+            let cpu_us = thread_cpu_us();
+            self.replica.handle_busy(cpu_us - self.cpu_read.1);
+            self.cpu_read = (now_us, cpu_us);
+        }
     }
 
     fn hear_peers(&mut self, events: &mio::Events) {

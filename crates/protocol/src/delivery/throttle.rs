@@ -21,9 +21,6 @@ use crate::{Index, Mark, Request, Share, TxnId};
 /// What a flush is taken to cost. It goes through all rows in memory, and sets off a checkpoint.
 const FLUSH_BYTES: u64 = 256 << 10;
 
-/// A slow machine gets through about this much cost in a microsecond.
-const SLOW_BYTES_PER_US: u64 = 256;
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct Throttle {
     queue: VecDeque<Queued>,
@@ -148,11 +145,6 @@ impl Scheduler {
     /// Whether this turn may go on. Even cheap work adds up, and heartbeats go out only between turns.
     pub fn has_time(&self, cx: &Context) -> bool {
         self.throttle.cheap_bytes < cx.settings.limits.turn_bytes
-    }
-
-    /// How long this turn's work may have taken without a sign that the process is stalling.
-    pub fn busy_us(&self) -> u64 {
-        (self.throttle.cheap_bytes + self.throttle.expensive_bytes) / SLOW_BYTES_PER_US
     }
 
     /// When it wants another turn, if nothing comes in before. Backlogs are looked at again with the next sweep.

@@ -118,6 +118,14 @@ impl Replica {
         self.inbox.push_back(Input::PeerLost(peer));
     }
 
+    /// The host's thread has run for about this long since the last [`Replica::advance`] began. A leader that is late
+    /// because of its work is not stalling, and a follower would do that work no faster. The host need not say.
+    pub fn handle_busy(&mut self, busy_us: u64) {
+        if self.leads() {
+            self.stopwatch.excuse(busy_us);
+        }
+    }
+
     /// An [`Effect::Save`] is durable.
     pub fn handle_saved(&mut self, receipt: Receipt) {
         self.inbox.push_back(Input::Saved(receipt));
@@ -228,12 +236,9 @@ impl Replica {
             || !self.cx.outbox.is_empty()
             || self.scheduler.as_ref().is_some_and(Scheduler::needs_sweeping);
         let sweep_us = if needs_sweeping { self.sweep_us } else { u64::MAX };
-        let (scheduler_us, busy_us) = self
-            .scheduler
-            .as_ref()
-            .map_or((u64::MAX, 0), |leader| (leader.wake_us(&self.cx), leader.busy_us()));
+        let scheduler_us = self.scheduler.as_ref().map_or(u64::MAX, |leader| leader.wake_us(&self.cx));
         let wake_us = self.group.wake_us(&self.cx).min(sweep_us).min(scheduler_us).min(gossip_us);
-        self.stopwatch.set_alarm(wake_us, busy_us)
+        self.stopwatch.set_alarm(wake_us)
     }
 
     fn is_replaying(&self) -> bool {

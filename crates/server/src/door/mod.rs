@@ -16,7 +16,6 @@ mod traffic;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustix::time::{ClockId, clock_gettime};
 use skein_data::{Answer, Transaction};
 use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
@@ -24,6 +23,7 @@ use skein_trust::Channel;
 use self::clients::{Clients, Forwarded, Mover};
 pub(crate) use self::doors::Doors;
 pub(crate) use self::traffic::ClientTraffic;
+use crate::clock::thread_cpu_us;
 use crate::disk::Warmer;
 use crate::insight::hot_keys::Sampler;
 use crate::mailbox::Inbox;
@@ -173,8 +173,7 @@ impl Door {
 
     /// Measures its load, and hands connections to another door if that would be better.
     fn weigh(&mut self, now_us: u64) {
-        let cpu = clock_gettime(ClockId::ThreadCPUTime);
-        let cpu_us = cpu.tv_sec as u64 * 1_000_000 + cpu.tv_nsec as u64 / 1_000;
+        let cpu_us = thread_cpu_us();
         self.load_percent = 100 * (cpu_us - self.weighed_cpu_us) / (now_us - self.weighed_us);
         (self.weighed_us, self.weighed_cpu_us) = (now_us, cpu_us);
 
