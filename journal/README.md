@@ -75,6 +75,7 @@ A few words come up everywhere:
 ## Testing
 
 - [The simulator](simulator.md)
+- [Overload in the simulator](simulated-load.md)
 - [Checking real processes under faults](fault-check.md)
 - [An independent check](independent-check.md)
 - [Auditing millions of bookings](booking-audit.md)
