@@ -37,7 +37,9 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::StandbyAwaitsItsBatch => Some(rolling::a_shards_nodes_restart_in_turn),
         Bug::WritesToUnverifiedLeader => Some(crate::refusing::a_shard_has_long_had_no_majority),
         Bug::FullShardGrows => Some(crate::full_disks::a_shard_grows_only_while_a_majority_has_room),
-        Bug::TimeOnlyFromLog => Some(crate::time::a_hold_ends_on_time_whatever_befalls_an_idle_shard),
+        Bug::TimeOnlyFromLog | Bug::TimeFollowsJumps => {
+            Some(crate::time::a_hold_ends_on_time_whatever_befalls_an_idle_shard)
+        }
         Bug::TimeIgnoresBallots => Some(crate::time::a_replica_that_kept_counting_alone_ends_no_hold_early),
         Bug::IdleTimeIsNotLogged => Some(crate::time::a_power_cut_adds_little_more_than_its_own_length),
         Bug::TokenClockFollowsLeader => Some(crate::time::wrong_clocks_shut_out_no_token_once_corrected),
