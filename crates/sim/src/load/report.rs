@@ -88,6 +88,10 @@ impl Period {
         self.meter.work_ns.checked_div(self.meter.requests).unwrap_or(0)
     }
 
+    fn busiest_percent(&self) -> u64 {
+        self.meter.busy_us.values().max().map_or(0, |busy_us| 100 * busy_us / (self.ended_us - self.began_us))
+    }
+
     fn longest_turn_us(&self) -> u64 {
         self.meter.longest_turn.as_ref().map_or(0, |turn| turn.took_us)
     }
@@ -144,13 +148,13 @@ impl fmt::Display for Report {
         writeln!(f, "{:?}\n{} requests a second", self.scenario, self.rate)?;
         writeln!(
             f,
-            "from ms  fault  answers/s  refusals/s  p99 ms  backlog    open  unread  elections  turn ms  us/request  branches taken"
+            "from ms  fault  answers/s  refusals/s  p99 ms  backlog    open  unread  elections  busy %  turn ms  us/request  branches taken"
         )?;
         for period in &self.periods {
             let per_second = |count: u64| count * SECOND / (period.ended_us - period.began_us);
             writeln!(
                 f,
-                "{:>7}  {:>5}  {:>9}  {:>10}  {:>6}  {:>7}  {:>6}  {:>6}  {:>9}  {:>7}  {:>10}{}",
+                "{:>7}  {:>5}  {:>9}  {:>10}  {:>6}  {:>7}  {:>6}  {:>6}  {:>9}  {:>6}  {:>7}  {:>10}{}",
                 period.began_us / MS,
                 if period.is_faulty { "*" } else { "" },
                 per_second(period.answers),
@@ -160,6 +164,7 @@ impl fmt::Display for Report {
                 period.open,
                 period.meter.most_unread,
                 period.elections(),
+                period.busiest_percent(),
                 period.longest_turn_us() / MS,
                 period.request_ns() / 1_000,
                 period.commonest_marks(),

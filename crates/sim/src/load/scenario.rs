@@ -69,11 +69,12 @@ pub(super) enum Fault {
 }
 
 impl Scenario {
-    /// Of every twenty seeds, the first two are the benchmark's named workloads.
+    /// Of every twenty seeds, the first two are the benchmark's named workloads, and the third is fixed too.
     pub fn draw(seed: u64, dice: &mut Dice) -> Self {
         match seed % 20 {
             0 => Self::tight_accounts(),
             1 => Self::cross_shard_reads(),
+            2 => Self::busy_leaders(),
             _ => Self::random(dice),
         }
     }
@@ -106,6 +107,13 @@ impl Scenario {
         let tight = Self::tight_accounts();
         let workload = Workload { balance: 1_000_000, reads_percent: 20, ..tight.workload };
         Self { workload, fault_us: 3 * SECOND, ..tight }
+    }
+
+    /// The keys are cold, and the leaders' processors are the bottleneck.
+    fn busy_leaders() -> Self {
+        let tight = Self::tight_accounts();
+        let workload = Workload { accounts: 3_000, ..tight.workload };
+        Self { shards: 3, scale: 16, rate: Some(4_000), workload, fault: Fault::ShardPause(1), ..tight }
     }
 
     fn random(dice: &mut Dice) -> Self {

@@ -6,6 +6,7 @@
 
 use std::fmt;
 
+use skein_data::Map;
 use skein_protocol::{Append, Block, Effect, GroupMessage, Message, NodeId, Request, TURN_REQUESTS};
 
 const TURN_NS: u64 = 2_000;
@@ -129,6 +130,8 @@ pub(crate) struct Meter {
     pub work_ns: u64,
     /// The clients' requests that they took.
     pub requests: u64,
+    /// How long the turns of each took.
+    pub busy_us: Map<NodeId, u64>,
     /// The most messages that a turn left waiting.
     pub most_unread: usize,
     pub longest_turn: Option<Turn>,
@@ -145,6 +148,7 @@ pub(crate) struct Turn {
 impl Meter {
     pub(super) fn add(&mut self, turn: Turn) {
         self.work_ns += turn.work.ns();
+        *self.busy_us.entry(turn.node).or_default() += turn.took_us;
         self.requests += turn.work.requests;
         if self.longest_turn.as_ref().is_none_or(|longest| turn.took_us > longest.took_us) {
             self.longest_turn = Some(turn);
