@@ -14,6 +14,7 @@ use super::*;
 
 mod in_order;
 mod ranges;
+mod repair;
 mod reuse;
 mod space;
 

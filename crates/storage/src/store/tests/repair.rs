@@ -1,0 +1,92 @@
+//! Particular courses of a repair. The faulty disk tries the rest at random.
+
+use super::*;
+
+impl Rig {
+    /// Damages the first block of the newest run, and has that noticed.
+    fn damage_newest(&self) {
+        let table = self.reader.store.catalog.layout().runs(Space::Data)[0].tables[0].clone();
+        let mut bytes = fs::read(&table.file.path).unwrap();
+        bytes[3] ^= 1;
+        fs::write(&table.file.path, bytes).unwrap();
+        assert!(table.verify(|_| ()).is_err());
+    }
+
+    fn repair_from(&self, peer: &Self) -> Repairs {
+        self.reader.repair(1, |_, request| Some(peer.reader.answer_repair(request))).unwrap()
+    }
+
+    fn change_some(&mut self, stamp: u64) {
+        (1..KEYS).step_by(40).for_each(|number| self.write(key(number), Some(record(stamp, 300))));
+    }
+}
+
+/// A replica with a large run, a small one on top of it, and a write that is not saved yet.
+fn replica() -> Rig {
+    let mut rig = Rig::new(0);
+    rig.fill(1);
+    rig.change_some(2);
+    rig.checkpoint(0);
+    rig.settle();
+    rig.write(key(0), None);
+    rig
+}
+
+#[test]
+fn a_patch_from_after_the_checkpoint_serves_reads_and_stays_off_the_disk() {
+    let (mut rig, mut peer) = (replica(), replica());
+    rig.damage_newest();
+    (3..9).for_each(|stamp| peer.change_some(stamp));
+    let repairs = rig.repair_from(&peer);
+    assert!(repairs.wants_checkpoint && repairs.finished.is_empty());
+    rig.check();
+
+    rig.checkpoint(0);
+    rig.settle();
+    assert_eq!(rig.repair_from(&peer).finished.len(), 1);
+    rig.reopen(|_| ()).unwrap().check();
+}
+
+#[test]
+fn a_hole_in_a_small_run_is_filled_without_the_older_keys_in_its_range() {
+    let (rig, peer) = (replica(), replica());
+    rig.damage_newest();
+    assert!((1..2_000).contains(&rig.repair_from(&peer).fetched_bytes));
+    rig.check();
+}
+
+#[test]
+fn a_peer_that_no_longer_has_the_old_values_says_so() {
+    let (rig, mut peer) = (replica(), replica());
+    rig.damage_newest();
+    (3..12).for_each(|stamp| peer.fill(stamp));
+    eventually("a merge", || {
+        peer.reader.store.catalog.layout().horizon(Space::Data) > rig.reader.store.memory.sequence()
+    });
+    assert!(rig.repair_from(&peer).is_hopeless);
+    assert!(matches!(rig.try_check(), Err(Error::Damaged { .. })));
+}
+
+#[test]
+fn older_keys_that_a_repair_has_brought_into_a_run_survive_its_next_repair() {
+    let [mut rig, merged, unmerged] = [(); 3].map(|()| replica());
+    rig.checkpoint(0);
+    rig.settle();
+    rig.write(key(0), None);
+    // This one sends all keys of the range, and a purge then drops their rows in the older run.
+    let forget = |layout: &mut Layout| {
+        layout.raise_horizon(Space::Data, layout.sequence);
+        true
+    };
+    merged.reader.store.catalog.commit_edit(forget).unwrap();
+    rig.damage_newest();
+    assert_eq!(rig.repair_from(&merged).finished.len(), 1);
+    let layout = rig.reader.store.catalog.layout();
+    for table in &layout.runs(Space::Data)[1].tables {
+        let purge = purge::Purge::new(&layout, Space::Data, table.file.number).unwrap();
+        purge.carry_out(&rig.reader.store, u64::MAX).unwrap();
+    }
+    rig.damage_newest();
+    assert_eq!(rig.repair_from(&unmerged).finished.len(), 1);
+    rig.check();
+}
