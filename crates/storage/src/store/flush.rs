@@ -30,7 +30,7 @@ const ROWS_FETCHED_AT_ONCE: usize = 32;
 /// About what a table adds to a row: lengths, and a share of the locator and of a checksum.
 const ROW_OVERHEAD_BYTES: usize = 9;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(if cfg!(test) { 5 } else { 500 });
-const SURVEY_EVERY: Duration = Duration::from_millis(if cfg!(test) { 20 } else { 2_000 });
+const SURVEY_EVERY: Duration = Duration::from_millis(if cfg!(test) { 20 } else { 1_000 });
 /// A store that has saved all its writes this long ago is idle.
 const IDLE_AFTER: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 5_000 });
 

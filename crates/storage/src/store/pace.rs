@@ -9,14 +9,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
-/// Each flush and each merge may write this many times as fast as the store is written to.
-const HEADROOM: f64 = 3.0;
-
 /// How much background work there is reason to do, however little is being written.
 #[derive(Clone, Copy)]
 pub(super) enum Urgency {
     Routine,
-    /// Much of the store is garbage. Small deletes can make a lot.
+    /// Much of the store is garbage. Small deletes can make a lot, and overwrites make more until the merge has ended.
     Wasteful,
     /// Nothing is being written, so there is no save to hold up.
     Idle,
@@ -28,17 +25,20 @@ pub(super) struct Pace {
 }
 
 struct Limit {
+    /// How fast the store is written to.
     bytes_per_s: f64,
     urgency: Urgency,
 }
 
 impl Limit {
+    /// For each flush and each merge.
     fn bytes_per_s(&self) -> f64 {
-        self.bytes_per_s.max(match self.urgency {
-            Urgency::Routine => 2e6,
-            Urgency::Wasteful => 24e6,
-            Urgency::Idle => 200e6,
-        })
+        let (headroom, least) = match self.urgency {
+            Urgency::Routine => (3.0, 2e6),
+            Urgency::Wasteful => (8.0, 24e6),
+            Urgency::Idle => (3.0, 200e6),
+        };
+        f64::max(headroom * self.bytes_per_s, least)
     }
 }
 
@@ -52,7 +52,7 @@ impl Pace {
 
     /// Sets the pace for a store that has taken in `bytes` over `time`.
     pub fn follow(&self, bytes: u64, time: Duration) {
-        self.set(HEADROOM * bytes as f64 / time.as_secs_f64());
+        self.set(bytes as f64 / time.as_secs_f64());
     }
 
     /// Lifts the limit, until the next [`follow`](Self::follow).

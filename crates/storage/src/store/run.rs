@@ -109,9 +109,10 @@ impl RunWriter {
         let builder = match &mut self.builder {
             Some(builder) => builder,
             none => {
-                let full_bytes = self.run.tables.last().map_or(USUAL_TABLE_BYTES, |table| table.bytes());
+                let usual_bytes = Builder::table_bytes(self.expected_bytes).min(USUAL_TABLE_BYTES);
+                let full_bytes = self.run.tables.last().map_or(usual_bytes, |table| table.bytes());
                 let bytes = self.expected_bytes.saturating_sub(self.run.bytes()).min(full_bytes);
-                none.insert(Builder::new(self.shelf.file_for(bytes))?)
+                none.insert(Builder::new(self.shelf.file_for(bytes), self.expected_bytes)?)
             }
         };
         builder.add(place, encoding::locator_hash(name, self.seed), name, value)?;

@@ -22,13 +22,17 @@ const BLOCK_ROWS: usize = 10;
 const MAX_BLOCKS: usize = 1 << 16;
 /// Bounds the memory that building takes.
 const MAX_ROWS: usize = 1 << 20;
-/// Tests use tiny tables, so that runs of many are common.
-const TABLE_BYTES: usize = if cfg!(test) { 4 << 10 } else { 128 << 20 };
+/// A merge frees its inputs a table at a time, so a run is cut into this many, within these sizes. Tests use tiny tables.
+const TABLES_IN_RUN: u64 = 32;
+const TABLE_BYTES: [u64; 2] = if cfg!(test) { [4 << 10; 2] } else { [16 << 20, 128 << 20] };
+const LARGE_RUN_BYTES: u64 = 16 * TABLE_BYTES[0];
 
 pub(in crate::store) struct Builder {
     handle: File,
     file: TableFile,
     salt: u64,
+    /// About the size of the run that the table is for.
+    run_bytes: u64,
     /// What has not been written yet, and how much came before it.
     buffer: Vec<u8>,
     written_bytes: usize,
@@ -47,7 +51,12 @@ pub(in crate::store) struct Builder {
 }
 
 impl Builder {
-    pub fn new(file: TableFile) -> Result<Self, Error> {
+    /// The size at which the tables of a run of this size end.
+    pub fn table_bytes(run_bytes: u64) -> u64 {
+        (run_bytes / TABLES_IN_RUN).clamp(TABLE_BYTES[0], TABLE_BYTES[1])
+    }
+
+    pub fn new(file: TableFile, run_bytes: u64) -> Result<Self, Error> {
         Ok(Self {
             handle: File::options()
                 .write(true)
@@ -57,6 +66,7 @@ impl Builder {
                 .at(&file.path)?,
             salt: RandomState::new().hash_one(file.number),
             file,
+            run_bytes,
             buffer: Vec::new(),
             written_bytes: 0,
             written_at: Instant::now(),
@@ -75,7 +85,7 @@ impl Builder {
     pub fn is_full(&self) -> bool {
         self.ends.len() + 1 >= MAX_BLOCKS
             || self.keys.len() >= MAX_ROWS
-            || self.written_bytes + self.buffer.len() >= TABLE_BYTES
+            || (self.written_bytes + self.buffer.len()) as u64 >= Self::table_bytes(self.run_bytes)
     }
 
     pub fn add(&mut self, place: Place, hash: u64, name: &[u8], value: &[u8]) -> Result<(), Error> {
@@ -103,7 +113,6 @@ impl Builder {
 
     /// Makes the file's contents durable, though not yet its name.
     pub fn finish(mut self) -> Result<Arc<Table>, Error> {
-        let full = self.is_full();
         if self.block_rows > 0 {
             self.end_block();
         }
@@ -122,7 +131,7 @@ impl Builder {
             checksum: self.hasher.digest128(),
             first: self.first.expect("a table has a row"),
             last: self.last,
-            full,
+            is_in_large_run: self.run_bytes >= LARGE_RUN_BYTES,
             blocks: self.ends.len() as u32,
             buckets: buckets.len() as u32,
             ends_checksum: xxh3_64(&ends),

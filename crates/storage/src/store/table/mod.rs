@@ -53,8 +53,7 @@ pub(super) struct Facts {
     /// The keys of its first row and of its last.
     pub first: SortKey,
     pub last: SortKey,
-    /// Whether it was ended for its size, and so belongs to a large run.
-    full: bool,
+    is_in_large_run: bool,
     blocks: u32,
     buckets: u32,
     ends_checksum: u64,
@@ -133,7 +132,8 @@ impl Table {
         }
         Ok(Arc::new(Self {
             buckets: OnceLock::new(),
-            has_room_for_locator: file.reserve(u64::from(facts.buckets) * BUCKET_BYTES as u64, facts.full),
+            has_room_for_locator: file
+                .reserve(u64::from(facts.buckets) * BUCKET_BYTES as u64, facts.is_in_large_run),
             health: Health::new(),
             ends: ends.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect(),
             facts,

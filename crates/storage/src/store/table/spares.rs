@@ -16,12 +16,12 @@ use parking_lot::Mutex;
 use crate::files;
 
 /// With the log, this is what a node's disk holds besides its data.
-const MAX_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 192 << 20 };
+const MAX_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 128 << 20 };
 const MAX_FILES: usize = 64;
 /// A store that is no longer written to gives its spares back.
 const MAX_AGE: Duration = Duration::from_secs(30);
 /// On a disk with less room than this there are none, for the log or a snapshot may need it.
-const MIN_FREE_BYTES: u64 = 10 * MAX_BYTES;
+const MIN_FREE_BYTES: u64 = 16 * MAX_BYTES;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 /// A file that nothing refers to.
