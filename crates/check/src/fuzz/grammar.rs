@@ -166,7 +166,14 @@ impl Grammar {
             "$hash" | "$counter" => self.key(&word[1..], tag, 0),
             "$token" => self.key("token", tag, rng.usize(..self.spread)),
             "$field" => self.field(tag, rng.usize(..self.spread)),
-            "$value" => vec![b'7'; self.value_bytes],
+            "$value" => {
+                let mut value = vec![b'7'; self.value_bytes];
+                // The largest compress to almost nothing, and the others not at all.
+                if self.value_bytes < MAX_VALUE_BYTES {
+                    rng.clone().fill(&mut value);
+                }
+                value
+            }
             "$short" => one_of(&["", "x", "1"]),
             "$integer" => one_of(&["1", "1", "-1", "0", "9223372036854775807", "-9223372036854775808"]),
             "$negative" => (-rng.i64(1..)).to_string().into(),
