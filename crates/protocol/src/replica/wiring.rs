@@ -69,8 +69,10 @@ impl Replica {
             }
             Message::Request(request) => {
                 self.directory.hear(from);
-                // A leader that serves empties the lobby before it next sleeps.
-                if self.scheduler.is_some() || self.lobby.len() < 2 * cx.settings.limits.open {
+                // A leader that serves empties the lobby before it next sleeps, and delegates' windows bound the writes in it.
+                // They do not bound reads, for a delegate gives those up and sends others.
+                let is_bounded = self.scheduler.is_some() && !matches!(request, Request::Read(..));
+                if is_bounded || self.lobby.len() < 2 * cx.settings.limits.open {
                     self.lobby.push_back((from, request));
                 }
             }
