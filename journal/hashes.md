@@ -34,6 +34,8 @@ The store drops such pages as it merges: page *n* is dead if the last checkpoint
 its key. That takes nothing from the log or the leader. As with any deleted record, the space comes back only once enough
 has been written to set off a merge.
 
+Since then, large fields have moved out of the pages: see [what a transaction may cost](cost-limits.md).
+
 ## What is not solved
 
 - Writers of one hash take turns, even on different fields.

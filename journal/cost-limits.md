@@ -1,0 +1,107 @@
+# What a transaction may cost
+
+## The problem
+
+Every bound in a node counted bytes of log or of input. But `EXPIRE` on a string of 1 MiB is 30 bytes in the log, and a megabyte in the
+store. An outside test sent 30,000 such commands, and the replicas aborted with 4 GiB of unsaved rows, and again at each restart, for the
+replay did the same. The same test found single transactions that held a shard for up to 80 s. I repeated one: a block of 9,000 `APPEND`s to
+one key made an unrelated `SET` wait for 10.0 s, through seven elections.
+
+## Removing causes
+
+| Cause | Now |
+| --- | --- |
+| Each step read its record from the store again | A part reads a large record once |
+| `APPEND` copied the whole value | It grows in place |
+| A hash's page held its fields whole, and could be 64 MiB | A field of over 512 bytes has an overflow record. A page has at most 256 entries |
+| A small row could share a table's block with a large one | A large row begins its own block |
+| `MATCH` took the pattern's length times the name's | A bit-parallel automaton, linear in the name |
+| A scan copied all unsaved values, under a lock | It copies their headers |
+
+## A limit, and a throttle
+
+What is left is real work, and only running a part shows how much. So a part is metered as it runs, and fails past 32 MiB. The meter decides
+verdicts, so it must not see anything that can differ between a vote and its delivery. Two things can: the digits of a counter, which
+commuting adds change, and whether the store still has a forgotten token. Neither counts.
+
+A limit on each transaction does nothing about thousands of them. I weighed three ways to keep those from cheap requests, and built the last.
+
+1. **Estimate the cost when the keys are prefetched.** The estimate is stale whenever a pipeline first makes a value large and then reads it.
+2. **Run expensive parts on other threads.** The overlay would have to be shared, and every booking would pay for that.
+3. **Run with a small allowance, and queue what gives up.** Running changes nothing until its writes are taken, and the store can tell
+   that a record is large without copying it. So a failed attempt is cheap, and the choice is exact.
+
+The leader logs each delivery's cost. Every replica paces its store and its checkpoints by that, which also bounds a replay. All of this lies
+above the storage engine, which need only be able to skip a large record.
+
+One transaction at a time, on three replicas and a machine at a load of 25:
+
+| Transaction | It took | An unrelated `SET` waited |
+| --- | --- | --- |
+| 9,000 `APPEND`s to 1 MiB | 30 ms | 6 ms |
+| 10,000 `HEXISTS` of a missing field, whose page has 60 fields of 1 MiB | 35 ms | 13 ms |
+| The same of 30 of those fields: too expensive | 68 ms | 35 ms |
+| `EXPIRE` of 16 keys of 1 MiB | 15 ms | 14 ms |
+| Eight `SET … GET` of 1 MiB | 146 ms | 63 ms |
+| `MSET` of 10,000 keys of 800 bytes | 92 ms | 60 ms |
+| `HSET` of 10,000 fields into a hash of 50,000 | 69 ms | 39 ms |
+| `HGETALL` of those 60,000 | 127 ms | 33 ms |
+
+## What the fuzzer found
+
+I thought that this was most of the work. The first two minutes of `skein fuzz` then had five elections and a wait of 3.6 s.
+
+| Finding | Fix |
+| --- | --- |
+| One connection with 16,384 `ASYNC` units took all of the delegate's room, and filled the link to the leader | Floods wait at the door once 2,048 requests are under way at a shard. Sparse requests queue apart |
+| Each of eight doors had the whole budget for clients' buffers, and a waiting request took far more than it counted for: 2.4 GiB resident | One budget, and a limit on the number |
+| A link was read 256 KiB a turn, so a large frame took dozens of turns, with small messages behind it | A frame is read to its end |
+| Sorted vectors for a hot key's queue, its thresholds and the ended transactions: turns of 480 ms | Trees and chunks |
+| Prefetching copied large values, and decoded pages, under the store's lock and without a budget: a turn of 2.2 s | Neither under the lock; 1 MiB a turn |
+| A thousand steps on one small record counted as cheap | Steps are charged too |
+| 2,000 connections asked for the slot map 16,384 times each, and all were answered in one turn | Eight for each connection, 64 a turn |
+| A leader took its own long turns for a sick machine, and handed over the lead | Its processor time is no stall. Estimating that from the cost, my first attempt, left out too much |
+
+The simulator found one mistake of mine: the rest after expensive work could be longer than a request may wait, so that a flush never got
+through. It is now capped.
+
+## The long run, which failed
+
+2 × 3 nodes with `--memory 256MiB` and a limit of 2 GiB resident, from seed 1000, on 32 cores that other builds and tests shared. Three earlier
+attempts I stopped within four minutes, each at a finding above. The fourth was meant to last 30 minutes, and **ended after 23, when a node
+reached 2.3 GiB**.
+
+| | |
+| --- | --- |
+| Rounds, attacks, sent | 324, 569, 885 GiB |
+| Crashes, malformed replies | None |
+| Unrelated requests | 1,840,628, all answered; 23 refusals on the way |
+| A round's longest unrelated wait | Median 68 ms; over 250 ms in 32 rounds; at most 2.0 s, or 2.3 s behind `FLUSHALL` |
+| Campaigns, changes of leader | 14, 11 |
+| Disk | At most 3.4 GiB |
+
+I sampled the kernel's scheduling statistics of the event loops meanwhile. In the second before nine of the changes of leader, the old leader's
+loop had waited for a core for 46 to 76% of the time, with about 65 threads runnable. The nodes' own doors, up to 48 of them, are much of
+that, so it is not only others' load. The other two changes gave the lead back to a first replica, after no long turn. Of the 32 slow rounds, 24 had a
+loop starved by 40% or more, one had a slow disk, and seven had neither. The worst of those is seed 1184.
+
+The memory went in seed 1323, which alone takes a node to 1.9 GiB: 300 connections queue `COMMAND DOCS` with replies of megabytes. The node drops
+nearly all of them, as it should, so I suspect freed memory that the allocator keeps. I have not shown that.
+
+Five more minutes from that seed, on a fresh cluster and with the store by then compressed, had no election, a longest wait of 562 ms, three rounds
+over 250 ms, and a peak of 1.9 GiB.
+
+## The price
+
+Bookings at 25,000 a second on 2 × 3, old and new side by side on a machine at a load of 65, took 100, 108 and 103 µs of server CPU before,
+and 105, 113 and 107 µs after. That 4 to 5% includes the other changes of the same days. By the profile at least a third of it is the metering and the
+throttle. I then trimmed those a little, and two more pairs gave 128 and 128 µs before, and 132 and 133 µs after: 3 to 4%.
+
+## What is not solved
+
+- A leader takes cheap requests in the order of their arrival. A flood through several nodes at once can queue a second or two of them there,
+  and an unrelated client behind those. That is my reading of seed 1184, where the leader's loop was busy throughout, in short turns.
+- A door parses and refuses a flood as fast as it can. Where cores are short, that takes them from the event loop. Slowing a refused
+  connection, or a lower priority for the doors' threads, might help; I tried neither.
+- `EXISTS`, `DEL` and `EXPIRE` pay for a value that they do not need, and `HEXISTS` for a large field that exists. That would take a record's header stored apart from its value.
+- The rate of 512 MiB a second is fixed, and not measured on the machine.
