@@ -222,3 +222,37 @@ promises, eleven planted lies caught, and 31 of 31 for the command line. The rea
 | --- | --- |
 | **A new shard whose server is replaced before its first start waits for an operator**, and says that most of its disks were lost. Start two of three, and run `skein replace` for the third, as their status suggests. The same goes for any first start from a cluster.toml that names a successor. Vouching for a majority ends it. The documents do not mention the case. | The manual does now. The message is still wrong for it. |
 | From reading only: the promises say that two empty disks are noticed if the third has heard of an election. A restart's fence replaces that promise, and then they are not, as [the simulator's journal](simulator.md) admits. | The promises no longer say so. |
+
+## Origins, exclusion, repair and the limits
+
+An independent check with a new client and judge ran on d4dd577 and again on fbc13a5, on a shared machine. It replayed the eight kinds of failure that had been
+reported against 424658b, and **each is mended as reported**. A 15 s lifetime lasted 15.02 and 15.05 s across a rolling restart, and no expensive request held up another client for
+more than 126 ms. On 424658b the same client finds the seat sold twice, and keys that end early.
+
+Under load, three and five replicas had 79 faults: kills, pauses, wiped and old disks, damaged logs, long outages and wrong clocks. The 135,000 committed transactions had no cycle, and no lost,
+doubled or refused write. More than 50 tables were repaired, also on lagging replicas and across `FLUSHALL`, and every value read afterwards was right. No replica disagreed on a verdict at the cost limit.
+Reading found no hole in the argument for exclusion. But variations that came from reading did find these, all open on fbc13a5:
+
+| Finding | How |
+| --- | --- |
+| **`bootstrap --lost-shard` can reuse the old origin, and the real copies are then overwritten.** | The first replica had been interrupted while it copied a snapshot, so it had the origin and no log. It lent that origin to the two empty disks. |
+| **Commands that a full shard allows can use up its reserve.** | On disks of 160 MiB, some hundred reads under `ONCE` or 5,000 `OUTCOME`s with long tokens left it without a leader, even after a restart. After 2,400 `EXPIRE`s of 32 KiB values, `DEL` hung. |
+| **Putting the real folders back after `--lost-shard` leaves transactions with other shards stuck.** | Presumably those remember the higher ballots of the history in between. `--lost-shard` alone does it if the first initialization had a clock a day ahead. Restarting every node heals it. |
+| With all three replicas damaged and one lagging, repairs stood still for minutes. | Seen in one of two runs, and not explained; the ranges may have overlapped. The laggard asked for a snapshot of a damaged table three times a second. The shard served. |
+| A `vouch` that reaches only one of two survivors cannot be repeated. | They now differ in origin, so neither has a majority. |
+| A range that is damaged on every replica that is up gets no refusal from the leader. | The read waits for as long as that lasts. Other keys go on. |
+| Exclusion has a price that the documents name. | Pause one of three for 10 s, kill another and resume the first: 424658b serves, and this version waits for the dead one. |
+
+*Not covered:* power cuts, cut links, locked clusters, `WATCH` under faults, `skein replace` under load, and limits on memory.
+
+| Change to a fault test | As strict as before? |
+| --- | --- |
+| `founding`, `laggards` (f383397) | Yes. The assertions stand, and the three planted bugs that went belonged to rules that went. But the simulator gives a vouch or an initialization to all its replicas at once, so it never tries an interrupted one. |
+| `five` (1c1a4fd, f383397) | Yes. Shared code moved, and one probe became a read. That play must still catch its planted bug. |
+| The stage introduces the leaders (1c1a4fd) | Narrower, with reason: plays no longer begin with unknown leaders. A new play and a cluster test do. |
+| Transcripts | Still exact, with the same answers and bounds. `letting_go` records two or three delays more, and `rejoin` two. |
+| `PollIgnoresPromise` and `TimeFollowsJumps` by plays (3ba22cc, 47edbbc) | They must still be caught, but no longer show that the seeds can find them. |
+| The checkers of lifetimes, walks and holds; `time` | Stricter: no allowance of a sixteenth, and no due key may be left out. `time` is new. |
+| The storm | Stricter in lost majorities and outages. A replica left out of a vouch is now wiped, as the new rule demands. |
+| `skein check` | The random faults last as long, and scenarios come on top. Slightly looser: a calm halfway wipes damaged disks, and a second damage to the same table counts once. |
+| `disks`, `quarantine` (541e166) | Yes. They demand a repair in place of a snapshot, and aim at damage that cannot be repaired. |
