@@ -139,7 +139,13 @@ bugs! {
     SummaryStaysWithheld,
     /// A stalled transaction is never got out of others' way.
     NeverLetsGo,
-    /// One that waits for a stalled transaction does not step aside for those behind it.
+    /// An add that waits is woken only when the last add before it has gone.
+    AddsWakeInTurn,
+    /// A key takes new transactions however long its queue is.
+    QueuesGrowWithoutBound,
+    /// A delegate goes on sending requests for a key of which a leader has complained.
+    DelegateIgnoresHotKeys,
+    /// One that waits for a transaction in doubt does not step aside for those behind it.
     WaitersStayInTheWay,
     /// Reads that wait for a stalled transaction keep their place, and hold up writers.
     ReadsNeverYield,

@@ -62,8 +62,8 @@ use inspection::Pending;
 pub use inspection::{Hindrance, Inspection, Lag, Stuck};
 pub use mark::Mark;
 pub use message::{
-    Ack, Append, Complaint, Decision, Destinations, Evidence, GroupHeader, GroupMessage, Held, Horizon,
-    Message, Outcome, Promise, Proposal, Request, Standing, Vote,
+    Ack, Append, Complaint, Contention, Decision, Destinations, Evidence, GroupHeader, GroupMessage, Held,
+    Horizon, Message, Outcome, Promise, Proposal, Request, Standing, Vote,
 };
 pub use prepared::{Packed, Prepared, Share};
 pub use replica::Replica;

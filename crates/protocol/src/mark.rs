@@ -64,7 +64,7 @@ marks! {
     CounterWaited,
     /// A read took a place in the order, because a writer had been voted on.
     ReadQueued,
-    /// A read gave up its place to writers.
+    /// Reads gave up their place behind a transaction in doubt.
     ReadYielded,
     /// A leader chased a transaction.
     Chased,
@@ -72,8 +72,12 @@ marks! {
     AbandonedUnknown,
     /// A leader abandoned a transaction that had waited too long.
     AbandonedOverdue,
-    /// A leader abandoned a transaction to let others pass.
+    /// A leader abandoned a stalled transaction to let others pass.
     AbandonedInTheWay,
+    /// A leader abandoned a transaction that could not pass one in doubt.
+    AbandonedBehindDoubt,
+    /// A leader abandoned a transaction because the queue at one of its keys was too long.
+    AbandonedCongested,
     /// A leader abandoned a transaction that another shard will never propose.
     AbandonedTooOld,
     /// A leader abandoned a transaction on arrival, because it had too much to do.
@@ -98,6 +102,8 @@ marks! {
     Reaped,
     /// A delegate narrowed its window at a slow shard.
     Narrowed,
+    /// A delegate narrowed its window for a key of which a leader had complained.
+    KeyWindowNarrowed,
     /// A replica began to doubt a shard's leader.
     Doubted,
 }

@@ -95,7 +95,8 @@ pub struct Timing {
     pub probe_us: u64,
     /// How long to wait for an answer before asking again, or doubting the leader that was asked.
     pub retry_us: u64,
-    /// How long a transaction may wait on another shard before it is got out of others' way.
+    /// The least time that a transaction may wait on another shard before it is got out of others' way. The bounds on a
+    /// key's queue are multiples of it.
     pub patience_us: u64,
     /// How long a request is held and retried before it is refused.
     pub refuse_us: u64,
@@ -132,6 +133,11 @@ impl Timing {
             homing_us: 30_000 * MS,
             starved_us: None,
         }
+    }
+
+    /// How long requests are held for a shard that does not answer, before its failure counts as known.
+    pub(crate) fn failover_us(&self) -> u64 {
+        self.refuse_us / 2
     }
 
     /// The timers for a replica with cores of its own, away from its peers. A round then takes nothing from anybody, so

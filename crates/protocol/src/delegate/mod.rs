@@ -6,6 +6,7 @@
 //! What it can do for a client whose shard is down is not to send at all: it **holds** the request for as long
 //! as a failover takes, and then refuses it.
 
+mod hot_keys;
 mod room;
 mod sequels;
 mod windows;
@@ -17,6 +18,7 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Answer, Map, ShardId, Verdict, Walked};
 use smallvec::SmallVec;
 
+use self::hot_keys::{Admission, HotKeys, Use};
 use self::room::{Load, Room};
 use self::sequels::{Asker, Walker};
 use self::windows::Windows;
@@ -24,7 +26,8 @@ use crate::context::Context;
 use crate::multicast::Directory;
 use crate::time::Backoff;
 use crate::{
-    Effect, Hindrance, Horizon, Mark, Outcome, Pending, Prepared, Refusal, Request, Share, Ticket, TxnId,
+    Contention, Effect, Hindrance, Horizon, Mark, Outcome, Pending, Prepared, Refusal, Request, Share,
+    Ticket, TxnId,
 };
 
 /// A bulky request is not sent again before a link this slow would have carried it.
@@ -38,6 +41,7 @@ pub(crate) struct Delegate {
     /// The attempts under way, by sequence number.
     sent: Map<u64, Attempt>,
     windows: Windows,
+    hot_keys: HotKeys,
     /// Requests that wait for a shard, or for their next attempt.
     held: Vec<Job>,
     /// One of those can go at once.
@@ -60,6 +64,8 @@ struct Job {
     came_us: u64,
     /// It is not sent before then.
     not_before_us: u64,
+    /// When it first had to wait for a hot key.
+    parked_us: Option<u64>,
     refusals: u32,
 }
 
@@ -72,6 +78,10 @@ struct Attempt {
     resend: Backoff,
     /// It waits for a shard that has failed, and so no longer counts in any window.
     stranded: bool,
+    /// The hot keys in whose windows it counts.
+    hot_keys: Vec<Use>,
+    /// A leader has named a key as the reason for refusing it.
+    contended: bool,
 }
 
 impl Job {
@@ -82,7 +92,16 @@ impl Job {
         cx: &Context,
     ) -> Self {
         let load = Load::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
-        Self { asker, parts, writes, load, came_us: cx.now_us, not_before_us: 0, refusals: 0 }
+        Self {
+            asker,
+            parts,
+            writes,
+            load,
+            came_us: cx.now_us,
+            not_before_us: 0,
+            parked_us: None,
+            refusals: 0,
+        }
     }
 
     /// A read of one shard needs no place in the log. A read of several is a transaction like any other.
@@ -97,6 +116,11 @@ impl Job {
     /// Whether it is harmless, or all its shards are known to have leaders. Those that are not are all asked at once.
     fn may_be_sent(&self, directory: &mut Directory, cx: &mut Context) -> bool {
         self.is_harmless() || self.shards().filter(|&shard| !directory.verify(shard, cx)).count() == 0
+    }
+
+    /// Whether one of its shards has been silent for so long that the others would abandon it.
+    fn needs_silent_shard(&self, directory: &Directory, cx: &Context) -> bool {
+        self.shards().any(|shard| directory.silent_us(shard, cx) > cx.settings.timing.patience_us)
     }
 
     /// The shard that has been in doubt for longest, and for how long.
@@ -131,7 +155,7 @@ impl Attempt {
 
 impl Delegate {
     pub fn requests(&self) -> usize {
-        self.sent.len() + self.held.len()
+        self.sent.len() + self.held.len() + self.hot_keys.waiting()
     }
 
     /// The attempts under way for requests that came before `before_us`.
@@ -198,17 +222,23 @@ impl Delegate {
             _ if self.incarnation.is_none() && (overdue || cx.now_us > refuse_us) => {
                 self.reply(job, Err(Refusal::Recovering), cx);
             }
-            Some((doubted_us, shard)) if overdue || doubted_us > refuse_us => {
+            Some((doubted_us, shard)) if overdue || doubted_us > cx.settings.timing.failover_us() => {
                 self.reply(job, Err(Refusal::Unreachable(shard)), cx);
             }
             None if overdue => self.reply(job, Err(Refusal::Blocked), cx),
             None if self.incarnation.is_none() || cx.now_us < job.not_before_us => self.held.push(job),
+            None if job.refusals > 0 && job.needs_silent_shard(directory, cx) => self.held.push(job),
             None if !job.may_be_sent(directory, cx) => self.held.push(job),
-            None if self.fits_windows(&job, cx) => self.attempt(job, directory, cx),
-            None if self.held.len() >= cx.settings.limits.held => {
-                self.reply(job, Err(Refusal::Overloaded), cx)
-            }
-            _ => self.held.push(job),
+            None => match self.hot_keys.admit(&job, cx) {
+                Admission::Refuse => self.reply(job, Err(Refusal::Blocked), cx),
+                Admission::Wait(usage) => self.hot_keys.park(&usage, job, cx),
+                Admission::Send(uses) if self.fits_windows(&job, cx) => {
+                    self.attempt(job, uses, directory, cx)
+                }
+                Admission::Send(_) if self.held.len() < cx.settings.limits.held => self.held.push(job),
+                Admission::Send(_) => self.reply(job, Err(Refusal::Overloaded), cx),
+            },
+            Some(_) => self.held.push(job),
         }
     }
 
@@ -226,7 +256,7 @@ impl Delegate {
         job.parts.len() == 1 && self.room.requests_like(job.load) <= cx.settings.limits.least_window
     }
 
-    fn attempt(&mut self, job: Job, directory: &mut Directory, cx: &mut Context) {
+    fn attempt(&mut self, job: Job, hot_keys: Vec<Use>, directory: &mut Directory, cx: &mut Context) {
         let id = self.id(self.next_sequence, cx);
         self.next_sequence += 1;
         cx.trace(|| job.sent_as(id));
@@ -234,17 +264,20 @@ impl Delegate {
         let sending_us = job.load.bulk_bytes() as u64 / SLOW_LINK_BYTES_PER_US;
         let resend = Backoff::new(cx.now_us, 2 * cx.settings.timing.retry_us + sending_us);
         let copies = job.parts.iter().map(|_| 0).collect();
-        let mut attempt = Attempt { copies, job, sent_us: cx.now_us, resend, stranded: false };
+        self.hot_keys.on_sent(&hot_keys);
+        let mut attempt =
+            Attempt { copies, job, sent_us: cx.now_us, resend, stranded: false, hot_keys, contended: false };
         attempt.send(id, |_| true, directory, cx);
         self.sent.insert(id.sequence, attempt);
     }
 
     /// Ends the attempt `id`, if it is one of this delegate's and still under way.
-    fn finish(&mut self, id: TxnId, cx: &Context) -> Option<Job> {
+    fn finish(&mut self, id: TxnId, answered: bool, cx: &Context) -> Option<Job> {
         if id != self.id(id.sequence, cx) {
             return None;
         }
-        let Attempt { job, sent_us, stranded, .. } = self.sent.remove(&id.sequence)?;
+        let Attempt { job, sent_us, stranded, hot_keys, .. } = self.sent.remove(&id.sequence)?;
+        self.hot_keys.on_ended(hot_keys, answered, cx);
         if !stranded {
             // That a few sparse requests got past a flood does not show that the flood is being served.
             let is_telling = !(job.load.is_sparse && self.is_one_of_few(&job, cx));
@@ -260,18 +293,22 @@ impl Delegate {
     }
 
     pub fn on_read_reply(&mut self, id: TxnId, verdict: Verdict, cx: &mut Context) {
-        if let Some(job) = self.finish(id, cx) {
+        if let Some(job) = self.finish(id, true, cx) {
             self.conclude(job, Answer::of(&[verdict]), cx);
         }
     }
 
     pub fn on_outcome(&mut self, id: TxnId, outcome: &Outcome, cx: &mut Context) {
-        let Some(mut job) = self.finish(id, cx) else { return };
+        let is_refused = *outcome == Outcome::Refused;
+        let is_contended = is_refused && self.sent.get(&id.sequence).is_some_and(|attempt| attempt.contended);
+        let Some(mut job) = self.finish(id, !is_refused, cx) else { return };
         match outcome {
             Outcome::Decided(decision) => {
                 self.unreleased += decision.weight() - 1;
                 self.conclude(job, Answer::of(&decision.verdicts), cx);
             }
+            // The key's window says when to try again.
+            Outcome::Refused if is_contended => self.held.push(job),
             Outcome::Refused => {
                 // Whatever was in its way is likely still there, so each retry waits twice as long as the last.
                 let pause_us = cx.settings.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
@@ -279,6 +316,19 @@ impl Delegate {
                 cx.mark(Mark::Retried);
                 self.held.push(job);
             }
+        }
+    }
+
+    pub fn on_contended(&mut self, id: TxnId, shard: ShardId, contention: Contention, cx: &mut Context) {
+        let is_own = id == self.id(id.sequence, cx);
+        let Some(attempt) = self.sent.get_mut(&id.sequence).filter(|_| is_own) else { return };
+        let Some((_, part)) = attempt.job.parts.iter().find(|(other, _)| *other == shard) else { return };
+        if !planted(Bug::DelegateIgnoresHotKeys) {
+            self.hot_keys.on_complaint(part, contention, [id.sequence, self.next_sequence], cx);
+        }
+        attempt.contended = true;
+        if attempt.job.is_read() {
+            self.on_outcome(id, &Outcome::Refused, cx);
         }
     }
 
@@ -308,6 +358,9 @@ impl Delegate {
     pub fn advance(&mut self, directory: &mut Directory, cx: &mut Context) {
         if self.resumed {
             self.dispatch_held(directory, cx);
+        }
+        while let Some(job) = self.hot_keys.poll(cx) {
+            self.dispatch(job, directory, cx);
         }
     }
 
@@ -345,9 +398,10 @@ impl Delegate {
             }
         }
         for id in given_up {
-            let job = self.finish(id, cx);
+            let job = self.finish(id, false, cx);
             self.held.extend(job);
         }
+        self.held.extend(self.hot_keys.sweep(cx));
         self.windows.review(directory, cx);
         self.dispatch_held(directory, cx);
         let due = cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch;

@@ -1,31 +1,28 @@
-//! Transactions that make no progress: chasing them, and getting them out of the way.
+//! Transactions that make no progress: chasing them, and abandoning them.
 //!
 //! A leader may abandon a transaction that it did not inherit and has never voted on, because without this
 //! shard's vote it cannot have been decided. Once a majority holds the abandon, no later leader will vote on it
 //! either, so it is refused everywhere. A refusal costs only a retry, which the delegate makes by itself. That
-//! is what frees keys from a transaction whose other shard is down.
+//! is what frees keys from a transaction whose other shard is down; [`shedding`](super::shedding) says when.
 
 use skein_data::ShardId;
 use skein_data::planted::{Bug, planted};
 
-use super::{Ending, Entry, Env, Holder, Open, PlaceId, Scheduler};
+use super::{Ending, Entry, Env, Open, Scheduler};
 use crate::{Mark, Message, NodeId, Outcome, Request, TxnId};
-
-/// How far along a chain of waits a sweep looks for its cause.
-const LONGEST_CHAIN: usize = 8;
 
 /// The most transactions that one sweep chases or abandons. Those behind a hot key all fall overdue together.
 const OVERDUE_PER_SWEEP: usize = 512;
 
 impl Open {
-    fn may_be_abandoned(&self) -> bool {
+    pub(super) fn may_be_abandoned(&self) -> bool {
         (!self.inherited || planted(Bug::AbandonInherited))
             && (self.vote.is_none() || planted(Bug::AbandonAfterVote))
             && self.outcome.is_none()
             && !self.abandoned
     }
 
-    fn others(&self) -> impl Iterator<Item = ShardId> {
+    pub(super) fn others(&self) -> impl Iterator<Item = ShardId> {
         self.proposed.destinations.iter().copied().filter(|&shard| shard != self.proposed.stamp.shard)
     }
 }
@@ -90,7 +87,7 @@ impl Scheduler {
         }
     }
 
-    fn abandon(&mut self, id: TxnId, why: Mark, env: &mut Env) {
+    pub(super) fn abandon(&mut self, id: TxnId, why: Mark, env: &mut Env) {
         env.cx.mark(why);
         self.log_end(id, Entry::Abandon(id), Ending::IfHeld(Outcome::Refused), env);
         env.group.hurry();
@@ -113,55 +110,13 @@ impl Scheduler {
                 break;
             } else if open.may_be_abandoned() && now_us - open.opened_us > refuse_us {
                 to_abandon.push(id);
+            } else if open.is_final && self.conflicts.waits_for(open.place).is_some() {
+                // It needs nothing from the others until its turn comes.
             } else if open.outcome.is_none() && !open.abandoned && open.chase.fire(now_us) {
                 to_chase.push(id);
             }
         }
         to_chase.into_iter().for_each(|id| self.chase(id, env));
         to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, env));
-    }
-
-    /// Breaks up convoys. Whoever waits for a stalled transaction is freed by abandoning that one, if it may be
-    /// abandoned. If it may not, those who conflict with it must wait; but they step aside for those behind them
-    /// who do not.
-    pub(super) fn clear_the_way(&mut self, env: &mut Env) {
-        for waiter in self.conflicts.waiters() {
-            let Some(blocker) = self.conflicts.waits_for(waiter) else { continue };
-            let chain = std::iter::successors(Some(blocker), |&place| self.conflicts.waits_for(place));
-            let Some(cause) = chain.take(LONGEST_CHAIN).last().filter(|&place| self.is_stalled(place, env))
-            else {
-                continue;
-            };
-            let is_bystander = cause != blocker && !self.conflicts.collide(waiter, cause);
-            if !self.move_aside(cause, env) && is_bystander && !planted(Bug::WaitersStayInTheWay) {
-                self.move_aside(blocker, env);
-            }
-            // An add that waits for a stalled one may be let through by any other add that ends meanwhile.
-            self.conflicts.wake(waiter);
-        }
-    }
-
-    /// Whether the place is held by a transaction that waits for another shard, and has for too long.
-    fn is_stalled(&self, place: PlaceId, env: &Env) -> bool {
-        let Holder::Transaction(id) = self.conflicts.holder(place) else { return false };
-        let open = &self.open[&id];
-        let slow = env.cx.now_us - open.progress_us > env.cx.settings.timing.patience_us;
-        self.conflicts.waits_for(place).is_none()
-            && !open.abandoned
-            && open.others().any(|shard| slow || env.directory.is_lost(shard))
-            && !planted(Bug::NeverLetsGo)
-    }
-
-    /// Takes the place's holder out of the order, if that is allowed.
-    fn move_aside(&mut self, place: PlaceId, env: &mut Env) -> bool {
-        match self.conflicts.holder(place) {
-            Holder::Reads if planted(Bug::ReadsNeverYield) => {}
-            Holder::Reads => self.yield_reads(place, env),
-            Holder::Transaction(id) if self.open[&id].may_be_abandoned() => {
-                self.abandon(id, Mark::AbandonedInTheWay, env);
-            }
-            Holder::Transaction(_) => return false,
-        }
-        true
     }
 }

@@ -6,15 +6,15 @@
 //! ahead at stamp S once no conflicting claim has a floor at or below S.
 //!
 //! Each key keeps its claims sorted by floor, and one that must wait is woken only by the claim that it waits
-//! for. So the work for a transaction does not depend on how many others are stuck.
+//! for, or by an add that lets it pass. So the work for a transaction does not depend on how many others are stuck.
 
 use std::collections::VecDeque;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, Key, Stamp, Swing, View};
+use skein_data::{Claim, Key, Map, Record, Stamp, Swing, View};
 use slab::Slab;
 
-use super::counters::Reach;
+use super::counters::{Escrow, Reach};
 use super::line::Line;
 use super::overlay::{Overlay, RowId};
 use crate::context::Context;
@@ -42,8 +42,18 @@ struct Place {
     /// It may have committed already, for all that this leader knows.
     exposed: bool,
     flushes: bool,
-    blocker: Option<PlaceId>,
+    /// Since when it has stood still, if it is [in doubt](super::shedding).
+    in_doubt_since_us: Option<u64>,
+    blocker: Option<Blocker>,
     waiters: Vec<PlaceId>,
+}
+
+/// What a place waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Blocker {
+    place: PlaceId,
+    /// `None` if they conflict whatever their keys.
+    row: Option<RowId>,
 }
 
 /// All claims on one key.
@@ -55,9 +65,16 @@ struct Queue {
     /// Of all the counters together, once there have been two at a time.
     reach: Option<Box<Reach>>,
     exposed_writers: u32,
+    /// How many places wait at this key.
+    waiting: u32,
 }
 
 impl Queue {
+    /// Whether its adds are so far from any bound that they all pass each other.
+    fn is_clear(&self, record: Option<&Record>) -> bool {
+        self.reach.as_ref().is_some_and(|reach| reach.is_clear(record))
+    }
+
     fn line(&mut self, claim: &Claim) -> &mut Line {
         match claim {
             Claim::Read => &mut self.readers,
@@ -78,6 +95,12 @@ pub(super) struct Conflicts {
     flushes: Line,
     /// Places to be looked at again.
     woken: VecDeque<PlaceId>,
+    /// The counters at which an add has left or moved back, so that some of those that wait may now pass.
+    changed_counters: Vec<RowId>,
+    /// The places in doubt that claim each key.
+    in_doubt: Map<RowId, Vec<PlaceId>>,
+    /// Sorted.
+    congested: Vec<RowId>,
 }
 
 impl Conflicts {
@@ -89,6 +112,9 @@ impl Conflicts {
             everyone,
             flushes: Line::default(),
             woken: VecDeque::new(),
+            changed_counters: Vec::new(),
+            in_doubt: Map::default(),
+            congested: Vec::new(),
         }
     }
 
@@ -108,7 +134,7 @@ impl Conflicts {
             let queue = &mut self.queues[row];
             if let Claim::Count(swing) = claim {
                 if let (None, Some(first)) = (&queue.reach, queue.counters.places().next()) {
-                    queue.reach = Some(Box::new([self.places[first].swing(row)].into_iter().collect()));
+                    queue.reach.insert(Box::default()).add(self.places[first].swing(row));
                 }
                 queue.reach.iter_mut().for_each(|reach| reach.add(swing));
             }
@@ -123,6 +149,7 @@ impl Conflicts {
             floor,
             exposed: false,
             flushes: false,
+            in_doubt_since_us: None,
             blocker: None,
             waiters: Vec::new(),
         })
@@ -136,6 +163,7 @@ impl Conflicts {
 
     pub fn leave(&mut self, id: PlaceId, overlay: &mut Overlay) {
         self.release_waiters(id);
+        self.set_blocker(id, None);
         let place = self.places.remove(id);
         if place.flushes {
             self.flushes.remove((place.floor, id));
@@ -145,6 +173,13 @@ impl Conflicts {
             let queue = &mut self.queues[*row];
             queue.line(claim).remove((place.floor, id));
             queue.exposed_writers -= u32::from(place.exposed && *claim != Claim::Read);
+            if place.in_doubt_since_us.is_some() {
+                let places = self.in_doubt.get_mut(row).expect("a place in doubt is listed at its keys");
+                places.retain(|&other| other != id);
+                if places.is_empty() {
+                    self.in_doubt.remove(row);
+                }
+            }
             if queue.counters.is_empty() {
                 queue.reach = None;
             } else if let (Some(reach), Claim::Count(swing)) = (&mut queue.reach, claim) {
@@ -154,6 +189,56 @@ impl Conflicts {
         if let (Some(everyone), Holder::Transaction(_)) = (&mut self.everyone, place.holder) {
             everyone.remove((place.floor, id));
         }
+    }
+
+    /// Notes that a transaction has stood still since `since_us`, and cannot be got out of the way.
+    pub fn doubt(&mut self, id: PlaceId, since_us: u64) {
+        let place = &mut self.places[id];
+        if place.in_doubt_since_us.replace(since_us).is_none() {
+            place.claims.iter().for_each(|(row, _)| self.in_doubt.entry(*row).or_default().push(id));
+        }
+    }
+
+    /// Since when the transactions in doubt that `claim` can never pass have stood still, if there are any.
+    pub fn in_doubt_since_us(
+        &self,
+        row: RowId,
+        claim: &Claim,
+        overlay: &Overlay,
+        store: &impl View,
+    ) -> Option<u64> {
+        let escrow = || {
+            let (Claim::Count(own), Some(record)) = (claim, overlay.record(row, store)) else { return None };
+            let mut escrow = Escrow::new(record);
+            escrow.admit(own).then_some(escrow)
+        };
+        let (places, mut escrow) = (self.in_doubt.get(&row)?, escrow());
+        let mut places = places.iter().take(MAX_SUMMED_COUNTERS).map(|&id| &self.places[id]);
+        let blocks = |place: &&Place| match (place.claim(row), &mut escrow) {
+            (Some(Claim::Read), _) => *claim != Claim::Read,
+            (Some(Claim::Count(swing)), Some(escrow)) => !escrow.admit(swing),
+            _ => true,
+        };
+        places.find(blocks)?.in_doubt_since_us
+    }
+
+    pub fn set_congested(&mut self, rows: impl Iterator<Item = RowId>) {
+        self.congested.clear();
+        self.congested.extend(rows);
+        self.congested.sort_unstable();
+    }
+
+    pub fn is_congested(&self, row: RowId) -> bool {
+        self.congested.binary_search(&row).is_ok() && self.queues[row].waiting > 0
+    }
+
+    /// Whether any key is congested, or is claimed by a transaction in doubt.
+    pub fn has_obstacles(&self) -> bool {
+        !self.in_doubt.is_empty() || !self.congested.is_empty()
+    }
+
+    pub fn is_obstructed(&self, row: RowId) -> bool {
+        self.in_doubt.contains_key(&row) || self.is_congested(row)
     }
 
     /// Moves a transaction to its final stamp, which may put it behind some that wait for it.
@@ -209,13 +294,22 @@ impl Conflicts {
         cx: &mut Context,
     ) -> bool {
         let blocker = self.find_blocker(id, stamp, overlay, store, cx);
-        if std::mem::replace(&mut self.places[id].blocker, blocker) != blocker
+        if self.set_blocker(id, blocker) != blocker
             && let Some(blocker) = blocker
         {
-            self.places[blocker].waiters.push(id);
+            self.places[blocker.place].waiters.push(id);
             cx.mark(Mark::Waited);
         }
         blocker.is_none()
+    }
+
+    /// Returns the one that it had.
+    #[inline]
+    fn set_blocker(&mut self, id: PlaceId, blocker: Option<Blocker>) -> Option<Blocker> {
+        let old = std::mem::replace(&mut self.places[id].blocker, blocker);
+        old.and_then(|old| old.row).into_iter().for_each(|row| self.queues[row].waiting -= 1);
+        blocker.and_then(|new| new.row).into_iter().for_each(|row| self.queues[row].waiting += 1);
+        old
     }
 
     /// Waiting for the latest of those ahead makes a queue of n cost n wake-ups, not n².
@@ -226,48 +320,81 @@ impl Conflicts {
         overlay: &Overlay,
         store: &impl View,
         cx: &mut Context,
-    ) -> Option<PlaceId> {
+    ) -> Option<Blocker> {
         let place = &self.places[id];
+        let anywhere = |place| Blocker { place, row: None };
         let counts = |other| !planted(Bug::WritersPassWaitingReads) || self.holder(other) != Holder::Reads;
         let ahead = |line: &Line| line.up_to(stamp).find(|&other| other != id && counts(other));
         if let (Some(everyone), Holder::Transaction(_)) = (&self.everyone, place.holder)
             && let Some(blocker) = ahead(everyone)
         {
-            return Some(blocker);
+            return Some(anywhere(blocker));
         }
         if place.flushes && !planted(Bug::FlushDoesNotWait) {
             let earlier = self.places.iter().filter(|&(other, rival)| other != id && rival.floor <= stamp);
-            return earlier.max_by_key(|(_, rival)| rival.floor).map(|(other, _)| other);
+            return earlier.max_by_key(|(_, rival)| rival.floor).map(|(other, _)| anywhere(other));
         }
         if let Some(flush) = ahead(&self.flushes).filter(|_| !planted(Bug::FlushIsNotWaitedFor)) {
-            return Some(flush);
+            return Some(anywhere(flush));
         }
         place.claims.iter().find_map(|&(row, ref claim)| {
             let queue = &self.queues[row];
-            ahead(&queue.writers).or_else(|| match claim {
+            let place = ahead(&queue.writers).or_else(|| match claim {
                 Claim::Read => ahead(&queue.counters),
                 Claim::Write => ahead(&queue.counters).or_else(|| ahead(&queue.readers)),
-                Claim::Count(own) => ahead(&queue.readers).or_else(|| {
+                Claim::Count(_) => ahead(&queue.readers).or_else(|| {
                     let blocker = ahead(&queue.counters)?;
-                    let is_settled = |reach: &Reach| {
-                        overlay.record(row, store).is_some_and(|record| reach.is_settled(record, own))
-                    };
-                    let earlier = || queue.counters.up_to(stamp).map(|other| self.places[other].swing(row));
-                    // All counters together are known without looking at each, and nearly always suffice.
-                    let passes = queue.reach.as_deref().is_some_and(is_settled)
-                        || (earlier().nth(MAX_SUMMED_COUNTERS).is_none() && is_settled(&earlier().collect()));
+                    let earlier = || queue.counters.up_to(stamp);
+                    let passes = overlay.record(row, store).is_some_and(|record| {
+                        let mut escrow = Escrow::new(record);
+                        queue.is_clear(record)
+                            || (earlier().nth(MAX_SUMMED_COUNTERS).is_none()
+                                && earlier().all(|other| escrow.admit(self.places[other].swing(row))))
+                    });
                     cx.mark(if passes { Mark::CounterPassed } else { Mark::CounterWaited });
                     (!passes).then_some(blocker)
                 }),
-            })
+            })?;
+            Some(Blocker { place, row: Some(row) })
         })
     }
 
     fn release_waiters(&mut self, id: PlaceId) {
         for waiter in std::mem::take(&mut self.places[id].waiters) {
-            if let Some(place) = self.places.get_mut(waiter).filter(|place| place.blocker == Some(id)) {
-                place.blocker = None;
+            if self.waits_for(waiter) == Some(id) {
+                self.set_blocker(waiter, None);
                 self.woken.push_back(waiter);
+            }
+        }
+        for (row, claim) in &self.places[id].claims {
+            if matches!(claim, Claim::Count(_))
+                && self.queues[*row].waiting > 0
+                && !planted(Bug::AddsWakeInTurn)
+            {
+                self.changed_counters.push(*row);
+            }
+        }
+    }
+
+    /// An add waits for the last one before it, but may pass as soon as enough of the others have gone.
+    fn wake_settled_adds(&mut self, overlay: &Overlay, store: &impl View) {
+        self.changed_counters.sort_unstable();
+        self.changed_counters.dedup();
+        for row in std::mem::take(&mut self.changed_counters) {
+            let queue = &self.queues[row];
+            if queue.waiting == 0 || queue.counters.is_empty() {
+                continue;
+            }
+            let Some(mut escrow) = overlay.record(row, store).map(Escrow::new) else { continue };
+            let others = [&queue.readers, &queue.writers].into_iter().filter_map(|line| line.places().next());
+            let barrier = others.map(|other| self.places[other].floor).min();
+            for id in queue.counters.places().take(MAX_SUMMED_COUNTERS) {
+                let place = &self.places[id];
+                if barrier.is_some_and(|floor| floor <= place.floor) || !escrow.admit(place.swing(row)) {
+                    break;
+                }
+                self.woken
+                    .extend(place.blocker.is_some_and(|blocker| blocker.row == Some(row)).then_some(id));
             }
         }
     }
@@ -277,7 +404,10 @@ impl Conflicts {
     }
 
     /// The next place to be looked at again. Looking at one too often does no harm.
-    pub fn poll_woken(&mut self) -> Option<(PlaceId, Holder)> {
+    pub fn poll_woken(&mut self, overlay: &Overlay, store: &impl View) -> Option<(PlaceId, Holder)> {
+        if self.woken.is_empty() && !self.changed_counters.is_empty() {
+            self.wake_settled_adds(overlay, store);
+        }
         std::iter::from_fn(|| self.woken.pop_front()).find_map(|id| Some((id, self.places.get(id)?.holder)))
     }
 
@@ -286,26 +416,25 @@ impl Conflicts {
     }
 
     pub fn waits_for(&self, id: PlaceId) -> Option<PlaceId> {
-        self.places.get(id)?.blocker
+        Some(self.places.get(id)?.blocker?.place)
     }
 
     pub fn has_waiters(&self, id: PlaceId) -> bool {
         !self.places[id].waiters.is_empty()
     }
 
-    /// Every place that waits.
-    pub fn waiters(&self) -> Vec<PlaceId> {
-        self.places.iter().filter(|(_, place)| place.blocker.is_some()).map(|(id, _)| id).collect()
+    /// Whether anybody waits for it, or at one of its keys.
+    pub fn is_in_the_way(&self, id: PlaceId) -> bool {
+        self.has_waiters(id) || self.claims(id).iter().any(|(row, _)| self.queues[*row].waiting > 0)
     }
 
-    /// Whether one of the two is sure to have to wait for the other.
-    pub fn collide(&self, a: PlaceId, b: PlaceId) -> bool {
-        let collides = |(row, claim): &(RowId, Claim)| match (claim, self.places[b].claim(*row)) {
-            (_, None) | (Claim::Read, Some(Claim::Read)) | (Claim::Count(_), Some(Claim::Count(_))) => false,
-            (_, Some(_)) => true,
-        };
-        let either_flushes = self.places[a].flushes || self.places[b].flushes;
-        self.everyone.is_some() || either_flushes || self.places[a].claims.iter().any(collides)
+    pub fn claims(&self, id: PlaceId) -> &[(RowId, Claim)] {
+        &self.places[id].claims
+    }
+
+    /// Every place that waits at a key, and that key.
+    pub fn waiters(&self) -> Vec<(PlaceId, RowId)> {
+        self.places.iter().filter_map(|(id, place)| Some((id, place.blocker?.row?))).collect()
     }
 }
 

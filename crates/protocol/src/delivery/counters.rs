@@ -1,9 +1,9 @@
-//! When adds to one counter may pass each other.
+//! When adds to one counter may pass each other: the escrow method.
 //!
-//! Take some undelivered transactions that only add to a key and test its bounds. Whichever of them commit,
-//! in whatever order, the counter stays between its value plus all their negative adds and its value plus all
-//! their positive ones. If no test changes its answer within that range, and nothing overflows, then no
-//! verdict depends on their order, and none need wait for another.
+//! Take some undelivered transactions that only add to a key and test its bounds. Whichever of them commit, in whatever
+//! order, each one finds the counter between its value plus all the others' negative adds and its value plus all the
+//! others' positive ones. If no test changes its answer within its range, and nothing overflows, then no verdict depends
+//! on their order, and none need wait for another. Such a set of adds is **settled**.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -11,7 +11,49 @@ use std::collections::btree_map::Entry;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Record, Swing};
 
-/// The sum of some swings.
+/// A set of adds to a counter that can only grow, and that knows whether it is settled.
+pub(super) struct Escrow {
+    /// `None` if it is no integer. Then all of them fail, and it stays as it is.
+    value: Option<i128>,
+    /// Where all negative adds, and all positive ones, would take it.
+    low: i128,
+    high: i128,
+    /// How far those may go.
+    least: i128,
+    most: i128,
+}
+
+impl Escrow {
+    pub fn new(record: Option<&Record>) -> Self {
+        let value = record.map_or(Some(0), Record::integer).map(i128::from);
+        let (least, most) = match planted(Bug::CounterIgnoresOverflow) {
+            true => (i128::MIN, i128::MAX),
+            false => (i64::MIN.into(), i64::MAX.into()),
+        };
+        Self { value, low: value.unwrap_or(0), high: value.unwrap_or(0), least, most }
+    }
+
+    /// Takes in one more transaction's adds and tests, and returns whether the set is still settled.
+    pub fn admit(&mut self, swing: &Swing) -> bool {
+        let Some(value) = self.value else { return true };
+        (self.low, self.high) = (self.low + swing.down, self.high + swing.up);
+        if planted(Bug::CounterOwnConditionsOnly) {
+            (self.least, self.most) = (i64::MIN.into(), i64::MAX.into());
+        }
+        // A test sees the counter as it was before its own transaction's adds.
+        for &threshold in &swing.thresholds {
+            if threshold <= value {
+                self.least = self.least.max(threshold + swing.down);
+            } else {
+                self.most = self.most.min(threshold - 1 + swing.up);
+            }
+        }
+        self.least <= self.low && self.high <= self.most
+    }
+}
+
+/// The sum of all the adds that wait at a counter. Far from any bound it shows that they are settled, without a look at
+/// each one.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reach {
     down: i128,
@@ -43,26 +85,61 @@ impl Reach {
         }
     }
 
-    /// Whether every verdict is the same in every order, starting from `record`. `own` is among the swings.
-    pub fn is_settled(&self, record: Option<&Record>, own: &Swing) -> bool {
-        // If it is no integer, all of them fail and it stays as it is.
-        let Some(value) = record.map_or(Some(0), Record::integer) else { return true };
-        let (low, high) = (i128::from(value) + self.down, i128::from(value) + self.up);
-        let crosses = |threshold: &i128| low < *threshold && *threshold <= high;
-        let crossed = if planted(Bug::CounterOwnConditionsOnly) {
-            own.thresholds.iter().any(crosses)
-        } else {
-            self.thresholds.range(low + 1..).next().is_some_and(|(threshold, _)| crosses(threshold))
-        };
-        let fits = low >= i64::MIN.into() && high <= i64::MAX.into();
-        !crossed && (fits || planted(Bug::CounterIgnoresOverflow))
+    /// Whether the whole range holds no threshold, starting from `record`.
+    pub fn is_clear(&self, record: Option<&Record>) -> bool {
+        let Escrow { value, least, most, .. } = Escrow::new(record);
+        let Some(value) = value else { return true };
+        let (low, high) = (value + self.down, value + self.up);
+        let next = self.thresholds.range(low + 1..).next();
+        least <= low && high <= most && next.is_none_or(|(&threshold, _)| high < threshold)
     }
 }
 
-impl<'a> FromIterator<&'a Swing> for Reach {
-    fn from_iter<I: IntoIterator<Item = &'a Swing>>(swings: I) -> Self {
-        let mut reach = Self::default();
-        swings.into_iter().for_each(|swing| reach.add(swing));
-        reach
+#[cfg(test)]
+mod tests {
+    use skein_data::{Value, Version};
+
+    use super::*;
+
+    /// Each transaction is an add, and a threshold or none.
+    type Transaction = (i128, Option<i128>);
+
+    fn is_settled(value: i64, all: &[Transaction]) -> bool {
+        let record = Record {
+            value: Value::String(value.to_string().into()),
+            version: Version::default(),
+            deadline_ms: None,
+        };
+        let mut escrow = Escrow::new(Some(&record));
+        all.iter().all(|&(add, threshold)| {
+            escrow.admit(&Swing {
+                down: add.min(0),
+                up: add.max(0),
+                thresholds: threshold.into_iter().collect(),
+            })
+        })
+    }
+
+    fn no_order_matters(value: i128, all: &[Transaction]) -> bool {
+        all.iter().enumerate().all(|(own, &(_, threshold))| {
+            (0..1 << all.len()).all(|before| {
+                let others = all.iter().enumerate().filter(|&(at, _)| at != own && before >> at & 1 == 1);
+                let seen = value + others.map(|(_, (add, _))| add).sum::<i128>();
+                threshold.is_none_or(|threshold| (seen >= threshold) == (value >= threshold))
+            })
+        })
+    }
+
+    #[test]
+    fn a_set_is_settled_exactly_if_no_order_changes_a_test() {
+        let thresholds = || [None, Some(1), Some(3)].into_iter();
+        let kinds: Vec<Transaction> =
+            (-3..=2).flat_map(|add| thresholds().map(move |at| (add, at))).collect();
+        for number in 0..kinds.len().pow(3) {
+            let all = [0, 1, 2].map(|digit| kinds[number / kinds.len().pow(digit) % kinds.len()]);
+            for value in -3..10 {
+                assert_eq!(is_settled(value, &all), no_order_matters(value.into(), &all), "{value} {all:?}");
+            }
+        }
     }
 }

@@ -11,7 +11,7 @@
 //! A transaction of this shard alone, from the leader's own client and in nobody's way, takes all three at once.
 //!
 //! Every replica then applies the deliveries in the order of the log ([`ledger`], [`applying`]). A transaction
-//! that makes no progress is chased or abandoned ([`abandoning`]); one that has ended is in time forgotten
+//! that makes no progress is chased or abandoned ([`abandoning`]), and no key's queue grows long ([`shedding`]); one that has ended is in time forgotten
 //! ([`forgetting`]). What time each sees is fixed as it is proposed ([`timekeeping`]).
 //! Reads of one shard bypass the log ([`reads`]), and so do [`walks`]. Expensive work is rate-limited ([`throttle`]).
 //!
@@ -32,6 +32,7 @@ mod line;
 mod overlay;
 mod proposing;
 mod reads;
+mod shedding;
 mod shelf;
 mod throttle;
 mod timekeeping;
@@ -52,6 +53,7 @@ use self::conflicts::{Conflicts, Holder, PlaceId};
 use self::forgetting::Forgetting;
 use self::overlay::Overlay;
 use self::reads::Reads;
+use self::shedding::Patience;
 use self::throttle::Throttle;
 use self::timekeeping::Timekeeper;
 use self::walks::WaitingLeg;
@@ -91,6 +93,7 @@ pub(crate) struct Scheduler {
     legs: Vec<WaitingLeg>,
     forgetting: Forgetting,
     throttle: Throttle,
+    patience: Patience,
     timekeeper: Timekeeper,
 }
 
@@ -148,6 +151,7 @@ impl Scheduler {
             reads: Reads::default(),
             legs: Vec::new(),
             throttle: Throttle::default(),
+            patience: Patience::default(),
             forgetting: Forgetting::new(env.cx),
             timekeeper: Timekeeper::new(env.ledger),
         };
@@ -204,7 +208,7 @@ impl Scheduler {
     pub fn run(&mut self, store: &impl View, env: &mut Env) -> bool {
         let mut ran = false;
         while self.has_time(env.cx)
-            && let Some((place, holder)) = self.conflicts.poll_woken()
+            && let Some((place, holder)) = self.conflicts.poll_woken(&self.overlay, store)
         {
             self.throttle.charge(RECORD_COST_BYTES, env.cx);
             match holder {
@@ -231,9 +235,9 @@ impl Scheduler {
     }
 
     /// Acts on the timers.
-    pub fn sweep(&mut self, env: &mut Env) {
+    pub fn sweep(&mut self, store: &impl View, env: &mut Env) {
         self.chase_overdue(env);
-        self.clear_the_way(env);
+        self.shed(store, env);
         self.sweep_reads(env);
         self.shed_throttled(env);
         self.forgetting.sweep(&mut self.timekeeper, env);

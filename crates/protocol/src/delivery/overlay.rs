@@ -108,6 +108,10 @@ impl Overlay {
         }
     }
 
+    pub fn key(&self, row: RowId) -> &Key {
+        &self.rows[row].key
+    }
+
     pub fn pin(&mut self, row: RowId) {
         self.rows[row].pins += 1;
     }

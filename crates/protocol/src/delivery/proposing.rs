@@ -130,6 +130,10 @@ impl Scheduler {
             return self.throttle.defer(id, Some(Request::Part { id, destinations, part }), false, env.cx);
         }
         self.throttle.charge(handling_bytes, env.cx);
+        if let Some(obstacle) = self.obstacle(&part, store) {
+            self.report(id, &part, obstacle, env.cx);
+            return self.turn_away(id, id.delegate, obstacle.mark(), env);
+        }
         let stamp = self.next_stamp(env);
         if let Some(sent_ms) = part.token.as_ref().and_then(|token| token.sent_ms) {
             self.timekeeper.witness(sent_ms, env.cx);

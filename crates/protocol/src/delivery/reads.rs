@@ -15,6 +15,7 @@ use std::sync::Arc;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Applied, Claim, Key, Map, Stamp, TokenWindow, Verdict, View, run_within};
 
+use super::shedding::Obstacle;
 use super::{Env, Holder, PlaceId, Scheduler};
 use crate::{Index, Mark, Message, Request, Share, TxnId};
 
@@ -78,6 +79,10 @@ impl Scheduler {
             return self.evaluate(id, part, store, env);
         }
         self.throttle.charge(handling_bytes, env.cx);
+        let doubt = self.doubt_in_the_way(&part.claims_by(|key| self.overlay.find(key)), store);
+        if let Some(obstacle) = doubt.filter(|_| !planted(Bug::ReadsNeverYield)) {
+            return self.report(id, &part, obstacle, env.cx);
+        }
         let keys: Vec<_> = part.claims().into_iter().map(|(key, _)| key).collect();
         if !self.reads.waiting.contains_key(&keys) {
             self.place_reads(keys.clone(), env);
@@ -122,11 +127,17 @@ impl Scheduler {
         }
     }
 
-    /// Lets writers pass reads that wait for a stalled transaction.
-    pub(super) fn yield_reads(&mut self, place: PlaceId, env: &mut Env) {
-        let keys = self.unplace_reads(place);
-        let until_us = env.cx.now_us + 2 * env.cx.settings.timing.patience_us;
-        self.reads.waiting.entry(keys).or_default().yielded_until_us = Some(until_us);
+    /// Sends reads that wait for a transaction in doubt back to their delegates, so that writers can pass.
+    pub(super) fn refuse_reads(&mut self, place: PlaceId, obstacle: Obstacle, env: &mut Env) {
+        if planted(Bug::ReadsNeverYield) {
+            return;
+        }
+        let keys = &self.reads.placed[&place].0;
+        for (id, part, _) in self.reads.waiting.remove(keys).unwrap_or_default().reads {
+            self.reads.waiting_count -= 1;
+            self.report(id, &part, obstacle, env.cx);
+        }
+        self.unplace_reads(place);
         env.cx.mark(Mark::ReadYielded);
     }
 

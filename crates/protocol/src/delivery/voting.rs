@@ -8,6 +8,7 @@ use smallvec::smallvec;
 
 use super::{Ending, Entry, Env, Open, Proposed, Scheduler};
 use crate::multicast::Learned;
+use crate::time::Backoff;
 use crate::{Decision, Event, Evidence, Held, Mark, Outcome, Share, TxnId, Vote};
 
 impl Scheduler {
@@ -26,6 +27,9 @@ impl Scheduler {
             Learned::Outcome(Outcome::Decided(decision)) => (decision.stamp, true),
             Learned::Tentative(_) | Learned::Outcome(Outcome::Refused) => return,
         };
+        if is_final && !open.is_final && !open.inherited && open.proposed.destinations.len() > 1 {
+            self.patience.on_final(env.cx.now_us - open.opened_us, env.cx);
+        }
         (open.stamp, open.is_final) = (Some(stamp), is_final);
         if is_final || planted(Bug::TentativeStampIsKnown) {
             self.conflicts.settle(open.place, stamp);
@@ -103,7 +107,8 @@ impl Scheduler {
         if open.vote.replace(vote.clone()).is_some() {
             env.cx.mark(Mark::Revoted);
         }
-        open.progress_us = env.cx.now_us;
+        (open.progress_us, open.chase) =
+            (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.settings.timing.retry_us));
         if !planted(Bug::ReadIgnoresVoted) {
             self.conflicts.expose(open.place);
         }

@@ -11,7 +11,7 @@ use skein_data::Verdict;
 
 pub use self::evidence::{Decision, Destinations, Evidence, Held, Outcome, Proposal, Vote};
 pub use self::group::{Ack, Append, Complaint, GroupMessage, Promise, Standing};
-pub use self::request::{Horizon, Request};
+pub use self::request::{Contention, Horizon, Request};
 use crate::{Ballot, Generations, LeaderMap, Origin, Position, Reading, TxnId};
 
 /// A message, sorted by who acts on it. Any message may be lost, delayed, reordered or repeated.
@@ -27,6 +27,8 @@ pub enum Message {
     Request(Request),
     /// The answer to [`Request::Read`].
     ReadReply(TxnId, Verdict),
+    /// From a leader to a delegate. It is the last word on a read, and only advice on a transaction.
+    Contended(TxnId, Contention),
     /// Asks for [`Message::Leading`], which only a leader sends.
     WhoLeads,
     /// The sender leads its shard under this ballot.
@@ -74,6 +76,7 @@ impl Message {
             Self::Evidence(Evidence::Outcome(..)) => "outcome",
             Self::Request(Request::Part { .. }) => "part",
             Self::Request(Request::Read(..)) | Self::ReadReply(..) => "read",
+            Self::Contended(..) => "contention",
             Self::Request(Request::Chase(_) | Request::TooOld(_)) => "chase",
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
             | Self::AskRelease => "forget",

@@ -32,6 +32,15 @@ pub enum Request {
     Ended(Vec<TxnId>),
 }
 
+/// Why a leader has refused a request: it would wait too long at one of its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Contention {
+    /// The key's place in the part, as for [`Part::key`](skein_data::Part::key).
+    pub at: u32,
+    /// For how long a transaction in doubt has held the key. `None` if its queue moves, and is only too long.
+    pub stalled_us: Option<u64>,
+}
+
 /// The transactions that a delegate is done with: all before `next`, but for the few that it still awaits.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Horizon {

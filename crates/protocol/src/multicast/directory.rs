@@ -129,8 +129,18 @@ impl Directory {
         self.shards[usize::from(shard)].doubted_since_us().map(|since_us| cx.now_us - since_us)
     }
 
+    /// For how long the shard's leader has left this node without an expected word. If it is known to be gone, for ever.
+    pub fn silent_us(&self, shard: ShardId, cx: &Context) -> u64 {
+        match self.shards[usize::from(shard)].state {
+            State::Trusted => 0,
+            State::Awaited { since_us } => cx.now_us - since_us,
+            State::Doubted { lost: true, .. } => u64::MAX,
+            State::Doubted { since_us, .. } => cx.now_us - since_us + cx.settings.timing.retry_us,
+        }
+    }
+
     /// Whether the shard's leader is known to be gone, and no new one has been found.
-    pub fn is_lost(&self, shard: ShardId) -> bool {
+    fn is_lost(&self, shard: ShardId) -> bool {
         matches!(self.shards[usize::from(shard)].state, State::Doubted { lost: true, .. })
     }
 

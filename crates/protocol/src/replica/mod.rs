@@ -220,7 +220,7 @@ impl Replica {
         self.group.tick(&mut self.cx);
         self.work(store);
         if self.cx.now_us >= self.sweep_us {
-            self.sweep();
+            self.sweep(store);
             self.work(store);
         }
         self.group.flush(&mut self.cx);

@@ -84,6 +84,10 @@ impl Replica {
             Message::DiskFull if is_peer => FullDisks::hear(from, cx),
             Message::DiskFull => {}
             Message::ShardFull => self.directory.hear_full(from.shard, cx),
+            Message::Contended(id, contention) => {
+                self.directory.hear(from);
+                self.delegate.on_contended(id, from.shard, contention, cx);
+            }
             Message::AskRelease => self.delegate.on_ask_release(from.shard),
             Message::Missing(complaint) if self.group.follows() => self.group.on_missing(from, complaint, cx),
             Message::Following(ballot) => self.directory.hear_follower(from, ballot, cx),
@@ -202,7 +206,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn sweep(&mut self) {
+    pub(super) fn sweep(&mut self, store: &impl View) {
         let Self { cx, group, written, applying, learner, directory, .. } = self;
         self.sweep_us = cx.now_us + cx.settings.timing.sweep_us;
         cx.send_overdue();
@@ -213,7 +217,8 @@ impl Replica {
             learner.tidy(cx);
         }
         if let Some(scheduler) = &mut self.scheduler {
-            scheduler.sweep(&mut Env { group, written, ledger: applying.ledger(), learner, directory, cx });
+            scheduler
+                .sweep(store, &mut Env { group, written, ledger: applying.ledger(), learner, directory, cx });
         }
     }
 }

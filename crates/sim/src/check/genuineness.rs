@@ -89,7 +89,9 @@ fn named_in(message: &Message) -> &[TxnId] {
     std::slice::from_ref(match message {
         Message::Evidence(Evidence::Proposal(proposal)) => &proposal.id,
         Message::Evidence(Evidence::Vote(vote)) => &vote.id,
-        Message::Evidence(Evidence::Outcome(id, _)) | Message::ReadReply(id, _) => id,
+        Message::Evidence(Evidence::Outcome(id, _))
+        | Message::ReadReply(id, _)
+        | Message::Contended(id, _) => id,
         Message::Request(Request::Part { id, .. } | Request::Read(id, _)) => id,
         Message::Request(Request::Chase(id) | Request::TooOld(id)) => id,
         Message::Request(Request::AskEnded(ids) | Request::Ended(ids)) => return ids,

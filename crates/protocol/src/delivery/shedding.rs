@@ -1,0 +1,151 @@
+//! Keeping the queue at every key short in time, so that no wait spreads and no backlog forms at a leader.
+//!
+//! A transaction that waits at one key holds its others, on other shards too, and whoever needs those waits in turn. So
+//! nothing may wait here for long. It waits at its delegate instead, where it holds nothing. Each sweep applies three rules:
+//!
+//! 1. A transaction is **stalled** if another of its shards has stopped answering. If it is in anybody's way and may be
+//!    [abandoned](super::abandoning), it is. If it may not be, it is **in doubt**.
+//! 2. Whatever cannot pass a transaction in doubt is refused, as it arrives or wherever it stands in the queue.
+//! 3. A key is **congested** while its queue is too old or too long. It takes no new transactions, and those that have
+//!    waited twice as long again are refused.
+//!
+//! With each refusal the delegate is told the key, and then [limits](crate::delegate) what it sends for that.
+
+use skein_data::planted::{Bug, planted};
+use skein_data::{Claim, Part, View};
+
+use super::overlay::RowId;
+use super::{Env, Holder, Open, Scheduler};
+use crate::context::Context;
+use crate::{Contention, Mark, Message, TxnId};
+
+/// How long a key's queue may be before it is congested, in [`Patience`]s.
+const LONGEST_WAIT: u64 = 3;
+
+/// The same in transactions of several shards. Each may take a message delay, and a new leader could refuse none of them.
+const LONGEST_QUEUE: u32 = 64;
+
+/// How long another shard may take before it counts as not answering. It follows the time that stamps have lately taken to
+/// become final, as TCP's timeout follows round trips, so that a cluster which is slow throughout blames nobody.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Patience {
+    mean_us: f64,
+    deviation_us: f64,
+}
+
+impl Patience {
+    /// Stamps become final a batch at a time, so one sample must count for little.
+    const GAIN: f64 = 1.0 / 128.0;
+
+    pub fn us(&self, cx: &Context) -> u64 {
+        let (timing, usual_us) = (&cx.settings.timing, (self.mean_us + 4.0 * self.deviation_us) as u64);
+        usual_us.min(timing.refuse_us / 8).max(timing.patience_us)
+    }
+
+    pub fn on_final(&mut self, took_us: u64, cx: &Context) {
+        // What has waited out a failure says nothing of the usual time.
+        let error_us = took_us.min(2 * self.us(cx)) as f64 - self.mean_us;
+        self.mean_us += Self::GAIN * error_us;
+        self.deviation_us += Self::GAIN * (error_us.abs() - self.deviation_us);
+    }
+}
+
+/// Why a request should not wait at a key.
+#[derive(Clone, Copy)]
+pub(super) struct Obstacle {
+    row: RowId,
+    /// Since when a transaction in doubt has stood still there. `None` if the key is only congested.
+    stalled_since_us: Option<u64>,
+}
+
+impl Open {
+    fn is_stalled(&self, patience_us: u64, env: &Env) -> bool {
+        let still_us = env.cx.now_us - self.progress_us;
+        // It may also wait for a shard that answers, and there for something that cannot be abandoned.
+        let is_overdue = still_us > patience_us * if self.is_final { 2 * LONGEST_WAIT } else { 1 };
+        self.outcome.is_none()
+            && !self.abandoned
+            && self.others().any(|shard| is_overdue || env.directory.silent_us(shard, env.cx) > patience_us)
+    }
+}
+
+impl Scheduler {
+    /// What a part that has just come would have to wait for too long, if anything.
+    pub(super) fn obstacle(&self, part: &Part, store: &impl View) -> Option<Obstacle> {
+        if !self.conflicts.has_obstacles() {
+            return None;
+        }
+        let claims =
+            part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_obstructed(row)));
+        let congested = claims.iter().find(|(row, _)| self.conflicts.is_congested(*row));
+        self.doubt_in_the_way(&claims, store)
+            .or(congested.map(|&(row, _)| Obstacle { row, stalled_since_us: None }))
+    }
+
+    pub(super) fn doubt_in_the_way(&self, claims: &[(RowId, Claim)], store: &impl View) -> Option<Obstacle> {
+        claims.iter().filter(|_| !planted(Bug::WaitersStayInTheWay)).find_map(|&(row, ref claim)| {
+            let since_us = self.conflicts.in_doubt_since_us(row, claim, &self.overlay, store)?;
+            Some(Obstacle { row, stalled_since_us: Some(since_us) })
+        })
+    }
+
+    /// Tells a request's delegate which of its keys is the trouble.
+    pub(super) fn report(&self, id: TxnId, part: &Part, obstacle: Obstacle, cx: &mut Context) {
+        let key = self.overlay.key(obstacle.row);
+        let at = part.steps.iter().position(|step| step.key == *key).unwrap_or(part.steps.len()) as u32;
+        let stalled_us = obstacle.stalled_since_us.map(|since_us| cx.now_us - since_us);
+        cx.send(id.delegate, Message::Contended(id, Contention { at, stalled_us }));
+    }
+
+    pub(super) fn shed(&mut self, store: &impl View, env: &mut Env) {
+        let patience_us = self.patience.us(env.cx);
+        self.let_go_of_stalled(patience_us, env);
+        self.refuse_waiters(LONGEST_WAIT * patience_us, store, env);
+    }
+
+    fn let_go_of_stalled(&mut self, patience_us: u64, env: &mut Env) {
+        let mut in_the_way = Vec::new();
+        for (&id, open) in self.open.iter().filter(|(_, open)| open.is_stalled(patience_us, env)) {
+            if !open.may_be_abandoned() {
+                self.conflicts.doubt(open.place, open.progress_us);
+            } else if self.conflicts.is_in_the_way(open.place) && !planted(Bug::NeverLetsGo) {
+                in_the_way.push(id);
+            }
+        }
+        in_the_way.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedInTheWay, env));
+    }
+
+    fn refuse_waiters(&mut self, longest_us: u64, store: &impl View, env: &mut Env) {
+        let mut queues = skein_data::Map::<RowId, (u64, u32)>::default();
+        for (place, row) in self.conflicts.waiters() {
+            let doubt = self.doubt_in_the_way(self.conflicts.claims(place), store);
+            let Holder::Transaction(id) = self.conflicts.holder(place) else {
+                doubt.into_iter().for_each(|doubt| self.refuse_reads(place, doubt, env));
+                continue;
+            };
+            let open = &self.open[&id];
+            let waited_us = env.cx.now_us - open.opened_us;
+            let overdue = Some(Obstacle { row, stalled_since_us: None })
+                .filter(|_| waited_us > 2 * longest_us && !planted(Bug::QueuesGrowWithoutBound));
+            if let Some(obstacle) = doubt.or(overdue).filter(|_| open.may_be_abandoned()) {
+                self.report(id, &open.part, obstacle, env.cx);
+                self.abandon(id, obstacle.mark(), env);
+            } else if !open.abandoned {
+                let (oldest_us, length) = queues.entry(row).or_default();
+                *oldest_us = waited_us.max(*oldest_us);
+                *length += u32::from(open.proposed.destinations.len() > 1);
+            }
+        }
+        let is_congested = |&(oldest_us, length): &(u64, u32)| {
+            (oldest_us > longest_us || length > LONGEST_QUEUE) && !planted(Bug::QueuesGrowWithoutBound)
+        };
+        self.conflicts
+            .set_congested(queues.iter().filter(|(_, queue)| is_congested(queue)).map(|(&row, _)| row));
+    }
+}
+
+impl Obstacle {
+    pub fn mark(self) -> Mark {
+        if self.stalled_since_us.is_some() { Mark::AbandonedBehindDoubt } else { Mark::AbandonedCongested }
+    }
+}
