@@ -52,6 +52,8 @@ pub(super) struct Recovery {
     /// The peer whose snapshot was installed. Only it is sure to have kept the log from there on, so it is followed to
     /// its present tail, and not just to the one that it had before the copy.
     lender: Option<u8>,
+    /// Why the last answers would not do. An operator is told this while the peers are asked again.
+    impasse: Option<Waiting>,
 }
 
 impl Recovery {
@@ -67,6 +69,7 @@ impl Recovery {
             progress_us: 0,
             matched: 0,
             lender: None,
+            impasse: None,
         }
     }
 
@@ -163,7 +166,14 @@ impl Group {
         };
         Some(match recovery.source(&self.hard, self.log.tail()) {
             _ if self.awaiting_snapshot => Waiting::Snapshot,
-            _ if !self.has_heard_enough(recovery, cx) => Waiting::Peers(recovery.silent_peers(cx)),
+            _ if !self.has_heard_enough(recovery, cx) => {
+                let is_recent = cx.now_us - recovery.began_us <= 2 * cx.settings.timing.quorum_us;
+                recovery
+                    .impasse
+                    .clone()
+                    .filter(|_| is_recent)
+                    .unwrap_or(Waiting::Peers(recovery.silent_peers(cx)))
+            }
             Some(replica) if recovery.fence.is_some() => Waiting::Log(NodeId { replica, ..cx.me }),
             _ if self.is_trustworthy(recovery, cx) => Waiting::Peers(Vec::new()),
             _ if recovery.origin(&self.hard).is_none() => Waiting::Initialization,
@@ -214,6 +224,7 @@ impl Group {
         }
         let (has_heard_enough, trustworthy) =
             (self.has_heard_enough(recovery, cx), self.is_trustworthy(recovery, cx));
+        let impasse = (has_heard_enough && !trustworthy).then(|| self.waiting(cx)).flatten();
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let timing = cx.settings.timing.clone();
 
@@ -230,6 +241,7 @@ impl Group {
             // A peer may have been initialized since it answered, or have got its disk back.
             if cx.now_us - recovery.progress_us > timing.retry_us {
                 recovery.next_round(None, cx);
+                recovery.impasse = impasse;
                 self.tick_recovery(cx);
             }
         } else if recovery.witnesses.is_some() && !recovery.confirming && !planted(Bug::FenceUnconfirmed) {
