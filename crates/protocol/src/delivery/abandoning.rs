@@ -58,7 +58,7 @@ impl Scheduler {
             env.cx.send(from, Request::TooOld(id));
         } else if !self.throttle.holds(id) {
             // The delegate may have died before it sent this shard's part, and nothing must depend on it.
-            self.turn_away(id, from, Mark::AbandonedUnknown, env);
+            self.turn_away(id, from, &[], Mark::AbandonedUnknown, env);
         }
         if matches!(self.ending.get(&id), Some(Ending::IfHeld(_))) && !self.open.contains_key(&id) {
             self.chasers.entry(id).or_default().insert(from);
@@ -78,11 +78,20 @@ impl Scheduler {
 
     /// Abandons a transaction that was never proposed here, if the log has room. If not, the asker is to act as
     /// if the shard had no leader: it holds or refuses new work, and asks again as soon as there is room.
-    pub(super) fn turn_away(&mut self, id: TxnId, asker: NodeId, why: Mark, env: &mut Env) {
+    pub(super) fn turn_away(
+        &mut self,
+        id: TxnId,
+        asker: NodeId,
+        destinations: &[ShardId],
+        why: Mark,
+        env: &mut Env,
+    ) {
         if env.group.is_swamped(env.cx) && !planted(Bug::RefusalsOverfillLog) {
             env.cx.mark(Mark::Swamped);
             env.cx.send(asker, Message::NotLeader(None));
         } else {
+            // The other destinations have most likely proposed it, and it holds up their queues until they hear.
+            self.chasers.entry(id).or_default().extend(env.audience(id, destinations));
             self.abandon(id, why, env);
         }
     }

@@ -20,6 +20,10 @@ use super::overlay::{Overlay, RowId};
 use crate::context::Context;
 use crate::{Mark, Order, TxnId};
 
+/// A key is congested if its transactions of several shards may have to go one after another this many times. Each turn
+/// takes a message delay, and a new leader could refuse none of them.
+const LONGEST_CHAIN: u32 = 64;
+
 /// Names a place. It is used again once the place is given up.
 pub(super) type PlaceId = usize;
 
@@ -42,6 +46,7 @@ struct Place {
     /// It may have committed already, for all that this leader knows.
     exposed: bool,
     flushes: bool,
+    is_cross_shard: bool,
     /// Since when it has stood still, if it is [in doubt](super::shedding).
     in_doubt_since_us: Option<u64>,
     blocker: Option<Blocker>,
@@ -67,9 +72,35 @@ struct Queue {
     exposed_writers: u32,
     /// How many places wait at this key.
     waiting: u32,
+    cross_shard: Tally,
+}
+
+/// How many claims there are of each kind.
+#[derive(Clone, Debug, Default)]
+struct Tally {
+    readers: u32,
+    counters: u32,
+    writers: u32,
+}
+
+impl Tally {
+    fn of(&mut self, claim: &Claim) -> &mut u32 {
+        match claim {
+            Claim::Read => &mut self.readers,
+            Claim::Count(_) => &mut self.counters,
+            Claim::Write => &mut self.writers,
+        }
+    }
 }
 
 impl Queue {
+    /// Reads and adds go in batches, unless the adds are `near_a_bound`.
+    fn is_too_long(&self, near_a_bound: impl FnOnce(&Reach) -> bool) -> bool {
+        let Tally { readers, counters, writers } = self.cross_shard;
+        writers + readers.min(counters) > LONGEST_CHAIN
+            || (writers + counters > LONGEST_CHAIN && self.reach.as_deref().is_some_and(near_a_bound))
+    }
+
     /// Whether its adds are so far from any bound that they all pass each other.
     fn is_clear(&self, record: Option<&Record>) -> bool {
         self.reach.as_ref().is_some_and(|reach| reach.is_clear(record))
@@ -99,8 +130,8 @@ pub(super) struct Conflicts {
     changed_counters: Vec<RowId>,
     /// The places in doubt that claim each key.
     in_doubt: Map<RowId, Vec<PlaceId>>,
-    /// Sorted.
-    congested: Vec<RowId>,
+    /// The keys that may be congested, and whether that is because the first in their queue have waited too long.
+    congested: Map<RowId, bool>,
 }
 
 impl Conflicts {
@@ -114,7 +145,7 @@ impl Conflicts {
             woken: VecDeque::new(),
             changed_counters: Vec::new(),
             in_doubt: Map::default(),
-            congested: Vec::new(),
+            congested: Map::default(),
         }
     }
 
@@ -149,6 +180,7 @@ impl Conflicts {
             floor,
             exposed: false,
             flushes: false,
+            is_cross_shard: false,
             in_doubt_since_us: None,
             blocker: None,
             waiters: Vec::new(),
@@ -159,6 +191,18 @@ impl Conflicts {
     pub fn claim_everything(&mut self, id: PlaceId) {
         self.places[id].flushes = true;
         self.flushes.insert((self.places[id].floor, id));
+    }
+
+    /// Notes that a place which has just been entered is held by a transaction of several shards.
+    pub fn note_cross_shard(&mut self, id: PlaceId) {
+        self.places[id].is_cross_shard = true;
+        for (row, claim) in &self.places[id].claims {
+            let queue = &mut self.queues[*row];
+            *queue.cross_shard.of(claim) += 1;
+            if queue.is_too_long(Reach::has_thresholds) {
+                self.congested.entry(*row).or_default();
+            }
+        }
     }
 
     pub fn leave(&mut self, id: PlaceId, overlay: &mut Overlay) {
@@ -172,6 +216,7 @@ impl Conflicts {
             overlay.unpin(*row);
             let queue = &mut self.queues[*row];
             queue.line(claim).remove((place.floor, id));
+            *queue.cross_shard.of(claim) -= u32::from(place.is_cross_shard);
             queue.exposed_writers -= u32::from(place.exposed && *claim != Claim::Read);
             if place.in_doubt_since_us.is_some() {
                 let places = self.in_doubt.get_mut(row).expect("a place in doubt is listed at its keys");
@@ -222,14 +267,22 @@ impl Conflicts {
         places.find(blocks)?.in_doubt_since_us
     }
 
-    pub fn set_congested(&mut self, rows: impl Iterator<Item = RowId>) {
-        self.congested.clear();
-        self.congested.extend(rows);
-        self.congested.sort_unstable();
+    /// Names the keys at which some transaction has now waited too long.
+    pub fn set_slow(&mut self, rows: Vec<RowId>) {
+        self.congested.retain(|&row, is_slow| {
+            *is_slow = false;
+            self.queues[row].is_too_long(Reach::has_thresholds)
+        });
+        rows.into_iter().for_each(|row| _ = self.congested.insert(row, true));
     }
 
-    pub fn is_congested(&self, row: RowId) -> bool {
-        self.congested.binary_search(&row).is_ok() && self.queues[row].waiting > 0
+    pub fn is_congested(&self, row: RowId, overlay: &Overlay, store: &impl View) -> bool {
+        let Some(&is_slow) = self.congested.get(&row) else { return false };
+        let near_a_bound =
+            |reach: &Reach| !overlay.record(row, store).is_some_and(|record| reach.is_clear(record));
+        let queue = &self.queues[row];
+        ((is_slow && queue.waiting > 0) || queue.is_too_long(near_a_bound))
+            && !planted(Bug::QueuesGrowWithoutBound)
     }
 
     /// Whether any key is congested, or is claimed by a transaction in doubt.
@@ -238,7 +291,7 @@ impl Conflicts {
     }
 
     pub fn is_obstructed(&self, row: RowId) -> bool {
-        self.in_doubt.contains_key(&row) || self.is_congested(row)
+        self.in_doubt.contains_key(&row) || self.congested.contains_key(&row)
     }
 
     /// Moves a transaction to its final stamp, which may put it behind some that wait for it.

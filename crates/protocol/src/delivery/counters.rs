@@ -85,6 +85,10 @@ impl Reach {
         }
     }
 
+    pub fn has_thresholds(&self) -> bool {
+        !self.thresholds.is_empty()
+    }
+
     /// Whether the whole range holds no threshold, starting from `record`.
     pub fn is_clear(&self, record: Option<&Record>) -> bool {
         let Escrow { value, least, most, .. } = Escrow::new(record);

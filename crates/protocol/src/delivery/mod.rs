@@ -87,7 +87,7 @@ pub(crate) struct Scheduler {
     /// Transactions whose end it has logged, until the ledger has that too.
     ending: Map<TxnId, Ending>,
     ending_in_order: VecDeque<(Index, TxnId)>,
-    /// Who has chased those of them that were never proposed here, and whose destinations are thus unknown.
+    /// Who is to be told of those of them that were never proposed here.
     chasers: Map<TxnId, BTreeSet<NodeId>>,
     reads: Reads,
     legs: Vec<WaitingLeg>,

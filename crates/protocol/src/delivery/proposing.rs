@@ -119,12 +119,12 @@ impl Scheduler {
         }
         if env.cx.full_disks.stop_growth(env.group, env.cx) && part.grows() {
             env.cx.send(id.delegate, Message::ShardFull);
-            return self.turn_away(id, id.delegate, Mark::AbandonedDiskFull, env);
+            return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
         }
         let (allowance, handling_bytes) = (self.allowance(env), part.handling_bytes());
         let must_wait = handling_bytes > allowance;
         if self.is_overloaded(env) || (must_wait && !self.throttle.has_room(env.cx)) {
-            return self.turn_away(id, id.delegate, Mark::AbandonedOverloaded, env);
+            return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
         }
         if must_wait {
             return self.throttle.defer(id, Some(Request::Part { id, destinations, part }), false, env.cx);
@@ -132,7 +132,7 @@ impl Scheduler {
         self.throttle.charge(handling_bytes, env.cx);
         if let Some(obstacle) = self.obstacle(&part, store) {
             self.report(id, &part, obstacle, env.cx);
-            return self.turn_away(id, id.delegate, obstacle.mark(), env);
+            return self.turn_away(id, id.delegate, &destinations, obstacle.mark(), env);
         }
         let stamp = self.next_stamp(env);
         if let Some(sent_ms) = part.token.as_ref().and_then(|token| token.sent_ms) {
@@ -154,7 +154,7 @@ impl Scheduler {
         {
             return;
         }
-        let place = self.take_place(id, &part, stamp);
+        let place = self.take_place(id, &part, &proposed);
         self.overlay.keep_fetched(&part, store);
         self.propose(id, Open { unshifted, ..Open::new(proposed, part, index, place, env.cx) }, env);
     }
@@ -195,7 +195,7 @@ impl Scheduler {
             env.cx.mark(Mark::Inherited);
         }
         let part = Arc::new(Share::from(&proposed.part));
-        let place = self.take_place(id, &part, proposed.stamp);
+        let place = self.take_place(id, &part, &proposed);
         if !planted(Bug::ReadIgnoresInherited) {
             self.conflicts.expose(place);
         }
@@ -204,9 +204,13 @@ impl Scheduler {
         self.chase(id, env);
     }
 
-    fn take_place(&mut self, id: TxnId, part: &Share, stamp: Stamp) -> PlaceId {
+    fn take_place(&mut self, id: TxnId, part: &Share, proposed: &Proposed) -> PlaceId {
         let claims = part.claims_by(|key| Some(self.overlay.row(key)));
-        self.enter(id, part, claims, stamp)
+        let place = self.enter(id, part, claims, proposed.stamp);
+        if proposed.destinations.len() > 1 {
+            self.conflicts.note_cross_shard(place);
+        }
+        place
     }
 
     fn enter(&mut self, id: TxnId, part: &Share, claims: Vec<(RowId, Claim)>, stamp: Stamp) -> PlaceId {

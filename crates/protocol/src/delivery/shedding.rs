@@ -6,8 +6,8 @@
 //! 1. A transaction is **stalled** if another of its shards has stopped answering. If it is in anybody's way and may be
 //!    [abandoned](super::abandoning), it is. If it may not be, it is **in doubt**.
 //! 2. Whatever cannot pass a transaction in doubt is refused, as it arrives or wherever it stands in the queue.
-//! 3. A key is **congested** while its queue is too old or too long. It takes no new transactions, and those that have
-//!    waited twice as long again are refused.
+//! 3. A key is **congested** while its queue is too old or too long. It takes no new transactions. Those that are
+//!    in the queue stay, for the first ones have votes on other shards, and refusing them would leave those keys idle.
 //!
 //! With each refusal the delegate is told the key, and then [limits](crate::delegate) what it sends for that.
 
@@ -21,9 +21,6 @@ use crate::{Contention, Mark, Message, TxnId};
 
 /// How long a key's queue may be before it is congested, in [`Patience`]s.
 const LONGEST_WAIT: u64 = 3;
-
-/// The same in transactions of several shards. Each may take a message delay, and a new leader could refuse none of them.
-const LONGEST_QUEUE: u32 = 64;
 
 /// How long another shard may take before it counts as not answering. It follows the time that stamps have lately taken to
 /// become final, as TCP's timeout follows round trips, so that a cluster which is slow throughout blames nobody.
@@ -62,7 +59,8 @@ impl Open {
     fn is_stalled(&self, patience_us: u64, env: &Env) -> bool {
         let still_us = env.cx.now_us - self.progress_us;
         // It may also wait for a shard that answers, and there for something that cannot be abandoned.
-        let is_overdue = still_us > patience_us * if self.is_final { 2 * LONGEST_WAIT } else { 1 };
+        let is_overdue =
+            still_us > if self.is_final { env.cx.settings.timing.failover_us() } else { patience_us };
         self.outcome.is_none()
             && !self.abandoned
             && self.others().any(|shard| is_overdue || env.directory.silent_us(shard, env.cx) > patience_us)
@@ -77,7 +75,8 @@ impl Scheduler {
         }
         let claims =
             part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_obstructed(row)));
-        let congested = claims.iter().find(|(row, _)| self.conflicts.is_congested(*row));
+        let congested =
+            claims.iter().find(|(row, _)| self.conflicts.is_congested(*row, &self.overlay, store));
         self.doubt_in_the_way(&claims, store)
             .or(congested.map(|&(row, _)| Obstacle { row, stalled_since_us: None }))
     }
@@ -116,7 +115,7 @@ impl Scheduler {
     }
 
     fn refuse_waiters(&mut self, longest_us: u64, store: &impl View, env: &mut Env) {
-        let mut queues = skein_data::Map::<RowId, (u64, u32)>::default();
+        let mut slow = Vec::new();
         for (place, row) in self.conflicts.waiters() {
             let doubt = self.doubt_in_the_way(self.conflicts.claims(place), store);
             let Holder::Transaction(id) = self.conflicts.holder(place) else {
@@ -124,23 +123,14 @@ impl Scheduler {
                 continue;
             };
             let open = &self.open[&id];
-            let waited_us = env.cx.now_us - open.opened_us;
-            let overdue = Some(Obstacle { row, stalled_since_us: None })
-                .filter(|_| waited_us > 2 * longest_us && !planted(Bug::QueuesGrowWithoutBound));
-            if let Some(obstacle) = doubt.or(overdue).filter(|_| open.may_be_abandoned()) {
+            if let Some(obstacle) = doubt.filter(|_| open.may_be_abandoned()) {
                 self.report(id, &open.part, obstacle, env.cx);
                 self.abandon(id, obstacle.mark(), env);
-            } else if !open.abandoned {
-                let (oldest_us, length) = queues.entry(row).or_default();
-                *oldest_us = waited_us.max(*oldest_us);
-                *length += u32::from(open.proposed.destinations.len() > 1);
+            } else if !open.abandoned && env.cx.now_us - open.opened_us > longest_us {
+                slow.push(row);
             }
         }
-        let is_congested = |&(oldest_us, length): &(u64, u32)| {
-            (oldest_us > longest_us || length > LONGEST_QUEUE) && !planted(Bug::QueuesGrowWithoutBound)
-        };
-        self.conflicts
-            .set_congested(queues.iter().filter(|(_, queue)| is_congested(queue)).map(|(&row, _)| row));
+        self.conflicts.set_slow(slow);
     }
 }
 

@@ -208,8 +208,10 @@ impl Scheduler {
         });
         for (id, request) in shed {
             self.throttle.forget(id);
-            if matches!(request, Some(Request::Part { .. })) && self.is_new(id, env) {
-                self.turn_away(id, id.delegate, Mark::AbandonedOverloaded, env);
+            if let Some(Request::Part { destinations, .. }) = request
+                && self.is_new(id, env)
+            {
+                self.turn_away(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
             }
         }
     }
