@@ -141,6 +141,8 @@ bugs! {
     NeverLetsGo,
     /// An add that waits is woken only when the last add before it has gone.
     AddsWakeInTurn,
+    /// A delegate sends a shard any number of requests at once.
+    WindowsStartWideOpen,
     /// A key takes new transactions however long its queue is.
     QueuesGrowWithoutBound,
     /// A delegate goes on sending requests for a key of which a leader has complained.

@@ -181,9 +181,10 @@ impl HotKeys {
     }
 
     /// Ends pauses, drops the windows of keys that have cooled, and gives back the requests that should wait no longer.
-    pub fn sweep(&mut self, cx: &Context) -> Vec<Job> {
-        let (timing, mut released) = (&cx.settings.timing, Vec::new());
+    pub fn sweep(&mut self, cx: &mut Context) -> Vec<Job> {
         let reviews = cx.now_us >= self.review_us;
+        cx.count_steps(self.windows.len() + if reviews { self.waiting } else { 0 });
+        let (timing, mut released) = (&cx.settings.timing, Vec::new());
         if reviews {
             self.review_us = cx.now_us + timing.patience_us;
         }

@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 use self::hot_keys::{Admission, HotKeys, Use};
 use self::room::{Load, Room};
 use self::sequels::{Asker, Walker};
-use self::windows::Windows;
+use self::windows::{Sample, Windows};
 use crate::context::Context;
 use crate::multicast::Directory;
 use crate::time::Backoff;
@@ -32,6 +32,9 @@ use crate::{
 
 /// A bulky request is not sent again before a link this slow would have carried it.
 const SLOW_LINK_BYTES_PER_US: u64 = 32;
+
+/// Messages are seldom lost. When many answers are late their leader is slow, and asking again would only add to its work.
+const RESENDS_PER_SWEEP: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Delegate {
@@ -64,7 +67,7 @@ struct Job {
     came_us: u64,
     /// It is not sent before then.
     not_before_us: u64,
-    /// When it first had to wait for a hot key.
+    /// When it first had to wait for a window.
     parked_us: Option<u64>,
     refusals: u32,
 }
@@ -155,7 +158,7 @@ impl Attempt {
 
 impl Delegate {
     pub fn requests(&self) -> usize {
-        self.sent.len() + self.held.len() + self.hot_keys.waiting()
+        self.sent.len() + self.held.len() + self.hot_keys.waiting() + self.windows.waiting()
     }
 
     /// The attempts under way for requests that came before `before_us`.
@@ -232,24 +235,28 @@ impl Delegate {
             None => match self.hot_keys.admit(&job, cx) {
                 Admission::Refuse => self.reply(job, Err(Refusal::Blocked), cx),
                 Admission::Wait(usage) => self.hot_keys.park(&usage, job, cx),
-                Admission::Send(uses) if self.fits_windows(&job, cx) => {
-                    self.attempt(job, uses, directory, cx)
-                }
-                Admission::Send(_) if self.held.len() < cx.settings.limits.held => self.held.push(job),
-                Admission::Send(_) => self.reply(job, Err(Refusal::Overloaded), cx),
+                Admission::Send(uses) => self.send_or_queue(job, uses, directory, cx),
             },
             Some(_) => self.held.push(job),
         }
     }
 
-    /// A shard's window may be full of requests that wait for other shards. So that it can open again, a few that need
-    /// no other shard always go.
-    fn fits_windows(&self, job: &Job, cx: &Context) -> bool {
-        if job.load.bulk_bytes() > 0 && !job.shards().all(|shard| self.windows.has_room_for_bulk(shard)) {
-            return false;
-        }
-        job.shards().all(|shard| self.windows.has_room(shard))
-            || self.is_one_of_few(job, cx) && !planted(Bug::WindowShutsOutItsOwnShard)
+    fn send_or_queue(&mut self, job: Job, hot_keys: Vec<Use>, directory: &mut Directory, cx: &mut Context) {
+        let full = job.shards().find(|&shard| !self.windows.has_room(shard));
+        // A shard's window may be full of requests that wait for other shards. So that it can open again, a few that need
+        // no other shard always go.
+        let full = full.filter(|_| !self.is_one_of_few(&job, cx) || planted(Bug::WindowShutsOutItsOwnShard));
+        let refused = match full {
+            Some(shard) => self.windows.park(shard, job, cx),
+            None if job.load.bulk_bytes() == 0
+                || job.shards().all(|shard| self.windows.has_room_for_bulk(shard)) =>
+            {
+                return self.attempt(job, hot_keys, directory, cx);
+            }
+            None if self.held.len() < cx.settings.limits.held => return self.held.push(job),
+            None => Some(job),
+        };
+        refused.into_iter().for_each(|job| self.reply(job, Err(Refusal::Overloaded), cx));
     }
 
     fn is_one_of_few(&self, job: &Job, cx: &Context) -> bool {
@@ -260,7 +267,7 @@ impl Delegate {
         let id = self.id(self.next_sequence, cx);
         self.next_sequence += 1;
         cx.trace(|| job.sent_as(id));
-        job.shards().for_each(|shard| self.windows.on_sent(shard, job.load));
+        job.shards().for_each(|shard| self.windows.on_sent(shard, job.load, cx));
         let sending_us = job.load.bulk_bytes() as u64 / SLOW_LINK_BYTES_PER_US;
         let resend = Backoff::new(cx.now_us, 2 * cx.settings.timing.retry_us + sending_us);
         let copies = job.parts.iter().map(|_| 0).collect();
@@ -281,8 +288,8 @@ impl Delegate {
         if !stranded {
             // That a few sparse requests got past a flood does not show that the flood is being served.
             let is_telling = !(job.load.is_sparse && self.is_one_of_few(&job, cx));
-            let took_us = if is_telling { cx.now_us - sent_us } else { u64::MAX };
-            job.shards().for_each(|shard| self.windows.on_ended(shard, job.load, took_us, cx));
+            let sample = (answered && is_telling).then_some(Sample { sent_us, is_logged: !job.is_read() });
+            job.shards().for_each(|shard| self.windows.on_ended(shard, job.load, sample, cx));
             self.resumed |= job.load.bulk_bytes() > 0 && !self.held.is_empty();
         }
         if !job.is_read() {
@@ -344,6 +351,7 @@ impl Delegate {
 
     pub fn on_leader_found(&mut self, shard: ShardId, directory: &mut Directory, cx: &mut Context) {
         let first = self.id(0, cx);
+        cx.count_steps(self.sent.len());
         for (&sequence, attempt) in &mut self.sent {
             attempt.send(TxnId { sequence, ..first }, |other| other == shard, directory, cx);
         }
@@ -359,13 +367,14 @@ impl Delegate {
         if self.resumed {
             self.dispatch_held(directory, cx);
         }
-        while let Some(job) = self.hot_keys.poll(cx) {
+        while let Some(job) = self.hot_keys.poll(cx).or_else(|| self.windows.poll()) {
             self.dispatch(job, directory, cx);
         }
     }
 
     fn dispatch_held(&mut self, directory: &mut Directory, cx: &mut Context) {
         self.resumed = false;
+        cx.count_steps(self.held.len());
         std::mem::take(&mut self.held).into_iter().for_each(|job| self.dispatch(job, directory, cx));
     }
 
@@ -376,23 +385,24 @@ impl Delegate {
 
     pub fn sweep(&mut self, directory: &mut Directory, cx: &mut Context) {
         let first = self.id(0, cx);
+        cx.count_steps(self.sent.len());
         let mut given_up = Vec::new();
+        let mut resends = 0;
         for (&sequence, attempt) in &mut self.sent {
             let id = TxnId { sequence, ..first };
-            // Soon enough for the requests that are held behind it not to be refused.
-            let waited_us = cx.now_us - attempt.sent_us;
-            let is_old = !attempt.stranded && waited_us > cx.settings.timing.refuse_us / 2;
+            let is_old = !attempt.stranded && cx.now_us - attempt.sent_us > cx.settings.timing.patience_us;
             if is_old && attempt.job.doubted(directory, cx).is_some() {
                 attempt.stranded = true;
                 attempt
                     .job
                     .shards()
-                    .for_each(|shard| self.windows.on_ended(shard, attempt.job.load, waited_us, cx));
+                    .for_each(|shard| self.windows.on_ended(shard, attempt.job.load, None, cx));
             }
             let harmless = attempt.job.is_harmless() || planted(Bug::DelegateGuessesRefusal);
             if harmless && cx.now_us - attempt.job.came_us > cx.settings.timing.refuse_us {
                 given_up.push(id);
-            } else if attempt.resend.fire(cx.now_us) {
+            } else if resends < RESENDS_PER_SWEEP && attempt.resend.fire(cx.now_us) {
+                resends += 1;
                 cx.mark(Mark::Resent);
                 attempt.send(id, |_| true, directory, cx);
             }
@@ -403,6 +413,12 @@ impl Delegate {
         }
         self.held.extend(self.hot_keys.sweep(cx));
         self.windows.review(directory, cx);
+        for job in self.windows.expire(directory, cx) {
+            match job.doubted(directory, cx) {
+                Some(_) => self.held.push(job),
+                None => self.reply(job, Err(Refusal::Overloaded), cx),
+            }
+        }
         self.dispatch_held(directory, cx);
         let due = cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch;
         if due && !planted(Bug::NeverReleases) {

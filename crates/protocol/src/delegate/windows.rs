@@ -1,20 +1,27 @@
 //! How much a delegate may have under way at each shard.
 //!
-//! A node's own door notices only when that node is the bottleneck. If another shard, a disk or the network is, work
-//! piles up behind it until all of it is overdue, is abandoned and comes back as retries, and nothing ever finishes.
-//! So each shard has a **window**, which works as TCP's does. It halves when not one attempt there has ended quickly for
-//! a while, and grows again when some do. Single slow attempts say nothing: they may be waiting for a key, or for
-//! another shard. Those that wait for a shard that has failed cease to count, or they would keep the windows of their
-//! other shards shut for as long as it is down.
+//! A node's own admission control notices only when that node is the bottleneck. If another shard, a disk or the network
+//! is, work piles up behind it until all of it is overdue, is abandoned and comes back as retries, and nothing ever
+//! finishes. So each shard has a **window**, which follows the delay, and the requests beyond it wait here:
+//!
+//! - It grows by one with each answer that took little longer than the quickest of late.
+//! - It halves when most answers take much longer, or none come.
+//! - It is never far above what has lately been used. So what gathers during an outage goes out in a slow start.
+//!
+//! Attempts that wait for a shard that has failed cease to count, or they would keep the windows of their other shards shut
+//! for as long as it is down.
 //!
 //! Bulky requests also have a fixed window in bytes. They share the link to a leader with small requests and with acks,
 //! which would otherwise wait behind them, or be dropped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use skein_data::ShardId;
+use skein_data::planted::{Bug, planted};
 
+use super::Job;
 use super::room::Load;
+use crate::Mark;
 use crate::context::Context;
 use crate::multicast::Directory;
 
@@ -25,37 +32,121 @@ const BULK_BYTES: usize = 2 << 20;
 const SATURATED_REQUESTS: usize = 2_048;
 const SATURATED_BYTES: usize = 3 << 20;
 
+/// A window may be this many times what has lately been used, or what the least window allows.
+const HEADROOM: usize = 4;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Windows {
     /// Only the shards that have been used lately.
     shards: BTreeMap<ShardId, Window>,
+    /// How many requests wait in them all.
+    waiting: usize,
+    /// The windows that may have room for one of those.
+    opened: Vec<ShardId>,
     review_us: u64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 struct Window {
+    size: usize,
     under_way: usize,
     small_bytes: usize,
     bulk_bytes: usize,
-    /// `None` while it is wide open.
-    size: Option<usize>,
+    /// The most that has lately been under way.
+    peak: usize,
+    /// What an attempt takes that meets no queue. It creeps up, so as to follow a disk or a network that has slowed.
+    base_us: Option<u64>,
+    /// Attempts that were sent before then say nothing about the present size.
+    sized_us: u64,
     /// What has happened since the last review.
     was_empty: bool,
-    ended_quickly: bool,
+    prompt: usize,
+    late: usize,
+    queue: VecDeque<Job>,
+    /// Since when no review has found the queue empty.
+    standing_since_us: Option<u64>,
 }
 
-fn quick_us(cx: &Context) -> u64 {
-    2 * cx.settings.timing.retry_us
+/// How an attempt ended.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    pub sent_us: u64,
+    /// It went through the log, and so was not quicker than others can be.
+    pub is_logged: bool,
+}
+
+impl Window {
+    fn new(cx: &Context) -> Self {
+        Self {
+            size: HEADROOM * cx.settings.limits.least_window,
+            under_way: 0,
+            small_bytes: 0,
+            bulk_bytes: 0,
+            peak: 0,
+            base_us: None,
+            sized_us: 0,
+            was_empty: true,
+            prompt: 0,
+            late: 0,
+            queue: VecDeque::new(),
+            standing_since_us: None,
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.under_way < self.size || planted(Bug::WindowsStartWideOpen)
+    }
+
+    /// A burst is worth waiting for. A queue that does not clear is not, and would only make every answer late.
+    fn is_standing(&self, cx: &Context) -> bool {
+        self.standing_since_us.is_some_and(|since_us| cx.now_us - since_us > cx.settings.timing.failover_us())
+    }
+
+    fn measure(&mut self, Sample { sent_us, is_logged }: Sample, cx: &Context) {
+        let (timing, took_us) = (&cx.settings.timing, cx.now_us - sent_us);
+        if is_logged {
+            self.base_us = Some(self.base_us.unwrap_or(2 * timing.retry_us).min(took_us));
+        }
+        let queued_us = took_us.saturating_sub(self.base_us.unwrap_or(0));
+        self.size += usize::from(queued_us < 2 * timing.patience_us && self.size < HEADROOM * self.peak);
+        if queued_us < timing.retry_us {
+            self.prompt += 1;
+        } else if sent_us >= self.sized_us {
+            self.late += 1;
+        }
+    }
+
+    fn resize(&mut self, cx: &mut Context) {
+        let least = cx.settings.limits.least_window;
+        let stands_still =
+            self.prompt + self.late == 0 && !self.was_empty && cx.now_us - self.sized_us > 2 * period_us(cx);
+        if (self.late > self.prompt || stands_still) && self.under_way > least {
+            (self.size, self.sized_us) = (least.max(self.size.min(self.under_way) / 2), cx.now_us);
+            cx.mark(Mark::Narrowed);
+        } else if self.late == 0 && self.queue.is_empty() {
+            self.size = (self.size + least).min(HEADROOM * least.max(self.peak));
+        }
+    }
+}
+
+fn period_us(cx: &Context) -> u64 {
+    cx.settings.timing.retry_us
 }
 
 impl Windows {
+    pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
     pub fn has_room(&self, shard: ShardId) -> bool {
-        self.shards.get(&shard).is_none_or(|window| window.size.is_none_or(|size| window.under_way < size))
+        self.shards.get(&shard).is_none_or(Window::has_room)
     }
 
     pub fn is_saturated(&self, shard: ShardId) -> bool {
-        let is_full =
-            |window: &Window| window.under_way >= SATURATED_REQUESTS || window.small_bytes >= SATURATED_BYTES;
+        let is_full = |window: &Window| {
+            window.under_way + window.queue.len() >= SATURATED_REQUESTS
+                || window.small_bytes >= SATURATED_BYTES
+        };
         self.shards.get(&shard).is_some_and(is_full)
     }
 
@@ -63,42 +154,88 @@ impl Windows {
         self.shards.get(&shard).is_none_or(|window| window.bulk_bytes < BULK_BYTES)
     }
 
-    pub fn on_sent(&mut self, shard: ShardId, load: Load) {
-        let window = self.shards.entry(shard).or_default();
+    /// Has a request wait for a window that has no room, or gives it back if it should be refused.
+    pub fn park(&mut self, shard: ShardId, mut job: Job, cx: &Context) -> Option<Job> {
+        let window = self.shards.get_mut(&shard).expect("only a window that exists has no room");
+        let is_narrow = window.size <= cx.settings.limits.least_window;
+        if (is_narrow || window.is_standing(cx)) && window.queue.len() >= cx.settings.limits.held {
+            return Some(job);
+        }
+        job.parked_us.get_or_insert(cx.now_us);
+        window.standing_since_us.get_or_insert(cx.now_us);
+        window.queue.push_back(job);
+        self.waiting += 1;
+        None
+    }
+
+    pub fn on_sent(&mut self, shard: ShardId, load: Load, cx: &Context) {
+        let window = self.shards.entry(shard).or_insert_with(|| Window::new(cx));
         window.was_empty |= window.under_way == 0;
         window.under_way += 1;
+        window.peak = window.peak.max(window.under_way);
         window.small_bytes += load.small_bytes();
         window.bulk_bytes += load.bulk_bytes();
     }
 
-    pub fn on_ended(&mut self, shard: ShardId, load: Load, took_us: u64, cx: &Context) {
+    /// An attempt that was refused, or given up, is no `sample`.
+    pub fn on_ended(&mut self, shard: ShardId, load: Load, sample: Option<Sample>, cx: &Context) {
         let window = self.shards.get_mut(&shard).expect("an attempt under way keeps its windows");
         window.under_way -= 1;
         window.small_bytes -= load.small_bytes();
         window.bulk_bytes -= load.bulk_bytes();
-        window.ended_quickly |= took_us < quick_us(cx);
+        sample.into_iter().for_each(|sample| window.measure(sample, cx));
+        self.opened.extend((!window.queue.is_empty()).then_some(shard));
+    }
+
+    /// The next request whose window has room for it. It may yet have to wait for another.
+    pub fn poll(&mut self) -> Option<Job> {
+        while let Some(shard) = self.opened.last() {
+            let window = self.shards.get_mut(shard).filter(|window| window.has_room());
+            if let Some(job) = window.and_then(|window| window.queue.pop_front()) {
+                self.waiting -= 1;
+                return Some(job);
+            }
+            self.opened.pop();
+        }
+        None
+    }
+
+    /// The requests that have waited too long for a window. Those for a shard that is in doubt are given back too.
+    pub fn expire(&mut self, directory: &Directory, cx: &Context) -> Vec<Job> {
+        let (timing, mut expired) = (&cx.settings.timing, Vec::new());
+        for (&shard, window) in self.shards.iter_mut().filter(|_| self.waiting > 0) {
+            let longest_us = if window.is_standing(cx) { timing.retry_us } else { timing.refuse_us };
+            let is_doubted = directory.doubted_us(shard, cx).is_some();
+            let has_expired = |job: &mut Job| {
+                is_doubted || job.parked_us.is_some_and(|at_us| cx.now_us - at_us > longest_us)
+            };
+            expired.extend(std::iter::from_fn(|| window.queue.pop_front_if(has_expired)));
+        }
+        self.waiting -= expired.len();
+        expired
     }
 
     pub fn review(&mut self, directory: &Directory, cx: &mut Context) {
         if cx.now_us < self.review_us {
             return;
         }
-        self.review_us = cx.now_us + quick_us(cx);
-        let (least, most) = (cx.settings.limits.least_window, cx.settings.limits.requests);
+        self.review_us = cx.now_us + period_us(cx);
         self.shards.retain(|&shard, window| {
-            let (was_empty, ended_quickly) =
-                (std::mem::take(&mut window.was_empty), std::mem::take(&mut window.ended_quickly));
             if directory.doubted_us(shard, cx).is_some() {
-                // A failover is no overload, and what is held meanwhile should all go at once afterwards.
-            } else if ended_quickly || was_empty || window.under_way == 0 {
-                window.size = window.size.map(|size| size + size / 2 + least).filter(|&size| size < most);
-            } else if window.under_way > least {
-                window.size = Some(
-                    least.max(window.size.map_or(window.under_way, |size| size.min(window.under_way)) / 2),
-                );
-                cx.mark(crate::Mark::Narrowed);
+                // A failover is no overload, and the answers that come after it are late for another reason.
+                (window.sized_us, window.standing_since_us) = (cx.now_us, None);
+            } else {
+                window.resize(cx);
             }
-            window.under_way > 0 || window.size.is_some()
+            (window.was_empty, window.prompt, window.late) = (window.under_way == 0, 0, 0);
+            window.peak = window.under_way.max(window.peak - window.peak.div_ceil(16));
+            window.base_us = window.base_us.map(|base_us| (base_us + base_us / 64).min(2 * period_us(cx)));
+            if window.queue.is_empty() {
+                window.standing_since_us = None;
+            } else {
+                self.opened.push(shard);
+            }
+            window.peak > 0 || !window.queue.is_empty()
         });
     }
 }

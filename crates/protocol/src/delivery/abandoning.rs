@@ -11,8 +11,11 @@ use skein_data::planted::{Bug, planted};
 use super::{Ending, Entry, Env, Open, Scheduler};
 use crate::{Mark, Message, NodeId, Outcome, Request, TxnId};
 
-/// The most transactions that one sweep chases or abandons. Those behind a hot key all fall overdue together.
+/// The most transactions that one sweep abandons as overdue. Those behind a hot key all fall overdue together.
 const OVERDUE_PER_SWEEP: usize = 512;
+
+/// Messages are seldom lost. When many transactions are late a leader is slow, and chasing would only add to its work.
+const CHASES_PER_SWEEP: usize = 8;
 
 impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
@@ -44,6 +47,7 @@ impl Scheduler {
 
     /// Chases at once whatever involves a shard whose leader has just been found.
     pub fn on_leader_found(&self, shard: ShardId, env: &mut Env) {
+        env.cx.count_steps(self.open.len());
         for (&id, open) in &self.open {
             if open.outcome.is_none() && open.others().any(|other| other == shard) {
                 self.chase(id, env);
@@ -114,14 +118,19 @@ impl Scheduler {
     pub(super) fn chase_overdue(&mut self, env: &mut Env) {
         let (now_us, refuse_us) = (env.cx.now_us, env.cx.settings.timing.refuse_us);
         let (mut to_chase, mut to_abandon) = (Vec::new(), Vec::new());
+        env.cx.count_steps(self.open.len());
         for (&id, open) in &mut self.open {
-            if to_chase.len() + to_abandon.len() == OVERDUE_PER_SWEEP {
+            if to_abandon.len() == OVERDUE_PER_SWEEP {
                 break;
             } else if open.may_be_abandoned() && now_us - open.opened_us > refuse_us {
                 to_abandon.push(id);
             } else if open.is_final && self.conflicts.waits_for(open.place).is_some() {
                 // It needs nothing from the others until its turn comes.
-            } else if open.outcome.is_none() && !open.abandoned && open.chase.fire(now_us) {
+            } else if to_chase.len() < CHASES_PER_SWEEP
+                && open.outcome.is_none()
+                && !open.abandoned
+                && open.chase.fire(now_us)
+            {
                 to_chase.push(id);
             }
         }

@@ -375,6 +375,7 @@ impl Conflicts {
         cx: &mut Context,
     ) -> Option<Blocker> {
         let place = &self.places[id];
+        cx.count_steps(place.claims.len());
         let anywhere = |place| Blocker { place, row: None };
         let counts = |other| !planted(Bug::WritersPassWaitingReads) || self.holder(other) != Holder::Reads;
         let ahead = |line: &Line| line.up_to(stamp).find(|&other| other != id && counts(other));
@@ -402,7 +403,9 @@ impl Conflicts {
                         let mut escrow = Escrow::new(record);
                         queue.is_clear(record)
                             || (earlier().nth(MAX_SUMMED_COUNTERS).is_none()
-                                && earlier().all(|other| escrow.admit(self.places[other].swing(row))))
+                                && earlier()
+                                    .inspect(|_| cx.count_steps(1))
+                                    .all(|other| escrow.admit(self.places[other].swing(row))))
                     });
                     cx.mark(if passes { Mark::CounterPassed } else { Mark::CounterWaited });
                     (!passes).then_some(blocker)
@@ -430,7 +433,7 @@ impl Conflicts {
     }
 
     /// An add waits for the last one before it, but may pass as soon as enough of the others have gone.
-    fn wake_settled_adds(&mut self, overlay: &Overlay, store: &impl View) {
+    fn wake_settled_adds(&mut self, overlay: &Overlay, store: &impl View, cx: &mut Context) {
         self.changed_counters.sort_unstable();
         self.changed_counters.dedup();
         for row in std::mem::take(&mut self.changed_counters) {
@@ -442,6 +445,7 @@ impl Conflicts {
             let others = [&queue.readers, &queue.writers].into_iter().filter_map(|line| line.places().next());
             let barrier = others.map(|other| self.places[other].floor).min();
             for id in queue.counters.places().take(MAX_SUMMED_COUNTERS) {
+                cx.count_steps(1);
                 let place = &self.places[id];
                 if barrier.is_some_and(|floor| floor <= place.floor) || !escrow.admit(place.swing(row)) {
                     break;
@@ -457,9 +461,14 @@ impl Conflicts {
     }
 
     /// The next place to be looked at again. Looking at one too often does no harm.
-    pub fn poll_woken(&mut self, overlay: &Overlay, store: &impl View) -> Option<(PlaceId, Holder)> {
+    pub fn poll_woken(
+        &mut self,
+        overlay: &Overlay,
+        store: &impl View,
+        cx: &mut Context,
+    ) -> Option<(PlaceId, Holder)> {
         if self.woken.is_empty() && !self.changed_counters.is_empty() {
-            self.wake_settled_adds(overlay, store);
+            self.wake_settled_adds(overlay, store, cx);
         }
         std::iter::from_fn(|| self.woken.pop_front()).find_map(|id| Some((id, self.places.get(id)?.holder)))
     }

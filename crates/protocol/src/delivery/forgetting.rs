@@ -78,6 +78,7 @@ impl Forgetting {
         }
         (self.due_us, self.ends) = (env.cx.now_us + env.cx.settings.timing.forget_us, 0);
 
+        env.cx.count_steps(env.ledger.ended.len());
         let mut confirmed = std::mem::take(&mut self.confirmed);
         let mut ended_everywhere = Vec::new();
         let mut questions = BTreeMap::<ShardId, Vec<TxnId>>::new();
@@ -131,6 +132,7 @@ impl Forgetting {
 /// Answers another destination's question about decided transactions. Each was proposed here, before any horizon
 /// that covers it; so if it is covered and not open, it has ended and been forgotten.
 pub(super) fn answer_ended(to: NodeId, mut ids: Vec<TxnId>, env: &mut Env) {
+    env.cx.count_steps(ids.len());
     let ledger = env.ledger;
     ids.retain(|id| {
         ledger.ended.get(*id).is_some() || (ledger.is_released(*id) && !ledger.open.contains_key(id))

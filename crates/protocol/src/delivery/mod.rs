@@ -208,9 +208,10 @@ impl Scheduler {
     pub fn run(&mut self, store: &impl View, env: &mut Env) -> bool {
         let mut ran = false;
         while self.has_time(env.cx)
-            && let Some((place, holder)) = self.conflicts.poll_woken(&self.overlay, store)
+            && let Some((place, holder)) = self.conflicts.poll_woken(&self.overlay, store, env.cx)
         {
             self.throttle.charge(RECORD_COST_BYTES, env.cx);
+            env.cx.count_steps(1);
             match holder {
                 Holder::Transaction(id) => self.step(id, store, env),
                 Holder::Reads => self.step_reads(place, store, env),

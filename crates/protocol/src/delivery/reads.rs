@@ -144,6 +144,7 @@ impl Scheduler {
     pub(super) fn sweep_reads(&mut self, env: &mut Env) {
         let (now_us, refuse_us) = (env.cx.now_us, env.cx.settings.timing.refuse_us);
         let mut returning = Vec::new();
+        env.cx.count_steps(self.reads.waiting.len() + self.reads.waiting_count);
         self.reads.waiting_count = 0;
         self.reads.waiting.retain(|keys, party| {
             party.reads.retain(|(.., came_us)| now_us - came_us < refuse_us);

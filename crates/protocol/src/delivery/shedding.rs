@@ -103,6 +103,7 @@ impl Scheduler {
     }
 
     fn let_go_of_stalled(&mut self, patience_us: u64, env: &mut Env) {
+        env.cx.count_steps(self.open.len());
         let mut in_the_way = Vec::new();
         for (&id, open) in self.open.iter().filter(|(_, open)| open.is_stalled(patience_us, env)) {
             if !open.may_be_abandoned() {
@@ -116,7 +117,9 @@ impl Scheduler {
 
     fn refuse_waiters(&mut self, longest_us: u64, store: &impl View, env: &mut Env) {
         let mut slow = Vec::new();
+        env.cx.count_steps(self.open.len());
         for (place, row) in self.conflicts.waiters() {
+            env.cx.count_steps(self.conflicts.claims(place).len());
             let doubt = self.doubt_in_the_way(self.conflicts.claims(place), store);
             let Holder::Transaction(id) = self.conflicts.holder(place) else {
                 doubt.into_iter().for_each(|doubt| self.refuse_reads(place, doubt, env));

@@ -164,6 +164,7 @@ impl Learner {
     fn wake(&mut self, shard: ShardId, cx: &mut Context) {
         let Shard { quorum, waiting } = &mut self.shards[usize::from(shard)];
         cx.count_steps(waiting.len());
+        cx.count_steps(waiting.len());
         let held = quorum.held();
         let over = |(_, needed): &mut (TxnId, Held)| held.covers(*needed) || needed.ballot < held.ballot;
         for (id, _) in waiting.extract_if(.., over).collect::<Vec<_>>() {

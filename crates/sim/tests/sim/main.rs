@@ -1,6 +1,7 @@
 //! The protocol's tests. `seeds` and `planted` let the adversary loose; the others play chosen cases on a `stage`,
 //! where every message takes exactly one delay and nothing else takes any time.
 
+mod backlogs;
 mod complaints;
 mod delays;
 mod exclusion;

@@ -7,7 +7,7 @@ use skein_data::planted::{Bug, plant};
 use crate::script::Script;
 use crate::stage::Outcome;
 use crate::{
-    complaints, exclusion, failover, fairness, five, founding, laggards, packets, rolling, starving,
+    backlogs, complaints, exclusion, failover, fairness, five, founding, laggards, packets, rolling, starving,
 };
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
@@ -53,6 +53,10 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::ForgetsBeingStarved => {
             Some(starving::the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow)
         }
+        Bug::AddsWakeInTurn => Some(backlogs::an_add_passes_as_soon_as_it_may),
+        Bug::QueuesGrowWithoutBound => Some(backlogs::a_burst_on_one_key_leaves_a_short_queue_at_its_leader),
+        Bug::DelegateIgnoresHotKeys => Some(backlogs::only_probes_go_to_a_key_in_doubt),
+        Bug::WindowsStartWideOpen => Some(backlogs::a_burst_for_one_shard_goes_out_in_a_slow_start),
         Bug::OriginsMix => Some(founding::the_real_disks_come_back_after_a_second_initialization),
         Bug::ExcludedOnPromise => Some(exclusion::an_exclusion_is_never_established),
         Bug::ReadmissionUnsaved => Some(exclusion::a_readmitted_replica_commits_with_one_peer),

@@ -1,0 +1,63 @@
+//! Requests wait at their delegates, where they hold nothing, and queues at leaders stay short.
+
+use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
+
+fn attempts(stage: &Stage) -> usize {
+    stage.lines.iter().filter(|line| line.text.starts_with("multicasts")).count()
+}
+
+/// The third add cannot pass the first. It must not go on waiting for the second once the first has gone.
+#[test]
+pub fn an_add_passes_as_soon_as_it_may() -> Outcome {
+    let mut stage = Stage::new(settings(3))?;
+    stage.ask("s0a", "set n0 10")?;
+    stage.run(5 * DELAY_US)?;
+    stage.ask("s0b", "add n0 -8, add n2 8")?;
+    stage.ask("s0b", "add n0 1, add n1 -1")?;
+    stage.world.hold(node("s2a")?, node("s0a")?, 5 * DELAY_US);
+    stage.world.hold(node("s1a")?, node("s0a")?, 15 * DELAY_US);
+    let third = stage.ask("s0b", "require n0 >= 5, add n0 -5")?;
+    stage.run(10 * DELAY_US)?;
+    ensure(stage.world.reply(third).is_some(), "no answer")
+}
+
+/// All of that queue would have to be run, a message delay at a time, by whoever leads next.
+#[test]
+pub fn a_burst_on_one_key_leaves_a_short_queue_at_its_leader() -> Outcome {
+    let mut stage = Stage::new(settings(2))?;
+    for delegate in ["s0b", "s0c", "s1b", "s1c"] {
+        (0..100).try_for_each(|_| stage.ask(delegate, "append x0 a, append x1 a").map(drop))?;
+    }
+    stage.run(10 * DELAY_US)?;
+    let open = stage.world.status(node("s0a")?).ok_or("it is down")?.open_transactions;
+    ensure((1..100).contains(&open), open)
+}
+
+#[test]
+pub fn only_probes_go_to_a_key_in_doubt() -> Outcome {
+    let mut stage = Stage::new(settings(2))?;
+    stage.ask("s0b", "set x0 a, set x1 a")?;
+    stage.run(DELAY_US)?;
+    stage.world.pause(node("s1a")?, 1_000 * DELAY_US);
+    let mut tickets = Vec::new();
+    for _ in 0..100 {
+        stage.run(DELAY_US)?;
+        tickets.push(stage.ask("s0c", "set x0 b")?);
+    }
+    stage.run(50 * DELAY_US)?;
+    ensure(attempts(&stage) < 40, attempts(&stage))?;
+    // They are all served after the failover.
+    stage.run(400 * DELAY_US)?;
+    tickets.into_iter().try_for_each(|ticket| stage.committed_after_us(ticket).map(drop))
+}
+
+#[test]
+pub fn a_burst_for_one_shard_goes_out_in_a_slow_start() -> Outcome {
+    let mut stage = Stage::new(settings(2))?;
+    let ask = |n| stage.ask("s0b", &format!("set k{n}x1 a"));
+    let tickets = (0..2_000).map(ask).collect::<Outcome<Vec<_>>>()?;
+    stage.run(DELAY_US)?;
+    ensure(attempts(&stage) < 200, attempts(&stage))?;
+    stage.run(30 * DELAY_US)?;
+    tickets.into_iter().try_for_each(|ticket| stage.committed_after_us(ticket).map(drop))
+}
