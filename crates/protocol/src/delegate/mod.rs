@@ -83,7 +83,7 @@ struct Attempt {
     stranded: bool,
     /// The hot keys in whose windows it counts.
     hot_keys: Vec<Use>,
-    /// A leader has named a key as the reason for refusing it.
+    /// A leader has complained of one of its keys.
     contended: bool,
 }
 
@@ -283,8 +283,8 @@ impl Delegate {
         if id != self.id(id.sequence, cx) {
             return None;
         }
-        let Attempt { job, sent_us, stranded, hot_keys, .. } = self.sent.remove(&id.sequence)?;
-        self.hot_keys.on_ended(hot_keys, answered, cx);
+        let Attempt { job, sent_us, stranded, hot_keys, contended, .. } = self.sent.remove(&id.sequence)?;
+        self.hot_keys.on_ended(hot_keys, answered && !contended, cx);
         if !stranded {
             // That a few sparse requests got past a flood does not show that the flood is being served.
             let is_telling = !(job.load.is_sparse && self.is_one_of_few(&job, cx));

@@ -20,7 +20,7 @@ use super::overlay::{Overlay, RowId};
 use crate::context::Context;
 use crate::{Mark, Order, TxnId};
 
-/// A key is congested if its transactions of several shards may have to go one after another this many times. Each turn
+/// A key's queue is full if its transactions of several shards may have to go one after another this many times. Each turn
 /// takes a message delay, and a new leader could refuse none of them.
 const LONGEST_CHAIN: u32 = 64;
 
@@ -130,8 +130,8 @@ pub(super) struct Conflicts {
     changed_counters: Vec<RowId>,
     /// The places in doubt that claim each key.
     in_doubt: Map<RowId, Vec<PlaceId>>,
-    /// The keys that may be congested, and whether that is because the first in their queue have waited too long.
-    congested: Map<RowId, bool>,
+    /// The keys that may be congested, and for each the longest wait there, if that is too long.
+    congested: Map<RowId, u64>,
 }
 
 impl Conflicts {
@@ -267,22 +267,27 @@ impl Conflicts {
         places.find(blocks)?.in_doubt_since_us
     }
 
-    /// Names the keys at which some transaction has now waited too long.
-    pub fn set_slow(&mut self, rows: Vec<RowId>) {
-        self.congested.retain(|&row, is_slow| {
-            *is_slow = false;
+    /// Takes the waits that are now too long, each with its key.
+    pub fn set_slow(&mut self, waits: Vec<(RowId, u64)>) {
+        self.congested.retain(|&row, longest_us| {
+            *longest_us = 0;
             self.queues[row].is_too_long(Reach::has_thresholds)
         });
-        rows.into_iter().for_each(|row| _ = self.congested.insert(row, true));
+        for (row, waited_us) in waits {
+            let longest_us = self.congested.entry(row).or_default();
+            *longest_us = waited_us.max(*longest_us);
+        }
     }
 
-    pub fn is_congested(&self, row: RowId, overlay: &Overlay, store: &impl View) -> bool {
-        let Some(&is_slow) = self.congested.get(&row) else { return false };
+    /// The longest wait at the key when last looked at, if it was too long.
+    pub fn slow_us(&self, row: RowId) -> Option<u64> {
+        self.congested.get(&row).copied().filter(|&waited_us| waited_us > 0 && self.queues[row].waiting > 0)
+    }
+
+    pub fn is_full(&self, row: RowId, overlay: &Overlay, store: &impl View) -> bool {
         let near_a_bound =
             |reach: &Reach| !overlay.record(row, store).is_some_and(|record| reach.is_clear(record));
-        let queue = &self.queues[row];
-        ((is_slow && queue.waiting > 0) || queue.is_too_long(near_a_bound))
-            && !planted(Bug::QueuesGrowWithoutBound)
+        self.congested.contains_key(&row) && self.queues[row].is_too_long(near_a_bound)
     }
 
     /// Whether any key is congested, or is claimed by a transaction in doubt.

@@ -130,9 +130,11 @@ impl Scheduler {
             return self.throttle.defer(id, Some(Request::Part { id, destinations, part }), false, env.cx);
         }
         self.throttle.charge(handling_bytes, env.cx);
-        if let Some(obstacle) = self.obstacle(&part, store) {
+        if let Some(obstacle) = self.obstacle(&part, store, env.cx) {
             self.report(id, &part, obstacle, env.cx);
-            return self.turn_away(id, id.delegate, &destinations, obstacle.mark(), env);
+            if obstacle.refuses {
+                return self.turn_away(id, id.delegate, &destinations, obstacle.mark(), env);
+            }
         }
         let stamp = self.next_stamp(env);
         if let Some(sent_ms) = part.token.as_ref().and_then(|token| token.sent_ms) {

@@ -6,10 +6,11 @@
 //! 1. A transaction is **stalled** if another of its shards has stopped answering. If it is in anybody's way and may be
 //!    [abandoned](super::abandoning), it is. If it may not be, it is **in doubt**.
 //! 2. Whatever cannot pass a transaction in doubt is refused, as it arrives or wherever it stands in the queue.
-//! 3. A key is **congested** while its queue is too old or too long. It takes no new transactions. Those that are
-//!    in the queue stay, for the first ones have votes on other shards, and refusing them would leave those keys idle.
+//! 3. A key is **congested** while some transaction has waited there too long. New ones are then let in with a warning, as
+//!    by TCP's explicit congestion notification, and refused only if the queue is far too old or too long. Those in the
+//!    queue stay, for the first have votes on other shards, and refusing them would leave those keys idle.
 //!
-//! With each refusal the delegate is told the key, and then [limits](crate::delegate) what it sends for that.
+//! With each warning or refusal the delegate is told the key, and then [limits](crate::delegate) what it sends for that.
 
 use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Part, View};
@@ -21,6 +22,9 @@ use crate::{Contention, Mark, Message, TxnId};
 
 /// How long a key's queue may be before it is congested, in [`Patience`]s.
 const LONGEST_WAIT: u64 = 3;
+
+/// And before it takes no more.
+const CLOSING_WAIT: u64 = 9;
 
 /// How long another shard may take before it counts as not answering. It follows the time that stamps have lately taken to
 /// become final, as TCP's timeout follows round trips, so that a cluster which is slow throughout blames nobody.
@@ -53,6 +57,8 @@ pub(super) struct Obstacle {
     row: RowId,
     /// Since when a transaction in doubt has stood still there. `None` if the key is only congested.
     stalled_since_us: Option<u64>,
+    /// Otherwise the request may wait all the same, and its delegate is only warned.
+    pub refuses: bool,
 }
 
 impl Open {
@@ -69,22 +75,27 @@ impl Open {
 
 impl Scheduler {
     /// What a part that has just come would have to wait for too long, if anything.
-    pub(super) fn obstacle(&self, part: &Part, store: &impl View) -> Option<Obstacle> {
+    pub(super) fn obstacle(&self, part: &Part, store: &impl View, cx: &Context) -> Option<Obstacle> {
         if !self.conflicts.has_obstacles() {
             return None;
         }
         let claims =
             part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_obstructed(row)));
-        let congested =
-            claims.iter().find(|(row, _)| self.conflicts.is_congested(*row, &self.overlay, store));
+        let congestion = |&(row, _): &(RowId, Claim)| {
+            let slow_us = self.conflicts.slow_us(row);
+            let refuses = self.conflicts.is_full(row, &self.overlay, store)
+                || slow_us > Some(CLOSING_WAIT * self.patience.us(cx));
+            (refuses || slow_us.is_some()).then_some(Obstacle { row, stalled_since_us: None, refuses })
+        };
+        let worst = || claims.iter().filter_map(congestion).max_by_key(|obstacle| obstacle.refuses);
         self.doubt_in_the_way(&claims, store)
-            .or(congested.map(|&(row, _)| Obstacle { row, stalled_since_us: None }))
+            .or_else(|| worst().filter(|_| !planted(Bug::QueuesGrowWithoutBound)))
     }
 
     pub(super) fn doubt_in_the_way(&self, claims: &[(RowId, Claim)], store: &impl View) -> Option<Obstacle> {
         claims.iter().filter(|_| !planted(Bug::WaitersStayInTheWay)).find_map(|&(row, ref claim)| {
             let since_us = self.conflicts.in_doubt_since_us(row, claim, &self.overlay, store)?;
-            Some(Obstacle { row, stalled_since_us: Some(since_us) })
+            Some(Obstacle { row, stalled_since_us: Some(since_us), refuses: true })
         })
     }
 
@@ -130,7 +141,7 @@ impl Scheduler {
                 self.report(id, &open.part, obstacle, env.cx);
                 self.abandon(id, obstacle.mark(), env);
             } else if !open.abandoned && env.cx.now_us - open.opened_us > longest_us {
-                slow.push(row);
+                slow.push((row, env.cx.now_us - open.opened_us));
             }
         }
         self.conflicts.set_slow(slow);

@@ -32,7 +32,7 @@ pub enum Request {
     Ended(Vec<TxnId>),
 }
 
-/// Why a leader has refused a request: it would wait too long at one of its keys.
+/// A leader's complaint that a request waits, or would wait, too long at one of its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Contention {
     /// The key's place in the part, as for [`Part::key`](skein_data::Part::key).
