@@ -143,6 +143,10 @@ bugs! {
     AddsWakeInTurn,
     /// A delegate sends a shard any number of requests at once.
     WindowsStartWideOpen,
+    /// A read of several shards keeps its keys once it has been voted on, however long another shard is down.
+    VotedReadsStayInDoubt,
+    /// A delegate answers a read of several shards from the votes, although a shard may have given its own up.
+    ReadConcludesFromVotes,
     /// A key takes new transactions however long its queue is.
     QueuesGrowWithoutBound,
     /// A delegate goes on sending requests for a key of which a leader has complained.

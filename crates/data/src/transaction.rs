@@ -37,11 +37,13 @@ pub struct Part {
     pub token: Option<Token>,
     /// Its share of [`MAX_OUTPUT_BYTES`], if and only if there are other parts. Every destination logs the outputs of all.
     pub ration_bytes: Option<u32>,
+    /// There are other parts, and neither they nor this one can change anything.
+    pub is_cross_shard_read: bool,
 }
 
 impl From<Transaction> for Part {
     fn from(Transaction { steps, token }: Transaction) -> Self {
-        Self { steps, token, ration_bytes: None }
+        Self { steps, token, ration_bytes: None, is_cross_shard_read: false }
     }
 }
 
@@ -125,7 +127,11 @@ impl Transaction {
         }
         if parts.len() > 1 {
             let ration_bytes = Some((MAX_OUTPUT_BYTES / parts.len()) as u32);
-            parts.iter_mut().for_each(|(_, part)| part.ration_bytes = ration_bytes);
+            let writes = |part: &Part| part.token.is_some() || part.steps.iter().any(|step| step.op.writes());
+            let only_reads = !parts.iter().any(|(_, part)| writes(part));
+            for (_, part) in &mut parts {
+                (part.ration_bytes, part.is_cross_shard_read) = (ration_bytes, only_reads);
+            }
         }
         parts
     }

@@ -26,8 +26,8 @@ use crate::context::Context;
 use crate::multicast::Directory;
 use crate::time::Backoff;
 use crate::{
-    Contention, Effect, Hindrance, Horizon, Mark, Outcome, Pending, Prepared, Refusal, Request, Share,
-    Ticket, TxnId,
+    Contention, Decision, Effect, Hindrance, Horizon, Mark, Outcome, Pending, Prepared, Refusal, Request,
+    Share, Ticket, TxnId,
 };
 
 /// A bulky request is not sent again before a link this slow would have carried it.
@@ -85,6 +85,10 @@ struct Attempt {
     hot_keys: Vec<Use>,
     /// A leader has complained of one of its keys.
     contended: bool,
+    /// For a read of several shards, the verdict of each part whose shard has replied. Empty until any has.
+    replies: Vec<Option<Verdict>>,
+    /// Such a read is known to have been decided, so a reply that is long missing was lost.
+    is_decided: bool,
 }
 
 impl Job {
@@ -272,8 +276,17 @@ impl Delegate {
         let resend = Backoff::new(cx.now_us, 2 * cx.settings.timing.retry_us + sending_us);
         let copies = job.parts.iter().map(|_| 0).collect();
         self.hot_keys.on_sent(&hot_keys);
-        let mut attempt =
-            Attempt { copies, job, sent_us: cx.now_us, resend, stranded: false, hot_keys, contended: false };
+        let mut attempt = Attempt {
+            copies,
+            job,
+            sent_us: cx.now_us,
+            resend,
+            stranded: false,
+            hot_keys,
+            contended: false,
+            replies: Vec::new(),
+            is_decided: false,
+        };
         attempt.send(id, |_| true, directory, cx);
         self.sent.insert(id.sequence, attempt);
     }
@@ -299,15 +312,39 @@ impl Delegate {
         Some(job)
     }
 
-    pub fn on_read_reply(&mut self, id: TxnId, verdict: Verdict, cx: &mut Context) {
+    fn attempt_mut(&mut self, id: TxnId, cx: &Context) -> Option<&mut Attempt> {
+        let is_own = id == self.id(id.sequence, cx);
+        self.sent.get_mut(&id.sequence).filter(|_| is_own)
+    }
+
+    pub fn on_read_reply(&mut self, id: TxnId, shard: ShardId, verdict: Verdict, cx: &mut Context) {
+        let Some(Attempt { job, replies, .. }) = self.attempt_mut(id, cx) else { return };
+        let (answer, weight) = if job.is_read() {
+            (Answer::of(&[verdict]), 1)
+        } else {
+            let Some(at) = job.shards().position(|other| other == shard) else { return };
+            replies.resize(job.parts.len(), None);
+            replies[at] = Some(verdict);
+            if replies.contains(&None) {
+                return;
+            }
+            let decision =
+                Decision { stamp: Default::default(), verdicts: replies.drain(..).flatten().collect() };
+            (Answer::of(&decision.verdicts), decision.weight())
+        };
         if let Some(job) = self.finish(id, true, cx) {
-            self.conclude(job, Answer::of(&[verdict]), cx);
+            self.unreleased += weight - 1;
+            self.conclude(job, answer, cx);
         }
     }
 
     pub fn on_outcome(&mut self, id: TxnId, outcome: &Outcome, cx: &mut Context) {
-        let is_refused = *outcome == Outcome::Refused;
-        let is_contended = is_refused && self.sent.get(&id.sequence).is_some_and(|attempt| attempt.contended);
+        let Some(attempt) = self.attempt_mut(id, cx) else { return };
+        let (is_refused, is_contended) = (*outcome == Outcome::Refused, attempt.contended);
+        if !is_refused && !attempt.job.writes && !planted(Bug::ReadConcludesFromVotes) {
+            attempt.is_decided = true;
+            return;
+        }
         let Some(mut job) = self.finish(id, !is_refused, cx) else { return };
         match outcome {
             Outcome::Decided(decision) => {
@@ -327,14 +364,14 @@ impl Delegate {
     }
 
     pub fn on_contended(&mut self, id: TxnId, shard: ShardId, contention: Contention, cx: &mut Context) {
-        let is_own = id == self.id(id.sequence, cx);
-        let Some(attempt) = self.sent.get_mut(&id.sequence).filter(|_| is_own) else { return };
-        let Some((_, part)) = attempt.job.parts.iter().find(|(other, _)| *other == shard) else { return };
+        let Some(Attempt { job, contended, .. }) = self.attempt_mut(id, cx) else { return };
+        let Some((_, part)) = job.parts.iter().find(|(other, _)| *other == shard).cloned() else { return };
+        let is_read = job.is_read();
+        *contended = true;
         if !planted(Bug::DelegateIgnoresHotKeys) {
-            self.hot_keys.on_complaint(part, contention, [id.sequence, self.next_sequence], cx);
+            self.hot_keys.on_complaint(&part, contention, [id.sequence, self.next_sequence], cx);
         }
-        attempt.contended = true;
-        if attempt.job.is_read() {
+        if is_read {
             self.on_outcome(id, &Outcome::Refused, cx);
         }
     }
@@ -403,6 +440,10 @@ impl Delegate {
                 given_up.push(id);
             } else if resends < RESENDS_PER_SWEEP && attempt.resend.fire(cx.now_us) {
                 resends += 1;
+                if attempt.is_decided {
+                    given_up.push(id);
+                    continue;
+                }
                 cx.mark(Mark::Resent);
                 attempt.send(id, |_| true, directory, cx);
             }

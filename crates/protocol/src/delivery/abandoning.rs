@@ -4,6 +4,10 @@
 //! shard's vote it cannot have been decided. Once a majority holds the abandon, no later leader will vote on it
 //! either, so it is refused everywhere. A refusal costs only a retry, which the delegate makes by itself. That
 //! is what frees keys from a transaction whose other shard is down; [`shedding`](super::shedding) says when.
+//!
+//! A transaction that only reads may be abandoned even after the vote, so that it never leaves a key in doubt. Its shards
+//! may then disagree on its outcome, which changes nothing there. But its delegate does not conclude from the votes. It needs
+//! each shard's word that it learned of all the votes while its own still stood, for then at the last vote they all did.
 
 use skein_data::ShardId;
 use skein_data::planted::{Bug, planted};
@@ -20,9 +24,13 @@ const CHASES_PER_SWEEP: usize = 8;
 impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
         (!self.inherited || planted(Bug::AbandonInherited))
-            && (self.vote.is_none() || planted(Bug::AbandonAfterVote))
+            && (self.vote.is_none() || self.is_revocable() || planted(Bug::AbandonAfterVote))
             && self.outcome.is_none()
             && !self.abandoned
+    }
+
+    fn is_revocable(&self) -> bool {
+        self.part.is_cross_shard_read && !planted(Bug::VotedReadsStayInDoubt)
     }
 
     pub(super) fn others(&self) -> impl Iterator<Item = ShardId> {

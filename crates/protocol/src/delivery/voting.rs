@@ -9,7 +9,7 @@ use smallvec::smallvec;
 use super::{Ending, Entry, Env, Open, Proposed, Scheduler};
 use crate::multicast::Learned;
 use crate::time::Backoff;
-use crate::{Decision, Event, Evidence, Held, Mark, Outcome, Share, TxnId, Vote};
+use crate::{Decision, Event, Evidence, Held, Mark, Message, Outcome, Share, TxnId, Vote};
 
 impl Scheduler {
     pub fn on_learned(&mut self, id: TxnId, learned: &Learned, env: &mut Env) {
@@ -20,6 +20,12 @@ impl Scheduler {
         self.conflicts.wake(open.place);
         if let Learned::Outcome(outcome) = learned {
             open.outcome = Some(outcome.clone());
+        }
+        if let Learned::Outcome(Outcome::Decided(decision)) = learned
+            && open.part.is_cross_shard_read
+            && let Ok(own) = open.proposed.destinations.binary_search(&env.cx.me.shard)
+        {
+            env.cx.send(id.delegate, Message::ReadReply(id, decision.verdicts[own].clone()));
         }
         let (stamp, is_final) = match learned {
             Learned::Tentative(stamp) if !open.is_final => (*stamp, false),

@@ -25,7 +25,7 @@ pub enum Message {
     Evidence(Evidence),
     /// For a shard's leader. Any other replica answers [`Message::NotLeader`].
     Request(Request),
-    /// The answer to [`Request::Read`].
+    /// The answer to [`Request::Read`], or one shard's share of the answer to a read of several.
     ReadReply(TxnId, Verdict),
     /// From a leader to a delegate. It is the last word on a read, and only advice on a transaction.
     Contended(TxnId, Contention),

@@ -79,7 +79,7 @@ impl Replica {
             Message::ReadReply(id, verdict) => {
                 self.directory.hear(from);
                 self.directory.saw_leading(from, cx);
-                self.delegate.on_read_reply(id, verdict, cx);
+                self.delegate.on_read_reply(id, from.shard, verdict, cx);
             }
             Message::DiskFull if is_peer => FullDisks::hear(from, cx),
             Message::DiskFull => {}

@@ -61,3 +61,24 @@ pub fn a_burst_for_one_shard_goes_out_in_a_slow_start() -> Outcome {
     stage.run(30 * DELAY_US)?;
     tickets.into_iter().try_for_each(|ticket| stage.committed_after_us(ticket).map(drop))
 }
+
+/// Shard 0 votes on the read, hears nothing from shard 1, and lets a write pass. Shard 1, whose clock is behind, then puts a
+/// later write *before* the read, and votes. Together the votes would show the second write without the first.
+#[test]
+pub fn a_read_of_several_shards_gives_way_to_writers() -> Outcome {
+    let mut stage = Stage::new(settings(3))?;
+    stage.world.set_clock(node("s0a")?, 80_000);
+    let read = stage.ask("s2a", "get x0, get x1")?;
+    for from in ["s0a", "s0b", "s0c"] {
+        stage.world.hold(node(from)?, node("s1a")?, 45 * DELAY_US);
+    }
+    stage.run(5 * DELAY_US)?;
+    stage.world.hold(node("s0a")?, node("s2a")?, 100 * DELAY_US);
+    let first = stage.ask("s0b", "set x0 a")?;
+    stage.run(30 * DELAY_US)?;
+    stage.committed_after_us(first)?;
+    stage.ask("s1b", "set x1 a")?;
+    stage.run(300 * DELAY_US)?;
+    stage.committed_after_us(read)?;
+    Ok(stage.world.check_history()?)
+}

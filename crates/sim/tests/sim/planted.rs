@@ -57,6 +57,9 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::QueuesGrowWithoutBound => Some(backlogs::a_burst_on_one_key_leaves_a_short_queue_at_its_leader),
         Bug::DelegateIgnoresHotKeys => Some(backlogs::only_probes_go_to_a_key_in_doubt),
         Bug::WindowsStartWideOpen => Some(backlogs::a_burst_for_one_shard_goes_out_in_a_slow_start),
+        Bug::VotedReadsStayInDoubt | Bug::ReadConcludesFromVotes => {
+            Some(backlogs::a_read_of_several_shards_gives_way_to_writers)
+        }
         Bug::OriginsMix => Some(founding::the_real_disks_come_back_after_a_second_initialization),
         Bug::ExcludedOnPromise => Some(exclusion::an_exclusion_is_never_established),
         Bug::ReadmissionUnsaved => Some(exclusion::a_readmitted_replica_commits_with_one_peer),
