@@ -20,7 +20,7 @@ const ANSWERS_PER_STEP: u32 = 4;
 
 /// The longest pause, and the longest wait for a window that moves, in `patience_us`.
 const LONGEST_PAUSE: u64 = 4;
-const LONGEST_WAIT: u64 = 6;
+const LONGEST_WAIT: u64 = 13;
 
 /// A key, and the way in which it is claimed.
 pub(super) type Use = (Key, Discriminant<Claim>);
@@ -65,7 +65,15 @@ impl Window {
         self.under_way < self.size / ANSWERS_PER_STEP && cx.now_us >= self.resume_us
     }
 
-    /// A request waits for a failover, but only briefly for its turn: clients would rather be refused than be served late.
+    /// Once the queue is too long for all to be served in time, the newest go first, so that some are. The others are
+    /// refused only at their deadline, which keeps their clients from asking again at once.
+    fn pop(&mut self, cx: &Context) -> Option<Job> {
+        let since_us = self.queue.front()?.parked_us?.max(self.freed_us);
+        let is_behind = cx.now_us - since_us > LONGEST_PAUSE * cx.settings.timing.patience_us;
+        if is_behind { self.queue.pop_back() } else { self.queue.pop_front() }
+    }
+
+    /// A request waits for a failover, but not as long for its turn.
     fn is_worth_waiting(&self, job: &Job, cx: &Context) -> bool {
         let timing = &cx.settings.timing;
         match (self.stalled_since_us, job.parked_us) {
@@ -171,7 +179,7 @@ impl HotKeys {
     pub fn poll(&mut self, cx: &Context) -> Option<Job> {
         while let Some(usage) = self.opened.last() {
             let window = self.windows.get_mut(usage).filter(|window| window.has_room(cx));
-            if let Some(job) = window.and_then(|window| window.queue.pop_front()) {
+            if let Some(job) = window.and_then(|window| window.pop(cx)) {
                 self.waiting -= 1;
                 return Some(job);
             }

@@ -34,7 +34,7 @@ use crate::{
 const SLOW_LINK_BYTES_PER_US: u64 = 32;
 
 /// Messages are seldom lost. When many answers are late their leader is slow, and asking again would only add to its work.
-const RESENDS_PER_SWEEP: usize = 4;
+const RESENDS_PER_SWEEP: usize = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Delegate {
@@ -364,10 +364,11 @@ impl Delegate {
     }
 
     pub fn on_contended(&mut self, id: TxnId, shard: ShardId, contention: Contention, cx: &mut Context) {
-        let Some(Attempt { job, contended, .. }) = self.attempt_mut(id, cx) else { return };
+        let Some(Attempt { job, contended, resend, .. }) = self.attempt_mut(id, cx) else { return };
         let Some((_, part)) = job.parts.iter().find(|(other, _)| *other == shard).cloned() else { return };
         let is_read = job.is_read();
-        *contended = true;
+        // It has arrived, and is known to take long.
+        (*contended, *resend) = (true, Backoff::new(cx.now_us, cx.settings.timing.failover_us()));
         if !planted(Bug::DelegateIgnoresHotKeys) {
             self.hot_keys.on_complaint(&part, contention, [id.sequence, self.next_sequence], cx);
         }

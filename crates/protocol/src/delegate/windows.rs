@@ -108,8 +108,8 @@ impl Window {
             self.base_us = Some(self.base_us.unwrap_or(2 * timing.retry_us).min(took_us));
         }
         let queued_us = took_us.saturating_sub(self.base_us.unwrap_or(0));
-        self.size += usize::from(queued_us < 2 * timing.patience_us && self.size < HEADROOM * self.peak);
-        if queued_us < timing.retry_us {
+        self.size += usize::from(queued_us < timing.patience_us && self.size < HEADROOM * self.peak);
+        if queued_us < 2 * timing.patience_us {
             self.prompt += 1;
         } else if sent_us >= self.sized_us {
             self.late += 1;

@@ -69,7 +69,12 @@ impl Open {
             still_us > if self.is_final { env.cx.settings.timing.failover_us() } else { patience_us };
         self.outcome.is_none()
             && !self.abandoned
-            && self.others().any(|shard| is_overdue || env.directory.silent_us(shard, env.cx) > patience_us)
+            && self.proposed.destinations.len() > 1
+            && (is_overdue || self.misses_a_shard(patience_us, env))
+    }
+
+    fn misses_a_shard(&self, patience_us: u64, env: &Env) -> bool {
+        self.others().any(|shard| env.directory.silent_us(shard, env.cx) > patience_us)
     }
 }
 
@@ -121,6 +126,10 @@ impl Scheduler {
                 self.conflicts.doubt(open.place, open.progress_us);
             } else if self.conflicts.is_in_the_way(open.place) && !planted(Bug::NeverLetsGo) {
                 in_the_way.push(id);
+                // If the other shards answer it is only slow, and leaving it out would make them all seem quicker.
+                if !open.misses_a_shard(patience_us, env) {
+                    self.patience.on_final(2 * patience_us, env.cx);
+                }
             }
         }
         in_the_way.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedInTheWay, env));

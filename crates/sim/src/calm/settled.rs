@@ -35,7 +35,7 @@ pub(crate) fn check_settled(world: &World) -> Verdict {
         let caught_up = store(world, node).is_some_and(|store| store.deliveries == delivered);
         ensure!(caught_up, Invariant::Liveness, "{node:?} never catches up");
     }
-    for id in checkers.agreement.decided().filter(|id| !checkers.refused_reads.contains_key(id)) {
+    for id in checkers.agreement.decided().filter(|&id| !checkers.is_read(id)) {
         for shard in checkers.genuineness.destinations(id) {
             let delivered = checkers.replication.has_delivered(shard, id);
             ensure!(delivered, Invariant::Liveness, "{id:?} was decided, but shard {shard} never applies it");

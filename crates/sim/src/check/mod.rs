@@ -84,8 +84,6 @@ pub(crate) use ensure;
 /// The checkers that keep a record.
 pub(crate) struct Checkers {
     pub agreement: Agreement,
-    /// The reads that some shard has given up.
-    pub refused_reads: skein_data::Map<TxnId, ()>,
     pub finality: Finality,
     pub genuineness: Genuineness,
     pub history: History,
@@ -98,7 +96,6 @@ pub(crate) struct Checkers {
 impl Checkers {
     pub fn new(settings: &Settings) -> Self {
         Self {
-            refused_reads: Default::default(),
             agreement: Agreement::default(),
             finality: Finality::default(),
             genuineness: Genuineness::new(settings.slots),
@@ -157,7 +154,7 @@ impl Checkers {
     }
 
     /// A follower may be the first to know, by applying what its leader ran at once.
-    fn is_read(&self, id: TxnId) -> bool {
+    pub fn is_read(&self, id: TxnId) -> bool {
         self.history
             .ticket(id)
             .is_some_and(|ticket| !self.history.calls[ticket as usize].transaction.writes())
@@ -166,7 +163,6 @@ impl Checkers {
     fn on_outcome(&mut self, node: NodeId, id: TxnId, outcome: &Outcome) -> Verdict {
         // A shard may give up a read that others decide. Its answer is held to the history like any other.
         if *outcome == Outcome::Refused && self.is_read(id) {
-            self.refused_reads.insert(id, ());
             return Ok(());
         }
         let is_news = self.agreement.on_outcome(node, id, outcome)?;

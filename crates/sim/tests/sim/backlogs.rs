@@ -73,12 +73,14 @@ pub fn a_read_of_several_shards_gives_way_to_writers() -> Outcome {
         stage.world.hold(node(from)?, node("s1a")?, 45 * DELAY_US);
     }
     stage.run(5 * DELAY_US)?;
-    stage.world.hold(node("s0a")?, node("s2a")?, 100 * DELAY_US);
+    for to in ["s1a", "s2a"] {
+        stage.world.cut(node("s0a")?, node(to)?, 100 * DELAY_US);
+    }
     let first = stage.ask("s0b", "set x0 a")?;
-    stage.run(30 * DELAY_US)?;
+    stage.run(38 * DELAY_US)?;
     stage.committed_after_us(first)?;
     stage.ask("s1b", "set x1 a")?;
-    stage.run(300 * DELAY_US)?;
+    stage.run(400 * DELAY_US)?;
     stage.committed_after_us(read)?;
     Ok(stage.world.check_history()?)
 }
