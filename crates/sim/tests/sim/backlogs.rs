@@ -66,18 +66,18 @@ pub fn a_burst_for_one_shard_goes_out_in_a_slow_start() -> Outcome {
 /// later write *before* the read, and votes. Together the votes would show the second write without the first.
 #[test]
 pub fn a_read_of_several_shards_gives_way_to_writers() -> Outcome {
-    let mut stage = Stage::new(settings(3))?;
-    stage.world.set_clock(node("s0a")?, 80_000);
+    // Shard 1 must not lose patience too.
+    let mut settings = settings(3);
+    settings.timing.patience_us = 200 * DELAY_US;
+    let (mut stage, s0a, s1a) = (Stage::new(settings)?, node("s0a")?, node("s1a")?);
+    stage.world.set_clock(s0a, 80_000);
     let read = stage.ask("s2a", "get x0, get x1")?;
-    for from in ["s0a", "s0b", "s0c"] {
-        stage.world.hold(node(from)?, node("s1a")?, 45 * DELAY_US);
-    }
+    stage.world.hold(s0a, s1a, 45 * DELAY_US);
     stage.run(5 * DELAY_US)?;
-    for to in ["s1a", "s2a"] {
-        stage.world.cut(node("s0a")?, node(to)?, 100 * DELAY_US);
-    }
+    stage.world.hold(s0a, node("s2a")?, 100 * DELAY_US);
+    stage.world.hint_lost(s0a, s1a, 0);
     let first = stage.ask("s0b", "set x0 a")?;
-    stage.run(38 * DELAY_US)?;
+    stage.run(30 * DELAY_US)?;
     stage.committed_after_us(first)?;
     stage.ask("s1b", "set x1 a")?;
     stage.run(400 * DELAY_US)?;
