@@ -51,10 +51,14 @@ impl<'a> Vouching<'a> {
         if shard.is_serving() {
             return Err(Error::NothingToVouchFor(shard.id));
         }
-        let origin = said(named)?.origin;
-        let mut origins = shard.nodes.iter().filter_map(|node| node.status.as_ref()?.origin);
+        // An earlier attempt may have been interrupted, and have given only some of them a new origin.
+        let origin_of = |status: &NodeStatus| status.former_origin.or(status.origin);
+        let origin = origin_of(said(named)?);
+        let mut origins = shard.nodes.iter().filter_map(|node| origin_of(node.status.as_ref()?));
         let origin = origin.or_else(|| origins.next().filter(|&first| origins.all(|other| other == first)));
-        let fits = |status: &NodeStatus| status.origin.is_none() || status.origin == origin;
+        let fits = |status: &NodeStatus| {
+            status.origin.is_none() || status.origin == origin || origin_of(status) == origin
+        };
         let (mut kept, left_out): (Vec<_>, Vec<_>) =
             shard.nodes.iter().partition(|node| said(node).is_ok_and(fits));
         if !kept.iter().filter_map(|node| node.status.as_ref()).any(|status| status.whole) {

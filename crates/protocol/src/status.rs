@@ -17,6 +17,8 @@ pub struct Status {
     pub ballot: Ballot,
     /// The history of the shard that its disk belongs to, if any.
     pub origin: Option<Origin>,
+    /// The one that it had before an operator vouched, if its log has not changed since.
+    pub former_origin: Option<Origin>,
     /// Whether its disk has caught up with its peers since it was last empty.
     pub whole: bool,
     /// The replicas that its disk says are excluded, and that it could restart without.

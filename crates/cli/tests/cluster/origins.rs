@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
+use skein_cluster::origin::Vouching;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{ClusterStatus, Config, Fault, Ports, Spec};
 use tempfile::TempDir;
@@ -100,6 +101,22 @@ fn vouching_does_not_erase_a_better_copy_that_turns_up_later() {
     assert!(cluster.wait_until_waiting("s0a").contains("neither will overwrite the other"));
     cluster.mount("s0b");
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("bob"));
+}
+
+#[test]
+fn an_interrupted_vouching_can_be_repeated() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    cluster.fault(Fault::Kill, "s0c");
+    cluster.cut_power(&["s0a", "s0b"]);
+    cluster.wait_until_waiting("s0b");
+    let status = cluster.wait_until(|status| status.shards[0].nodes[0].role.is_some());
+    let mut half = Vouching::plan(&status, cluster.local.config().find("s0a").unwrap().0).unwrap();
+    half.kept.truncate(1);
+    cluster.local.remote().vouch(&half).unwrap();
+    cluster.wait_until_waiting("s0b");
+    succeeds(&mut skein(cluster.local.dir(), "vouch s0b --accept-data-loss"));
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
 }
 
 #[test]

@@ -43,6 +43,7 @@ impl Group {
             return None;
         }
         let spliced = self.log.splice(after, blocks)?;
+        self.hard.former_origin = None;
         if let Some(index) = spliced.cut_to {
             assert!(index >= self.commit, "block {} was committed, and is being overwritten", index + 1);
             self.saving.cut_to(index);
@@ -72,6 +73,7 @@ impl Group {
             // The shard may have moved on meanwhile. An older leader's log need not fit this one any more.
             self.observe(position.ballot, cx);
             self.adopt_checkpoint(position);
+            self.hard.former_origin = None;
             cx.mark(Mark::SnapshotInstalled);
         }
     }

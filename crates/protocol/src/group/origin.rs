@@ -16,17 +16,24 @@ use crate::{GroupMessage, Mark, Origin, Replicas};
 
 impl Group {
     /// Declares that this disk, if it is empty, lacks nothing because the shard is new. Returns the disk's origin.
+    ///
+    /// One that has only begun to copy another history is empty too, and must not pass on that history's origin.
     pub fn initialize(&mut self, origin: Origin, cx: &mut Context) -> Origin {
-        self.hard.origin.unwrap_or_else(|| {
-            self.hard.whole = true;
-            self.join(origin, cx);
-            origin
-        })
+        let is_empty = !self.hard.whole && self.log.tail().index == 0 && !self.awaiting_snapshot;
+        match self.hard.origin {
+            Some(own) if !is_empty => own,
+            _ => {
+                (self.hard.whole, self.hard.membership) = (true, Default::default());
+                self.join(origin, cx);
+                origin
+            }
+        }
     }
 
     /// Joins a new history that goes on from the best log of all replicas but those `left_out`.
     pub fn vouch(&mut self, origin: Origin, left_out: Replicas, cx: &mut Context) {
         self.vouched = Some(left_out);
+        self.hard.former_origin = self.hard.former_origin.or(self.hard.origin);
         self.join(origin, cx);
     }
 

@@ -259,10 +259,9 @@ impl Group {
     fn raise_fence(&mut self, cx: &mut Context) {
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let highest = recovery.states().map(|peer| peer.hard.promised).fold(self.hard.promised, Ballot::max);
-        // Where the disks may know nothing of earlier rounds, the wall clock keeps this incarnation apart
-        // from those that other shards remember.
-        let is_new = self.log.tail().index == 0 && recovery.source(&self.hard, self.log.tail()).is_none();
-        let floor = if is_new || self.vouched.is_some() { (cx.wall_us / 1_000_000) as u32 } else { 0 };
+        // Other shards may remember rounds of which these disks know nothing, if an operator has changed the shard's origin.
+        // The wall clock keeps ballots and incarnations above those.
+        let floor = (cx.wall_us / 1_000_000) as u32;
         let origin = recovery.origin(&self.hard);
         self.hard.promised = Ballot { round: floor.max(highest.round + 1), ..Ballot::default() };
         recovery.next_round(Some(self.hard.promised), cx);

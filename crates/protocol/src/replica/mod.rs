@@ -305,6 +305,7 @@ impl Replica {
             waiting,
             ballot: self.group.promised(),
             origin: self.group.saved().origin,
+            former_origin: self.group.saved().former_origin,
             whole: self.group.saved().whole,
             excluded: self.group.saved().membership.excluded(),
             log_ballot: self.group.log().tail().ballot,

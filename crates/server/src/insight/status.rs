@@ -29,6 +29,8 @@ pub struct NodeStatus {
     pub waiting: Option<String>,
     /// The history of the shard that its disk belongs to. An empty disk has none.
     pub origin: Option<Origin>,
+    /// The one that it had before an operator vouched, if its log has not changed since.
+    pub former_origin: Option<Origin>,
     /// Whether its disk has caught up with its peers since it was last empty.
     pub whole: bool,
     /// The replicas that have long been silent, and that it could restart without.
@@ -138,6 +140,7 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
         waiting: replica.waiting.as_ref().map(|waiting| node.explain(waiting)),
         ballot: replica.ballot.number(),
         origin: replica.origin.map(Origin),
+        former_origin: replica.former_origin.map(Origin),
         whole: replica.whole,
         excluded: replica
             .excluded

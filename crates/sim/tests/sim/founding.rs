@@ -77,3 +77,40 @@ pub fn the_real_disks_come_back_after_a_second_initialization() -> Outcome {
 fn a_second_initialization_overwrites_nothing() -> Outcome {
     the_real_disks_come_back_after_a_second_initialization()
 }
+
+/// It has saved the old origin, and none of the log. Were the new shard to get that origin, it would overwrite the real disks.
+#[test]
+fn a_disk_that_had_begun_to_copy_does_not_pass_on_its_origin() -> Outcome {
+    let mut stage = Stage::new(settings(1))?;
+    let old = stage.world.status(B).and_then(|status| status.origin);
+    stage.world.spoil(A, 0);
+    stage.world.start(A);
+    while stage.world.status(A).is_some_and(|status| status.origin.is_none()) {
+        ensure(stage.world.step(10 * CURTAIN_US)?, "no origin")?;
+    }
+    [B, C].into_iter().for_each(|node| stage.world.spoil(node, 0));
+    [B, C].into_iter().for_each(|node| stage.world.start(node));
+    stage.world.initialize_again(0);
+    stage.run(1_000 * DELAY_US)?;
+    let origins = [A, B, C].map(|node| stage.world.status(node).and_then(|status| status.origin));
+    ensure(origins == [origins[0]; 3] && origins[0] != old, origins)
+}
+
+/// Shard 1 has seen the higher ballots of the shard that stood in meanwhile.
+#[test]
+fn other_shards_heed_the_real_disks_when_they_are_back() -> Outcome {
+    let mut stage = Stage::new(settings(2))?;
+    stage.run(20_000 * DELAY_US)?;
+    let disks = [A, B, C].map(|node| (node, stage.world.swap_disk(node, Default::default())));
+    [A, B, C].into_iter().for_each(|node| stage.world.start(node));
+    stage.world.initialize_again(0);
+    stage.run(5_000 * DELAY_US)?;
+    let stand_in = stage.world.status(A).map(|status| status.ballot);
+    for (node, disk) in disks {
+        stage.world.swap_disk(node, disk);
+    }
+    [A, B, C].into_iter().for_each(|node| stage.world.start(node));
+    stage.run(1_000 * DELAY_US)?;
+    let real = stage.world.status(A).map(|status| status.ballot);
+    ensure(real > stand_in, (real, stand_in))
+}

@@ -126,7 +126,7 @@ impl Group {
             starved_since_us: None,
             probation: Probation::new(self.commit, cx),
         }));
-        self.vouched = None;
+        (self.vouched, self.hard.former_origin) = (None, None);
         cx.mark(Mark::Elected);
         cx.report(Event::Elected(self.hard.promised));
     }
