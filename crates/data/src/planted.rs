@@ -147,6 +147,12 @@ bugs! {
     VotedReadsStayInDoubt,
     /// A delegate answers a read of several shards from the votes, although a shard may have given its own up.
     ReadConcludesFromVotes,
+    /// A delegate's window does not narrow, however late the answers come.
+    WindowsNeverNarrow,
+    /// A leader chases all its late transactions at once.
+    ChasesAreNotRationed,
+    /// A delegate sends all its late requests again at once.
+    ResendsAreNotRationed,
     /// A key takes new transactions however long its queue is.
     QueuesGrowWithoutBound,
     /// A delegate goes on sending requests for a key of which a leader has complained.

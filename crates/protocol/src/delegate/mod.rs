@@ -439,7 +439,9 @@ impl Delegate {
             let harmless = attempt.job.is_harmless() || planted(Bug::DelegateGuessesRefusal);
             if harmless && cx.now_us - attempt.job.came_us > cx.settings.timing.refuse_us {
                 given_up.push(id);
-            } else if resends < RESENDS_PER_SWEEP && attempt.resend.fire(cx.now_us) {
+            } else if (resends < RESENDS_PER_SWEEP || planted(Bug::ResendsAreNotRationed))
+                && attempt.resend.fire(cx.now_us)
+            {
                 resends += 1;
                 if attempt.is_decided {
                     given_up.push(id);

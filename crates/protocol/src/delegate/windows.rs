@@ -120,7 +120,10 @@ impl Window {
         let least = cx.settings.limits.least_window;
         let stands_still =
             self.prompt + self.late == 0 && !self.was_empty && cx.now_us - self.sized_us > 2 * period_us(cx);
-        if (self.late > self.prompt || stands_still) && self.under_way > least {
+        if (self.late > self.prompt || stands_still)
+            && self.under_way > least
+            && !planted(Bug::WindowsNeverNarrow)
+        {
             (self.size, self.sized_us) = (least.max(self.size.min(self.under_way) / 2), cx.now_us);
             cx.mark(Mark::Narrowed);
         } else if self.late == 0 && self.queue.is_empty() {

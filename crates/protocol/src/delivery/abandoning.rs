@@ -134,7 +134,7 @@ impl Scheduler {
                 to_abandon.push(id);
             } else if open.is_final && self.conflicts.waits_for(open.place).is_some() {
                 // It needs nothing from the others until its turn comes.
-            } else if to_chase.len() < CHASES_PER_SWEEP
+            } else if (to_chase.len() < CHASES_PER_SWEEP || planted(Bug::ChasesAreNotRationed))
                 && open.outcome.is_none()
                 && !open.abandoned
                 && open.chase.fire(now_us)

@@ -90,11 +90,11 @@ impl Load {
         let report =
             self.report.insert(Report { scenario: self.scenario.clone(), rate, periods, recovery_us });
         serializability::check_without_search(&world.checkers.history)?;
+        report.check_work()?;
+        report.check_leaders()?;
         report.check_recovery()?;
         check_drained(&clients, world)?;
-        settled::check_converged(world)?;
-        report.check_leaders()?;
-        report.check_work()
+        settled::check_converged(world)
     }
 
     /// The highest rate at which p99 is within its bound without a fault, to within a fifth.
@@ -207,5 +207,40 @@ impl<'a> Bench<'a> {
         self.world.crash(node, 0);
         self.world.nodes().for_each(|peer| self.world.hint_lost(peer, node, DELAY_US));
         self.clients.on_crash(node, self.world.now_us());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No planted bug has these effects, so they are staged.
+    fn staged(change: fn(&mut Bench)) -> Verdict<Report> {
+        let scenario = Scenario { fault: Fault::Overload(1), ..Scenario::draw(0, &mut Dice::new(0)) };
+        let world = &mut scenario.cluster(0);
+        let mut bench = Bench::start(&scenario, 2_000, world, 0)?;
+        bench.run(PERIOD_US, false)?;
+        change(&mut bench);
+        bench.run(PERIOD_US, true)?;
+        Ok(Report { scenario, rate: 2_000, periods: bench.periods, recovery_us: None })
+    }
+
+    #[test]
+    fn an_election_under_overload_is_noticed() -> Verdict {
+        staged(|_| {})?.check_leaders()?;
+        let report = staged(|bench| bench.world.hand_over(NodeId { shard: 0, replica: 0 }))?;
+        assert!(report.check_leaders().is_err());
+        Ok(())
+    }
+
+    #[test]
+    fn long_turns_and_dear_requests_are_noticed() -> Verdict {
+        staged(|_| {})?.check_work()?;
+        let report = staged(|bench| bench.world.weather.cpu.slowdown = 2_000)?;
+        assert!(report.check_work().is_err_and(|violation| violation.evidence.starts_with("a turn")));
+        // All the heartbeats are then charged to a few requests.
+        let report = staged(|bench| bench.clients.rate = 4)?;
+        assert!(report.check_work().is_err_and(|violation| violation.evidence.starts_with("a request")));
+        Ok(())
     }
 }

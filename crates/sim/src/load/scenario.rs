@@ -69,12 +69,13 @@ pub(super) enum Fault {
 }
 
 impl Scenario {
-    /// Of every twenty seeds, the first two are the benchmark's named workloads, and the third is fixed too.
+    /// Of every twenty seeds, the first two are the benchmark's named workloads, and the next two are fixed too.
     pub fn draw(seed: u64, dice: &mut Dice) -> Self {
         match seed % 20 {
             0 => Self::tight_accounts(),
             1 => Self::cross_shard_reads(),
             2 => Self::busy_leaders(),
+            3 => Self::overloaded_leaders(),
             _ => Self::random(dice),
         }
     }
@@ -114,6 +115,10 @@ impl Scenario {
         let tight = Self::tight_accounts();
         let workload = Workload { accounts: 3_000, ..tight.workload };
         Self { shards: 3, scale: 16, rate: Some(4_000), workload, fault: Fault::ShardPause(1), ..tight }
+    }
+
+    fn overloaded_leaders() -> Self {
+        Self { fault: Fault::Overload(10), ..Self::busy_leaders() }
     }
 
     fn random(dice: &mut Dice) -> Self {

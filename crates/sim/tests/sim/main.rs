@@ -12,6 +12,7 @@ mod founding;
 mod full_disks;
 mod homing;
 mod laggards;
+mod load;
 mod packets;
 mod planted;
 mod refusing;

@@ -7,7 +7,8 @@ use skein_data::planted::{Bug, plant};
 use crate::script::Script;
 use crate::stage::Outcome;
 use crate::{
-    backlogs, complaints, exclusion, failover, fairness, five, founding, laggards, packets, rolling, starving,
+    backlogs, complaints, exclusion, failover, fairness, five, founding, laggards, load, packets, rolling,
+    starving,
 };
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
@@ -60,6 +61,10 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::VotedReadsStayInDoubt | Bug::ReadConcludesFromVotes => {
             Some(backlogs::a_read_of_several_shards_gives_way_to_writers)
         }
+        Bug::ChasesAreNotRationed | Bug::ResendsAreNotRationed => {
+            Some(load::many_late_transactions_cause_few_questions)
+        }
+        Bug::WindowsNeverNarrow => Some(load::a_shard_that_has_slowed_is_sent_less),
         Bug::OriginsMix => Some(founding::the_real_disks_come_back_after_a_second_initialization),
         Bug::ExcludedOnPromise => Some(exclusion::an_exclusion_is_never_established),
         Bug::ReadmissionUnsaved => Some(exclusion::a_readmitted_replica_commits_with_one_peer),

@@ -1,0 +1,82 @@
+//! The load runs whose workloads are fixed, and what a slow leader is spared.
+
+use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
+
+fn play(seed: u64) -> Outcome {
+    let (run, report) = skein_sim::run_load(seed);
+    let Some(violation) = run.violation else { return Ok(()) };
+    report.inspect(|report| println!("{report}"));
+    Err(violation.into())
+}
+
+#[test]
+fn tight_accounts_recover() -> Outcome {
+    play(0)
+}
+
+#[test]
+fn reads_across_shards_recover() -> Outcome {
+    play(1)
+}
+
+#[test]
+fn busy_leaders_recover_from_a_pause() -> Outcome {
+    play(2)
+}
+
+#[test]
+fn busy_leaders_outlast_an_overload() -> Outcome {
+    play(3)
+}
+
+#[test]
+fn a_load_seed_replays_exactly() {
+    let played = || format!("{:?}", skein_sim::run_load(20));
+    assert_eq!(std::thread::spawn(played).join().unwrap(), played());
+}
+
+/// Shard 1's leader answers, but its disks are slow. A hundred transactions fall overdue in the same instant.
+#[test]
+pub fn many_late_transactions_cause_few_questions() -> Outcome {
+    let (mut stage, leader) = (Stage::new(settings(3))?, node("s1a")?);
+    for name in ["s1a", "s1b", "s1c"] {
+        stage.world.stall(node(name)?, skein_sim::world::Device::Log, 200 * DELAY_US);
+    }
+    for number in 0..100 {
+        stage.ask("s2a", &format!("set k{number}x0 a, set k{number}x1 a"))?;
+    }
+    stage.run(10 * DELAY_US)?;
+    for _ in 0..150 {
+        stage.lines.clear();
+        stage.run(DELAY_US)?;
+        for sender in ["from s0a", "from s2a"] {
+            let heard =
+                stage.lines.iter().filter(|line| line.node == leader && line.text.starts_with(sender));
+            ensure(heard.clone().count() <= 50, (sender, heard.count()))?;
+        }
+    }
+    Ok(())
+}
+
+/// Its disks come to take 100 ms. The delegate's window falls from four times the least to the least.
+#[test]
+pub fn a_shard_that_has_slowed_is_sent_less() -> Outcome {
+    let (mut stage, mut most_open) = (Stage::new(settings(3))?, 0);
+    for millisecond in 0..1_000 {
+        if millisecond == 100 {
+            stage
+                .world
+                .nodes()
+                .filter(|node| node.shard == 1)
+                .for_each(|node| stage.world.slow_down(node, 100 * DELAY_US));
+        }
+        stage.ask("s2a", &format!("set k{millisecond}x0 a, set k{millisecond}x1 a"))?;
+        stage.run(DELAY_US)?;
+        if millisecond >= 800 {
+            let status = stage.world.status(node("s0a")?).ok_or("the leader is down")?;
+            most_open = most_open.max(status.open_transactions);
+        }
+    }
+    println!("most open {most_open}");
+    ensure(most_open <= 2 * settings(3).limits.least_window, most_open)
+}
