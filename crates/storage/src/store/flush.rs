@@ -288,6 +288,8 @@ impl Flusher<'_> {
                 }
             };
             if let Some(chosen) = chosen.and_then(|chosen| self.affordable(runs, chosen)) {
+                let bytes: u64 = runs[chosen.clone()].iter().map(Run::bytes).sum();
+                tracing::debug!(?space, runs = ?chosen, of = runs.len(), bytes, is_for_garbage, "merging");
                 self.start(space, Merge::new(&layout, space, chosen), is_for_garbage)?;
             }
         }
