@@ -75,6 +75,10 @@ impl Log {
         let strays = pool.strays()?;
         strays.iter().try_for_each(|stray| recover::check_stray(stray, pool.salt(), found.newest))?;
         strays.iter().for_each(|stray| files::remove(stray));
+        // The next save may have the same blocks, and if it is torn too, supply just the sectors that this one lacks.
+        for &(at, offset) in &found.torn {
+            segments[at].write(offset, Pages::default().get(files::PAGE_BYTES))?;
+        }
         let current = segments.swap_remove(found.segment_at);
         let mut log = Self {
             folder: folder.to_owned(),

@@ -29,6 +29,8 @@ pub(super) struct Recovered {
     /// Which of the segments holds the newest frame, and where that frame ends.
     pub segment_at: usize,
     pub end_offset: u64,
+    /// The segment and the offset of each torn frame after it.
+    pub torn: Vec<(usize, u64)>,
 }
 
 /// A sound frame.
@@ -50,6 +52,8 @@ struct Survey {
     damaged_bodies: BTreeSet<u64>,
     /// The segment and the offset of each page that is damaged where a header would be.
     damaged_headers: Vec<(usize, u64)>,
+    /// The same for each frame whose body is incomplete, after its number.
+    incomplete: Vec<(u64, (usize, u64))>,
 }
 
 /// Reads the log, and tells each segment which edits it holds.
@@ -113,6 +117,9 @@ impl Survey {
         if body == Err(Flaw::Damaged) {
             self.damaged_bodies.insert(header.number);
         }
+        if body == Err(Flaw::Incomplete) {
+            self.incomplete.push((header.number, (segment_at, offset as u64)));
+        }
         Some((header, bytes, body.ok()?))
     }
 
@@ -147,6 +154,12 @@ impl Survey {
         if newest.base_index + stored.blocks.len() as u64 != newest.last_index {
             return Err(format!("its blocks do not end at {}", newest.last_index));
         }
-        Ok(Recovered { stored, newest, edits, segment_at, end_offset })
+        let torn = self
+            .incomplete
+            .into_iter()
+            .filter(|(number, _)| *number > newest.number)
+            .map(|(_, at)| at)
+            .collect();
+        Ok(Recovered { stored, newest, edits, segment_at, end_offset, torn })
     }
 }

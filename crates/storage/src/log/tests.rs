@@ -299,3 +299,17 @@ fn any_other_failure_is_final() {
     rig.log.current.divert(real);
     assert!(matches!(rig.try_save(0, 0, &[100], false), Err(Error::Io { .. })));
 }
+
+#[test]
+fn two_torn_saves_do_not_add_up_to_the_first() {
+    let mut rig = Rig::new();
+    let (model, blocks) = (rig.model.clone(), vec![block_of(2 * PAGE_BYTES)]);
+    let path = Segment::path(rig.folder.path(), 0);
+    // The same blocks are saved twice. Only the first page arrives, and then all but that.
+    for (clock, lost) in [(1, 2 * PAGE_BYTES..4 * PAGE_BYTES), (2, PAGE_BYTES..2 * PAGE_BYTES)] {
+        let before = fs::read(&path).unwrap();
+        let hard = HardState { clock, ..model.hard };
+        rig.log.save(&Save::new(hard, model.base, model.base, blocks.clone(), false)).unwrap();
+        rig = rig.reopen(|folder| overwrite(folder, 0, lost.start, &before[lost])).unwrap();
+    }
+}
