@@ -29,6 +29,9 @@ pub(super) struct Layout {
     pub sequence: u64,
     /// For each space, the sequence number up to which rows have been dropped without a trace, or replaced by a repair.
     horizons: [u64; SPACES.len()],
+    /// Counts the repairs since it was opened. A repair may put keys in a run that had none of them, and other work may come
+    /// to rely on those. So a merge or a purge that began before one must not take effect after it.
+    pub repairs: u64,
     /// Of the locator hash in all its tables.
     pub seed: u64,
     /// For each space, its runs from the newest to the oldest.

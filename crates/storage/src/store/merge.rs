@@ -26,6 +26,7 @@ pub(super) struct Merge {
     pub run_ids: Vec<u64>,
     space: Space,
     seed: u64,
+    repairs: u64,
     /// From the newest to the oldest.
     inputs: Vec<Run>,
     /// Whether no older run lies beneath the inputs, in which a dropped key could show through.
@@ -44,6 +45,7 @@ impl Merge {
             run_ids: runs[chosen.clone()].iter().map(|run| run.id).chain([id]).collect(),
             space,
             seed: layout.seed,
+            repairs: layout.repairs,
             reaches_bottom: chosen.end == runs.len(),
             inputs: runs[chosen].to_vec(),
             floor_ms: layout.checkpoint.token_floor_ms,
@@ -97,9 +99,12 @@ impl Merge {
     }
 
     /// Puts the output in the place of the inputs, for the keys `before` a place or else for all. Returns
-    /// false if the inputs are gone, because a snapshot has been installed or all keys removed.
+    /// false if the inputs are gone, because a snapshot has been installed or all keys removed, or if a repair has come between.
     fn commit(&self, catalog: &Catalog, output: &Run, before: Option<Place>) -> Result<bool, Error> {
         catalog.commit_edit(|layout| {
+            if layout.repairs != self.repairs {
+                return false;
+            }
             let runs = layout.runs_mut(self.space);
             let Some(at) = runs.iter().position(|run| self.run_ids.contains(&run.id)) else { return false };
             for run in runs.iter_mut().filter(|run| self.run_ids.contains(&run.id)) {

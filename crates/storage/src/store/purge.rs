@@ -59,7 +59,8 @@ impl<'a> Purge<'a> {
         output.finish_table()?;
         store.catalog.commit_edit(|layout| {
             layout.raise_horizon(self.space, layout.sequence);
-            layout.replace(self.space, self.run().id, self.table, output.run.tables)
+            layout.repairs == self.layout.repairs
+                && layout.replace(self.space, self.run().id, self.table, output.run.tables)
         })?;
         Ok(true)
     }

@@ -307,6 +307,7 @@ impl Site<'_> {
             if patches.iter().any(|patch| patch.sequence < layout.horizon(self.space)) {
                 return false;
             }
+            layout.repairs += 1;
             for patch in patches {
                 layout.raise_horizon(self.space, patch.sequence);
                 for run in layout.runs_mut(self.space).iter_mut().filter(|run| run.id == patch.run) {

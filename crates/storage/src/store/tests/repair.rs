@@ -67,26 +67,46 @@ fn a_peer_that_no_longer_has_the_old_values_says_so() {
     assert!(matches!(rig.try_check(), Err(Error::Damaged { .. })));
 }
 
-#[test]
-fn older_keys_that_a_repair_has_brought_into_a_run_survive_its_next_repair() {
-    let [mut rig, merged, unmerged] = [(); 3].map(|()| replica());
+/// A replica whose newest run a repair has filled with older keys, whose rows in the older run a purge has then dropped.
+/// `meanwhile` sees it before that.
+fn repaired_and_purged<T>(meanwhile: impl FnOnce(&Store) -> T) -> (Rig, T) {
+    let (mut rig, peer) = (replica(), replica());
     rig.checkpoint(0);
     rig.settle();
     rig.write(key(0), None);
-    // This one sends all keys of the range, and a purge then drops their rows in the older run.
+    let seen = meanwhile(&rig.reader.store);
+    // The peer can then send only all keys of the range.
     let forget = |layout: &mut Layout| {
         layout.raise_horizon(Space::Data, layout.sequence);
         true
     };
-    merged.reader.store.catalog.commit_edit(forget).unwrap();
+    peer.reader.store.catalog.commit_edit(forget).unwrap();
+    let table = rig.reader.store.catalog.layout().runs(Space::Data)[0].tables[0].clone();
+    let sound = fs::read(&table.file.path).unwrap();
     rig.damage_newest();
-    assert_eq!(rig.repair_from(&merged).finished.len(), 1);
+    assert_eq!(rig.repair_from(&peer).finished.len(), 1);
+    // Whoever still holds the old table finds it well again, as after a passing read error.
+    fs::write(&table.file.path, sound).unwrap();
     let layout = rig.reader.store.catalog.layout();
     for table in &layout.runs(Space::Data)[1].tables {
         let purge = purge::Purge::new(&layout, Space::Data, table.file.number).unwrap();
         purge.carry_out(&rig.reader.store, u64::MAX).unwrap();
     }
+    (rig, seen)
+}
+
+#[test]
+fn older_keys_that_a_repair_has_brought_into_a_run_survive_its_next_repair() {
+    let (rig, ()) = repaired_and_purged(|_| ());
     rig.damage_newest();
-    assert_eq!(rig.repair_from(&unmerged).finished.len(), 1);
+    assert_eq!(rig.repair_from(&replica()).finished.len(), 1);
+    rig.check();
+}
+
+#[test]
+fn a_merge_that_began_before_a_repair_does_not_undo_it() {
+    let (rig, merge) =
+        repaired_and_purged(|store| merge::Merge::new(&store.catalog.layout(), Space::Data, 0..1));
+    merge.run(&rig.reader.store).unwrap();
     rig.check();
 }
