@@ -48,7 +48,8 @@ impl Replica {
         let is_peer = from.shard == cx.me.shard;
         match message {
             Message::Group(header, message) if is_peer => self.receive_from_peer(from, header, message),
-            Message::Group(..) => {}
+            Message::DiskFull if is_peer => FullDisks::hear(from, cx),
+            Message::Group(..) | Message::DiskFull => {}
             Message::Ack(ack) => {
                 if is_peer {
                     self.group.observe(ack.ballot, cx);
@@ -81,8 +82,6 @@ impl Replica {
                 self.directory.saw_leading(from, cx);
                 self.delegate.on_read_reply(id, from.shard, verdict, cx);
             }
-            Message::DiskFull if is_peer => FullDisks::hear(from, cx),
-            Message::DiskFull => {}
             Message::ShardFull => self.directory.hear_full(from.shard, cx),
             Message::Contended(id, contention) => {
                 self.directory.hear(from);
