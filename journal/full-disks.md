@@ -22,6 +22,26 @@ etcd refuses as soon as any member is out of space. Here one replica's disk must
 up and has room. The price is that a replica with a much smaller disk uses up its reserve first, and then needs an operator. The leader
 abandons the part as it does under overload, so no verdict and nothing in the log depends on a disk.
 
+## What a full shard accepts
+
+At first it refused only what plainly adds data. An independent check then used up the reserve with what was left, on three disks of 160 MiB: six reads of
+3 MB under `ONCE`, some thousand `OUTCOME`s of new 4,000-byte tokens, or 2,400 `EXPIRE`s. `DEL` then hung or was refused, after the tokens even across a restart. The wrong
+guesses were that tokens are small, and that a command which adds no live data writes little. A token saves the whole answer, `EXPIRE` stores the value again, and
+the log holds every output of every shard.
+
+| Option | Verdict |
+| --- | --- |
+| Charge each transaction to the reserve | Only running a part shows its cost, and after its vote it cannot be refused. Not built. |
+| **Allow only parts that store no value and no token, and whose transaction outputs no value** | Chosen. The part alone shows it. The price is that `EXPIRE`, `HDEL`, `GETDEL` and an `MGET` across shards are refused. |
+
+A token that the shard knows is answered by a read, which logs nothing: a saved answer never changes. An unknown one is refused, for `ABORTED` is a promise that must be saved.
+
+What is allowed still takes log, even a `DEL` of a missing key. So the leader checkpoints every 512 KiB and has new parts wait while 1 MiB is unsaved. On tmpfs,
+floods of such deletes did no harm without this rule either, for the store kept up; only the simulator, with a stalled store, shows the need. In 15 s, 50 and then 94
+pipelines of a thousand `DEL`s with 4,000-byte keys got through, against 83 without it, on a shared machine. The rule does not count the followers' checkpoints, and refusals still log a few bytes each.
+
+With these rules `DEL` answered within a few milliseconds after each of the attacks, and the shard took writes again.
+
 ## Getting room back
 
 A merge of all runs frees no table before it has passed that table's end, so it can need room for one table of each run. Instead a full store *purges*: it

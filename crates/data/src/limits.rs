@@ -8,6 +8,8 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_STEPS: usize = 10_000;
 /// The most bytes of keys and values in one transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 8 << 20;
+/// The same on one shard, while its disks are full.
+pub const MAX_PART_WHEN_FULL_BYTES: usize = 512 << 10;
 /// The most bytes of values that a transaction may read.
 pub const MAX_OUTPUT_BYTES: usize = 8 << 20;
 /// What each field of a hash counts for besides its name and its value.

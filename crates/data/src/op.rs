@@ -98,13 +98,19 @@ impl Op {
         }
     }
 
-    /// Whether it can add data, or keep some from expiring. A shard whose disks are full refuses those.
-    pub fn grows(&self) -> bool {
+    /// Whether its output can hold values, and not just a number or the like.
+    pub(crate) fn outputs_value(&self) -> bool {
+        matches!(self, Self::Get | Self::GetIfString | Self::Hash(_) | Self::Walk(_))
+    }
+
+    /// Whether it neither stores nor outputs a value: it removes keys, or tells a few bytes about one. Changing a deadline
+    /// or deleting a field is not among those, for it stores the value or the page again.
+    pub fn moves_no_value(&self) -> bool {
         match self {
-            Self::Delete | Self::Flush => false,
-            Self::Lifetime(op) => matches!(**op, LifetimeOp::Set { .. } | LifetimeOp::Persist),
-            Self::Hash(op) => op.writes() && !matches!(**op, HashOp::Delete(_)),
-            _ => self.writes(),
+            Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) => true,
+            Self::Exists | Self::Kind | Self::Length | Self::Version => true,
+            Self::Lifetime(op) => matches!(**op, LifetimeOp::Left | LifetimeOp::Expire(_)),
+            _ => false,
         }
     }
 

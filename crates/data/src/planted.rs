@@ -181,6 +181,8 @@ bugs! {
     WritesToUnverifiedLeader,
     /// A shard takes more data although most of its disks are full.
     FullShardGrows,
+    /// A shard whose disks are full logs deletes faster than its store saves them.
+    FullShardOutrunsStore,
     /// A delegate never says what may be forgotten.
     NeverReleases,
     /// A leader logs refusals however long its log has grown.

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::limits::MAX_OUTPUT_BYTES;
-use crate::{Key, Op, ShardId, SlotMap, Space, Token};
+use crate::limits::{MAX_OUTPUT_BYTES, MAX_PART_WHEN_FULL_BYTES};
+use crate::{Key, LifetimeOp, Op, ShardId, SlotMap, Space, Token};
 
 /// One operation on one key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,6 +36,7 @@ pub struct Part {
     /// The token, if it lives on this shard.
     pub token: Option<Token>,
     /// Its share of [`MAX_OUTPUT_BYTES`], if and only if there are other parts. Every destination logs the outputs of all.
+    /// It is 0 if no part can output a value.
     pub ration_bytes: Option<u32>,
     /// There are other parts, and neither they nor this one can change anything.
     pub is_cross_shard_read: bool,
@@ -64,9 +65,16 @@ impl Part {
         }
     }
 
-    /// Whether it can add data. A token does not count, so that outcomes can be asked for on a full disk too.
-    pub fn grows(&self) -> bool {
-        self.steps.iter().any(|step| step.op.grows())
+    /// Whether a shard whose disks are full may log it. It must store nothing, not even a token, and be small. So must its
+    /// verdict, and those of the other parts.
+    pub fn is_allowed_when_full(&self) -> bool {
+        // Expiring is exempt, for it happens once to each key, and other requests wait for it.
+        let expires = |op: &Op| matches!(op, Op::Lifetime(op) if matches!(**op, LifetimeOp::Expire(_)));
+        let sizes = self.steps.iter().filter(|step| !expires(&step.op)).map(Step::payload_bytes);
+        self.token.is_none()
+            && self.ration_bytes.is_none_or(|bytes| bytes == 0)
+            && self.steps.iter().all(|step| step.op.moves_no_value())
+            && sizes.sum::<usize>() <= MAX_PART_WHEN_FULL_BYTES
     }
 
     /// Whether it removes all of its shard's keys, and so conflicts with everything there.
@@ -76,6 +84,10 @@ impl Part {
 }
 
 impl Step {
+    fn payload_bytes(&self) -> usize {
+        self.key.name.len() + self.op.payload_bytes()
+    }
+
     fn shards(&self, slots: &SlotMap) -> RangeInclusive<ShardId> {
         let only = |shard| shard..=shard;
         match &self.op {
@@ -94,7 +106,7 @@ impl Transaction {
 
     /// Roughly the memory that the transaction takes.
     pub fn size_bytes(&self) -> usize {
-        let payloads = self.steps.iter().map(|step| step.key.name.len() + step.op.payload_bytes());
+        let payloads = self.steps.iter().map(Step::payload_bytes);
         size_of::<Self>() + size_of_val(&self.steps[..]) + payloads.sum::<usize>()
     }
 
@@ -126,7 +138,9 @@ impl Transaction {
             part_for(&mut parts, shard).token = Some(token);
         }
         if parts.len() > 1 {
-            let ration_bytes = Some((MAX_OUTPUT_BYTES / parts.len()) as u32);
+            let outputs_values =
+                parts.iter().flat_map(|(_, part)| &part.steps).any(|step| step.op.outputs_value());
+            let ration_bytes = Some(if outputs_values { (MAX_OUTPUT_BYTES / parts.len()) as u32 } else { 0 });
             let writes = |part: &Part| part.token.is_some() || part.steps.iter().any(|step| step.op.writes());
             let only_reads = !parts.iter().any(|(_, part)| writes(part));
             for (_, part) in &mut parts {

@@ -77,7 +77,7 @@ pub enum Refusal {
     Unreachable(ShardId),
     /// It waited too long for other transactions.
     Blocked,
-    /// It could add data to this shard, whose disks are full.
+    /// It would take space on this shard, whose disks are full.
     DiskFull(ShardId),
 }
 
@@ -88,7 +88,7 @@ impl fmt::Display for Refusal {
             Self::Overloaded => f.write_str("this node is overloaded"),
             Self::Unreachable(shard) => write!(f, "shard {shard} is unreachable"),
             Self::DiskFull(shard) => {
-                write!(f, "the disks of shard {shard} are full; delete keys or add space")
+                write!(f, "the disks of shard {shard} are full; delete keys with a plain DEL, or add space")
             }
             Self::Blocked => f.write_str("a shard is overloaded, or a key is held by a stalled transaction"),
         }

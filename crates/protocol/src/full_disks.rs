@@ -1,8 +1,10 @@
 //! Which of a shard's disks are full.
 //!
 //! A replica whose disk is full still has a reserve, on which it goes on saving. That must last until data has been
-//! deleted. So unless a majority is up and has room, the leader turns away every part that could add data. It tells the
-//! delegate why, which then refuses such requests by itself for a while.
+//! deleted. So unless a majority is up and has room, the leader turns away every part that is not on a short
+//! [allow-list](skein_data::Part::is_allowed_when_full). It tells the delegate why, which then refuses such requests by
+//! itself for a while. What is allowed takes no room but in the log, and the leader keeps that short: it checkpoints
+//! early, and has new parts wait until the store has caught up.
 //!
 //! One full disk among three stops nothing. That replica acks until its reserve is used up, and is then left behind.
 
@@ -10,10 +12,20 @@ use skein_data::planted::{Bug, planted};
 
 use crate::context::Context;
 use crate::group::Group;
-use crate::{MAX_REPLICAS, Message, NodeId};
+use crate::{Index, MAX_REPLICAS, Message, NodeId};
 
 /// A replica says that its disk is full this many times in each `quorum_us`, and is believed for one.
 const REPEATS: u64 = 4;
+
+/// The most log that a full shard keeps ahead of its last checkpoint. It is a quarter of the smallest reserve's margin.
+const LOG_BYTES: u64 = 1 << 20;
+
+/// What a block may take on the disk besides its contents, for a save fills whole pages.
+const PAGE_BYTES: u64 = 4 << 10;
+
+fn disk_bytes(after: Index, to: Index, group: &Group) -> u64 {
+    group.log().bytes_between(after, to) + to.saturating_sub(after) * PAGE_BYTES
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct FullDisks {
@@ -38,6 +50,20 @@ impl FullDisks {
 
     pub fn are_most_full(&self, cx: &Context) -> bool {
         self.until_us.iter().filter(|&&until_us| cx.now_us < until_us).count() >= cx.settings.majority()
+    }
+
+    /// Whether the shard that this replica leads must log no new part until its store has saved more.
+    pub fn pause_log(&self, group: &Group, cx: &Context) -> bool {
+        self.stop_growth(group, cx)
+            && disk_bytes(group.checkpointed(), group.log().tail().index, group) > LOG_BYTES
+            && !planted(Bug::FullShardOutrunsStore)
+    }
+
+    /// Whether a leader that last asked for a checkpoint at `last` must do so again at `index`, for such a pause to end.
+    pub fn need_checkpoint(&self, last: Index, index: Index, group: &Group, cx: &Context) -> bool {
+        group.start().is_some()
+            && self.stop_growth(group, cx)
+            && disk_bytes(last, index, group) > LOG_BYTES / 2
     }
 
     /// Whether the shard that this replica leads must take no more data.

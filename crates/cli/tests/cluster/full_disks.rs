@@ -150,13 +150,34 @@ fn a_shard_that_has_filled_its_disks_refuses_new_data_until_keys_are_deleted() {
             assert!(is_full(&shard.ask_once(id, &[command])), "{command}");
         }
     }
-    for command in ["HDEL hash a", "UNLINK hash", "PEXPIRE one 1"] {
-        assert_eq!(shard.ask_once("s0b", &[command]), Reply::Integer(1), "{command}");
-    }
-    assert_eq!(shard.ask_once("s0c", &["GETDEL two"]), text(2));
-    assert!(matches!(shard.ask_once("s0a", &["MULTI", "ONCE t", "DEL three", "EXEC"]), Reply::Array(_)));
-    assert_eq!(shard.ask_once("s0a", &["OUTCOME t"]), Reply::Status("COMMITTED".into()));
+    assert_eq!(shard.ask_once("s0b", &["UNLINK hash"]), Reply::Integer(1));
+    assert_eq!(shard.ask_once("s0c", &["DEL one two three"]), Reply::Integer(3));
     assert!(cluster.ids().iter().any(|id| cluster.log(id).contains("has a full disk")));
+    shard.delete_and_refill(end);
+}
+
+#[test]
+fn nothing_that_a_full_shard_accepts_uses_up_its_reserve() {
+    let Some(shard) = Shard::start(3, 96) else { return };
+    let known = ["MULTI", "ONCE known", "HSET hash a 1 b 2", "EXEC"];
+    let first = shard.ask_once("s0a", &known);
+    let end = shard.write_until_full(0);
+    for id in shard.cluster.ids() {
+        for command in ["EXPIRE key:0 100000", "HDEL hash a", "GETDEL key:0", "OUTCOME new"] {
+            assert!(is_full(&shard.ask_once(id, &[command])), "{command}");
+        }
+        for command in ["GET key:0", "DEL key:0"] {
+            assert!(is_full(&shard.ask_once(id, &["MULTI", "ONCE new", command, "EXEC"])), "{command}");
+        }
+        assert_eq!(shard.ask_once(id, &known), first);
+        assert_eq!(shard.ask_once(id, &["OUTCOME known"]), Reply::Status("COMMITTED".into()));
+    }
+    // More than a whole disk of deletes, which free nothing.
+    let missing: Vec<_> = (0..1_000).map(|number| format!("DEL {}", &value(number)[..4_000])).collect();
+    for _ in 0..30 {
+        assert_eq!(shard.ask_once("s0a", &missing), Reply::Integer(0));
+    }
+    assert_eq!(shard.cluster.ask("s0a", &["DEL hash"]), Reply::Integer(1));
     shard.delete_and_refill(end);
 }
 

@@ -15,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Answer, Map, ShardId, Verdict, Walked};
-use smallvec::SmallVec;
+use skein_data::{Answer, Map, Part, ShardId, Verdict, Walked};
+use smallvec::{SmallVec, smallvec};
 
 use self::hot_keys::{Admission, HotKeys, Use};
 use self::room::{Load, Room};
@@ -130,6 +130,18 @@ impl Job {
         self.shards().any(|shard| directory.silent_us(shard, cx) > cx.settings.timing.patience_us)
     }
 
+    /// Fails with a full shard that would turn it away. But if its token is there it may have been answered before, and
+    /// it becomes a read of that token.
+    fn fit_full_shards(&mut self, directory: &Directory, cx: &Context) -> Result<(), ShardId> {
+        let full = || self.parts.iter().filter(|(shard, _)| directory.is_full(*shard, cx));
+        let refusing = full().find(|(_, part)| !self.is_read() && !part.is_allowed_when_full());
+        let Some(&(refusing, _)) = refusing else { return Ok(()) };
+        let (shard, part) = full().find(|(_, part)| part.token.is_some()).ok_or(refusing)?;
+        let lookup = (*shard, Arc::new(Part { token: part.token.clone(), ..Part::default() }.into()));
+        (self.parts, self.writes) = (smallvec![lookup], false);
+        Ok(())
+    }
+
     /// The shard that has been in doubt for longest, and for how long.
     fn doubted(&self, directory: &Directory, cx: &Context) -> Option<(u64, ShardId)> {
         self.shards().filter_map(|shard| Some((directory.doubted_us(shard, cx)?, shard))).max()
@@ -217,10 +229,8 @@ impl Delegate {
     }
 
     /// Sends, holds or refuses a request of which no attempt is under way.
-    fn dispatch(&mut self, job: Job, directory: &mut Directory, cx: &mut Context) {
-        if let Some(&(shard, _)) =
-            job.parts.iter().find(|(shard, part)| directory.is_full(*shard, cx) && part.grows())
-        {
+    fn dispatch(&mut self, mut job: Job, directory: &mut Directory, cx: &mut Context) {
+        if let Err(shard) = job.fit_full_shards(directory, cx) {
             return self.reply(job, Err(Refusal::DiskFull(shard)), cx);
         }
         let refuse_us = cx.settings.timing.refuse_us;
@@ -319,6 +329,9 @@ impl Delegate {
 
     pub fn on_read_reply(&mut self, id: TxnId, shard: ShardId, verdict: Verdict, cx: &mut Context) {
         let Some(Attempt { job, replies, .. }) = self.attempt_mut(id, cx) else { return };
+        // A saved answer never changes, so a read may tell it. Anything else about a token is final only once logged.
+        let is_saved = matches!(&verdict, Verdict::Overruled(answer) if **answer != Answer::TokenExpired);
+        let is_unknown_token = job.parts[0].1.token.is_some() && !is_saved;
         let (answer, weight) = if job.is_read() {
             (Answer::of(&[verdict]), 1)
         } else {
@@ -333,6 +346,9 @@ impl Delegate {
             (Answer::of(&decision.verdicts), decision.weight())
         };
         if let Some(job) = self.finish(id, true, cx) {
+            if is_unknown_token {
+                return self.reply(job, Err(Refusal::DiskFull(shard)), cx);
+            }
             self.unreleased += weight - 1;
             self.conclude(job, answer, cx);
         }

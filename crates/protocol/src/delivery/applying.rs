@@ -113,7 +113,8 @@ impl Applying {
         self.unsaved_bytes += cost_bytes;
         let due = self.checkpoint_wanted
             || self.unsaved_bytes >= 3 * limits.checkpoint_bytes
-            || log.bytes_between(self.checkpoint, index) >= limits.checkpoint_bytes;
+            || log.bytes_between(self.checkpoint, index) >= limits.checkpoint_bytes
+            || cx.full_disks.need_checkpoint(self.checkpoint, index, group, cx);
         if !deliveries.is_empty() {
             (self.applied, self.handed) = (applied, index);
             self.unapplied.push_back((index, cost_bytes));

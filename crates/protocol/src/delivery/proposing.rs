@@ -117,12 +117,12 @@ impl Scheduler {
         if !self.is_new(id, env) || self.throttle.holds(id) {
             return;
         }
-        if env.cx.full_disks.stop_growth(env.group, env.cx) && part.grows() {
+        if env.cx.full_disks.stop_growth(env.group, env.cx) && !part.is_allowed_when_full() {
             env.cx.send(id.delegate, Message::ShardFull);
             return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
         }
         let (allowance, handling_bytes) = (self.allowance(env), part.handling_bytes());
-        let must_wait = handling_bytes > allowance;
+        let must_wait = handling_bytes > allowance || env.cx.full_disks.pause_log(env.group, env.cx);
         if self.is_overloaded(env) || (must_wait && !self.throttle.has_room(env.cx)) {
             return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
         }

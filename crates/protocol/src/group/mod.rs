@@ -131,6 +131,11 @@ impl Group {
         self.commit
     }
 
+    /// The store has saved the log up to here.
+    pub fn checkpointed(&self) -> Index {
+        self.checkpointed
+    }
+
     pub fn promised(&self) -> Ballot {
         self.hard.promised
     }

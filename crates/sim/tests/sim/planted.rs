@@ -38,6 +38,9 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::StandbyAwaitsItsBatch => Some(rolling::a_shards_nodes_restart_in_turn),
         Bug::WritesToUnverifiedLeader => Some(crate::refusing::a_shard_has_long_had_no_majority),
         Bug::FullShardGrows => Some(crate::full_disks::a_shard_grows_only_while_a_majority_has_room),
+        Bug::FullShardOutrunsStore => {
+            Some(crate::full_disks::a_full_shard_logs_deletes_no_faster_than_its_store_saves_them)
+        }
         Bug::TimeOnlyFromLog | Bug::TimeFollowsJumps => {
             Some(crate::time::a_hold_ends_on_time_whatever_befalls_an_idle_shard)
         }

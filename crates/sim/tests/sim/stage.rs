@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use skein_data::{Answer, Condition, Deadline, Key, LifetimeOp, Op, SlotMap, Step, Transaction};
+use skein_data::{Answer, Condition, Deadline, Key, LifetimeOp, Op, SlotMap, Step, Token, Transaction};
 use skein_protocol::{NodeId, Settings, Ticket};
 use skein_sim::world::{Line, Weather, World};
 
@@ -74,8 +74,13 @@ impl Stage {
 
     /// Submits steps such as `require n0 >= 2, add n0 -2, set x1 a`. A key's last digit is its shard.
     pub fn ask(&mut self, delegate: &str, text: &str) -> Outcome<Ticket> {
-        let steps = text.split(", ").zip(0..).map(|(step, position)| self.step(step, position));
-        let transaction = Transaction { steps: steps.collect::<Outcome<_>>()?, token: None };
+        self.ask_under(None, delegate, text)
+    }
+
+    /// The same under a token, and perhaps without steps.
+    pub fn ask_under(&mut self, token: Option<Token>, delegate: &str, text: &str) -> Outcome<Ticket> {
+        let steps = text.split_terminator(", ").zip(0..).map(|(step, position)| self.step(step, position));
+        let transaction = Transaction { steps: steps.collect::<Outcome<_>>()?, token };
         Ok(self.world.submit(node(delegate)?, transaction).ok_or("the delegate is down")?)
     }
 
