@@ -79,6 +79,8 @@ pub enum Refusal {
     Blocked,
     /// It would take space on this shard, whose disks are full.
     DiskFull(ShardId),
+    /// It needs data that is damaged at this shard's leader, and that no peer has supplied in time. Only a host says this.
+    Damaged(ShardId),
 }
 
 impl fmt::Display for Refusal {
@@ -90,6 +92,7 @@ impl fmt::Display for Refusal {
             Self::DiskFull(shard) => {
                 write!(f, "the disks of shard {shard} are full; delete keys with a plain DEL, or add space")
             }
+            Self::Damaged(shard) => write!(f, "a key on shard {shard} is damaged, and waits for a repair"),
             Self::Blocked => f.write_str("a shard is overloaded, or a key is held by a stalled transaction"),
         }
     }

@@ -50,7 +50,7 @@ impl Sight {
             Err(Refusal::Overloaded) => Self::RefusedOverloaded,
             Err(Refusal::Unreachable(_)) => Self::RefusedUnreachable,
             Err(Refusal::DiskFull(_)) => Self::RefusedDiskFull,
-            Err(Refusal::Blocked) => Self::RefusedBlocked,
+            Err(Refusal::Blocked | Refusal::Damaged(_)) => Self::RefusedBlocked,
         }
     }
 }

@@ -62,6 +62,10 @@ impl Damage {
         Self { tables: tables(&data), flipped, data }
     }
 
+    pub fn undo(self) {
+        self.flipped.iter().for_each(|(name, at)| disk::flip_bit_at(&self.data.join(name), *at, 0).unwrap());
+    }
+
     fn copy(&self) -> PathBuf {
         self.data.join("quarantine/1")
     }

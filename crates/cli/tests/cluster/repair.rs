@@ -78,3 +78,22 @@ fn damage_that_waits_for_a_peer_shows_in_the_status() {
     cluster.fault(Fault::Resume, "s0c");
     wait_for_repair(&cluster, "s0a");
 }
+
+#[test]
+fn a_key_that_is_damaged_on_every_live_replica_is_refused_until_a_sound_one_is_back() {
+    let cluster = archive();
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    IDS[..2].iter().for_each(|id| drop(Damage::new(&cluster, id, 1, |_, value| vec![value])));
+    // The third votes, so that the others may serve, but its copy of the key must stay out of their reach.
+    let sound = Damage::new(&cluster, "s0c", 1, |_, value| vec![value]);
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.make_leader("s0a");
+    cluster.fault(Fault::Kill, "s0c");
+    for id in &IDS[..2] {
+        assert!(cluster.connect(id).pipeline(&["GET past:1"]).unwrap()[0].is_error("TRYAGAIN"));
+    }
+    sound.undo();
+    cluster.fault(Fault::Restart, "s0c");
+    check_archive(&cluster, "s0a");
+}

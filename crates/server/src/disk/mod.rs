@@ -22,7 +22,7 @@ use skein_storage::{Log, Reader, Reserve, Skipped, Writer};
 
 use self::applier::Job;
 pub(crate) use self::repair::Repairing;
-use self::repair::patiently;
+use self::repair::{patiently, patiently_until};
 pub(crate) use self::space::DiskSpace;
 use self::walker::Scan;
 pub(crate) use self::warmer::Warmer;
@@ -57,8 +57,9 @@ impl Store {
         self.applied.load(Acquire)
     }
 
-    fn warm(&self, key: &Key) -> usize {
-        patiently(&self.node, || self.reader.warm(key))
+    /// Returns the record's size, unless it is still damaged at `until_us`.
+    fn warm(&self, key: &Key, until_us: u64) -> Option<usize> {
+        patiently_until(&self.node, until_us, || self.reader.warm(key))
     }
 
     fn get_if_cached(&self, key: &Key) -> Result<Option<Record>, Skipped> {

@@ -65,14 +65,27 @@ pub(super) fn start(node: &Arc<Node>, reader: &Reader) -> io::Result<()> {
 /// Makes a read of the store, and again if damage has to be repaired first. If that cannot be done the node ends, and is
 /// rebuilt at its next start.
 pub(super) fn patiently<T>(node: &Node, read: impl Fn() -> Result<T, Error>) -> T {
+    patiently_until(node, u64::MAX, read).expect("that time never comes")
+}
+
+/// The same, but it gives up if the damage is still there at `until_us`, and a peer may yet help.
+pub(super) fn patiently_until<T>(
+    node: &Node,
+    until_us: u64,
+    read: impl Fn() -> Result<T, Error>,
+) -> Option<T> {
     loop {
         match read() {
-            Ok(found) => return found,
+            Ok(found) => return Some(found),
             Err(Error::Damaged { path, what }) => {
-                if node.repairing.hopeless_since.lock().is_some_and(|since| since.elapsed() > GIVE_UP_AFTER) {
+                let hopeless_since = *node.repairing.hopeless_since.lock();
+                if hopeless_since.is_some_and(|since| since.elapsed() > GIVE_UP_AFTER) {
                     node.halt(Error::Corrupt { path, what: format!("{what}, and no peer can repair that") });
                 }
                 node.repairing.wake();
+                if hopeless_since.is_none() && node.clock.monotonic_us() >= until_us {
+                    return None;
+                }
                 thread::sleep(POLL_EVERY);
             }
             Err(error) => node.halt(error),

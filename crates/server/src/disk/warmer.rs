@@ -11,8 +11,8 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, RECORD_COST_BYTES};
-use skein_data::{Cost, Key, Op, Record, Step, View};
-use skein_protocol::{Message, NodeId, Prepared, Request, Share, Ticket};
+use skein_data::{Cost, Key, Op, Record, Step};
+use skein_protocol::{Message, NodeId, Prepared, Refusal, Request, Share, Ticket};
 use skein_storage::Skipped;
 
 use super::{PREFETCHED_PARTS, Store};
@@ -40,7 +40,7 @@ const BULK_THREADS: usize = 2;
 /// than the leader can run, and it will refuse most of them unread.
 const BULK_WAIT_US: u64 = 100_000;
 
-/// One that has waited this long for a repair is passed on too. The leader then waits itself, and so is replaced.
+/// One that has waited this long for a repair is refused, or dropped if it is a peer's. The leader itself must not wait.
 const REPAIR_WAIT_US: u64 = 5_000_000;
 
 #[derive(Clone)]
@@ -70,7 +70,7 @@ impl Warmer {
             io::Result::Ok(sender)
         };
         let bulk = start("bulk-warmer", BULK_THREADS, BULK_WAIT_US)?;
-        let damaged = start("repair-warmer", 1, REPAIR_WAIT_US)?;
+        let damaged = start("repair-warmer", 1, u64::MAX)?;
         Ok(Self { store, errands: Arc::default(), bulk, damaged })
     }
 
@@ -207,33 +207,41 @@ fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>, wait_us: 
             Bulk::Client(_, request) => request.share(node.me.shard),
             Bulk::Peer(_, message) => share_in(message),
         };
-        if let Some(share) = share.filter(|_| node.clock.monotonic_us() < came_us + wait_us) {
-            fetch_expensive(store, share);
-        }
+        let share = share.filter(|_| node.clock.monotonic_us() < came_us.saturating_add(wait_us));
+        let is_sound = share.is_none_or(|share| fetch_expensive(store, share, came_us + REPAIR_WAIT_US));
         match request {
+            Bulk::Client(ticket, _) if !is_sound => {
+                node.doors.answer(vec![(ticket, Err(Refusal::Damaged(node.me.shard)))])
+            }
+            Bulk::Peer(..) if !is_sound => {}
             Bulk::Client(ticket, request) => admit(node, vec![(ticket, request)]),
             Bulk::Peer(from, message) => node.mailbox.post(Mail::Warmed(from, message)),
         }
     }
 }
 
-/// Has the system cache what the share will read, as far as the cost limit lets it get.
-fn fetch_expensive(store: &Store, share: &Share) -> Option<()> {
-    let (mut cost, mut seen) = (Cost::default(), BTreeMap::<Key, Option<Record>>::new());
+/// Has the system cache what the share will read, as far as the cost limit lets it get. Returns false if some of that is
+/// still damaged at `until_us`.
+fn fetch_expensive(store: &Store, share: &Share, until_us: u64) -> bool {
+    let (mut cost, mut seen, mut is_sound) = (Cost::default(), BTreeMap::<Key, Option<Record>>::new(), true);
     let mut look = |key: &Key| {
         cost.records += 1;
         let record = seen.entry(key.clone()).or_insert_with(|| {
-            let record = store.get_if_small(key).unwrap_or_else(|| {
-                cost.bytes += store.warm(key) as u64;
-                None
+            let record = store.get_if_sound(key).unwrap_or_else(|_| {
+                let bytes = store.warm(key, until_us);
+                is_sound &= bytes.is_some();
+                cost.bytes += bytes? as u64;
+                store.get_if_sound(key).ok()?
             });
             cost.bytes += Cost::of(key, record.as_ref()).bytes;
             record
         });
-        (cost.total_bytes() <= MAX_COST_BYTES).then(|| record.clone())
+        (is_sound && cost.total_bytes() <= MAX_COST_BYTES).then(|| record.clone())
     };
-    share.lookups().try_for_each(|(_, key)| look(key).map(drop))?;
-    fetch_pages(&share.steps, &mut look)
+    if share.lookups().all(|(_, key)| look(key).is_some()) {
+        fetch_pages(&share.steps, &mut look);
+    }
+    is_sound
 }
 
 fn share_in(message: &Message) -> Option<&Share> {
