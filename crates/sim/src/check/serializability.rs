@@ -70,16 +70,15 @@ pub(crate) fn check_without_search(history: &History) -> Verdict {
         evidence: format!("the order of the decisions does not explain the answer to #{}", one.ticket),
     };
     for (instant, next) in moments {
-        let fits = |one: &Candidate, state: &State| one.writes(state).is_some_and(|writes| writes.is_empty());
         if instant == next.call.asked {
-            unplaced.extend((!fits(next, &state)).then_some(next));
+            unplaced.extend((!next.fits_without_effect(&state)).then_some(next));
             continue;
         }
         if let Some(late) = unplaced.iter().chain([&next]).find(|one| one.call.answered < instant) {
             return Err(unexplained(late));
         }
         state.write(next.writes(&state).ok_or_else(|| unexplained(next))?);
-        unplaced.retain(|one| !fits(one, &state));
+        unplaced.retain(|one| !one.fits_without_effect(&state));
     }
     unplaced.first().map_or(Ok(()), |one| Err(unexplained(one)))
 }
@@ -96,7 +95,9 @@ impl<'a> Candidate<'a> {
         };
         let whole = Part::from(call.transaction.clone());
         let rejected = matches!(answer, Some(Answer::Rejected(_)));
-        let inert = !call.writes() || (rejected && whole.token.is_none());
+        // A full shard answers for a token by reading it, which fits only where the token is saved already.
+        let recalled = whole.token.is_some() && answer.is_some() && call.decided.is_none();
+        let inert = !call.writes() || (rejected && whole.token.is_none()) || recalled;
         Some(Self { ticket, call, whole, answer, inert })
     }
 
@@ -113,6 +114,11 @@ impl<'a> Candidate<'a> {
             skein_data::apply(&self.whole, TokenWindow::default(), stamp, &self.verdict(state)?, state)
                 .writes,
         )
+    }
+
+    /// Whether it fits in `state`, and changes nothing there.
+    fn fits_without_effect(&self, state: &State) -> bool {
+        self.writes(state).is_some_and(|writes| writes.is_empty())
     }
 
     /// The state after it, if it fits.
@@ -137,7 +143,7 @@ impl Search<'_> {
             let Some(urgent) = self.most_urgent(&unplaced) else { return true };
             let (deadline, ticket, before) = (urgent.call.answered, urgent.ticket, unplaced.len());
             let fits =
-                |one: &Candidate| one.inert && one.call.asked < deadline && one.verdict(state).is_some();
+                |one: &Candidate| one.inert && one.call.asked < deadline && one.fits_without_effect(state);
             unplaced.retain(|&at| !fits(&self.candidates[at]));
             if unplaced.len() == before {
                 break (deadline, ticket);
