@@ -79,7 +79,7 @@ impl Scheduler {
             return self.evaluate(id, part, store, env);
         }
         self.throttle.charge(handling_bytes, env.cx);
-        let doubt = self.doubt_in_the_way(&part.claims_by(|key| self.overlay.find(key)), store);
+        let doubt = self.doubt_before_reads(&part.claims_by(|key| self.overlay.find(key)), store, env.cx);
         if let Some(obstacle) = doubt.filter(|_| !planted(Bug::ReadsNeverYield)) {
             return self.report(id, &part, obstacle, env.cx);
         }

@@ -39,8 +39,13 @@ impl Patience {
     const GAIN: f64 = 1.0 / 128.0;
 
     pub fn us(&self, cx: &Context) -> u64 {
+        self.times_us(1, cx)
+    }
+
+    /// The same, for one who allows this many times the usual.
+    fn times_us(&self, factor: u64, cx: &Context) -> u64 {
         let (timing, usual_us) = (&cx.settings.timing, (self.mean_us + 4.0 * self.deviation_us) as u64);
-        usual_us.min(timing.refuse_us / 8).max(timing.patience_us)
+        (factor * usual_us.min(timing.refuse_us / 8)).max(timing.patience_us)
     }
 
     pub fn on_final(&mut self, took_us: u64, cx: &Context) {
@@ -104,6 +109,18 @@ impl Scheduler {
         })
     }
 
+    /// The same for reads of this shard alone, which are more patient. They hold nothing elsewhere, and those of a hot
+    /// counter wait for hundreds of adds, of which one is nearly always late.
+    pub(super) fn doubt_before_reads(
+        &self,
+        claims: &[(RowId, Claim)],
+        store: &impl View,
+        cx: &Context,
+    ) -> Option<Obstacle> {
+        let is_old = |since_us| cx.now_us - since_us > self.patience.times_us(LONGEST_WAIT, cx);
+        self.doubt_in_the_way(claims, store).filter(|doubt| doubt.stalled_since_us.is_some_and(is_old))
+    }
+
     /// Tells a request's delegate which of its keys is the trouble.
     pub(super) fn report(&self, id: TxnId, part: &Part, obstacle: Obstacle, cx: &mut Context) {
         let key = self.overlay.key(obstacle.row);
@@ -139,16 +156,23 @@ impl Scheduler {
         let mut slow = Vec::new();
         env.cx.count_steps(self.open.len());
         for (place, row) in self.conflicts.waiters() {
-            env.cx.count_steps(self.conflicts.claims(place).len());
-            let doubt = self.doubt_in_the_way(self.conflicts.claims(place), store);
+            let claims = self.conflicts.claims(place);
+            env.cx.count_steps(claims.len());
             let Holder::Transaction(id) = self.conflicts.holder(place) else {
+                let doubt = self.doubt_before_reads(claims, store, env.cx);
                 doubt.into_iter().for_each(|doubt| self.refuse_reads(place, doubt, env));
                 continue;
             };
-            let open = &self.open[&id];
+            let (open, doubt) = (&self.open[&id], self.doubt_in_the_way(claims, store));
             if let Some(obstacle) = doubt.filter(|_| open.may_be_abandoned()) {
                 self.report(id, &open.part, obstacle, env.cx);
                 self.abandon(id, obstacle.mark(), env);
+            } else if self
+                .conflicts
+                .waits_for(place)
+                .is_some_and(|by| self.conflicts.holder(by) == Holder::Reads)
+            {
+                // All that wait for reads go on together, however many they are.
             } else if !open.abandoned && env.cx.now_us - open.opened_us > longest_us {
                 slow.push((row, env.cx.now_us - open.opened_us));
             }
