@@ -10,6 +10,7 @@ pub type Records = BTreeMap<Key, Record>;
 
 impl View for Records {
     fn get(&self, key: &Key) -> Option<Record> {
+        assert!(key.space != Space::All, "a real store cannot look up the key that stands for all");
         Self::get(self, key).cloned()
     }
 }

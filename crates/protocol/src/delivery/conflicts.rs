@@ -253,8 +253,8 @@ impl Conflicts {
         store: &impl View,
     ) -> Option<u64> {
         let escrow = || {
-            let (Claim::Count(own), Some(record)) = (claim, overlay.record(row, store)) else { return None };
-            let mut escrow = Escrow::new(record);
+            let Claim::Count(own) = claim else { return None };
+            let mut escrow = Escrow::new(overlay.record(row, store)?);
             escrow.admit(own).then_some(escrow)
         };
         let (places, mut escrow) = (self.in_doubt.get(&row)?, escrow());
