@@ -24,6 +24,7 @@ A few words come up everywhere:
 - [Convoys](convoys.md)
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)
+- [A backlog must drain](backlogs.md)
 - [What a transaction may cost](cost-limits.md)
 - [Verifying a leader before a write](verifying-leaders.md)
 - [Replacing a server](replacing-a-server.md)
