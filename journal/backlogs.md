@@ -18,7 +18,7 @@ refused. Leaders keep each key's queue short, and tell delegates which key is th
 | | A window for each shard that follows the delay, with a slow start. | `delegate/windows.rs` |
 | Both | Only a few chases and resends in each sweep. | |
 
-All figures below are of 8 × 3 with 1 ms of delay, on 32 otherwise idle virtual cores, one run each. *Goodput* is useful answers at ten
+All figures below are of 8 × 3 with 1 ms of delay, on 32 otherwise idle virtual cores, one to three runs each, which differ by more than some of the steps do. *Goodput* is useful answers at ten
 times the capacity, which was 13,450 a second for `cross-shard-reads` and 26,900 for `tight-accounts`. The host at times withheld a
 quarter of the processor or more, and goodput then fell to between 4 and 28% with every setting. Those runs decided nothing, and are left out
 of the table, but they show that **on a starved machine an overload is still served badly**.
@@ -31,17 +31,17 @@ to wait for the *last* add before it, and so a queue drained in turn even when a
 
 ## How to keep a queue short
 
-| Version | Goodput: reads, tight | What we learned |
+| Version | Goodput: reads; tight | What we learned |
 | --- | --- | --- |
-| Refuse at 51 ms, and abandon those that have waited 102 | 52%, 50% | The oldest are at the head, with votes out. Abandoning them leaves their other keys idle. |
-| Leave those in the queue alone | 61%, 69% | A shorter queue was *worse* (46% at 16), which made no sense. |
-| Tell the other shards of a refusal; delay windows | 62%, 68% | That was why. A part that was refused on arrival had stayed in the other shards' queues until it counted as stalled: 9,000 to 120,000 times a run, and now 400. |
-| Warn first, and refuse only at 153 ms | 59%, 65% | Refusals at leaders fell from 41,000 to 1,000, and goodput did not move. **Our guess that they were the waste was wrong.** |
-| The same, with 2,000 client connections instead of 16,000 | **90%** | The loss is the clients' 125,000 resends a second. They take processors from the same machine, and slow every hop. The profile is flat, and led by the kernel. |
-| Serve the newest first, and hold the rest for 220 ms | 75%, 68% | Holding paces the resends. Serving the oldest first would make every answer late for a client with 250 ms of patience. |
+| Refuse at 51 ms, and abandon those that have waited 102 | 52 to 57%; 50 and 69% | The oldest are at the head, with votes out. We thought that abandoning them left their other keys idle. |
+| Leave those in the queue alone | 61%; 41% on a busy host | A small gain at best. A shorter queue was *worse* (46% at 16), which made no sense. |
+| Tell the other shards of a refusal; delay windows | 62%; 68% | That was why. A part that was refused on arrival had stayed in the other shards' queues until it counted as stalled: 7,000 to 120,000 times a run, and now 400. |
+| Warn first, and refuse only at 153 ms | 59 to 60%; 65% | Refusals at leaders fell from 41,000 to 1,000, and goodput did not move. **Our guess that they were the waste was wrong.** |
+| The same, with 2,000 client connections instead of 16,000 | **90%**; not run | The loss is the clients' 125,000 resends a second. They take processors from the same machine, and slow every hop. The profile is flat, and led by the kernel. |
+| Serve the newest first, and hold the rest for 220 ms | 75%; 68% | Holding paces the resends. Serving the oldest first would make every answer late for a client with 250 ms of patience. |
 
 The last row is of a longer run, against capacities of 13,450 and 32,000. Warnings stayed, since they cost a message where a refusal costs
-log entries on every shard. Turning off the server's batching delay made no difference (55%).
+log entries on every shard. Turning off the server's batching delay did not help (50 and 55%).
 
 A bound by age alone was not enough. After every process had been paused, 16,000 requests came at once, before any had an age. One leader
 had 12,751 open, stalled, and handed over, and its successor could refuse none of them. So the length is checked as each one arrives.
@@ -77,5 +77,5 @@ late, so at 60 × 3 more than 1% of those reads were sent back until they were r
 
 ## Not built
 
-A resend does not join its first copy. It waits behind it like any transaction, or is refused if that is in doubt. Since a request is
-answered or refused within about 250 ms, few clients now time out at all, but we have not counted the duplicates.
+A resend does not join its first copy. It waits behind it like any transaction, or is refused if that is in doubt. Since most requests are
+answered or refused within 250 ms, few clients now time out at all, but we have not counted the duplicates.
