@@ -8,21 +8,21 @@
 //! Each key keeps its claims sorted by floor, and one that must wait is woken only by the claim that it waits
 //! for, or by an add that lets it pass. So the work for a transaction does not depend on how many others are stuck.
 
+mod obstacles;
+mod queue;
+
 use std::collections::VecDeque;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, Key, Map, Record, Stamp, Swing, View};
+use skein_data::{Claim, Key, Map, Stamp, Swing, View};
 use slab::Slab;
 
-use super::counters::{Escrow, Reach};
+use self::queue::Queue;
+use super::counters::Escrow;
 use super::line::Line;
 use super::overlay::{Overlay, RowId};
 use crate::context::Context;
 use crate::{Mark, Order, TxnId};
-
-/// A key's queue is full if its transactions of several shards may have to go one after another this many times. Each turn
-/// takes a message delay, and a new leader could refuse none of them.
-const LONGEST_CHAIN: u32 = 64;
 
 /// Names a place. It is used again once the place is given up.
 pub(super) type PlaceId = usize;
@@ -59,60 +59,6 @@ struct Blocker {
     place: PlaceId,
     /// `None` if they conflict whatever their keys.
     row: Option<RowId>,
-}
-
-/// All claims on one key.
-#[derive(Clone, Debug, Default)]
-struct Queue {
-    readers: Line,
-    counters: Line,
-    writers: Line,
-    /// Of all the counters together, once there have been two at a time.
-    reach: Option<Box<Reach>>,
-    exposed_writers: u32,
-    /// How many places wait at this key.
-    waiting: u32,
-    cross_shard: Tally,
-}
-
-/// How many claims there are of each kind.
-#[derive(Clone, Debug, Default)]
-struct Tally {
-    readers: u32,
-    counters: u32,
-    writers: u32,
-}
-
-impl Tally {
-    fn of(&mut self, claim: &Claim) -> &mut u32 {
-        match claim {
-            Claim::Read => &mut self.readers,
-            Claim::Count(_) => &mut self.counters,
-            Claim::Write => &mut self.writers,
-        }
-    }
-}
-
-impl Queue {
-    /// Reads and adds go in batches, unless the adds are `near_a_bound`.
-    fn is_too_long(&self, near_a_bound: impl FnOnce(&Reach) -> bool) -> bool {
-        let Tally { readers, counters, writers } = self.cross_shard;
-        writers + readers.min(counters) > LONGEST_CHAIN
-            || (writers + counters > LONGEST_CHAIN && self.reach.as_deref().is_some_and(near_a_bound))
-    }
-
-    /// Whether its adds are so far from any bound that they all pass each other.
-    fn is_clear(&self, record: Option<&Record>) -> bool {
-        self.reach.as_ref().is_some_and(|reach| reach.is_clear(record))
-    }
-
-    fn line(&mut self, claim: &Claim) -> &mut Line {
-        match claim {
-            Claim::Read => &mut self.readers,
-            Claim::Count(_) => &mut self.counters,
-            Claim::Write => &mut self.writers,
-        }
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -193,18 +139,6 @@ impl Conflicts {
         self.flushes.insert((self.places[id].floor, id));
     }
 
-    /// Notes that a place which has just been entered is held by a transaction of several shards.
-    pub fn note_cross_shard(&mut self, id: PlaceId) {
-        self.places[id].is_cross_shard = true;
-        for (row, claim) in &self.places[id].claims {
-            let queue = &mut self.queues[*row];
-            *queue.cross_shard.of(claim) += 1;
-            if queue.is_too_long(Reach::has_thresholds) {
-                self.congested.entry(*row).or_default();
-            }
-        }
-    }
-
     pub fn leave(&mut self, id: PlaceId, overlay: &mut Overlay) {
         self.release_waiters(id);
         self.set_blocker(id, None);
@@ -234,69 +168,6 @@ impl Conflicts {
         if let (Some(everyone), Holder::Transaction(_)) = (&mut self.everyone, place.holder) {
             everyone.remove((place.floor, id));
         }
-    }
-
-    /// Notes that a transaction has stood still since `since_us`, and cannot be got out of the way.
-    pub fn doubt(&mut self, id: PlaceId, since_us: u64) {
-        let place = &mut self.places[id];
-        if place.in_doubt_since_us.replace(since_us).is_none() {
-            place.claims.iter().for_each(|(row, _)| self.in_doubt.entry(*row).or_default().push(id));
-        }
-    }
-
-    /// Since when the transactions in doubt that `claim` can never pass have stood still, if there are any.
-    pub fn in_doubt_since_us(
-        &self,
-        row: RowId,
-        claim: &Claim,
-        overlay: &Overlay,
-        store: &impl View,
-    ) -> Option<u64> {
-        let escrow = || {
-            let Claim::Count(own) = claim else { return None };
-            let mut escrow = Escrow::new(overlay.record(row, store)?);
-            escrow.admit(own).then_some(escrow)
-        };
-        let (places, mut escrow) = (self.in_doubt.get(&row)?, escrow());
-        let mut places = places.iter().take(MAX_SUMMED_COUNTERS).map(|&id| &self.places[id]);
-        let blocks = |place: &&Place| match (place.claim(row), &mut escrow) {
-            (Some(Claim::Read), _) => *claim != Claim::Read,
-            (Some(Claim::Count(swing)), Some(escrow)) => !escrow.admit(swing),
-            _ => true,
-        };
-        places.find(blocks)?.in_doubt_since_us
-    }
-
-    /// Takes the waits that are now too long, each with its key.
-    pub fn set_slow(&mut self, waits: Vec<(RowId, u64)>) {
-        self.congested.retain(|&row, longest_us| {
-            *longest_us = 0;
-            self.queues[row].is_too_long(Reach::has_thresholds)
-        });
-        for (row, waited_us) in waits {
-            let longest_us = self.congested.entry(row).or_default();
-            *longest_us = waited_us.max(*longest_us);
-        }
-    }
-
-    /// The longest wait at the key when last looked at, if it was too long.
-    pub fn slow_us(&self, row: RowId) -> Option<u64> {
-        self.congested.get(&row).copied().filter(|&waited_us| waited_us > 0 && self.queues[row].waiting > 0)
-    }
-
-    pub fn is_full(&self, row: RowId, overlay: &Overlay, store: &impl View) -> bool {
-        let near_a_bound =
-            |reach: &Reach| !overlay.record(row, store).is_some_and(|record| reach.is_clear(record));
-        self.congested.contains_key(&row) && self.queues[row].is_too_long(near_a_bound)
-    }
-
-    /// Whether any key is congested, or is claimed by a transaction in doubt.
-    pub fn has_obstacles(&self) -> bool {
-        !self.in_doubt.is_empty() || !self.congested.is_empty()
-    }
-
-    pub fn is_obstructed(&self, row: RowId) -> bool {
-        self.in_doubt.contains_key(&row) || self.congested.contains_key(&row)
     }
 
     /// Moves a transaction to its final stamp, which may put it behind some that wait for it.

@@ -1,0 +1,114 @@
+//! How an attempt ends: with an outcome, with the replies to a read, or with proof that it was never sent.
+
+use skein_data::planted::{Bug, planted};
+use skein_data::{Answer, ShardId, Verdict};
+
+use super::windows::Sample;
+use super::{Attempt, Delegate, Job};
+use crate::context::Context;
+use crate::time::Backoff;
+use crate::{Contention, Decision, Mark, Outcome, Refusal, TxnId};
+
+impl Delegate {
+    /// Ends the attempt `id`, if it is one of this delegate's and still under way.
+    pub(super) fn finish(&mut self, id: TxnId, answered: bool, cx: &Context) -> Option<Job> {
+        if id != self.id(id.sequence, cx) {
+            return None;
+        }
+        let Attempt { job, sent_us, stranded, hot_keys, contended, .. } = self.sent.remove(&id.sequence)?;
+        self.hot_keys.on_ended(hot_keys, answered && !contended, cx);
+        if !stranded {
+            // That a few sparse requests got past a flood does not show that the flood is being served.
+            let is_telling = !(job.load.is_sparse && self.is_one_of_few(&job, cx));
+            let sample = (answered && is_telling).then_some(Sample { sent_us, is_logged: !job.is_read() });
+            job.shards().for_each(|shard| self.windows.on_ended(shard, job.load, sample, cx));
+            self.resumed |= job.load.bulk_bytes() > 0 && !self.held.is_empty();
+        }
+        if !job.is_read() {
+            self.to_release.extend(job.shards());
+            self.unreleased += 1;
+        }
+        Some(job)
+    }
+
+    fn attempt_mut(&mut self, id: TxnId, cx: &Context) -> Option<&mut Attempt> {
+        let is_own = id == self.id(id.sequence, cx);
+        self.sent.get_mut(&id.sequence).filter(|_| is_own)
+    }
+
+    pub fn on_read_reply(&mut self, id: TxnId, shard: ShardId, verdict: Verdict, cx: &mut Context) {
+        let Some(Attempt { job, replies, .. }) = self.attempt_mut(id, cx) else { return };
+        // A saved answer never changes, so a read may tell it. Anything else about a token is final only once logged.
+        let is_saved = matches!(&verdict, Verdict::Overruled(answer) if **answer != Answer::TokenExpired);
+        let is_unknown_token = job.parts[0].1.token.is_some() && !is_saved;
+        let (answer, weight) = if job.is_read() {
+            (Answer::of(&[verdict]), 1)
+        } else {
+            let Some(at) = job.shards().position(|other| other == shard) else { return };
+            replies.resize(job.parts.len(), None);
+            replies[at] = Some(verdict);
+            if replies.contains(&None) {
+                return;
+            }
+            let decision =
+                Decision { stamp: Default::default(), verdicts: replies.drain(..).flatten().collect() };
+            (Answer::of(&decision.verdicts), decision.weight())
+        };
+        if let Some(job) = self.finish(id, true, cx) {
+            if is_unknown_token {
+                return self.reply(job, Err(Refusal::DiskFull(shard)), cx);
+            }
+            self.unreleased += weight - 1;
+            self.conclude(job, answer, cx);
+        }
+    }
+
+    pub fn on_outcome(&mut self, id: TxnId, outcome: &Outcome, cx: &mut Context) {
+        let Some(attempt) = self.attempt_mut(id, cx) else { return };
+        let (is_refused, is_contended) = (*outcome == Outcome::Refused, attempt.contended);
+        if !is_refused && !attempt.job.writes && !planted(Bug::ReadConcludesFromVotes) {
+            attempt.is_decided = true;
+            return;
+        }
+        let Some(mut job) = self.finish(id, !is_refused, cx) else { return };
+        match outcome {
+            Outcome::Decided(decision) => {
+                self.unreleased += decision.weight() - 1;
+                self.conclude(job, Answer::of(&decision.verdicts), cx);
+            }
+            // The key's window says when to try again.
+            Outcome::Refused if is_contended => self.held.push(job),
+            Outcome::Refused => {
+                // Whatever was in its way is likely still there, so each retry waits twice as long as the last.
+                let pause_us = cx.settings.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
+                (job.not_before_us, job.refusals) = (cx.now_us + pause_us, job.refusals + 1);
+                cx.mark(Mark::Retried);
+                self.held.push(job);
+            }
+        }
+    }
+
+    pub fn on_contended(&mut self, id: TxnId, shard: ShardId, contention: Contention, cx: &mut Context) {
+        let Some(Attempt { job, contended, resend, .. }) = self.attempt_mut(id, cx) else { return };
+        let Some((_, part)) = job.parts.iter().find(|(other, _)| *other == shard).cloned() else { return };
+        let is_read = job.is_read();
+        // It has arrived, and is known to take long.
+        (*contended, *resend) = (true, Backoff::new(cx.now_us, cx.settings.timing.failover_us()));
+        if !planted(Bug::DelegateIgnoresHotKeys) {
+            self.hot_keys.on_complaint(&part, contention, [id.sequence, self.next_sequence], cx);
+        }
+        if is_read {
+            self.on_outcome(id, &Outcome::Refused, cx);
+        }
+    }
+
+    /// A copy of `shard`'s part never left this node. If none did, that shard will never vote.
+    pub fn on_unsent(&mut self, id: TxnId, shard: ShardId, cx: &mut Context) {
+        let Some(attempt) = self.sent.get_mut(&id.sequence) else { return };
+        let Some(at) = attempt.job.shards().position(|other| other == shard) else { return };
+        attempt.copies[at] -= 1;
+        if attempt.copies[at] == 0 || planted(Bug::OneUnsentCopyRefuses) {
+            self.on_outcome(id, &Outcome::Refused, cx);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! The keys at which a new transaction should not wait: those held by one in doubt, and those that are congested.
+//! [`shedding`](crate::delivery::shedding) acts on this.
+
+use skein_data::{Claim, View};
+
+use super::{Conflicts, MAX_SUMMED_COUNTERS, Place, PlaceId};
+use crate::delivery::counters::{Escrow, Reach};
+use crate::delivery::overlay::{Overlay, RowId};
+
+impl Conflicts {
+    /// Notes that a place which has just been entered is held by a transaction of several shards.
+    pub fn note_cross_shard(&mut self, id: PlaceId) {
+        self.places[id].is_cross_shard = true;
+        for (row, claim) in &self.places[id].claims {
+            let queue = &mut self.queues[*row];
+            *queue.cross_shard.of(claim) += 1;
+            if queue.is_too_long(Reach::has_thresholds) {
+                self.congested.entry(*row).or_default();
+            }
+        }
+    }
+
+    /// Notes that a transaction has stood still since `since_us`, and cannot be got out of the way.
+    pub fn doubt(&mut self, id: PlaceId, since_us: u64) {
+        let place = &mut self.places[id];
+        if place.in_doubt_since_us.replace(since_us).is_none() {
+            place.claims.iter().for_each(|(row, _)| self.in_doubt.entry(*row).or_default().push(id));
+        }
+    }
+
+    /// Since when the transactions in doubt that `claim` can never pass have stood still, if there are any.
+    pub fn in_doubt_since_us(
+        &self,
+        row: RowId,
+        claim: &Claim,
+        overlay: &Overlay,
+        store: &impl View,
+    ) -> Option<u64> {
+        let escrow = || {
+            let Claim::Count(own) = claim else { return None };
+            let mut escrow = Escrow::new(overlay.record(row, store)?);
+            escrow.admit(own).then_some(escrow)
+        };
+        let (places, mut escrow) = (self.in_doubt.get(&row)?, escrow());
+        let mut places = places.iter().take(MAX_SUMMED_COUNTERS).map(|&id| &self.places[id]);
+        let blocks = |place: &&Place| match (place.claim(row), &mut escrow) {
+            (Some(Claim::Read), _) => *claim != Claim::Read,
+            (Some(Claim::Count(swing)), Some(escrow)) => !escrow.admit(swing),
+            _ => true,
+        };
+        places.find(blocks)?.in_doubt_since_us
+    }
+
+    /// Takes the waits that are now too long, each with its key.
+    pub fn set_slow(&mut self, waits: Vec<(RowId, u64)>) {
+        self.congested.retain(|&row, longest_us| {
+            *longest_us = 0;
+            self.queues[row].is_too_long(Reach::has_thresholds)
+        });
+        for (row, waited_us) in waits {
+            let longest_us = self.congested.entry(row).or_default();
+            *longest_us = waited_us.max(*longest_us);
+        }
+    }
+
+    /// The longest wait at the key when last looked at, if it was too long.
+    pub fn slow_us(&self, row: RowId) -> Option<u64> {
+        self.congested.get(&row).copied().filter(|&waited_us| waited_us > 0 && self.queues[row].waiting > 0)
+    }
+
+    pub fn is_full(&self, row: RowId, overlay: &Overlay, store: &impl View) -> bool {
+        let near_a_bound =
+            |reach: &Reach| !overlay.record(row, store).is_some_and(|record| reach.is_clear(record));
+        self.congested.contains_key(&row) && self.queues[row].is_too_long(near_a_bound)
+    }
+
+    /// Whether any key is congested, or is claimed by a transaction in doubt.
+    pub fn has_obstacles(&self) -> bool {
+        !self.in_doubt.is_empty() || !self.congested.is_empty()
+    }
+
+    pub fn is_obstructed(&self, row: RowId) -> bool {
+        self.in_doubt.contains_key(&row) || self.congested.contains_key(&row)
+    }
+}

@@ -1,0 +1,64 @@
+//! The claims on one key.
+
+use skein_data::{Claim, Record};
+
+use crate::delivery::counters::Reach;
+use crate::delivery::line::Line;
+
+/// A key's queue is full if its transactions of several shards may have to go one after another this many times. Each turn
+/// takes a message delay, and a new leader could refuse none of them.
+const LONGEST_CHAIN: u32 = 64;
+
+/// All claims on one key.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Queue {
+    pub readers: Line,
+    pub counters: Line,
+    pub writers: Line,
+    /// Of all the counters together, once there have been two at a time.
+    pub reach: Option<Box<Reach>>,
+    pub exposed_writers: u32,
+    /// How many places wait at this key.
+    pub waiting: u32,
+    pub cross_shard: Tally,
+}
+
+/// How many claims there are of each kind.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Tally {
+    readers: u32,
+    counters: u32,
+    writers: u32,
+}
+
+impl Tally {
+    pub fn of(&mut self, claim: &Claim) -> &mut u32 {
+        match claim {
+            Claim::Read => &mut self.readers,
+            Claim::Count(_) => &mut self.counters,
+            Claim::Write => &mut self.writers,
+        }
+    }
+}
+
+impl Queue {
+    /// Reads and adds go in batches, unless the adds are `near_a_bound`.
+    pub fn is_too_long(&self, near_a_bound: impl FnOnce(&Reach) -> bool) -> bool {
+        let Tally { readers, counters, writers } = self.cross_shard;
+        writers + readers.min(counters) > LONGEST_CHAIN
+            || (writers + counters > LONGEST_CHAIN && self.reach.as_deref().is_some_and(near_a_bound))
+    }
+
+    /// Whether its adds are so far from any bound that they all pass each other.
+    pub fn is_clear(&self, record: Option<&Record>) -> bool {
+        self.reach.as_ref().is_some_and(|reach| reach.is_clear(record))
+    }
+
+    pub fn line(&mut self, claim: &Claim) -> &mut Line {
+        match claim {
+            Claim::Read => &mut self.readers,
+            Claim::Count(_) => &mut self.counters,
+            Claim::Write => &mut self.writers,
+        }
+    }
+}
