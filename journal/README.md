@@ -55,6 +55,10 @@ A few words come up everywhere:
 ## Storage
 
 - [The storage engine](storage-engine.md)
+- [Our engine against RocksDB and fjall, at 200 million keys](engine-comparison.md)
+- [Space, and bytes written](space.md)
+- [Repairing a range from a peer](repair.md)
+- [The real log and store on a faulty disk](faulty-disk.md)
 - [Full disks](full-disks.md)
 - [Cheaper lookups](lookups.md)
 - [The log on disk, and sharing a disk](log-on-disk.md)

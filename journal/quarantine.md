@@ -12,7 +12,7 @@ sending the snapshot.
 | Option | Why not, or why |
 | --- | --- |
 | Stop, and wait for an operator | One bad disk is routine, and should heal by itself. |
-| Keep serving, and fetch only the damaged range | The best, but it lies inside an engine that may be replaced. Not tried yet. |
+| Keep serving, and fetch only the damaged range | The best, but it lies inside an engine that may be replaced. It [came later](repair.md). |
 | One folder for the log and the store, renamed in one step | The simplest. But a missing folder would then look like a wiped disk, and the paths are known to operators. |
 | **Rename both into `quarantine/N`, under a marker** | Chosen. It knows nothing of the engine, and copies no data. |
 

@@ -28,6 +28,7 @@ row until the next checkpoint, because it only appends, so a peer can look back 
   also what makes the next checkpoint. So a patch first serves from memory, and the table is rewritten later.
 - **A block of a small run spans a wide range of keys**, at worst the whole store. So the peer sends only what was written since that run began, if it still has the deletes.
 - **A lookup can fail in a block that does not hold its key**, when two 16-bit tags agree. No patch would cover that key. A damaged table is therefore searched without its locator, which also makes a damaged locator harmless.
+- **A merge or a purge that began before a repair must not end after it.** [The faulty disk](faulty-disk.md) led me to that.
 - **Name lookups share a pool of threads with cold reads.** Had those reads waited there for a repair, a hot damaged key would have kept the node from dialling its peer. They wait in a thread of their own.
 
 ## The scrub

@@ -4,7 +4,8 @@
 writes for it. Four of the reads are of keys that were not touched lately. The event loop reads the store, so a read
 must never wait for a flush. And after a crash the store must be exactly at a checkpoint, with no log of its own.
 
-The plan was to use an existing engine, and the first store did. It was replaced because of the figures below.
+The plan was to use an existing engine, and the first store did. It was replaced because of the figures below. It was later
+[compared again](engine-comparison.md), in whole nodes and with twenty times the keys.
 
 All of them come from `crates/storage/examples/load`, on a 32-core virtual machine that was **busy with other work**
 (load average 15 to 45). Rows of one table ran at the same time unless it says otherwise, and only they should be

@@ -1,0 +1,46 @@
+# The real log and store on a faulty disk
+
+**Problem.** The simulator stores into a map, and the crash tests only killed a process, which loses nothing that was not synced. No test would have noticed a missing sync.
+
+## How
+
+A FUSE file system or a block device that drops writes would need privileges, and take seconds for a seed. So in tests the storage crate gets [another `std::fs`](../crates/storage/src/faults/fs.rs), which shows each call to a model of what
+POSIX promises and no more. The files are real, and after a power cut the folder is filled anew from the model. The program that is shipped has none of this. [The simulator's page](../docs/simulator.md#a-faulty-disk) lists the faults and the checks.
+
+The store's threads are real too. That tests their races, and costs repeatability.
+
+## What it found
+
+| Bug | Seen in | Fix |
+| --- | --- | --- |
+| A kill during the very first start left the data folder's own name unsynced for good, and a later power cut took all of it | 2 of 600 seeds | Sync the parent first |
+| A kill after a rename in the quarantine, and then a power cut, left a folder in the way of every later quarantine | 1 of 1,000 | Sync those folders at each start |
+| Two torn saves of the same blocks could add up to the first, after a start had found it missing. It had never been acknowledged | 2 of 100,000 | Erase a torn frame's first page at the start |
+| **A key read as missing** | 1 of 100,000 | See below |
+
+The last did not come again in 10,000 runs of its seed. Reading the code, I found a race that gives just that: a [repair](repair.md) copies older keys into a run, a purge drops their old rows, and a merge that had
+begun before the repair then replaces the run. `a_merge_that_began_before_a_repair_does_not_undo_it` shows it. Now no merge or purge takes effect across a repair. **I cannot prove that this was that seed's cause.** One more seed, of the first thousand,
+lost a save before the second fix and has not since; I did not trace it.
+
+After these fixes (`57e7074`), **seeds 0 to 160,000 all passed**. They had 1.1 million power cuts, 550,000 kills, 40,000 lost or misdirected writes, 580,000 flipped bits and 400,000 repairs of a table.
+
+In about one seed in 800 the disk dropped the log's last writes after confirming them, and the log took that for an earlier crash. No log can tell the two apart. It is the rolled-back disk of [the promises](../docs/promises.md), which the peers cover.
+
+## Does it notice?
+
+I broke fifteen rules by hand, one at a time, and ran 600 seeds.
+
+| Broken | Seeds that failed |
+| --- | --- |
+| No sync of a file before its rename; of its folder after; of a table; of the tables' names; of a segment at a start | 347; 180; 194; 8; 14 |
+| A block's checksum is not checked | 181 |
+| A patch may come from a peer that is ahead; behind; in the middle of a run | 111; at least 11; 39 |
+| A patch goes to disk before the checkpoint; does not hide older rows | 5; 7 |
+| The peer ignores its horizon, in either of two places | 9; 9 |
+| The replica ignores its own | None, but the run hung |
+| A repaired run keeps its old range of sequence numbers | **None.** It now has a test of its own |
+
+## Power loss on separate machines
+
+2 × 3 on three virtual machines at 4,000 bookings a second for five minutes, with `--memory 64MiB` so that checkpoints and merges were frequent (`fbc13a5`). The power failed 22 times, 13 of them on all machines at once. The audit of 1,120,117 bookings
+was clean, and no node found its disk damaged. 33,037 bookings got no answer in time while the machines were down.
