@@ -50,9 +50,30 @@ One shard of three with a million keys (131 MB), on a busy machine. All three no
 
 The tests in `cli/tests/cluster/repair.rs` do the same on running nodes under load, and change the damaged keys. [The faulty disk](faulty-disk.md) does it at random.
 
+## A repair that stood still
+
+A check flipped three bits in every table of one replica after another, without waiting for repairs. In one run of two, two replicas kept four damaged tables each
+for minutes, and the third, which lagged, asked for a snapshot every 0.3 s and never got a sound one. No answer was wrong. Listing the runs and the holes of the three folders showed why:
+
+- All eight tables held old tokens. Those are seldom read or merged, and the nodes were restarted before the scrub's first pass, so damage had gathered there.
+- **One block was damaged on both current replicas.** The third had that block sound, but stood at write 2,980, and their horizons were at 3,386 and beyond.
+  So the present design could not have made either replica whole.
+- **Of the 22 other holes, all in different keys, 14 were blocked too.** Every merge of tokens raises their horizon to the present. A peer must then read
+  the range in all of its runs, and gives up at a hole in any. A block of a small run spans a few percent of all keys, so such overlaps are common, and
+  a table is rewritten only once all its holes are filled.
+- The third replica was below its peers' horizons too, so only a snapshot could help it, and a damaged table cannot be sent.
+
+What changed is what the nodes say. A repair that has lacked a patch for five seconds is reported as one that cannot be done, and asks once a second unless a read waits.
+After eight failed transfers from one peer a replica pauses for 3 s between attempts, and it logs only the attempts whose number is a power of two.
+Restarted on those folders, the three logged 61 lines in a minute, and each reported its stall.
+
+The stall itself is still there. Leaving out the peer's older runs of tokens would end the blocking, but would bring back a token whose delete the peer has merged away.
+Doing it safely takes a second horizon on disk, for dropped deletes alone. That was not built, and it would not have mended the block that both had lost.
+
 ## Limits
 
 - A range that is damaged on every replica is lost. The unit is a block of about 1 KiB.
+- Holes in different keys can block each other if their ranges overlap, and a sound replica that lags may be of no help.
 - A replica that is far behind *and* stuck on a damaged key may find that no peer has the range as it was. It is then [rebuilt](quarantine.md), as it is for a range over 64 MiB.
 - The log and the list of tables are neither scrubbed nor repaired. They are read at a start, and damage there means a rebuild.
 - `SCAN` and the background expiry wait for the rewritten table, and not only for the patch.

@@ -97,3 +97,16 @@ fn a_key_that_is_damaged_on_every_live_replica_is_refused_until_a_sound_one_is_b
     cluster.fault(Fault::Restart, "s0c");
     check_archive(&cluster, "s0a");
 }
+
+#[test]
+fn a_range_that_is_damaged_everywhere_is_reported_as_beyond_repair() {
+    let cluster = archive();
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    IDS.into_iter().for_each(|id| drop(Damage::new(&cluster, id, 1, |_, value| vec![value])));
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    eventually("a line in the status for each replica", || {
+        let status = succeeds(&mut skein(cluster.local.dir(), "status"));
+        status.matches("cannot repair its tables").count() == IDS.len()
+    });
+    assert!(IDS.iter().all(|id| !cluster.local.data_dir(id).join("quarantine").exists()));
+}

@@ -41,6 +41,7 @@ pub(crate) struct Disk {
     gathered: usize,
     jobs: mpsc::Sender<Job>,
     scans: mpsc::SyncSender<Scan>,
+    snapshot_failures: Arc<snapshot::Failures>,
 }
 
 /// The store as certifying sees it. A read that fails waits for a repair or stops the node, for it has no right answer.
@@ -122,7 +123,15 @@ impl Disk {
             .spawn(move || applier::run(&view, writer, &job_queue))?;
         let (view, (scans, scan_queue)) = (store.clone(), mpsc::sync_channel(walker::MAX_SCANS));
         thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &scan_queue))?;
-        Ok(Self { store, saves, applier: applier.thread().clone(), gathered: 0, jobs, scans })
+        Ok(Self {
+            store,
+            saves,
+            applier: applier.thread().clone(),
+            gathered: 0,
+            jobs,
+            scans,
+            snapshot_failures: Arc::default(),
+        })
     }
 
     pub fn start_warmer(&self) -> io::Result<Warmer> {
@@ -158,7 +167,8 @@ impl Disk {
 
     pub fn fetch_snapshot(&self, from: NodeId, origin: Option<Origin>, beyond: Index) {
         let (store, jobs) = (self.store.clone(), self.jobs.clone());
-        self.store.node.runtime.spawn(snapshot::fetch(store, from, origin, beyond, jobs));
+        let failures = self.snapshot_failures.clone();
+        self.store.node.runtime.spawn(snapshot::fetch(store, from, origin, beyond, jobs, failures));
     }
 
     pub fn find_due(&self, now_ms: u64, most: usize) {

@@ -33,6 +33,9 @@ const POLL_EVERY: Duration = Duration::from_millis(2);
 /// A replica that lags may come to be one that its peers can help. After this long it is better rebuilt.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
+/// A repair that has lacked a patch for this long is reported as stalled, and asks less often.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
+
 /// A request names two keys, and a reply adds lengths to its rows.
 const MAX_REQUEST_BYTES: usize = 4 << 20;
 const MAX_REPLY_BYTES: usize = 8 * MAX_PATCH_BYTES;
@@ -43,6 +46,8 @@ pub(crate) struct Repairing {
     pub scrubbed_bytes: AtomicU64,
     pub repaired_tables: AtomicU64,
     pub fetched_bytes: AtomicU64,
+    /// The damaged ranges that no peer supplies, once the repair has stalled.
+    pub stalled_ranges: AtomicU64,
     /// Since when there has been damage that no peer can help with.
     hopeless_since: Mutex<Option<Instant>>,
     thread: OnceLock<Thread>,
@@ -103,17 +108,20 @@ fn scrub(node: &Arc<Node>, reader: &Reader) {
 }
 
 fn repair(node: &Arc<Node>, reader: &Reader) {
-    let Repairing { repaired_tables, fetched_bytes, hopeless_since, thread, .. } = &node.repairing;
+    let Repairing { repaired_tables, fetched_bytes, stalled_ranges, hopeless_since, thread, .. } =
+        &node.repairing;
     thread.get_or_init(thread::current);
     let replicas = (0..node.config.replicas() as u8).filter(|&replica| replica != node.me.replica);
     let peers: Vec<_> = replicas.map(|replica| NodeId { replica, ..node.me }).collect();
-    let (mut told, mut first_peer) = (Vec::new(), 0);
+    let (mut told, mut first_peer, mut missing_since) = (Vec::new(), 0, None);
     loop {
         let damage: Vec<_> = reader.damage().iter().map(Error::to_string).collect();
         damage.iter().filter(|line| !told.contains(*line)).for_each(|line| tracing::error!("{line}"));
         told = damage;
         if told.is_empty() {
             *hopeless_since.lock() = None;
+            missing_since = None;
+            stalled_ranges.store(0, Relaxed);
             thread::park_timeout(LOOK_EVERY);
             continue;
         }
@@ -140,7 +148,14 @@ fn repair(node: &Arc<Node>, reader: &Reader) {
         let mut since = hopeless_since.lock();
         *since = repairs.is_hopeless.then(|| since.unwrap_or_else(Instant::now));
         drop(since);
+        missing_since = (repairs.missing_ranges > 0).then(|| missing_since.unwrap_or_else(Instant::now));
+        let is_stalled = missing_since.is_some_and(|since| since.elapsed() > STALLED_AFTER);
+        stalled_ranges.store(if is_stalled { repairs.missing_ranges } else { 0 }, Relaxed);
         thread::sleep(RETRY_AFTER);
+        if is_stalled {
+            // A read that waits for a patch cuts this short.
+            thread::park_timeout(LOOK_EVERY);
+        }
     }
 }
 

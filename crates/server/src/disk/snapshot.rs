@@ -3,8 +3,9 @@
 use std::collections::HashSet;
 use std::io::{self, Read, Write};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use skein_protocol::{Index, NodeId, Origin};
 use skein_storage::{Error, Reader, Staged};
 use skein_trust::Channel;
@@ -23,26 +24,61 @@ const SILENCE: Duration = Duration::from_secs(5);
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
+/// After this many failures in a row the cause is a lasting one, such as damage that the peer cannot repair.
+const QUICK_RETRIES: u32 = 8;
+const LONG_PAUSE: Duration = Duration::from_secs(3);
+const FORGET_FAILURES_AFTER: Duration = Duration::from_secs(30);
+
+/// The peer that was last asked for a snapshot, when that ended, and how many transfers from it have failed in a row.
+#[derive(Default)]
+pub(super) struct Failures(Mutex<Option<(NodeId, Instant, u32)>>);
+
+impl Failures {
+    fn of(&self, peer: NodeId) -> u32 {
+        match *self.0.lock() {
+            Some((last, at, count)) if last == peer && at.elapsed() < FORGET_FAILURES_AFTER => count,
+            _ => 0,
+        }
+    }
+
+    fn set(&self, peer: NodeId, count: u32) {
+        *self.0.lock() = Some((peer, Instant::now(), count));
+    }
+}
+
 pub(super) async fn fetch(
     store: Store,
     from: NodeId,
     origin: Option<Origin>,
     beyond: Index,
     jobs: mpsc::Sender<Job>,
+    failures: Arc<Failures>,
 ) {
     let node = store.node.clone();
     let peer = node.config_of(from).id;
-    tracing::info!(peer, "too far behind for the log; copying a snapshot");
-    match stage(store, from, origin).await {
+    let attempt = failures.of(from).saturating_add(1);
+    // Of a long series of failures, ever fewer are logged.
+    let is_logged = attempt.is_power_of_two();
+    if is_logged {
+        tracing::info!(peer, attempt, "too far behind for the log; copying a snapshot");
+    }
+    let staged = stage(store, from, origin).await;
+    failures.set(from, if staged.is_ok() { 0 } else { attempt });
+    match staged {
         Ok(staged) if staged.checkpoint().position.index > beyond => {
             tracing::info!(peer, index = staged.checkpoint().position.index, "copied a snapshot");
             return drop(jobs.send(Job::Install(staged)));
         }
         Ok(_) => {}
-        Err(error @ (Error::Transfer(_) | Error::DiskFull { .. })) => tracing::warn!(peer, "{error}"),
+        Err(error @ (Error::Transfer(_) | Error::DiskFull { .. })) => {
+            if is_logged {
+                tracing::warn!(peer, attempt, "{error}");
+            }
+        }
         Err(error) => return node.end(Err(error.into())),
     }
-    tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+    tokio::time::sleep(if failures.of(from) < QUICK_RETRIES { PAUSE_AFTER_FAILURE } else { LONG_PAUSE })
+        .await;
     node.mailbox.post(Mail::Snapshot(None));
 }
 
@@ -71,7 +107,9 @@ pub(crate) fn lend(node: Arc<Node>, reader: Reader, origin: Option<Origin>, stre
         };
         match export() {
             Ok(checkpoint) => tracing::info!(index = checkpoint.position.index, "sent a snapshot"),
-            Err(error @ (Error::Transfer(_) | Error::Damaged { .. })) => tracing::warn!("{error}"),
+            Err(error @ Error::Transfer(_)) => tracing::warn!("{error}"),
+            // The repair thread reports each damaged table once, however often a peer asks for it.
+            Err(Error::Damaged { .. }) => node.repairing.wake(),
             Err(error) => node.end(Err(error.into())),
         }
     });

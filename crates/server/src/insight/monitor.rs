@@ -190,8 +190,19 @@ fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
         );
     }
     if findings.damaged_tables > 0 {
-        let advice = "it serves the rest, and repairs them from its peers; check that those are up, and check its disk";
+        let ranges = node.repairing.stalled_ranges.load(Relaxed);
+        let advice = match ranges {
+            0 => {
+                "it serves the rest, and repairs them from its peers; check that those are up, and check its disk"
+            }
+            _ => "it serves the rest; check its disk",
+        };
         note("damaged_tables", format!("has damaged tables, {} of them; {advice}", findings.damaged_tables));
+        if ranges > 0 {
+            let advice = "bring back any peer that is down, and wipe no replica while another is damaged";
+            let what = format!("no peer supplies the damaged key ranges, {ranges} of them");
+            note("repair_stalled", format!("cannot repair its tables: {what}; {advice}"));
+        }
     }
     if !findings.quarantined.is_empty() {
         let paths: Vec<_> = findings.quarantined.iter().map(|copy| copy.path.to_string_lossy()).collect();

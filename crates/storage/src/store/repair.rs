@@ -76,6 +76,8 @@ pub struct Repairs {
     pub fetched_bytes: u64,
     /// A patch waits for the next checkpoint.
     pub wants_checkpoint: bool,
+    /// The holes that are still without a patch.
+    pub missing_ranges: u64,
     /// For some hole every peer, if there is any, has said that it is unable to help.
     pub is_hopeless: bool,
 }
@@ -273,6 +275,7 @@ impl Site<'_> {
                 _ => {}
             }
         }
+        repairs.missing_ranges += 1;
         repairs.is_hopeless |= unable == peers;
     }
 
