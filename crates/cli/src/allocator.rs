@@ -6,9 +6,12 @@
 //!
 //! Left to itself, the allocator gives that memory back in whichever thread frees something once its time is up, which
 //! held up the event loop for 30 to 60 ms. So a thread of our own gets there first.
+//!
+//! What is kept is not always reused: buffers that grow, in several threads, leave gaps of the wrong sizes, and a flood of
+//! them can leave a gigabyte in seconds. So that thread also watches the resident set, and above a ceiling nothing is kept.
 
-use std::time::Duration;
-use std::{io, thread};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -18,6 +21,12 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const KEEP_FREED_MS: std::ffi::c_long = 60_000;
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(30);
 
+/// The ceiling is twice the budget for caches and this much, which ordinary load stays under.
+const CEILING_MARGIN_BYTES: u64 = 512 << 20;
+/// About the fastest that a node grows. The further it is from the ceiling, the less often it is looked at.
+const GROWTH_BYTES_PER_MS: u64 = 2 << 20;
+const LEAST_PAUSE_MS: u64 = 10;
+
 /// Must be called before any other thread is started.
 #[expect(unsafe_code, reason = "the allocator's options have no safe interface")]
 pub fn keep_freed_memory() {
@@ -25,15 +34,51 @@ pub fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, KEEP_FREED_MS) }
 }
 
-/// Starts the thread that gives freed memory back to the system.
-#[expect(unsafe_code, reason = "the allocator has no safe interface for this")]
-pub fn give_back_in_the_background() -> io::Result<()> {
-    let give_back = || {
+/// Starts the thread that gives freed memory back to the system, for a node with this budget for caches.
+pub fn give_back_in_the_background(memory_bytes: u64) -> io::Result<()> {
+    let ceiling_bytes = memory_bytes.saturating_mul(2).saturating_add(CEILING_MARGIN_BYTES);
+    let watch = move || {
+        let mut given_back = Instant::now();
         loop {
-            thread::sleep(GIVE_BACK_EVERY);
-            // SAFETY: any thread may call this at any time, and it touches only memory that is free.
-            unsafe { libmimalloc_sys::mi_collect(true) }
+            let room_bytes = ceiling_bytes.saturating_sub(resident_bytes().unwrap_or(0));
+            if room_bytes == 0 || given_back.elapsed() >= GIVE_BACK_EVERY {
+                give_back();
+                given_back = Instant::now();
+            }
+            let pause = Duration::from_millis(LEAST_PAUSE_MS.max(room_bytes / GROWTH_BYTES_PER_MS));
+            thread::sleep(pause.min(GIVE_BACK_EVERY / 2));
         }
     };
-    thread::Builder::new().name("give-back".into()).spawn(give_back).map(drop)
+    thread::Builder::new().name("give-back".into()).spawn(watch).map(drop)
+}
+
+#[expect(unsafe_code, reason = "the allocator has no safe interface for this")]
+fn give_back() {
+    // SAFETY: any thread may call this at any time, and it touches only memory that is free.
+    unsafe { libmimalloc_sys::mi_collect(true) }
+}
+
+/// Only Linux says.
+fn resident_bytes() -> Option<u64> {
+    let pages: u64 = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn freed_memory_is_not_kept_above_the_ceiling() {
+        let started = Instant::now();
+        give_back_in_the_background(0).unwrap();
+        let buffers: Vec<_> = (0..CEILING_MARGIN_BYTES >> 20).map(|_| vec![1_u8; 5 << 18]).collect();
+        assert!(resident_bytes().unwrap() > CEILING_MARGIN_BYTES);
+        let filled = started.elapsed();
+        drop(std::hint::black_box(buffers));
+        while resident_bytes().unwrap() > CEILING_MARGIN_BYTES {
+            assert!(started.elapsed() < filled + GIVE_BACK_EVERY / 2, "it waits for the periodic round");
+            thread::sleep(Duration::from_millis(LEAST_PAUSE_MS));
+        }
+    }
 }

@@ -35,7 +35,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(colour);
     // Otherwise a line that cannot be written is reported with `eprintln!`, which panics for the same reason.
     log.log_internal_errors(false).init();
-    crate::allocator::give_back_in_the_background()?;
     // Release builds abort anyway. In others a node would live on without the thread that panicked.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -43,6 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         std::process::abort()
     }));
     let config = Config::load(&args.config)?;
+    crate::allocator::give_back_in_the_background(config.memory.as_u64())?;
     match serve(config, args) {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
         Err(error) if error.is_damage() => {
