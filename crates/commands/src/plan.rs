@@ -42,7 +42,9 @@ impl Plan {
     }
 
     pub fn push(&mut self, key: &[u8], op: Op) -> Result<(), Error> {
-        self.push_key(Key::data(name(key)?), op)
+        // A command on a hash repeats its key for each of up to thousands of fields. Those steps share one copy.
+        let repeated = self.steps().last().map(|step| &step.key.name).filter(|name| name[..] == *key);
+        self.push_key(Key::data(repeated.cloned().map_or_else(|| name(key), Ok)?), op)
     }
 
     pub fn push_key(&mut self, key: Key, op: Op) -> Result<(), Error> {

@@ -32,6 +32,7 @@ pub struct Transaction {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Part {
     /// The steps on this shard's keys.
+    #[serde(with = "crate::step_encoding")]
     pub steps: Vec<Step>,
     /// The token, if it lives on this shard.
     pub token: Option<Token>,

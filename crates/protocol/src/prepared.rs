@@ -29,6 +29,12 @@ impl Prepared {
         Self { shares: shares.collect(), writes, bytes, is_sparse: false }
     }
 
+    /// Encodes its shares, which is otherwise left to whoever first needs that. A command of kilobytes that repeats a long
+    /// key can come to megabytes, so a host does this only for requests that it has not refused.
+    pub fn encode(&self) {
+        self.shares.iter().for_each(|(_, share)| _ = share.packed());
+    }
+
     /// Marks it as **sparse**: the only request of a client that has no more to send. Such requests are queued and counted
     /// apart from the others, so that a client which sends thousands at once cannot crowd them out.
     pub fn mark_sparse(&mut self) {
@@ -65,7 +71,7 @@ impl Prepared {
 #[derive(Clone, Debug)]
 pub struct Share {
     part: Part,
-    packed: Packed,
+    packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
     flushes: bool,
     /// It means something only on this node, and is not sent.
@@ -98,7 +104,7 @@ impl Share {
         self.fetched.get()
     }
 
-    fn new(part: Part, packed: Packed) -> Self {
+    fn new(part: Part, packed: OnceLock<Packed>) -> Self {
         Self { flushes: part.flushes(), part, packed, fetched: OnceLock::new() }
     }
 
@@ -108,29 +114,30 @@ impl Share {
     }
 
     pub(crate) fn packed(&self) -> &Packed {
-        &self.packed
+        self.packed.get_or_init(|| {
+            Packed(match postcard::to_slice(&self.part, &mut [0; 1024]) {
+                Ok(bytes) => Blob::new(bytes),
+                Err(_) => postcard::to_stdvec(&self.part).expect("a part can be encoded").into(),
+            })
+        })
     }
 }
 
 impl From<Part> for Share {
     fn from(part: Part) -> Self {
-        let packed = match postcard::to_slice(&part, &mut [0; 1024]) {
-            Ok(bytes) => Blob::new(bytes),
-            Err(_) => postcard::to_stdvec(&part).expect("a part can be encoded").into(),
-        };
-        Self::new(part, Packed(packed))
+        Self::new(part, OnceLock::new())
     }
 }
 
 impl From<&Packed> for Share {
     fn from(packed: &Packed) -> Self {
-        Self::new(packed.unpack(), packed.clone())
+        Self::new(packed.unpack(), packed.clone().into())
     }
 }
 
 impl PartialEq for Share {
     fn eq(&self, other: &Self) -> bool {
-        self.packed == other.packed
+        self.packed() == other.packed()
     }
 }
 
@@ -138,7 +145,7 @@ impl Eq for Share {}
 
 impl Hash for Share {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.packed.hash(state);
+        self.packed().hash(state);
     }
 }
 
@@ -152,13 +159,32 @@ impl Deref for Share {
 
 impl Serialize for Share {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.packed.serialize(serializer)
+        self.packed().serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Share {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let packed = Packed::deserialize(deserializer)?;
-        Ok(Self::new(postcard::from_bytes(&packed.0).map_err(de::Error::custom)?, packed))
+        Ok(Self::new(postcard::from_bytes(&packed.0).map_err(de::Error::custom)?, packed.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::{Op, Step};
+
+    use super::*;
+
+    #[test]
+    fn a_run_of_steps_on_a_long_key_is_encoded_with_one_copy_of_it() {
+        let [first, second] = [b'a', b'b'].map(|byte| vec![byte; 4_000]);
+        let keys =
+            [Key::data(first.clone()), Key::token(first), Key::data(second), Key::data("short".to_owned())];
+        let keys = keys.iter().flat_map(|key| std::iter::repeat_n(key.clone(), 100));
+        let steps = (0..).zip(keys).map(|(position, key)| Step { position, key, op: Op::Get }).collect();
+        let share = Share::from(Part { steps, ..Part::default() });
+        assert!(share.packed().len() < 4 * 4_000, "{} bytes", share.packed().len());
+        assert_eq!(share.packed().unpack(), share.part);
     }
 }
