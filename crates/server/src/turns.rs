@@ -14,6 +14,9 @@ pub(crate) trait Worker {
 
     /// Whether any of its mailboxes has news.
     fn has_news(&self) -> bool;
+
+    /// Called once, on the worker's own thread.
+    fn on_start(&self) {}
 }
 
 /// Where a thread waits for its sockets and its mail.
@@ -49,6 +52,7 @@ impl Poller {
 
     fn run(mut self, node: &Node, what: &str, mut worker: impl Worker) {
         sharpen_timers();
+        worker.on_start();
         let mut events = mio::Events::with_capacity(1024);
         loop {
             let began_us = node.clock.monotonic_us();
@@ -100,4 +104,15 @@ fn finely(_: &mio::Poll, timeout: Duration) -> io::Result<Duration> {
 fn sharpen_timers() {
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1_000));
+}
+
+/// Lets the node's other threads go first when cores are short. Only on Linux does a thread have a priority of its own.
+pub(crate) fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::process::{getpid, getpriority_process, setpriority_process};
+
+        // Relative to the main thread, for this one may have inherited a lowered priority.
+        let _ = getpriority_process(Some(getpid())).and_then(|nice| setpriority_process(None, nice + 10));
+    }
 }

@@ -5,7 +5,7 @@
 //!
 //! Passing a request between threads costs two wake-ups, which on a quiet node is more than all the rest. So the first
 //! door shares the event loop's thread. When that gets busy its connections move to a door with a thread of its own, and
-//! a door that gets busy opens yet another ([`balance`]).
+//! a door that gets busy opens yet another ([`balance`]). Connections that flood the first door leave it at once, and stay away.
 
 mod balance;
 mod clients;
@@ -29,10 +29,12 @@ use crate::insight::hot_keys::Sampler;
 use crate::mailbox::Inbox;
 use crate::net::Token;
 use crate::node::Node;
-use crate::turns::Worker;
+use crate::turns::{Worker, lower_priority};
 
 /// How long a door's load is measured before it is acted on.
 const WEIGHING_US: u64 = 100_000;
+/// A flood pauses while its requests wait. So a door sends nobody back to the event loop's thread for this long after one.
+const FLOOD_MEMORY_US: u64 = 2_000_000;
 
 type Reply = Result<Answer, Refusal>;
 
@@ -84,6 +86,11 @@ impl Worker for Door {
     fn has_news(&self) -> bool {
         self.inbox.has_news()
     }
+
+    /// A flood keeps every door busy, if only with refusing it. That must not take the event loop's core, or the log's.
+    fn on_start(&self) {
+        lower_priority();
+    }
 }
 
 impl Door {
@@ -127,6 +134,10 @@ impl Door {
             self.pass_on(requests, now_us);
         }
         let wake_us = self.clients.flush(self.node.clock.monotonic_us());
+        // Its load would not show a flood where cores are short, which is when the event loop can least spare the time.
+        if self.number == 0 && self.clients.is_flooded_since(now_us) {
+            self.hand_over(&self.clients.pick_busy(), 1);
+        }
         if now_us >= self.weighed_us + WEIGHING_US {
             self.weigh(now_us);
         }
@@ -168,33 +179,40 @@ impl Door {
         for (ticket, _) in refused {
             self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);
         }
+        requests.iter().for_each(|(_, request)| request.encode());
         self.warmer.pass_requests(requests);
     }
 
     /// Measures its load, and hands connections to another door if that would be better.
     fn weigh(&mut self, now_us: u64) {
         let cpu_us = thread_cpu_us();
+        let is_flooded = self.clients.is_flooded_since(now_us.saturating_sub(FLOOD_MEMORY_US));
         self.load_percent = 100 * (cpu_us - self.weighed_cpu_us) / (now_us - self.weighed_us);
         (self.weighed_us, self.weighed_cpu_us) = (now_us, cpu_us);
 
         self.clients.share_budget();
-        let doors = &self.node.doors;
-        let mut loads_percent = doors.loads_percent();
+        let mut loads_percent = self.node.doors.loads_percent();
         loads_percent[self.number] = self.load_percent;
-        let wanted = balance::plan(self.number, &loads_percent).filter(|_| !self.node.stopping.load(Relaxed));
-        if let Some(balance::Move { to, percent }) = wanted
-            && let keys @ [_, ..] = &self.clients.pick(percent)[..]
-        {
-            match doors.open(to, &self.node, &self.warmer) {
-                Ok(()) => {
-                    let movers = self.clients.hand_over(keys, to);
-                    // First, or the other door would count their memory twice.
-                    doors.report(self.number, self.clients.report(self.load_percent));
-                    doors.post(to, DoorMail::Moved(movers));
-                }
-                Err(error) => tracing::debug!(%error, "cannot start another thread for clients"),
-            }
+        let wanted = balance::plan(self.number, &loads_percent).filter(|wanted| wanted.to > 0 || !is_flooded);
+        if let Some(balance::Move { to, percent }) = wanted {
+            self.hand_over(&self.clients.pick(percent), to);
         }
         self.clients.forget_recent_work();
+    }
+
+    fn hand_over(&mut self, keys: &[usize], to: usize) {
+        if keys.is_empty() || self.node.stopping.load(Relaxed) {
+            return;
+        }
+        let doors = &self.node.doors;
+        match doors.open(to, &self.node, &self.warmer) {
+            Ok(()) => {
+                let movers = self.clients.hand_over(keys, to);
+                // First, or the other door would count their memory twice.
+                doors.report(self.number, self.clients.report(self.load_percent));
+                doors.post(to, DoorMail::Moved(movers));
+            }
+            Err(error) => tracing::debug!(%error, "cannot start another thread for clients"),
+        }
     }
 }

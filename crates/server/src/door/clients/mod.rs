@@ -70,6 +70,8 @@ pub(super) struct Clients {
     forwarded: HashMap<usize, Vec<Forwarded>>,
     /// Connections that their last door still owes replies, by serial number: their key, and how many.
     newcomers: HashMap<u64, (usize, usize)>,
+    /// When a turn last had as much work as one connection may ask for.
+    flooded_us: Option<u64>,
     evictor: Evictor,
     closing: Option<Closing>,
     buffer: Box<[u8]>,
@@ -148,6 +150,7 @@ impl Clients {
             surveyed: 0,
             forwarded: HashMap::new(),
             newcomers: HashMap::new(),
+            flooded_us: None,
             closing: None,
             buffer: vec![0; READ_BYTES].into(),
             traffic: ClientTraffic::default(),
@@ -259,8 +262,16 @@ impl Clients {
                 let Some(key) = self.to_poll[queue].pop_front_if(|_| work_bytes < TURN_BYTES) else { break };
                 work_bytes += self.serve(key, quantum_bytes, now_us, &mut requests);
             }
+            if work_bytes >= BUSY_BYTES {
+                self.flooded_us = Some(now_us);
+            }
         }
         requests
+    }
+
+    /// Whether a turn since then has had as much work as one connection may ask for.
+    pub fn is_flooded_since(&self, since_us: u64) -> bool {
+        self.flooded_us >= Some(since_us)
     }
 
     /// Gives a connection its share of a turn, and returns the work that took.

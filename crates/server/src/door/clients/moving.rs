@@ -27,14 +27,26 @@ pub(in crate::door) struct Forwarded {
 }
 
 impl Clients {
+    fn free_to_go(&self) -> impl Iterator<Item = (usize, &Client)> {
+        let surveying: HashSet<_> = self.surveys.iter().map(|((key, _), _)| *key).collect();
+        self.clients.iter().filter(move |(key, client)| {
+            client.owed_replies == 0 && !client.session.awaits_login() && !surveying.contains(key)
+        })
+    }
+
+    /// The busy connections that are free to go.
+    pub fn pick_busy(&self) -> Vec<usize> {
+        self.free_to_go().filter(|(_, client)| client.is_busy).map(|(key, _)| key).collect()
+    }
+
     /// The connections that have taken about `percent` of the recent work, among those that are free to go.
     pub fn pick(&self, percent: u64) -> Vec<usize> {
-        let surveying: HashSet<_> = self.surveys.iter().map(|((key, _), _)| *key).collect();
-        let free = self.clients.iter().filter(|(key, client)| {
-            client.owed_replies == 0 && !client.session.awaits_login() && !surveying.contains(key)
-        });
         let all = self.clients.iter().map(|(_, client)| client.recent_work).sum();
-        balance::pick(free.map(|(key, client)| (key, client.recent_work)).collect(), all, percent)
+        balance::pick(
+            self.free_to_go().map(|(key, client)| (key, client.recent_work)).collect(),
+            all,
+            percent,
+        )
     }
 
     pub fn forget_recent_work(&mut self) {

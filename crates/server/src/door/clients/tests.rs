@@ -82,3 +82,23 @@ async fn a_connection_that_keeps_moving_gets_each_reply_once() {
         assert!(doors.iter().all(|door| door.newcomers.is_empty() && door.tickets.is_empty()));
     }
 }
+
+#[tokio::test]
+async fn a_flood_is_noticed_in_its_first_turn_and_only_its_connections_are_picked() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut door = Clients::new(0, node(folder.path(), "0ms"), poll.registry().try_clone().unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let flood = format!("HDEL {}{}\r\n", "k".repeat(1_000), " f".repeat(2_000));
+    let mut streams = Vec::new();
+    for (now_us, input, is_flood) in [(1, "GET key\r\n", false), (2, &flood, true)] {
+        streams.push(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+        let tcp = listener.accept().unwrap().0;
+        tcp.set_nonblocking(true).unwrap();
+        door.adopt(Channel { tcp, cipher: None });
+        door.clients[streams.len() - 1].take_input(input.as_bytes());
+        door.receive(now_us);
+        assert_eq!(door.is_flooded_since(now_us), is_flood);
+    }
+    assert_eq!(door.pick_busy(), [1]);
+    assert!(!door.is_flooded_since(3));
+}
