@@ -245,6 +245,10 @@ impl Delegate {
             None if self.incarnation.is_none() || cx.now_us < job.not_before_us => self.held.push(job),
             None if job.refusals > 0 && job.needs_silent_shard(directory, cx) => self.held.push(job),
             None if !job.may_be_sent(directory, cx) => self.held.push(job),
+            // Before its keys are looked at, for it may have thousands, and comes by here at every sweep.
+            None if self.waits_for_bulk(&job) && self.held.len() < cx.settings.limits.held => {
+                self.held.push(job)
+            }
             None => match self.hot_keys.admit(&job, cx) {
                 Admission::Refuse => self.reply(job, Err(Refusal::Blocked), cx),
                 Admission::Wait(usage) => self.hot_keys.park(&usage, job, cx),
@@ -270,6 +274,13 @@ impl Delegate {
             None => Some(job),
         };
         refused.into_iter().for_each(|job| self.reply(job, Err(Refusal::Overloaded), cx));
+    }
+
+    /// Whether it is bulky, and its shards' windows have room for all but its bytes.
+    fn waits_for_bulk(&self, job: &Job) -> bool {
+        job.load.bulk_bytes() > 0
+            && job.shards().all(|shard| self.windows.has_room(shard))
+            && !job.shards().all(|shard| self.windows.has_room_for_bulk(shard))
     }
 
     fn is_one_of_few(&self, job: &Job, cx: &Context) -> bool {
