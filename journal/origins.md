@@ -42,6 +42,17 @@ nothing was lost.
 That made the command one call for the shard. It names the replicas to go on without, instead of waiting a second for each, tells the
 best log first, and refuses if no complete copy answers.
 
+## What the independent checks found
+
+- **A second initialization could take over the old origin**, and the real disks were then overwritten after all. So that an interrupted
+  first one can be completed, a replica answers with the origin that it has, and the others are given that. But a wiped replica saves
+  the old origin before it copies anything. Our first fix missed the one that is still waiting for its snapshot. Now only a whole disk
+  answers, and `--lost-shard` insists on its own new origin.
+- **An interrupted `vouch` could not be repeated**, because the survivors then differed in origin. A disk now also remembers the origin
+  before, until its log changes.
+- **Other shards ignored the real disks when they came back**, whose ballots were lower than the stand-in's. Every fence is now at least
+  the Unix time in seconds. That does not help if a clock was far ahead when the shard was initialized; restarting every node does.
+
 ## Tests
 
 The simulator now empties any majority of a shard's disks, all of them included, at any time. Before, it left out the cases that could

@@ -97,9 +97,25 @@ impl RemoteCluster {
         if is_done { mark_as_initialized(dir).map(|()| true) } else { Ok(false) }
     }
 
+    /// Initializes a shard whose data is all lost, and returns whether it has. It always gets a new origin, so that a disk
+    /// which turns up later is not overwritten.
+    pub fn initialize_again(&self, shard: &ShardStatus) -> Result<bool, Error> {
+        let statuses = shard.nodes.iter().map(said).collect::<Result<Vec<_>, _>>()?;
+        if statuses.iter().any(|status| status.log_index > 0 || status.whole) {
+            return Ok(false);
+        }
+        let origin = Origin::random().to_string();
+        for node in &shard.nodes {
+            if self.post(node, &format!("/initialize/{origin}"))? != origin {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Initializes a shard if none of its replicas has any log, and returns whether it has. All must have answered.
     /// An initialization that was interrupted is completed.
-    pub fn initialize(&self, shard: &ShardStatus) -> Result<bool, Error> {
+    fn initialize(&self, shard: &ShardStatus) -> Result<bool, Error> {
         let statuses = shard.nodes.iter().map(said).collect::<Result<Vec<_>, _>>()?;
         if statuses.iter().any(|status| status.log_index > 0) {
             return Ok(false);

@@ -32,8 +32,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let status = cluster.status(PATIENCE)?;
         let shard = status.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
         ensure!(
-            cluster.initialize(shard)?,
-            "shard {id} still has data on some replica, so nothing was done; see `skein vouch`"
+            cluster.initialize_again(shard)?,
+            "shard {id} still has data on some replica; go on from that with `skein vouch`, or move its folder aside"
         );
         say!("Shard {id} starts again with no data. `skein status` shows when it serves.");
         return Ok(());

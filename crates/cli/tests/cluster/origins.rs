@@ -84,6 +84,35 @@ fn a_shard_that_was_taken_for_lost_does_not_overwrite_its_real_disks() {
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
 }
 
+/// Its disk has the old origin and no log, and it believes that a snapshot is on its way.
+#[test]
+fn a_replica_that_is_copying_does_not_pass_on_its_origin() {
+    let cluster = Cluster::start(1);
+    let value = || std::iter::repeat_with(fastrand::alphanumeric).take(100_000).collect::<String>();
+    (0..500).for_each(|key| assert_eq!(cluster.ask("s0b", &[format!("SET {key} {}", value())]), ok()));
+    let origins = |status: &ClusterStatus| -> Vec<_> {
+        status.nodes().map(|node| node.status.as_ref().and_then(|status| status.origin)).collect()
+    };
+    let old = origins(&cluster.wait_until(ClusterStatus::is_whole))[0];
+    eventually("a copy to be caught half done", || {
+        cluster.wait_until(ClusterStatus::is_whole);
+        [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0a"));
+        cluster.wait_until(|status| origins(status)[0].is_some());
+        ["s0b", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
+        let status = cluster.local.status().unwrap();
+        let is_copying =
+            status.shards[0].nodes[0].status.as_ref().is_some_and(|status| status.log_index == 0);
+        ["s0b", "s0c"].into_iter().filter(|_| !is_copying).for_each(|id| cluster.fault(Fault::Resume, id));
+        is_copying
+    });
+    cluster.fault(Fault::Pause, "s0a");
+    cluster.unmount(&["s0b", "s0c"]);
+    cluster.fault(Fault::Resume, "s0a");
+    let mut again = skein(cluster.local.dir(), "bootstrap --lost-shard 0 --accept-data-loss");
+    eventually("the shard to be initialized", || again.output().unwrap().status.success());
+    assert!(!origins(&cluster.wait_until(ClusterStatus::is_whole)).contains(&old));
+}
+
 #[test]
 fn vouching_does_not_erase_a_better_copy_that_turns_up_later() {
     let cluster = Cluster::start(1);

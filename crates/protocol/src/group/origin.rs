@@ -17,17 +17,14 @@ use crate::{GroupMessage, Mark, Origin, Replicas};
 impl Group {
     /// Declares that this disk, if it is empty, lacks nothing because the shard is new. Returns the disk's origin.
     ///
-    /// One that has only begun to copy another history is empty too, and must not pass on that history's origin.
-    pub fn initialize(&mut self, origin: Origin, cx: &mut Context) -> Origin {
-        let is_empty = !self.hard.whole && self.log.tail().index == 0 && !self.awaiting_snapshot;
-        match self.hard.origin {
-            Some(own) if !is_empty => own,
-            _ => {
-                (self.hard.whole, self.hard.membership) = (true, Default::default());
-                self.join(origin, cx);
-                origin
-            }
+    /// One that was about to copy another history is empty too, and one in the midst of copying has no answer. Neither
+    /// may pass on that history's origin.
+    pub fn initialize(&mut self, origin: Origin, cx: &mut Context) -> Option<Origin> {
+        if !self.hard.whole && self.log.tail().index == 0 && !self.awaiting_snapshot {
+            (self.hard.whole, self.hard.membership) = (true, Default::default());
+            self.join(origin, cx);
         }
+        self.hard.origin.filter(|_| self.hard.whole)
     }
 
     /// Joins a new history that goes on from the best log of all replicas but those `left_out`.

@@ -186,9 +186,9 @@ impl Replica {
         self.cx.leaving = true;
     }
 
-    /// Tells a replica with an empty disk that its shard is new. Returns the origin that the disk now has.
+    /// Tells a replica with an empty disk that its shard is new. Returns the disk's origin, unless it is copying.
     /// The caller must have seen that every log of the shard is empty, and give all its replicas the same `origin`.
-    pub fn initialize(&mut self, origin: Origin) -> Origin {
+    pub fn initialize(&mut self, origin: Origin) -> Option<Origin> {
         self.group.initialize(origin, &mut self.cx)
     }
 

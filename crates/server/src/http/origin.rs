@@ -56,10 +56,12 @@ impl From<Origin> for String {
 pub(super) async fn initialize(
     State(node): Shared,
     Path(origin): Path<Origin>,
-) -> Result<String, StatusCode> {
+) -> Result<String, (StatusCode, &'static str)> {
     let (reply, replied) = oneshot::channel();
     node.mailbox.post(Mail::Initialize(origin.0, reply));
-    let origin = Origin(replied.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?);
+    let busy =
+        (StatusCode::CONFLICT, "it is copying data of this shard from a peer; try again if that fails");
+    let origin = Origin(replied.await.ok().flatten().ok_or(busy)?);
     tracing::info!(%origin, "an operator has initialized this shard");
     Ok(origin.to_string())
 }
