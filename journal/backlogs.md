@@ -75,6 +75,16 @@ that it had not abandoned, and so never learned that the cluster had slowed.
 Treating reads of one shard like transactions was a mistake. A read of a hot counter waits for hundreds of adds, of which one is always
 late, so at 60 × 3 more than 1% of those reads were sent back until they were refused. They now allow three times the usual time.
 
+## What it costs a healthy cluster
+
+An independent check ran closed-loop clients that all `MSET` the same two keys on two shards. The old code served 128 of them with a p99 of 188 ms. The new
+one refused 28% of their requests, and 8% with 64 clients. And a window that such a burst had narrowed then throttled `INCR`s of the same key, which need
+no other shard: 500 of 1,000 were refused.
+
+Windows are now kept apart for transactions of one shard, which cured the second. The newest go first only once a request has had to be refused, and a
+pause ends sooner. **The first is not cured**: a debug build on a busy machine still refused 2% and 26%. A wait of over 220 ms is taken for overload,
+and a delegate cannot tell a fixed crowd from a growing one. The table above was measured before these changes.
+
 ## Not built
 
 A resend does not join its first copy. It waits behind it like any transaction, or is refused if that is in doubt. Since most requests are

@@ -22,8 +22,8 @@ const ANSWERS_PER_STEP: u32 = 4;
 const LONGEST_PAUSE: u64 = 4;
 const LONGEST_WAIT: u64 = 13;
 
-/// A key, and the way in which it is claimed.
-pub(super) type Use = (Key, Discriminant<Claim>);
+/// A key, the way in which it is claimed, and whether across shards. Transactions of one shard take far less time there.
+pub(super) type Use = (Key, Discriminant<Claim>, bool);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct HotKeys {
@@ -49,6 +49,8 @@ struct Window {
     stalled_since_us: Option<u64>,
     /// When it last stopped being so.
     freed_us: u64,
+    /// Until then it is known to get more requests than it can serve, because one has had to be refused.
+    overloaded_until_us: u64,
     queue: VecDeque<Job>,
 }
 
@@ -68,9 +70,7 @@ impl Window {
     /// Once the queue is too long for all to be served in time, the newest go first, so that some are. The others are
     /// refused only at their deadline, which keeps their clients from asking again at once.
     fn pop(&mut self, cx: &Context) -> Option<Job> {
-        let since_us = self.queue.front()?.parked_us?.max(self.freed_us);
-        let is_behind = cx.now_us - since_us > LONGEST_PAUSE * cx.settings.timing.patience_us;
-        if is_behind { self.queue.pop_back() } else { self.queue.pop_front() }
+        if cx.now_us < self.overloaded_until_us { self.queue.pop_back() } else { self.queue.pop_front() }
     }
 
     /// A request waits for a failover, but not as long for its turn.
@@ -87,7 +87,8 @@ impl Window {
 }
 
 fn uses(part: &Share) -> impl Iterator<Item = Use> {
-    part.claims().into_iter().map(|(key, claim)| (key, discriminant(&claim)))
+    let is_cross_shard = part.ration_bytes.is_some();
+    part.claims().into_iter().map(move |(key, claim)| (key, discriminant(&claim), is_cross_shard))
 }
 
 impl HotKeys {
@@ -133,7 +134,7 @@ impl HotKeys {
             if answered && window.stalled_since_us.take().is_some() {
                 (window.freed_us, window.pause_us) = (cx.now_us, 0);
             } else if answered && window.pause_us > 0 {
-                window.pause_us = window.pause_us.saturating_sub(cx.settings.timing.patience_us / 2);
+                window.pause_us = (window.pause_us / 2).saturating_sub(cx.settings.timing.patience_us / 2);
                 window.resume_us = cx.now_us + window.pause_us;
             } else if answered && !window.has_room(cx) {
                 window.size += 1;
@@ -153,7 +154,7 @@ impl HotKeys {
     ) {
         let key =
             part.steps.get(at as usize).map(|step| &step.key).or(part.token.as_ref().map(|token| &token.key));
-        let Some(usage) = uses(part).find(|(other, _)| Some(other) == key) else { return };
+        let Some(usage) = uses(part).find(|(other, ..)| Some(other) == key) else { return };
         let window = self
             .windows
             .entry(usage)
@@ -204,7 +205,12 @@ impl HotKeys {
             for _ in 0..if reviews { window.queue.len() } else { 0 } {
                 let job = window.queue.pop_front().expect("it has been counted");
                 let stays = window.is_worth_waiting(&job, cx) && cx.now_us - job.came_us <= timing.refuse_us;
-                if stays { window.queue.push_back(job) } else { released.push(job) }
+                if stays {
+                    window.queue.push_back(job);
+                } else {
+                    window.overloaded_until_us = cx.now_us + LONGEST_PAUSE * timing.patience_us;
+                    released.push(job);
+                }
             }
             self.opened.extend((window.has_room(cx) && !window.queue.is_empty()).then(|| usage.clone()));
             true
