@@ -70,5 +70,7 @@ The machines have 24 GB of disk, so **33 GB was not run**. These had the same 20
 | --- | --- | --- | --- | --- | --- | --- |
 | As above | 14 to 18 | 31 ms, 108 ms: held | 16 ms | 93 s | 0.8 to 1.0 s | 2.1 GB |
 | Again | 14 to 18 | 32 ms, 158 ms: held | 17 ms | 171 s | 1.0 to 1.2 s | 2.4 GB |
+| With faster merges for garbage (`fbc13a5`) | 16 to 20 | 33 ms, **142 unanswered**: held | 18 ms | 108 s | 1.2 to 2.7 s | 2.3 GB |
 
+The last had 0.42% over 50 ms, against 0.11 and 0.14. Most came in two bursts of 5 to 10 s. During the first, in the rebuild, the leader's host withheld 1.4 cores; I did not trace the second, nor the unanswered bookings.
 The audits were clean. A restart no longer waits for the 1.2 GB of locators, which are loaded in the background. The stall of 1,360 ms that was once seen did not come again, and its cause is still unknown.

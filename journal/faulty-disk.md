@@ -22,7 +22,7 @@ The last did not come again in 10,000 runs of its seed. Reading the code, I foun
 begun before the repair then replaces the run. `a_merge_that_began_before_a_repair_does_not_undo_it` shows it. Now no merge or purge takes effect across a repair. **I cannot prove that this was that seed's cause.** One more seed, of the first thousand,
 lost a save before the second fix and has not since; I did not trace it.
 
-After these fixes (`57e7074`), **seeds 0 to 160,000 all passed**. They had 1.1 million power cuts, 550,000 kills, 40,000 lost or misdirected writes, 580,000 flipped bits and 400,000 repairs of a table.
+After these fixes (`57e7074`), **seeds 0 to 160,000 all passed**. They had 1.1 million power cuts, 550,000 kills, 40,000 lost or misdirected writes, 580,000 flipped bits and 400,000 repairs of a table. So did 323,000 more; another batch was stopped early, with no failure.
 
 In about one seed in 800 the disk dropped the log's last writes after confirming them, and the log took that for an earlier crash. No log can tell the two apart. It is the rolled-back disk of [the promises](../docs/promises.md), which the peers cover.
 
