@@ -35,7 +35,8 @@ pub(crate) fn check_settled(world: &World) -> Verdict {
         let caught_up = store(world, node).is_some_and(|store| store.deliveries == delivered);
         ensure!(caught_up, Invariant::Liveness, "{node:?} never catches up");
     }
-    for id in checkers.agreement.decided().filter(|&id| !checkers.is_read(id)) {
+    let stands = |&id: &_| !checkers.is_read(id) || checkers.agreement.is_answered_read(id);
+    for id in checkers.agreement.decided().filter(stands) {
         for shard in checkers.genuineness.destinations(id) {
             let delivered = checkers.replication.has_delivered(shard, id);
             ensure!(delivered, Invariant::Liveness, "{id:?} was decided, but shard {shard} never applies it");

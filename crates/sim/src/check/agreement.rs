@@ -11,6 +11,8 @@ pub(crate) struct Agreement {
     stamps: Map<TxnId, Stamp>,
     owners: Map<Stamp, TxnId>,
     outcomes: Map<TxnId, Outcome>,
+    /// Whether a read was answered from this attempt, or else given up by a shard. It is never both.
+    reads: Map<TxnId, bool>,
 }
 
 impl Agreement {
@@ -37,6 +39,22 @@ impl Agreement {
         };
         ensure!(first == outcome, Invariant::Agreement, "{id:?} was {first:?}, but {node:?} has {outcome:?}");
         Ok(false)
+    }
+
+    pub fn on_read_answered(&mut self, id: TxnId) -> Verdict {
+        let stands = *self.reads.entry(id).or_insert(true);
+        ensure!(stands, Invariant::Agreement, "{id:?} is answered, but a shard has given it up");
+        Ok(())
+    }
+
+    pub fn on_read_refused(&mut self, node: NodeId, id: TxnId) -> Verdict {
+        let was_answered = *self.reads.entry(id).or_insert(false);
+        ensure!(!was_answered, Invariant::Agreement, "{id:?} was answered, but {node:?} has it refused");
+        Ok(())
+    }
+
+    pub fn is_answered_read(&self, id: TxnId) -> bool {
+        self.reads.get(&id) == Some(&true)
     }
 
     pub fn decided(&self) -> impl Iterator<Item = TxnId> {

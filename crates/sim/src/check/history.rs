@@ -13,6 +13,7 @@ pub(crate) struct History {
     /// When each transaction that a leader ran at once was run.
     ran_ahead: Map<(TxnId, Stamp), u64>,
     attempts: Map<TxnId, Ticket>,
+    last_attempts: Map<Ticket, TxnId>,
     /// The expiries that were sent out, and what those that were decided did.
     expiring: Map<TxnId, Call>,
     pub expiries: Vec<Call>,
@@ -86,7 +87,12 @@ impl History {
         self.attempts.get(&id).copied()
     }
 
+    pub fn last_attempt(&self, ticket: Ticket) -> Option<TxnId> {
+        self.last_attempts.get(&ticket).copied()
+    }
+
     pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) -> Verdict {
+        self.last_attempts.insert(ticket, id);
         let earlier = self.attempts.insert(id, ticket);
         ensure!(
             earlier.is_none(),

@@ -118,6 +118,9 @@ impl Checkers {
             let asked = &self.history.calls[ticket as usize].transaction;
             self.tokens.on_answer(ticket, asked, answer, true_wall_us)?;
             self.lifetimes.on_answer(ticket, asked, answer)?;
+            if let Some(id) = self.history.last_attempt(ticket).filter(|&id| self.is_read(id)) {
+                self.agreement.on_read_answered(id)?;
+            }
         }
         self.history.on_reply(ticket, reply)
     }
@@ -153,17 +156,17 @@ impl Checkers {
         }
     }
 
-    /// A follower may be the first to know, by applying what its leader ran at once.
     pub fn is_read(&self, id: TxnId) -> bool {
         self.history
             .ticket(id)
             .is_some_and(|ticket| !self.history.calls[ticket as usize].transaction.writes())
     }
 
+    /// A follower may be the first to know, by applying what its leader ran at once.
     fn on_outcome(&mut self, node: NodeId, id: TxnId, outcome: &Outcome) -> Verdict {
         // A shard may give up a read that others decide. Its answer is held to the history like any other.
         if *outcome == Outcome::Refused && self.is_read(id) {
-            return Ok(());
+            return self.agreement.on_read_refused(node, id);
         }
         let is_news = self.agreement.on_outcome(node, id, outcome)?;
         match outcome {
