@@ -85,6 +85,9 @@ Windows are now kept apart for transactions of one shard, which cured the second
 pause ends sooner. **The first is not cured**: a debug build on a busy machine still refused 2% and 26%. A wait of over 220 ms is taken for overload,
 and a delegate cannot tell a fixed crowd from a growing one. The table above was measured before these changes.
 
+The check also found that 2,048 writes stranded at a dead shard used up the ration of resends, so that a lost message for a *healthy* shard was never
+sent again. The ration now leaves out shards in doubt, and goes first to those that have been asked least often.
+
 ## Not built
 
 A resend does not join its first copy. It waits behind it like any transaction, or is refused if that is in doubt. Since most requests are

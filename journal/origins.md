@@ -51,7 +51,8 @@ best log first, and refuses if no complete copy answers.
 - **An interrupted `vouch` could not be repeated**, because the survivors then differed in origin. A disk now also remembers the origin
   before, until its log changes.
 - **Other shards ignored the real disks when they came back**, whose ballots were lower than the stand-in's. Every fence is now at least
-  the Unix time in seconds. That does not help if a clock was far ahead when the shard was initialized; restarting every node does.
+  the Unix time in seconds. That does not help if a replica once started with its clock far ahead; restarting every node does. The floor is
+  capped, for one start with a clock in the year 2106 had used up all rounds and stopped the shard for good.
 
 ## Tests
 

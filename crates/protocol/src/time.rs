@@ -84,6 +84,15 @@ impl Stopwatch {
     }
 }
 
+/// The `most` that have the least [urgency](Backoff::urgency).
+pub(crate) fn most_urgent<T: Ord>(mut due: Vec<((u64, u64), T)>, most: usize) -> impl Iterator<Item = T> {
+    if due.len() > most {
+        due.select_nth_unstable(most);
+        due.truncate(most);
+    }
+    due.into_iter().map(|(_, which)| which)
+}
+
 /// A question that is repeated at growing intervals.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Backoff {
@@ -96,6 +105,12 @@ impl Backoff {
 
     pub fn new(now_us: u64, interval_us: u64) -> Self {
         Self { due_us: now_us + interval_us, interval_us }
+    }
+
+    /// How urgent it is, if it is due. The least is the most urgent: one that has been asked least often, so that those
+    /// which never get an answer cannot use up a ration.
+    pub fn urgency(&self, now_us: u64) -> Option<(u64, u64)> {
+        (now_us >= self.due_us).then_some((self.interval_us, self.due_us))
     }
 
     /// Whether it is time to ask again; if so, the next interval is longer.

@@ -26,7 +26,7 @@ use self::sequels::{Asker, Walker};
 use self::windows::Windows;
 use crate::context::Context;
 use crate::multicast::Directory;
-use crate::time::Backoff;
+use crate::time::{Backoff, most_urgent};
 use crate::{Effect, Hindrance, Horizon, Mark, Pending, Prepared, Refusal, Request, Share, Ticket, TxnId};
 
 /// A bulky request is not sent again before a link this slow would have carried it.
@@ -349,7 +349,7 @@ impl Delegate {
         let first = self.id(0, cx);
         cx.count_steps(self.sent.len());
         let mut given_up = Vec::new();
-        let mut resends = 0;
+        let mut due = Vec::new();
         for (&sequence, attempt) in &mut self.sent {
             let id = TxnId { sequence, ..first };
             let is_old = !attempt.stranded && cx.now_us - attempt.sent_us > cx.settings.timing.patience_us;
@@ -363,14 +363,20 @@ impl Delegate {
             let harmless = attempt.job.is_harmless() || planted(Bug::DelegateGuessesRefusal);
             if harmless && cx.now_us - attempt.job.came_us > cx.settings.timing.refuse_us {
                 given_up.push(id);
-            } else if (resends < RESENDS_PER_SWEEP || planted(Bug::ResendsAreNotRationed))
-                && attempt.resend.fire(cx.now_us)
+            } else if let Some(urgency) = attempt.resend.urgency(cx.now_us)
+                // Otherwise it is sent when a leader is found.
+                && attempt.job.shards().any(|shard| directory.doubted_us(shard, cx).is_none())
             {
-                resends += 1;
-                if attempt.is_decided {
-                    given_up.push(id);
-                    continue;
-                }
+                due.push((urgency, id));
+            }
+        }
+        let ration = if planted(Bug::ResendsAreNotRationed) { usize::MAX } else { RESENDS_PER_SWEEP };
+        for id in most_urgent(due, ration) {
+            let attempt = self.sent.get_mut(&id.sequence).expect("it was just seen");
+            attempt.resend.fire(cx.now_us);
+            if attempt.is_decided {
+                given_up.push(id);
+            } else {
                 cx.mark(Mark::Resent);
                 attempt.send(id, |_| true, directory, cx);
             }

@@ -13,6 +13,7 @@ use skein_data::ShardId;
 use skein_data::planted::{Bug, planted};
 
 use super::{Ending, Entry, Env, Open, Scheduler};
+use crate::time::most_urgent;
 use crate::{Mark, Message, NodeId, Outcome, Request, TxnId};
 
 /// The most transactions that one sweep abandons as overdue. Those behind a hot key all fall overdue together.
@@ -125,24 +126,27 @@ impl Scheduler {
 
     pub(super) fn chase_overdue(&mut self, env: &mut Env) {
         let (now_us, refuse_us) = (env.cx.now_us, env.cx.settings.timing.refuse_us);
-        let (mut to_chase, mut to_abandon) = (Vec::new(), Vec::new());
+        let (mut due, mut to_abandon) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
-        for (&id, open) in &mut self.open {
+        for (&id, open) in &self.open {
             if to_abandon.len() == OVERDUE_PER_SWEEP {
                 break;
             } else if open.may_be_abandoned() && now_us - open.opened_us > refuse_us {
                 to_abandon.push(id);
             } else if open.is_final && self.conflicts.waits_for(open.place).is_some() {
                 // It needs nothing from the others until its turn comes.
-            } else if (to_chase.len() < CHASES_PER_SWEEP || planted(Bug::ChasesAreNotRationed))
-                && open.outcome.is_none()
-                && !open.abandoned
-                && open.chase.fire(now_us)
-            {
-                to_chase.push(id);
+            } else if open.outcome.is_none() && !open.abandoned {
+                // A shard in doubt is chased when its leader is found, or answers again.
+                let is_doubted = |shard| env.directory.doubted_us(shard, env.cx).is_some();
+                let can_ask = |_: &_| open.others().next().is_none() || !open.others().all(is_doubted);
+                due.extend(open.chase.urgency(now_us).filter(can_ask).map(|urgency| (urgency, id)));
             }
         }
-        to_chase.into_iter().for_each(|id| self.chase(id, env));
+        let ration = if planted(Bug::ChasesAreNotRationed) { usize::MAX } else { CHASES_PER_SWEEP };
+        for id in most_urgent(due, ration) {
+            self.open.get_mut(&id).expect("it was just seen").chase.fire(now_us);
+            self.chase(id, env);
+        }
         to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, env));
     }
 }

@@ -30,6 +30,9 @@ use crate::{
     Origin, Position, Replicas, Standing, Waiting,
 };
 
+/// However wrong a wall clock is, it leaves rounds for years of elections.
+const HIGHEST_FLOOR: u32 = u32::MAX - (1 << 28);
+
 #[derive(Clone, Debug)]
 pub(super) struct Recovery {
     /// Fresh for every round of questions.
@@ -261,7 +264,7 @@ impl Group {
         let highest = recovery.states().map(|peer| peer.hard.promised).fold(self.hard.promised, Ballot::max);
         // Other shards may remember rounds of which these disks know nothing, if an operator has changed the shard's origin.
         // The wall clock keeps ballots and incarnations above those.
-        let floor = (cx.wall_us / 1_000_000) as u32;
+        let floor = (cx.wall_us / 1_000_000).min(HIGHEST_FLOOR.into()) as u32;
         let origin = recovery.origin(&self.hard);
         self.hard.promised = Ballot { round: floor.max(highest.round + 1), ..Ballot::default() };
         recovery.next_round(Some(self.hard.promised), cx);

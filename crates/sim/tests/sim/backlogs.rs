@@ -84,3 +84,20 @@ pub fn a_read_of_several_shards_gives_way_to_writers() -> Outcome {
     stage.committed_after_us(read)?;
     Ok(stage.world.check_history()?)
 }
+
+#[test]
+fn writes_that_wait_for_a_dead_shard_do_not_use_up_the_resends() -> Outcome {
+    let mut settings = settings(3);
+    settings.limits.least_window = 1_000;
+    let mut stage = Stage::new(settings)?;
+    ["s2a", "s2b", "s2c"]
+        .into_iter()
+        .try_for_each(|name| node(name).map(|it| stage.world.pause(it, u64::MAX / 2)))?;
+    (0..2_000).try_for_each(|n| stage.ask("s0a", &format!("set k{n}x2 a")).map(drop))?;
+    stage.ask("s0a", "set x1 a")?;
+    stage.run(1_500 * DELAY_US)?;
+    stage.world.cut(node("s0a")?, node("s1a")?, 3 * DELAY_US);
+    let lost = (0..16).map(|n| stage.ask("s0a", &format!("set k{n}x1 a"))).collect::<Outcome<Vec<_>>>()?;
+    stage.run(300 * DELAY_US)?;
+    lost.into_iter().try_for_each(|ticket| stage.committed_after_us(ticket).map(drop))
+}

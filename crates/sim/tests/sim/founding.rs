@@ -114,3 +114,13 @@ fn other_shards_heed_the_real_disks_when_they_are_back() -> Outcome {
     let real = stage.world.status(A).map(|status| status.ballot);
     ensure(real > stand_in, (real, stand_in))
 }
+
+#[test]
+fn a_start_with_a_clock_at_its_limit_leaves_rounds_for_elections() -> Outcome {
+    let mut stage = Stage::new(settings(1))?;
+    stage.world.crash(C, 0);
+    stage.world.set_clock(C, i64::from(u32::MAX) * 1_000_000);
+    stage.world.start(C);
+    stage.run(500 * DELAY_US)?;
+    ensure(stage.world.leader(0).is_some(), "no leader")
+}
