@@ -256,3 +256,29 @@ Reading found no hole in the argument for exclusion. But variations that came fr
 | The storm | Stricter in lost majorities and outages. A replica left out of a vouch is now wiped, as the new rule demands. |
 | `skein check` | The random faults last as long, and scenarios come on top. Slightly looser: a calm halfway wipes damaged disks, and a second damage to the same table counts once. |
 | `disks`, `quarantine` (541e166) | Yes. They demand a repair in place of a snapshot, and aim at damage that cannot be repaired. |
+
+## Backlogs, and the fixes to origins and full disks
+
+Another independent check read the protocol's changes since fbc13a5, and ran the scenarios above and new ones on 1ff77cc, b7e075a and bec9c7e, on a shared machine. On bec9c7e, three shards of three
+had 156 faults under the new workloads: kills, short and long pauses, cuts, and clocks that differed between nodes by up to two hours. There was **no violation** in 62,000 answers on nine hot keys (26,000 of them
+reads of several keys), 9,800 guarded transfers near both bounds, or 1,000 reads of keys that were expiring or large. Nor was there one in 57,000 transactions with wiped, old and damaged disks. No connection's commands were reordered.
+But these workloads do not catch a build whose delegates answer a read from the votes, so that rule rests on reading and on the simulator.
+
+| Finding | State on bec9c7e |
+| --- | --- |
+| **`--lost-shard` still reused the old origin** while a replica awaited a snapshot, and the real copies were overwritten. | Fixed by c0be3ee. |
+| **2,048 writes that waited for a dead shard used up the ration of resends.** After a lost message, writes to a healthy shard got no reply. | Fixed by 0c42014: the slowest takes 0.17 s. |
+| **One restart with a clock at 2³²−1 seconds overflowed the ballots**, and the shard stayed dead. | Fixed by 0c42014. |
+| **A healthy shard can acknowledge a write and not apply it**, if another shard's real folders come back within seconds of a `--lost-shard`. Rounds run a few seconds ahead of the clock, so a delegate can get the same incarnation in both histories, and reuse a transaction's id. | Open; 3 of 8 tries. |
+| **With one replica away, a flood of large `DEL`s can use up a full shard's reserve**, presumably through the log that is kept for that replica. | Open; 2 of 9 runs, and none with all three up. |
+| A healthy cluster refuses clients of one hot cross-shard key that 424658b let wait. With 1 ms of delay, 1% of the requests of 64 clients get `TRYAGAIN`, and 27% of those of 128, at the same throughput. | By design. Pipelines and lone clients were never refused. Guarded transfers on such keys are seven times as fast. |
+| After `--lost-shard`, transactions with other shards stay stuck if a clock was far ahead at any earlier restart, and not only at the first initialization. | Open. Restarting every node heals it. |
+
+| Change to a fault test | As strict as before? |
+| --- | --- |
+| Agreement and liveness exempt reads (4c0f86e) | No, and looser than the new rule needs. Since 90b17b4, an attempt from which a read was answered must be refused nowhere and delivered everywhere. That catches an answer from the votes in one seed of 200. The check proposed it, and 160,000 fresh seeds pass. |
+| `conflict` | Still exact, with the same answer. A read of several shards takes four delays and not three, which is the new rule's price. |
+| `convoy`, `hot_reads`, `letting_go` | Still exact, and their limits stand. Two waiting requests are answered 55 and 58 delays later, and a refusal comes sooner. |
+| An answer read from a token (84740dd) | Yes. It is placed early only where it fits and writes nothing. |
+| `full_disks` (5eff965) | Yes, for a narrower promise: what had to succeed must now be refused. The new flood runs only with all replicas up, and so misses the finding above. |
+| A cost for work (39b5e4f), and the load runs | Yes. The old checkers judge the same, and the load runs only add. Of 60 random load seeds, 2 miss the bound on recovery; CI plays only the fixed ones. |
