@@ -8,12 +8,14 @@ use crate::full_disks::FullDisks;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
 use crate::time::Stalls;
-use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, Settings};
+use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, Settings, Timing};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Context {
     pub me: NodeId,
     pub settings: Settings,
+    /// The timers in force. Every rule reads them here, and not from the settings.
+    pub timing: Timing,
     /// The time awake; see [`Stopwatch`](crate::time::Stopwatch).
     pub now_us: u64,
     /// The host's monotonic clock, which also counts the time that the process was paused.
@@ -44,6 +46,7 @@ impl Context {
         let (header, leaving, effects, loopback) = Default::default();
         Self {
             me,
+            timing: settings.timing.clone(),
             settings,
             now_us: 0,
             monotonic_us: now.monotonic_us,
@@ -82,7 +85,7 @@ impl Context {
 
     /// Sends `message` with the next one for `to`, or else when it has lingered for long enough.
     pub fn send_with_next(&mut self, to: NodeId, message: impl Into<Message>) {
-        self.outbox.put(to, message.into(), self.now_us + self.settings.timing.linger_us);
+        self.outbox.put(to, message.into(), self.now_us + self.timing.linger_us);
     }
 
     pub fn send_overdue(&mut self) {

@@ -39,13 +39,13 @@ impl FullDisks {
     /// Tells the peers if this replica's disk is full.
     pub fn advance(cx: &mut Context) {
         if cx.full_disks.own && cx.now_us >= cx.full_disks.tell_us {
-            cx.full_disks.tell_us = cx.now_us + cx.settings.timing.quorum_us / REPEATS;
+            cx.full_disks.tell_us = cx.now_us + cx.timing.quorum_us / REPEATS;
             cx.replicas_of(cx.me.shard).for_each(|replica| cx.send(replica, Message::DiskFull));
         }
     }
 
     pub fn hear(from: NodeId, cx: &mut Context) {
-        cx.full_disks.until_us[usize::from(from.replica)] = cx.now_us + cx.settings.timing.quorum_us;
+        cx.full_disks.until_us[usize::from(from.replica)] = cx.now_us + cx.timing.quorum_us;
     }
 
     pub fn are_most_full(&self, cx: &Context) -> bool {
@@ -72,7 +72,7 @@ impl FullDisks {
             return false;
         }
         let is_full = |node: NodeId| cx.now_us < self.until_us[usize::from(node.replica)];
-        let up = group.lags(cx).into_iter().filter(|lag| lag.silent_us < cx.settings.timing.quorum_us);
+        let up = group.lags(cx).into_iter().filter(|lag| lag.silent_us < cx.timing.quorum_us);
         up.map(|lag| lag.node).chain([cx.me]).filter(|&node| !is_full(node)).count() < cx.settings.majority()
     }
 }

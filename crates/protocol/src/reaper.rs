@@ -48,7 +48,7 @@ impl Reaper {
             cx.mark(Mark::Reaped);
             delegate.reap(self.found.drain(..KEYS_AT_ONCE.min(self.found.len())), cx);
         } else {
-            (self.searching, self.search_us) = (true, cx.now_us + cx.settings.timing.reap_us);
+            (self.searching, self.search_us) = (true, cx.now_us + cx.timing.reap_us);
             let now_ms = scheduler.time_ms(cx);
             cx.emit(Effect::FindDue { now_ms, most: KEYS_PER_SEARCH });
         }

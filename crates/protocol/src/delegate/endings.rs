@@ -80,7 +80,7 @@ impl Delegate {
             Outcome::Refused if is_contended => self.held.push(job),
             Outcome::Refused => {
                 // Whatever was in its way is likely still there, so each retry waits twice as long as the last.
-                let pause_us = cx.settings.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
+                let pause_us = cx.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
                 (job.not_before_us, job.refusals) = (cx.now_us + pause_us, job.refusals + 1);
                 cx.mark(Mark::Retried);
                 self.held.push(job);
@@ -93,7 +93,7 @@ impl Delegate {
         let Some((_, part)) = job.parts.iter().find(|(other, _)| *other == shard).cloned() else { return };
         let is_read = job.is_read();
         // It has arrived, and is known to take long.
-        (*contended, *resend) = (true, Backoff::new(cx.now_us, cx.settings.timing.failover_us()));
+        (*contended, *resend) = (true, Backoff::new(cx.now_us, cx.timing.failover_us()));
         if !planted(Bug::DelegateIgnoresHotKeys) {
             self.hot_keys.on_complaint(&part, contention, [id.sequence, self.next_sequence], cx);
         }

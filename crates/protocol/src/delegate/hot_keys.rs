@@ -75,7 +75,7 @@ impl Window {
 
     /// A request waits for a failover, but not as long for its turn.
     fn is_worth_waiting(&self, job: &Job, cx: &Context) -> bool {
-        let timing = &cx.settings.timing;
+        let timing = &cx.timing;
         match (self.stalled_since_us, job.parked_us) {
             (Some(since_us), _) => cx.now_us - since_us <= timing.failover_us(),
             (None, Some(parked_us)) => {
@@ -134,7 +134,7 @@ impl HotKeys {
             if answered && window.stalled_since_us.take().is_some() {
                 (window.freed_us, window.pause_us) = (cx.now_us, 0);
             } else if answered && window.pause_us > 0 {
-                window.pause_us = (window.pause_us / 2).saturating_sub(cx.settings.timing.patience_us / 2);
+                window.pause_us = (window.pause_us / 2).saturating_sub(cx.timing.patience_us / 2);
                 window.resume_us = cx.now_us + window.pause_us;
             } else if answered && !window.has_room(cx) {
                 window.size += 1;
@@ -169,7 +169,7 @@ impl HotKeys {
         if stalled_us.is_none() && window.size >= 2 * ANSWERS_PER_STEP {
             window.size /= 2;
         } else {
-            let patience_us = cx.settings.timing.patience_us;
+            let patience_us = cx.timing.patience_us;
             window.size = ANSWERS_PER_STEP;
             window.pause_us = (2 * window.pause_us).clamp(patience_us, LONGEST_PAUSE * patience_us);
             window.resume_us = cx.now_us + window.pause_us;
@@ -193,7 +193,7 @@ impl HotKeys {
     pub fn sweep(&mut self, cx: &mut Context) -> Vec<Job> {
         let reviews = cx.now_us >= self.review_us;
         cx.count_steps(self.windows.len() + if reviews { self.waiting } else { 0 });
-        let (timing, mut released) = (&cx.settings.timing, Vec::new());
+        let (timing, mut released) = (&cx.timing, Vec::new());
         if reviews {
             self.review_us = cx.now_us + timing.patience_us;
         }

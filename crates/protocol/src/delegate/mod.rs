@@ -126,7 +126,7 @@ impl Job {
 
     /// Whether one of its shards has been silent for so long that the others would abandon it.
     fn needs_silent_shard(&self, directory: &Directory, cx: &Context) -> bool {
-        self.shards().any(|shard| directory.silent_us(shard, cx) > cx.settings.timing.patience_us)
+        self.shards().any(|shard| directory.silent_us(shard, cx) > cx.timing.patience_us)
     }
 
     /// Fails with a full shard that would turn it away. But if its token is there it may have been answered before, and
@@ -232,13 +232,13 @@ impl Delegate {
         if let Err(shard) = job.fit_full_shards(directory, cx) {
             return self.reply(job, Err(Refusal::DiskFull(shard)), cx);
         }
-        let refuse_us = cx.settings.timing.refuse_us;
+        let refuse_us = cx.timing.refuse_us;
         let overdue = cx.now_us - job.came_us > refuse_us;
         match job.doubted(directory, cx) {
             _ if self.incarnation.is_none() && (overdue || cx.now_us > refuse_us) => {
                 self.reply(job, Err(Refusal::Recovering), cx);
             }
-            Some((doubted_us, shard)) if overdue || doubted_us > cx.settings.timing.failover_us() => {
+            Some((doubted_us, shard)) if overdue || doubted_us > cx.timing.failover_us() => {
                 self.reply(job, Err(Refusal::Unreachable(shard)), cx);
             }
             None if overdue => self.reply(job, Err(Refusal::Blocked), cx),
@@ -293,7 +293,7 @@ impl Delegate {
         cx.trace(|| job.sent_as(id));
         job.shards().for_each(|shard| self.windows.on_sent(shard, job.load, cx));
         let sending_us = job.load.bulk_bytes() as u64 / SLOW_LINK_BYTES_PER_US;
-        let resend = Backoff::new(cx.now_us, 2 * cx.settings.timing.retry_us + sending_us);
+        let resend = Backoff::new(cx.now_us, 2 * cx.timing.retry_us + sending_us);
         let copies = job.parts.iter().map(|_| 0).collect();
         self.hot_keys.on_sent(&hot_keys);
         let mut attempt = Attempt {
@@ -352,7 +352,7 @@ impl Delegate {
         let mut due = Vec::new();
         for (&sequence, attempt) in &mut self.sent {
             let id = TxnId { sequence, ..first };
-            let is_old = !attempt.stranded && cx.now_us - attempt.sent_us > cx.settings.timing.patience_us;
+            let is_old = !attempt.stranded && cx.now_us - attempt.sent_us > cx.timing.patience_us;
             if is_old && attempt.job.doubted(directory, cx).is_some() {
                 attempt.stranded = true;
                 attempt
@@ -361,7 +361,7 @@ impl Delegate {
                     .for_each(|shard| self.windows.on_ended(shard, attempt.job.load, None, cx));
             }
             let harmless = attempt.job.is_harmless() || planted(Bug::DelegateGuessesRefusal);
-            if harmless && cx.now_us - attempt.job.came_us > cx.settings.timing.refuse_us {
+            if harmless && cx.now_us - attempt.job.came_us > cx.timing.refuse_us {
                 given_up.push(id);
             } else if let Some(urgency) = attempt.resend.urgency(cx.now_us)
                 // Otherwise it is sent when a leader is found.
@@ -396,7 +396,7 @@ impl Delegate {
         self.dispatch_held(directory, cx);
         let due = cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch;
         if due && !planted(Bug::NeverReleases) {
-            (self.release_us, self.unreleased) = (cx.now_us + cx.settings.timing.forget_us, 0);
+            (self.release_us, self.unreleased) = (cx.now_us + cx.timing.forget_us, 0);
             self.release(directory, cx);
         }
     }

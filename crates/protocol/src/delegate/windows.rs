@@ -99,11 +99,11 @@ impl Window {
 
     /// A burst is worth waiting for. A queue that does not clear is not, and would only make every answer late.
     fn is_standing(&self, cx: &Context) -> bool {
-        self.standing_since_us.is_some_and(|since_us| cx.now_us - since_us > cx.settings.timing.failover_us())
+        self.standing_since_us.is_some_and(|since_us| cx.now_us - since_us > cx.timing.failover_us())
     }
 
     fn measure(&mut self, Sample { sent_us, is_logged }: Sample, cx: &Context) {
-        let (timing, took_us) = (&cx.settings.timing, cx.now_us - sent_us);
+        let (timing, took_us) = (&cx.timing, cx.now_us - sent_us);
         if is_logged {
             self.base_us = Some(self.base_us.unwrap_or(2 * timing.retry_us).min(took_us));
         }
@@ -133,7 +133,7 @@ impl Window {
 }
 
 fn period_us(cx: &Context) -> u64 {
-    cx.settings.timing.retry_us
+    cx.timing.retry_us
 }
 
 impl Windows {
@@ -205,7 +205,7 @@ impl Windows {
 
     /// The requests that have waited too long for a window. Those for a shard that is in doubt are given back too.
     pub fn expire(&mut self, directory: &Directory, cx: &Context) -> Vec<Job> {
-        let (timing, mut expired) = (&cx.settings.timing, Vec::new());
+        let (timing, mut expired) = (&cx.timing, Vec::new());
         for (&shard, window) in self.shards.iter_mut().filter(|_| self.waiting > 0) {
             let longest_us = if window.is_standing(cx) { timing.retry_us } else { timing.refuse_us };
             let is_doubted = directory.doubted_us(shard, cx).is_some();

@@ -125,7 +125,7 @@ impl Scheduler {
     }
 
     pub(super) fn chase_overdue(&mut self, env: &mut Env) {
-        let (now_us, refuse_us) = (env.cx.now_us, env.cx.settings.timing.refuse_us);
+        let (now_us, refuse_us) = (env.cx.now_us, env.cx.timing.refuse_us);
         let (mut due, mut to_abandon) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
         for (&id, open) in &self.open {

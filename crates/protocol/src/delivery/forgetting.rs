@@ -45,7 +45,7 @@ impl Forgetting {
             unlogged: Vec::new(),
             confirmed: Map::default(),
             ends: 0,
-            due_us: cx.now_us + cx.settings.timing.forget_us,
+            due_us: cx.now_us + cx.timing.forget_us,
             has_deadlines: false,
         }
     }
@@ -76,7 +76,7 @@ impl Forgetting {
         if !due || env.group.is_swamped(env.cx) {
             return;
         }
-        (self.due_us, self.ends) = (env.cx.now_us + env.cx.settings.timing.forget_us, 0);
+        (self.due_us, self.ends) = (env.cx.now_us + env.cx.timing.forget_us, 0);
 
         env.cx.count_steps(env.ledger.ended.len());
         let mut confirmed = std::mem::take(&mut self.confirmed);

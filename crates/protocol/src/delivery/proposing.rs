@@ -89,7 +89,7 @@ impl Open {
             abandoned: false,
             opened_us: cx.now_us,
             progress_us: cx.now_us,
-            chase: Backoff::new(cx.now_us, cx.settings.timing.retry_us),
+            chase: Backoff::new(cx.now_us, cx.timing.retry_us),
         }
     }
 

@@ -115,7 +115,7 @@ impl Scheduler {
             let keys = self.unplace_reads(place);
             let reads = self.reads.waiting.remove(&keys).unwrap_or_default().reads;
             if held_up_writers {
-                let until_us = env.cx.now_us + env.cx.settings.timing.patience_us / 2;
+                let until_us = env.cx.now_us + env.cx.timing.patience_us / 2;
                 self.reads
                     .waiting
                     .insert(keys, Party { reads: Vec::new(), yielded_until_us: Some(until_us) });
@@ -142,7 +142,7 @@ impl Scheduler {
     }
 
     pub(super) fn sweep_reads(&mut self, env: &mut Env) {
-        let (now_us, refuse_us) = (env.cx.now_us, env.cx.settings.timing.refuse_us);
+        let (now_us, refuse_us) = (env.cx.now_us, env.cx.timing.refuse_us);
         let mut returning = Vec::new();
         env.cx.count_steps(self.reads.waiting.len() + self.reads.waiting_count);
         self.reads.waiting_count = 0;

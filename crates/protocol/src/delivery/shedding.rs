@@ -44,7 +44,7 @@ impl Patience {
 
     /// The same, for one who allows this many times the usual.
     fn times_us(&self, factor: u64, cx: &Context) -> u64 {
-        let (timing, usual_us) = (&cx.settings.timing, (self.mean_us + 4.0 * self.deviation_us) as u64);
+        let (timing, usual_us) = (&cx.timing, (self.mean_us + 4.0 * self.deviation_us) as u64);
         (factor * usual_us.min(timing.refuse_us / 8)).max(timing.patience_us)
     }
 
@@ -70,8 +70,7 @@ impl Open {
     fn is_stalled(&self, patience_us: u64, env: &Env) -> bool {
         let still_us = env.cx.now_us - self.progress_us;
         // It may also wait for a shard that answers, and there for something that cannot be abandoned.
-        let is_overdue =
-            still_us > if self.is_final { env.cx.settings.timing.failover_us() } else { patience_us };
+        let is_overdue = still_us > if self.is_final { env.cx.timing.failover_us() } else { patience_us };
         self.outcome.is_none()
             && !self.abandoned
             && self.proposed.destinations.len() > 1

@@ -138,7 +138,7 @@ impl Scheduler {
         let rest_us =
             std::mem::take(&mut throttle.expensive_bytes) / cx.settings.limits.expensive_bytes_per_us;
         // The next request must not be refused for the rest alone.
-        let rest_us = rest_us.min(cx.settings.timing.refuse_us / 8);
+        let rest_us = rest_us.min(cx.timing.refuse_us / 8);
         (throttle.rest_until_us, throttle.cheap_bytes) = (throttle.rest_until_us.max(cx.now_us + rest_us), 0);
     }
 
@@ -200,7 +200,7 @@ impl Scheduler {
     /// Sheds requests soon enough for those that are served to be answered before their delegates give up. A read is
     /// dropped, and its delegate asks again or refuses. Open transactions stay until they are abandoned as overdue.
     pub(super) fn shed_throttled(&mut self, env: &mut Env) {
-        let before_us = env.cx.now_us.saturating_sub(env.cx.settings.timing.refuse_us / 2);
+        let before_us = env.cx.now_us.saturating_sub(env.cx.timing.refuse_us / 2);
         let mut shed = Vec::new();
         self.throttle.queue.retain_mut(|Queued { id, request, came_us }| {
             let stays = *came_us >= before_us || (request.is_none() && self.open.contains_key(id));

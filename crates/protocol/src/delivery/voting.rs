@@ -113,8 +113,7 @@ impl Scheduler {
         if open.vote.replace(vote.clone()).is_some() {
             env.cx.mark(Mark::Revoted);
         }
-        (open.progress_us, open.chase) =
-            (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.settings.timing.retry_us));
+        (open.progress_us, open.chase) = (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
         if !planted(Bug::ReadIgnoresVoted) {
             self.conflicts.expose(open.place);
         }

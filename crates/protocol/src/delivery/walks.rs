@@ -54,7 +54,7 @@ impl Scheduler {
                 let now_ms = self.timekeeper.window(cx).now_ms;
                 cx.emit(Effect::Walk(Leg { id: leg.id, walk: leg.walk.clone(), end, now_ms }));
             }
-            !is_ready && cx.now_us - leg.came_us < cx.settings.timing.refuse_us
+            !is_ready && cx.now_us - leg.came_us < cx.timing.refuse_us
         });
     }
 }

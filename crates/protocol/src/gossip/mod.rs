@@ -66,8 +66,7 @@ impl Gossip {
             // With the time in it, the wave of a node that has just started is not behind those of the others.
             self.join(self.map.wave.saturating_add(1).max(now.wall_us / WAVE_US), now.monotonic_us);
         }
-        let (timing, hops) =
-            (&cx.settings.timing, cx.settings.slots.shards().next_power_of_two().ilog2() + 1);
+        let (timing, hops) = (&cx.timing, cx.settings.slots.shards().next_power_of_two().ilog2() + 1);
         self.active_since_us + u64::from(hops) * (timing.probe_us + 2 * timing.sweep_us)
     }
 
@@ -109,7 +108,7 @@ impl Gossip {
     /// Tells the neighbours of any news, and returns when to be called again.
     pub fn flush(&mut self, cx: &mut Context) -> u64 {
         if self.has_news && cx.now_us >= self.quiet_until_us {
-            (self.has_news, self.quiet_until_us) = (false, cx.now_us + cx.settings.timing.sweep_us);
+            (self.has_news, self.quiet_until_us) = (false, cx.now_us + cx.timing.sweep_us);
             for node in neighbours(cx.me, cx.settings.slots.shards(), cx.settings.replicas) {
                 cx.send(node, Message::Gossip(self.map.clone()));
             }

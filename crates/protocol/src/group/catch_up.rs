@@ -32,7 +32,7 @@ impl Group {
         // The loan lasts until the peer has caught up. The log that gathers during a long copy takes a while to fetch,
         // and were it dropped meanwhile, the peer would need another snapshot, and then another.
         if self.is_lending(cx) || matches!(answer, GroupMessage::TooFarBehind) {
-            self.lending_until_us = cx.now_us + 4 * cx.settings.timing.quorum_us;
+            self.lending_until_us = cx.now_us + 4 * cx.timing.quorum_us;
         }
         cx.send(from, answer);
     }

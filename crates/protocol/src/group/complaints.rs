@@ -39,7 +39,7 @@ struct Hearing {
 impl Complaints {
     /// Whether the complaint has been coming for long enough.
     fn is_upheld(&mut self, complaint: Complaint, cx: &Context) -> bool {
-        let election_us = cx.settings.timing.election_us;
+        let election_us = cx.timing.election_us;
         self.hearing.take_if(|old| old.complaint != complaint && cx.now_us - old.last_us > 2 * election_us);
         let hearing = self.hearing.get_or_insert(Hearing { complaint, first_us: cx.now_us, last_us: 0 });
         if hearing.complaint != complaint {
@@ -50,7 +50,7 @@ impl Complaints {
     }
 
     fn shun(&mut self, cx: &mut Context) {
-        let spell_us = |doublings| (SHUNNED_QUORUMS * cx.settings.timing.quorum_us) << doublings;
+        let spell_us = |doublings| (SHUNNED_QUORUMS * cx.timing.quorum_us) << doublings;
         if cx.now_us > cx.shunned_until_us + SPELLS_TO_FORGIVE * spell_us(self.doublings) {
             self.doublings = 0;
         }

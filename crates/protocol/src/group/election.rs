@@ -55,7 +55,7 @@ impl Group {
         if cx.now_us < follower.canvass_us {
             return;
         }
-        follower.canvass_us = cx.now_us + cx.settings.timing.probe_us;
+        follower.canvass_us = cx.now_us + cx.timing.probe_us;
         follower.supporters = Some(0);
         if fit && (is_majority(0, cx) || planted(Bug::CampaignWithoutCanvass)) {
             self.campaign(cx);
@@ -117,10 +117,10 @@ impl Group {
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
         if candidate.promises.is_complete(cx) && self.saving.saved().promised >= self.hard.promised {
             self.lead(cx);
-        } else if cx.now_us - candidate.since_us > cx.settings.timing.quorum_us {
+        } else if cx.now_us - candidate.since_us > cx.timing.quorum_us {
             self.step_down(cx);
         } else if cx.now_us >= candidate.prepare_us {
-            candidate.prepare_us = cx.now_us + cx.settings.timing.heartbeat_us;
+            candidate.prepare_us = cx.now_us + cx.timing.heartbeat_us;
             let call = candidate.promises.call();
             let prepare = GroupMessage::Prepare { ballot: self.hard.promised, tail: self.log.tail(), call };
             cx.peers().for_each(|peer| self.saving.send_after(peer, prepare.clone()));
@@ -150,7 +150,7 @@ impl Group {
             follower.stay_loyal(cx);
         } else if !follower.has_leader() {
             // This promise is of no use to the candidate, and this replica would make a better one.
-            follower.canvass_us = follower.canvass_us.min(cx.now_us + cx.settings.timing.probe_us);
+            follower.canvass_us = follower.canvass_us.min(cx.now_us + cx.timing.probe_us);
         }
     }
 

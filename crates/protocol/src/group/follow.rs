@@ -28,7 +28,7 @@ pub(super) struct Follower {
 
 impl Follower {
     pub fn new(cx: &Context) -> Self {
-        let canvass_us = cx.now_us + cx.settings.timing.election_us;
+        let canvass_us = cx.now_us + cx.timing.election_us;
         Self {
             matched: 0,
             round: 0,
@@ -56,9 +56,9 @@ impl Follower {
     /// Puts off any thought of an election.
     pub fn stay_loyal(&mut self, cx: &Context) {
         // If this replica keeps stalling the leader probably does too, and an election would only add to the load.
-        self.canvass_us = cx.now_us + cx.settings.timing.election_us + 2 * cx.stalls.debt_us;
+        self.canvass_us = cx.now_us + cx.timing.election_us + 2 * cx.stalls.debt_us;
         // A little sooner, so that the first follower to canvass does not find the others still loyal.
-        self.loyal_until_us = self.canvass_us - cx.settings.timing.election_us / 8;
+        self.loyal_until_us = self.canvass_us - cx.timing.election_us / 8;
         self.supporters = None;
     }
 
@@ -127,7 +127,7 @@ impl Group {
         }
 
         if follower.matched < append.tail && cx.now_us >= follower.fetch_us && !congested {
-            follower.fetch_us = cx.now_us + 2 * cx.settings.timing.retry_us;
+            follower.fetch_us = cx.now_us + 2 * cx.timing.retry_us;
             let shared = self.log.position(follower.matched.max(self.commit));
             cx.mark(Mark::GapFetched);
             cx.send(from, GroupMessage::Fetch { after: [self.log.tail(), shared], nonce: None });

@@ -37,7 +37,7 @@ impl Probation {
 
     /// For how long the first replica has been well, and has kept up.
     pub fn served_us(&mut self, is_well: bool, matched: Index, commit: Index, cx: &Context) -> u64 {
-        let is_due = cx.now_us - self.looked_us >= cx.settings.timing.election_us;
+        let is_due = cx.now_us - self.looked_us >= cx.timing.election_us;
         if !is_well || (is_due && matched < self.goal) {
             *self = Self::new(commit, cx);
         } else if is_due {
@@ -50,7 +50,7 @@ impl Probation {
 impl Homing {
     /// Whether to give the lead back now. If so, that is counted.
     pub fn fire(&mut self, served_us: u64, cx: &Context) -> bool {
-        let wait_us = cx.settings.timing.homing_us.saturating_mul(1 << self.returns);
+        let wait_us = cx.timing.homing_us.saturating_mul(1 << self.returns);
         if cx.now_us - self.returned_us > wait_us.saturating_mul(WAITS_TO_FORGIVE) {
             self.returns = 0;
         }

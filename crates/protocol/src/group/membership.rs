@@ -95,7 +95,7 @@ impl Group {
     /// Stands for election again without the members that have long been silent, if a quorum is left.
     pub(super) fn exclude_the_silent(&mut self, cx: &mut Context) {
         let Phase::Leader(leader) = &self.phase else { return };
-        let (ballot, timing) = (self.hard.promised, &cx.settings.timing);
+        let (ballot, timing) = (self.hard.promised, &cx.timing);
         let (mut silent, mut answering) = (Replicas::default(), 1);
         for peer in cx.peers().filter(|peer| ballot.includes(peer.replica)) {
             if self.silences.lasted_us(peer, cx) > timing.exclusion_us {

@@ -219,7 +219,7 @@ impl Group {
     /// When [`Group::tick`] or [`Group::flush`] next has something to do.
     pub fn wake_us(&self, cx: &Context) -> u64 {
         match &self.phase {
-            Phase::Recovering(_) | Phase::Candidate(_) => cx.now_us + cx.settings.timing.probe_us,
+            Phase::Recovering(_) | Phase::Candidate(_) => cx.now_us + cx.timing.probe_us,
             Phase::Follower(follower) => follower.wake_us(),
             Phase::Leader(leader) => leader.wake_us(cx),
         }

@@ -111,7 +111,7 @@ impl Recovery {
             Some(witnesses) => {
                 witnesses.iter().zip(self.answers).all(|(was, is)| was.is_none() || is.is_some())
             }
-            None => cx.now_us - self.began_us > cx.settings.timing.quorum_us,
+            None => cx.now_us - self.began_us > cx.timing.quorum_us,
         }
     }
 
@@ -170,7 +170,7 @@ impl Group {
         Some(match recovery.source(&self.hard, self.log.tail()) {
             _ if self.awaiting_snapshot => Waiting::Snapshot,
             _ if !self.has_heard_enough(recovery, cx) => {
-                let is_recent = cx.now_us - recovery.began_us <= 2 * cx.settings.timing.quorum_us;
+                let is_recent = cx.now_us - recovery.began_us <= 2 * cx.timing.quorum_us;
                 recovery
                     .impasse
                     .clone()
@@ -229,7 +229,7 @@ impl Group {
             (self.has_heard_enough(recovery, cx), self.is_trustworthy(recovery, cx));
         let impasse = (has_heard_enough && !trustworthy).then(|| self.waiting(cx)).flatten();
         let Phase::Recovering(recovery) = &mut self.phase else { return };
-        let timing = cx.settings.timing.clone();
+        let timing = cx.timing.clone();
 
         if !has_heard_enough {
             if recovery.witnesses.is_some() && cx.now_us - recovery.progress_us > timing.quorum_us {
@@ -275,7 +275,7 @@ impl Group {
     /// Fetches the best log behind the fence, and finishes once it has that.
     fn copy_log(&mut self, fence: Ballot, cx: &mut Context) {
         let Phase::Recovering(recovery) = &mut self.phase else { return };
-        let timing = &cx.settings.timing;
+        let timing = &cx.timing;
         let stuck = cx.now_us - recovery.progress_us > 2 * timing.quorum_us && !self.awaiting_snapshot;
         match recovery.source(&self.hard, self.log.tail()) {
             // The origin is saved with the fence, and so before any of its data. And where no peer has saved the fence,

@@ -40,7 +40,7 @@ impl SaveTime {
     }
 
     pub fn on_saved(&mut self, took_us: u64, leads: bool, cx: &Context) {
-        let Some(starved_us) = cx.settings.timing.starved_us else { return };
+        let Some(starved_us) = cx.timing.starved_us else { return };
         self.sum_us = self.sum_us - self.average_us() + took_us.min(LONGEST_SAVE * starved_us);
         if leads {
             self.saves_as_leader += 1;
@@ -60,23 +60,17 @@ impl SaveTime {
 
     /// Whether a replica that reports `other_us` would make a far better leader than this one.
     pub fn is_far_behind(&self, other_us: u64, cx: &Context) -> bool {
-        cx.settings
-            .timing
-            .starved_us
-            .is_some_and(|starved_us| self.average_us() > other_us + other_us.max(starved_us))
+        cx.timing.starved_us.is_some_and(|starved_us| self.average_us() > other_us + other_us.max(starved_us))
     }
 
     /// Whether one that reports `other_us` is about as quick as this one, or quicker.
     pub fn is_matched_by(&self, other_us: u64, cx: &Context) -> bool {
         let own_us = self.average_us();
-        cx.settings
-            .timing
-            .starved_us
-            .is_none_or(|starved_us| other_us <= own_us + own_us / 2 + starved_us / 4)
+        cx.timing.starved_us.is_none_or(|starved_us| other_us <= own_us + own_us / 2 + starved_us / 4)
             || planted(Bug::HomesToStarved)
     }
 
     pub fn give_up_lead(&mut self, cx: &Context) {
-        self.remembered_until_us = cx.now_us + cx.settings.timing.homing_us;
+        self.remembered_until_us = cx.now_us + cx.timing.homing_us;
     }
 }

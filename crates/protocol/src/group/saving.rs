@@ -59,7 +59,7 @@ impl Saving {
 
     /// Whether the disk has been at one save for so long that the replica should not lead.
     pub fn hangs(&self, cx: &Context) -> bool {
-        self.busy_since_us.is_some_and(|since_us| cx.now_us - since_us > cx.settings.timing.quorum_us)
+        self.busy_since_us.is_some_and(|since_us| cx.now_us - since_us > cx.timing.quorum_us)
     }
 }
 

@@ -92,7 +92,7 @@ impl Directory {
     /// Whether the shard's leader has been heard lately. If not, the shard is asked who leads it.
     pub fn verify(&mut self, shard: ShardId, cx: &mut Context) -> bool {
         let Listing { state, verified_us, .. } = self.shards[usize::from(shard)];
-        let valid_us = VERIFIED_QUORUMS * cx.settings.timing.quorum_us;
+        let valid_us = VERIFIED_QUORUMS * cx.timing.quorum_us;
         let is_verified = verified_us.is_some_and(|at_us| cx.monotonic_us - at_us < valid_us)
             || planted(Bug::WritesToUnverifiedLeader);
         if !is_verified && matches!(state, State::Trusted) {
@@ -117,7 +117,7 @@ impl Directory {
 
     /// Takes note that a shard has turned a part away for want of disk space.
     pub fn hear_full(&mut self, shard: ShardId, cx: &Context) {
-        self.shards[usize::from(shard)].full_until_us = cx.now_us + cx.settings.timing.quorum_us;
+        self.shards[usize::from(shard)].full_until_us = cx.now_us + cx.timing.quorum_us;
     }
 
     pub fn is_full(&self, shard: ShardId, cx: &Context) -> bool {
@@ -135,7 +135,7 @@ impl Directory {
             State::Trusted => 0,
             State::Awaited { since_us } => cx.now_us - since_us,
             State::Doubted { lost: true, .. } => u64::MAX,
-            State::Doubted { since_us, .. } => cx.now_us - since_us + cx.settings.timing.retry_us,
+            State::Doubted { since_us, .. } => cx.now_us - since_us + cx.timing.retry_us,
         }
     }
 
@@ -232,10 +232,10 @@ impl Directory {
         // When many shards fall silent at once the cause is most likely overload, which probes would only add to.
         let doubted =
             self.watched.iter().filter(|&&shard| self.doubted_us(shard, cx).is_some()).count() as u64;
-        let least_interval_us = cx.settings.timing.probe_us * doubted.div_ceil(SHARDS_PER_PROBE).max(1);
+        let least_interval_us = cx.timing.probe_us * doubted.div_ceil(SHARDS_PER_PROBE).max(1);
         for shard in std::mem::take(&mut self.watched) {
             if let State::Awaited { since_us } = self.shards[usize::from(shard)].state
-                && cx.now_us - since_us > cx.settings.timing.retry_us
+                && cx.now_us - since_us > cx.timing.retry_us
             {
                 self.doubt(shard, false, cx);
             }
@@ -244,9 +244,8 @@ impl Directory {
                 State::Trusted => continue,
                 State::Doubted { since_us, probe_us, .. } if cx.now_us >= *probe_us => {
                     // Often while a failover is to be expected, then ever more rarely.
-                    let interval_us = ((cx.now_us - *since_us) / 16)
-                        .min(cx.settings.timing.election_us)
-                        .max(least_interval_us);
+                    let interval_us =
+                        ((cx.now_us - *since_us) / 16).min(cx.timing.election_us).max(least_interval_us);
                     *probe_us = cx.now_us + interval_us;
                     for node in cx.replicas_of(shard) {
                         cx.send(node, self.missing.probe(node, *ballot, *since_us, cx));

@@ -58,7 +58,7 @@ impl MissingLeaders {
 
     /// The probe for a replica whose leader, that of `ballot`, has been in doubt since `since_us`.
     pub fn probe(&mut self, to: NodeId, ballot: Ballot, since_us: u64, cx: &Context) -> Message {
-        let timing = &cx.settings.timing;
+        let timing = &cx.timing;
         if to.shard == cx.me.shard || cx.now_us - since_us < timing.retry_us {
             return Message::WhoLeads;
         }

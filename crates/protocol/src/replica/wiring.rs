@@ -207,12 +207,12 @@ impl Replica {
 
     pub(super) fn sweep(&mut self, store: &impl View) {
         let Self { cx, group, written, applying, learner, directory, .. } = self;
-        self.sweep_us = cx.now_us + cx.settings.timing.sweep_us;
+        self.sweep_us = cx.now_us + cx.timing.sweep_us;
         cx.send_overdue();
         directory.sweep(cx);
         self.delegate.sweep(directory, cx);
         if cx.now_us >= self.tidy_us {
-            self.tidy_us = cx.now_us + cx.settings.timing.quorum_us;
+            self.tidy_us = cx.now_us + cx.timing.quorum_us;
             learner.tidy(cx);
         }
         if let Some(scheduler) = &mut self.scheduler {

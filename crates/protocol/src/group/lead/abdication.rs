@@ -37,7 +37,7 @@ impl Group {
     pub(in crate::group) fn tick_leader(&mut self, cx: &mut Context) {
         self.leader().hear(cx.me, cx);
         let heard_us = cx.majority_of(self.leader().replicas.map(|replica| replica.heard_us));
-        if cx.now_us - heard_us > cx.settings.timing.quorum_us {
+        if cx.now_us - heard_us > cx.timing.quorum_us {
             cx.mark(Mark::QuorumLost);
             self.step_down(cx);
         } else if self.saving.hangs(cx) {
@@ -75,9 +75,9 @@ impl Group {
         let Phase::Leader(leader) = &mut self.phase else { return false };
         leader.congested_since =
             leader.congested_since.or(Some((cx.now_us, leader.sent))).filter(|_| congested);
-        leader.congested_since.is_some_and(|(since_us, tail)| {
-            cx.now_us - since_us > cx.settings.timing.quorum_us && self.commit > tail
-        })
+        leader
+            .congested_since
+            .is_some_and(|(since_us, tail)| cx.now_us - since_us > cx.timing.quorum_us && self.commit > tail)
     }
 
     /// Whether it keeps stalling, though never for long enough to be replaced, while a follower does not. On a machine
@@ -88,7 +88,7 @@ impl Group {
         cx.stalls.is_sluggish()
             && self
                 .took_over_us
-                .is_none_or(|took_over_us| cx.now_us - took_over_us > 60 * cx.settings.timing.quorum_us)
+                .is_none_or(|took_over_us| cx.now_us - took_over_us > 60 * cx.timing.quorum_us)
             && leader.heir(self.commit, cx).is_some_and(|heir| leader.progress(heir).can_lead)
     }
 
@@ -99,7 +99,7 @@ impl Group {
             .quickest(self.commit, cx)
             .filter(|&peer| self.save_time.is_far_behind(leader.progress(peer).save_us, cx));
         leader.starved_since_us = heir.and(leader.starved_since_us.or(Some(cx.now_us)));
-        let has_lasted = cx.now_us - leader.starved_since_us? > 2 * cx.settings.timing.election_us;
+        let has_lasted = cx.now_us - leader.starved_since_us? > 2 * cx.timing.election_us;
         heir.filter(|_| has_lasted)
     }
 

@@ -78,7 +78,7 @@ impl Leader {
 
     pub fn is_alive(&self, peer: NodeId, cx: &Context) -> bool {
         let Progress { matched, heard_us, .. } = self.progress(peer);
-        matched > 0 && cx.now_us - heard_us < cx.settings.timing.election_us
+        matched > 0 && cx.now_us - heard_us < cx.timing.election_us
     }
 
     pub fn hear(&mut self, from: NodeId, cx: &Context) {

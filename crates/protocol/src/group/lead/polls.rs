@@ -36,7 +36,7 @@ pub(super) struct Polls {
 
 impl Polls {
     pub fn due_us(&self, cx: &Context) -> u64 {
-        let timing = &cx.settings.timing;
+        let timing = &cx.timing;
         match self.waiting {
             0 if self.is_settled() => u64::MAX,
             0 if self.asked_all => self.sent_us + timing.probe_us,
@@ -53,7 +53,7 @@ impl Polls {
         if cx.now_us < self.due_us(cx) {
             return;
         }
-        let timing = &cx.settings.timing;
+        let timing = &cx.timing;
         // After a long silence it does not know who would answer.
         if self.is_settled() {
             (self.asked_all, self.awaited_us) = (cx.now_us >= self.sent_us + timing.heartbeat_us, cx.now_us);
@@ -75,7 +75,7 @@ impl Polls {
 
     fn can_spare(&self, peer: NodeId, cx: &Context) -> bool {
         let rank = |peer: NodeId| (self.answered[usize::from(peer.replica)], peer);
-        cx.settings.timing.standby_us > 0
+        cx.timing.standby_us > 0
             && 1 + cx.peers().filter(|&other| rank(other) > rank(peer)).count() >= cx.settings.majority()
     }
 

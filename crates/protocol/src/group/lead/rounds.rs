@@ -79,7 +79,7 @@ impl Leader {
     /// When a follower that stands by is next sent what it has missed.
     fn batch_due_us(&self, peer: NodeId, cx: &Context) -> u64 {
         let Progress { sent_round, sent_us, .. } = self.progress(peer);
-        if sent_round < self.round { sent_us + cx.settings.timing.standby_us } else { u64::MAX }
+        if sent_round < self.round { sent_us + cx.timing.standby_us } else { u64::MAX }
     }
 
     /// Whether a majority can be made of the leader and of followers that have acked more than `peer`.
@@ -89,7 +89,7 @@ impl Leader {
     }
 
     fn round_due_us(&self, cx: &Context) -> u64 {
-        let timing = &cx.settings.timing;
+        let timing = &cx.timing;
         match self.waiting {
             0 => self.sent_us + timing.heartbeat_us,
             waiting if waiting >= FULL_ROUND => 0,
@@ -118,7 +118,7 @@ impl Group {
 
     pub(super) fn begin_round(&mut self, cx: &Context) -> Round {
         self.seal();
-        let rest_us = (SAVES_IN_A_REST * self.save_us).min(2 * cx.settings.timing.pace_us);
+        let rest_us = (SAVES_IN_A_REST * self.save_us).min(2 * cx.timing.pace_us);
         let (ballot, tail) = (self.hard.promised, self.log.tail().index);
         let leader = self.leader();
         leader.round += 1;
