@@ -70,3 +70,5 @@ No store of many gigabytes was tried.
 - **128 MiB for all three never did either.** A burst passed the margin between two looks at the disk, 100 ms apart, and left three checkpoints of 20 MiB with
   19 MiB free. Now the log asks for a look as it writes, and checkpoints come sooner as the disk fills.
 - **On a shared disk, the replica that still had its reserve reclaimed nothing.** It now does whenever most of its shard is full.
+- **With one replica away, a flood of large `DEL`s used up the reserve**, in two runs of nine of an independent check. Its peers kept up to 256 MiB of log for
+  it. A full disk now keeps 1 MiB, and the replica that was away copies a snapshot. That copy can only finish once the deletes slow down or the disk has room.

@@ -59,6 +59,11 @@ impl FullDisks {
             && !planted(Bug::FullShardOutrunsStore)
     }
 
+    /// Whether this replica's reserve has no room for the log after `base`, which it would keep for a peer that lags.
+    pub fn cannot_keep_log(&self, base: Index, group: &Group) -> bool {
+        self.own && disk_bytes(base, group.log().tail().index, group) > LOG_BYTES
+    }
+
     /// Whether a leader that last asked for a checkpoint at `last` must do so again at `index`, for such a pause to end.
     pub fn need_checkpoint(&self, last: Index, index: Index, group: &Group, cx: &Context) -> bool {
         group.start().is_some()

@@ -101,3 +101,18 @@ pub fn a_full_shard_logs_deletes_no_faster_than_its_store_saves_them() -> Outcom
     let afterwards = commits(&mut stage)?;
     ensure(afterwards == 500, afterwards)
 }
+
+#[test]
+fn a_full_shard_keeps_no_long_log_for_a_replica_that_is_away() -> Outcome {
+    let mut stage = Stage::new(settings(1))?;
+    fill_all(&mut stage)?;
+    stage.world.crash(node("s0c")?, 0);
+    let delete = format!("delete {}0", "x".repeat(4_000));
+    for _ in 0..1_500 {
+        stage.ask("s0a", &delete)?;
+        stage.run(3 * DELAY_US)?;
+        let log_bytes = stage.world.status(node("s0a")?).ok_or("it is down")?.log_bytes;
+        ensure(log_bytes < 3 << 19, log_bytes)?;
+    }
+    Ok(())
+}
