@@ -53,6 +53,10 @@ best log first, and refuses if no complete copy answers.
 - **Other shards ignored the real disks when they came back**, whose ballots were lower than the stand-in's. Every fence is now at least
   the Unix time in seconds. That does not help if a replica once started with its clock far ahead; restarting every node does. The floor is
   capped, for one start with a clock in the year 2106 had used up all rounds and stopped the shard for good.
+- **A healthy shard acknowledged a write and did not apply it**, when another shard's real folders came back within two seconds of a `--lost-shard`.
+  Rounds run a few ahead of the clock, so a delegate had the same incarnation in both histories, and used a transaction's id twice. Sequence numbers now
+  start from the clock in microseconds, for about five bytes more in each id. A ballot can still occur in both histories. We know of no harm from that,
+  because an ack counts only with a clock above the stamp, but the manual says to wait a minute.
 
 ## Tests
 

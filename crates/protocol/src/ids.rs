@@ -153,7 +153,7 @@ pub struct TxnId {
     pub delegate: NodeId,
     /// The round of the fence with which the delegate last started. It rises even if the disk was wiped.
     pub incarnation: u32,
-    /// Counts the attempts of one incarnation.
+    /// Counts the attempts of one incarnation, from the time at which that began.
     pub sequence: u64,
 }
 

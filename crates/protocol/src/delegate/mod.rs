@@ -29,6 +29,9 @@ use crate::multicast::Directory;
 use crate::time::{Backoff, most_urgent};
 use crate::{Effect, Hindrance, Horizon, Mark, Pending, Prepared, Refusal, Request, Share, Ticket, TxnId};
 
+/// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
+const SEQUENCE_STEP_US: u64 = 100_000;
+
 /// A bulky request is not sent again before a link this slow would have carried it.
 const SLOW_LINK_BYTES_PER_US: u64 = 32;
 
@@ -196,7 +199,12 @@ impl Delegate {
         self.windows.is_saturated(shard)
     }
 
-    pub fn set_incarnation(&mut self, incarnation: Option<u32>) {
+    pub fn set_incarnation(&mut self, incarnation: Option<u32>, cx: &Context) {
+        // Two sets of a shard's disks know nothing of each other, and may come to the same incarnation within seconds.
+        // So the count starts from the wall clock, which runs faster than any delegate counts.
+        if incarnation != self.incarnation {
+            self.next_sequence = self.next_sequence.max(cx.wall_us / SEQUENCE_STEP_US * SEQUENCE_STEP_US);
+        }
         self.incarnation = incarnation;
     }
 

@@ -177,7 +177,7 @@ impl Replica {
     /// Starts and stops leading as the group does, and turns away what only a leader could serve.
     fn follow_group(&mut self) {
         let Self { cx, group, written, applying, learner, directory, .. } = self;
-        self.delegate.set_incarnation(group.incarnation());
+        self.delegate.set_incarnation(group.incarnation(), cx);
         let start = group.start();
         if let Some(old) =
             self.scheduler.take_if(|scheduler| start.is_none() || scheduler.ballot() != group.promised())

@@ -115,6 +115,32 @@ fn other_shards_heed_the_real_disks_when_they_are_back() -> Outcome {
     ensure(real > stand_in, (real, stand_in))
 }
 
+/// Neither set of disks knows which rounds the other has used, so a delegate can have the same incarnation on both. Were it to
+/// use an id again, another shard would answer with the outcome that it remembers, and write nothing.
+#[test]
+fn the_real_disks_use_no_sequence_number_of_those_that_stood_in() -> Outcome {
+    let next_sequence = |stage: &mut Stage| -> Outcome<u64> {
+        [A, B, C].into_iter().for_each(|node| stage.world.start(node));
+        stage.run(5_000 * DELAY_US)?;
+        stage.ask("s0b", "add n1 1")?;
+        stage.run(100 * DELAY_US)?;
+        let sent = stage.lines.iter().rfind(|line| line.text.starts_with("multicasts")).ok_or("not sent")?;
+        Ok(sent.text.rsplit('/').next().ok_or("no id")?.parse()?)
+    };
+    let mut stage = Stage::new(settings(2))?;
+    stage.run(20_000 * DELAY_US)?;
+    let disks = [A, B, C].map(|node| (node, stage.world.swap_disk(node, Default::default())));
+    [A, B, C].into_iter().for_each(|node| stage.world.start(node));
+    stage.world.initialize_again(0);
+    stage.run(1_000 * DELAY_US)?;
+    let stand_in = next_sequence(&mut stage)?;
+    for (node, disk) in disks {
+        stage.world.swap_disk(node, disk);
+    }
+    let real = next_sequence(&mut stage)?;
+    ensure(real > stand_in, (real, stand_in))
+}
+
 #[test]
 fn a_start_with_a_clock_at_its_limit_leaves_rounds_for_elections() -> Outcome {
     let mut stage = Stage::new(settings(1))?;
