@@ -61,6 +61,10 @@ block every add.
 A read of several shards now takes four delays instead of three; the recipe's median is unchanged at 11 ms. Shards may disagree on whether
 a read happened, so the simulator's agreement check ignores the refusal of a read. Its answer is still held to the history.
 
+**That rule had a hole**, which seed 7240945 found once the agreement check held answered reads again. A deposed leader still had the read open, heard
+the outcome from another shard, and gave its word. But the vote that had counted was its successor's, who had taken it back. A leader now gives its word
+only once its own proposal is committed. Any successor then inherits the read, and what is inherited is never given up.
+
 ## Windows for shards
 
 The simulator found the next collapse, on cold keys with a leader short of processor. A window was wide open until nothing at all ended

@@ -147,6 +147,8 @@ bugs! {
     VotedReadsStayInDoubt,
     /// A delegate answers a read of several shards from the votes, although a shard may have given its own up.
     ReadConcludesFromVotes,
+    /// A leader answers a read of several shards whose proposal it has not committed, although it may have been deposed.
+    DeposedLeaderAnswersRead,
     /// A delegate's window does not narrow, however late the answers come.
     WindowsNeverNarrow,
     /// A leader chases all its late transactions at once.

@@ -8,6 +8,7 @@
 //! A transaction that only reads may be abandoned even after the vote, so that it never leaves a key in doubt. Its shards
 //! may then disagree on its outcome, which changes nothing there. But its delegate does not conclude from the votes. It needs
 //! each shard's word that it learned of all the votes while its own still stood, for then at the last vote they all did.
+//! A leader gives that word only once its proposal is committed. Until then it may have a successor, whose vote is the one that counted.
 
 use skein_data::ShardId;
 use skein_data::planted::{Bug, planted};

@@ -52,6 +52,15 @@ struct Party {
 }
 
 impl Reads {
+    /// Sends a verdict that needs no confirmation, as soon as the log is committed up to `needs`.
+    pub fn answer_once_committed(&mut self, id: TxnId, verdict: Verdict, needs: Index, env: &mut Env) {
+        if needs <= env.group.commit() {
+            return env.cx.send(id.delegate, Message::ReadReply(id, verdict));
+        }
+        self.answer_bytes += verdict.size_bytes() as u64;
+        self.confirmed.push(Evaluated { id, verdict, needs });
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }

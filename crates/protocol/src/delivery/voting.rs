@@ -9,7 +9,7 @@ use smallvec::smallvec;
 use super::{Ending, Entry, Env, Open, Proposed, Scheduler};
 use crate::multicast::Learned;
 use crate::time::Backoff;
-use crate::{Decision, Event, Evidence, Held, Mark, Message, Outcome, Share, TxnId, Vote};
+use crate::{Decision, Event, Evidence, Held, Mark, Outcome, Share, TxnId, Vote};
 
 impl Scheduler {
     pub fn on_learned(&mut self, id: TxnId, learned: &Learned, env: &mut Env) {
@@ -25,7 +25,9 @@ impl Scheduler {
             && open.part.is_cross_shard_read
             && let Ok(own) = open.proposed.destinations.binary_search(&env.cx.me.shard)
         {
-            env.cx.send(id.delegate, Message::ReadReply(id, decision.verdicts[own].clone()));
+            // A successor inherits a committed proposal, and so never takes back its vote on it.
+            let needs = if planted(Bug::DeposedLeaderAnswersRead) { 0 } else { open.index };
+            self.reads.answer_once_committed(id, decision.verdicts[own].clone(), needs, env);
         }
         let (stamp, is_final) = match learned {
             Learned::Tentative(stamp) if !open.is_final => (*stamp, false),

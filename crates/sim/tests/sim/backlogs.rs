@@ -101,3 +101,21 @@ fn writes_that_wait_for_a_dead_shard_do_not_use_up_the_resends() -> Outcome {
     stage.run(300 * DELAY_US)?;
     lost.into_iter().try_for_each(|ticket| stage.committed_after_us(ticket).map(drop))
 }
+
+/// The read is decided with the vote of shard 0's next leader, who is free to take that back. So the old leader, which still has
+/// the read open and hears the outcome from shard 1, must not answer for its shard.
+#[test]
+pub fn a_deposed_leader_hears_the_outcome_of_a_read() -> Outcome {
+    let mut stage = Stage::new(settings(2))?;
+    let (old, peers) = (node("s0a")?, [node("s0b")?, node("s0c")?]);
+    peers.into_iter().for_each(|peer| stage.world.cut(old, peer, 900 * DELAY_US));
+    stage.world.hold(old, node("s1a")?, 400 * DELAY_US);
+    stage.run(10 * DELAY_US)?;
+    let read = stage.ask("s0b", "get x0, get x1")?;
+    stage.run(DELAY_US)?;
+    peers.into_iter().for_each(|peer| stage.world.cut(peer, old, 900 * DELAY_US));
+    stage.run_until("s0a", "knows the outcome of s0b/1/0: yes")?;
+    stage.run(100 * DELAY_US)?;
+    stage.committed_after_us(read)?;
+    ensure(!stage.lines.iter().any(|line| line.text.contains("from s0a: read ")), "that it answers")
+}

@@ -61,6 +61,7 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::QueuesGrowWithoutBound => Some(backlogs::a_burst_on_one_key_leaves_a_short_queue_at_its_leader),
         Bug::DelegateIgnoresHotKeys => Some(backlogs::only_probes_go_to_a_key_in_doubt),
         Bug::WindowsStartWideOpen => Some(backlogs::a_burst_for_one_shard_goes_out_in_a_slow_start),
+        Bug::DeposedLeaderAnswersRead => Some(backlogs::a_deposed_leader_hears_the_outcome_of_a_read),
         Bug::VotedReadsStayInDoubt | Bug::ReadConcludesFromVotes => {
             Some(backlogs::a_read_of_several_shards_gives_way_to_writers)
         }
