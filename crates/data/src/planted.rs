@@ -219,6 +219,14 @@ bugs! {
     OneRouteTakesAllRoom,
     /// Requests that span a stalled shard may take all of a sound shard's window.
     WindowShutsOutItsOwnShard,
+    /// The timers are those of a network that takes no time.
+    TimersIgnoreRoundTrips,
+    /// The timers are those of a disk that takes no time.
+    TimersIgnoreSyncs,
+    /// A round trip or a sync that has waited out a pause is taken for a usual one.
+    OutliersCountInFull,
+    /// The least round trip is never forgotten, although the network has slowed.
+    LeastRoundTripIsKept,
     /// The first shard is told of every transaction.
     FirstShardHearsAll,
 }

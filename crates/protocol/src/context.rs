@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use skein_data::ShardId;
 
 use crate::full_disks::FullDisks;
+use crate::measurements::Measurements;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
 use crate::time::Stalls;
@@ -14,8 +15,9 @@ use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, Settings, Ti
 pub(crate) struct Context {
     pub me: NodeId,
     pub settings: Settings,
-    /// The timers in force. Every rule reads them here, and not from the settings.
+    /// The timers in force, which follow the measurements. Every rule reads them here, and not from the settings.
     pub timing: Timing,
+    pub measurements: Measurements,
     /// The time awake; see [`Stopwatch`](crate::time::Stopwatch).
     pub now_us: u64,
     /// The host's monotonic clock, which also counts the time that the process was paused.
@@ -44,9 +46,11 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(me: NodeId, settings: Settings, now: Now) -> Self {
         let (header, leaving, effects, loopback) = Default::default();
+        let measurements = Measurements::new();
         Self {
             me,
-            timing: settings.timing.clone(),
+            timing: measurements.timing(&settings.timing),
+            measurements,
             settings,
             now_us: 0,
             monotonic_us: now.monotonic_us,
@@ -79,8 +83,21 @@ impl Context {
             self.loopback.push_back(message);
         } else {
             self.send_waiting(to);
+            let ping = self.measurements.ping(&message, self.now_us, &self.settings.timing);
             self.effects.push_back(Effect::Send(to, message));
+            self.effects.extend(ping.map(|ping| Effect::Send(to, ping)));
         }
+    }
+
+    /// Takes in the answer to the ping that was sent at `sent_us`.
+    pub fn measure_round_trip(&mut self, sent_us: u64) {
+        self.measurements.on_pong(sent_us, self.now_us, &self.settings.timing);
+        self.timing = self.measurements.timing(&self.settings.timing);
+    }
+
+    pub fn measure_sync(&mut self, took_us: u64) {
+        self.measurements.on_saved(took_us, &self.settings.timing);
+        self.timing = self.measurements.timing(&self.settings.timing);
     }
 
     /// Sends `message` with the next one for `to`, or else when it has lingered for long enough.

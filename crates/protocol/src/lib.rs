@@ -20,6 +20,7 @@
 //! - `multicast` draws final stamps and outcomes from proposals, acks and votes, and finds leaders.
 //! - `delivery` is what a leader does with a part, and what every replica does with the log.
 //! - `delegate` sends out the parts that `prepared` has cut a client's transaction into, and waits for its outcome.
+//! - `measurements` derives the timers from round trips and sync times.
 //! - `shard_clock` keeps the time by which keys expire, through failovers and restarts.
 //! - `full_disks` says when a shard must take no more data.
 //! - `reaper` has the delegate expire keys that nobody touches.
@@ -40,6 +41,7 @@ mod group;
 mod ids;
 mod inspection;
 mod mark;
+mod measurements;
 mod message;
 mod multicast;
 mod outbox;

@@ -1,4 +1,4 @@
-//! The cluster's shape, and the timers and bounds that follow from it.
+//! The cluster's shape, its timers and its bounds.
 
 use serde::{Deserialize, Serialize};
 use skein_data::SlotMap;
@@ -41,15 +41,15 @@ pub struct Settings {
     pub reservation_us: u64,
     /// Whether to report the [`Event`](crate::Event)s of single transactions.
     pub trace: bool,
-    /// The timers.
+    /// The timers, as they would be if messages and syncs took no time. A replica adds what it measures.
     pub timing: Timing,
     /// The bounds on queues.
     pub limits: Limits,
 }
 
 impl Settings {
-    /// The usual settings, for a network that takes about `delay_us` one way.
-    pub fn new(slots: SlotMap, replicas: u8, delay_us: u64) -> Self {
+    /// The usual settings.
+    pub fn new(slots: SlotMap, replicas: u8) -> Self {
         assert!((1..=MAX_REPLICAS).contains(&replicas.into()), "a shard has 1 to {MAX_REPLICAS} replicas");
         Self {
             slots,
@@ -57,9 +57,9 @@ impl Settings {
             generation: 0,
             order: Order::ConflictAware,
             keep_tokens_ms: 3_600_000,
-            reservation_us: 100 * MS + 4 * delay_us,
+            reservation_us: 100 * MS,
             trace: false,
-            timing: Timing::for_delay(delay_us),
+            timing: Timing::default(),
             limits: Limits::default(),
         }
     }
@@ -113,20 +113,20 @@ pub struct Timing {
     pub starved_us: Option<u64>,
 }
 
-impl Timing {
-    fn for_delay(delay_us: u64) -> Self {
+impl Default for Timing {
+    fn default() -> Self {
         Self {
             pace_us: 4 * MS,
             standby_us: 20 * MS,
-            linger_us: 20 * MS + 2 * delay_us,
+            linger_us: 20 * MS,
             heartbeat_us: 25 * MS,
-            election_us: 150 * MS + 4 * delay_us,
-            quorum_us: 1_000 * MS + 8 * delay_us,
+            election_us: 150 * MS,
+            quorum_us: 1_000 * MS,
             exclusion_us: 7_000 * MS,
-            probe_us: 10 * MS + 2 * delay_us,
-            retry_us: 50 * MS + 8 * delay_us,
-            patience_us: 12 * MS + 5 * delay_us,
-            refuse_us: 700 * MS + 24 * delay_us,
+            probe_us: 10 * MS,
+            retry_us: 50 * MS,
+            patience_us: 12 * MS,
+            refuse_us: 700 * MS,
             sweep_us: 3 * MS,
             forget_us: 1_000 * MS,
             reap_us: 500 * MS,
@@ -134,7 +134,9 @@ impl Timing {
             starved_us: None,
         }
     }
+}
 
+impl Timing {
     /// How long requests are held for a shard that does not answer, before its failure counts as known.
     pub(crate) fn failover_us(&self) -> u64 {
         self.refuse_us / 2

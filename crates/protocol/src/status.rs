@@ -41,6 +41,8 @@ pub struct Status {
     pub remembered_transactions: usize,
     /// Requests that it works on as a delegate.
     pub requests: usize,
+    /// The least round trip to other nodes that it has measured lately.
+    pub round_trip_us: u64,
 }
 
 /// What a replica does for its shard, as far as it knows.

@@ -30,7 +30,7 @@ impl Cluster {
     /// Every shard has a leader that only its own replicas know.
     fn new(shards: u16) -> Self {
         let now = Now { monotonic_us: 0, wall_us: 1_000 * WAVE_US };
-        let settings = Settings::new(SlotMap::even(shards), REPLICAS, MS);
+        let settings = Settings::new(SlotMap::even(shards), REPLICAS);
         let start = |node| (Gossip::new(shards), Context::new(node, settings.clone(), now));
         let nodes: Vec<_> = (0..shards).flat_map(replicas).map(start).collect();
         let sent = vec![Default::default(); nodes.len()];

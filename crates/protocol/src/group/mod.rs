@@ -54,8 +54,6 @@ pub(crate) struct Group {
     log: Log,
     phase: Phase,
     saving: Saving,
-    /// How long a save has taken lately.
-    save_us: u64,
     /// A majority holds the log up to here.
     commit: Index,
     /// Every replica does up to here, as far as the leader has said.
@@ -103,7 +101,6 @@ impl Group {
             saving: Saving::new(&log, stored.hard),
             log,
             phase: Phase::Recovering(Box::new(Recovery::new(nonce))),
-            save_us: 0,
             commit: 0,
             everyone_holds: 0,
             checkpointed: 0,

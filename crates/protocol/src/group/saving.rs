@@ -98,7 +98,7 @@ impl Group {
 
     pub fn on_saved(&mut self, receipt: Receipt, cx: &mut Context) {
         let took_us = cx.now_us - self.saving.busy_since_us.take().expect("a receipt comes only for a save");
-        self.save_us = (7 * self.save_us + took_us) / 8;
+        cx.measure_sync(took_us);
         self.save_time.on_saved(took_us, self.start().is_some(), cx);
         self.saving.saved = self.saving.hard;
         receipt.0.into_iter().for_each(|(to, message)| cx.send(to, message));

@@ -49,6 +49,10 @@ pub enum Message {
     DiskFull,
     /// From a leader to a delegate: the shard takes no more data for now.
     ShardFull,
+    /// Asks for a [`Message::Pong`], to measure the round trip. It carries the time by the sender's own clock.
+    Ping(u64),
+    /// That answer, which repeats the time.
+    Pong(u64),
 }
 
 /// What every message between the replicas of one shard says besides.
@@ -84,6 +88,7 @@ impl Message {
             Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",
             Self::Gossip(_) => "gossip",
             Self::DiskFull | Self::ShardFull => "full",
+            Self::Ping(_) | Self::Pong(_) => "ping",
         }
     }
 }

@@ -317,6 +317,7 @@ impl Replica {
             open_transactions: self.applying.ledger().open.len(),
             remembered_transactions: self.applying.ledger().ended.len(),
             requests: self.delegate.requests(),
+            round_trip_us: self.cx.measurements.round_trip_us(&self.cx.settings.timing),
         }
     }
 

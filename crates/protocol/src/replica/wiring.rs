@@ -18,8 +18,8 @@ impl Replica {
             }
             Input::Message(from, message) => self.receive(from, message),
             Input::Saved(receipt) => self.group.on_saved(receipt, cx),
-            // The next wave makes up for it, and it says nothing about who leads.
-            Input::Unsent(_, Message::Gossip(_)) => {}
+            // The next one makes up for it, and it says nothing about who leads.
+            Input::Unsent(_, Message::Gossip(_) | Message::Ping(_) | Message::Pong(_)) => {}
             Input::Unsent(to, message) => {
                 self.directory.lose(to, cx);
                 if let Message::Request(Request::Part { id, .. }) = message {
@@ -95,26 +95,29 @@ impl Replica {
                     self.group.on_complaint(from, complaint, tail, cx);
                 }
             }
-            Message::WhoLeads | Message::Missing(_) if self.scheduler.is_none() && !self.group.follows() => {
-                if !self.seekers.contains(&from) {
-                    self.seekers.push(from);
-                }
-            }
-            Message::WhoLeads | Message::Missing(_) => {
-                if let Some(scheduler) = self.scheduler.as_ref().filter(|_| !self.group.is_swamped(cx)) {
-                    cx.send(from, Message::Leading(scheduler.ballot()));
-                }
-            }
+            Message::WhoLeads | Message::Missing(_) => self.on_who_leads(from),
             Message::Leading(ballot) => {
                 self.directory.confirm(from.shard, ballot);
                 self.directory.saw_leading(from, cx);
                 self.delegate.on_leader_verified();
             }
             Message::Gossip(map) => self.gossip.receive(&map, cx),
+            Message::Ping(sent_us) => cx.send(from, Message::Pong(sent_us)),
+            Message::Pong(sent_us) => cx.measure_round_trip(sent_us),
             Message::NotLeader(followed) => {
                 self.directory.learn(from.shard, followed.unwrap_or_default());
                 self.directory.lose(from, cx);
             }
+        }
+    }
+
+    fn on_who_leads(&mut self, from: NodeId) {
+        match &self.scheduler {
+            Some(scheduler) if !self.group.is_swamped(&self.cx) => {
+                self.cx.send(from, Message::Leading(scheduler.ballot()))
+            }
+            None if !self.group.follows() && !self.seekers.contains(&from) => self.seekers.push(from),
+            _ => {}
         }
     }
 

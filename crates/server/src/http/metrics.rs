@@ -52,6 +52,7 @@ impl Collector for Metrics {
         }
         let times = [
             ("skein_save_seconds", "A recent log sync.", node.insight.save_us.load(Relaxed)),
+            ("skein_round_trip_seconds", "The least recent round trip to other nodes.", status.round_trip_us),
             (
                 "skein_oldest_stuck_seconds",
                 "The longest wait of a stuck transaction.",

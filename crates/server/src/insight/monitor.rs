@@ -64,7 +64,7 @@ pub(crate) async fn run(node: Arc<Node>, reader: Reader, data: PathBuf, quaranti
         Monitor { node: node.clone(), reader, data, quarantine, concerns: Concerns::default(), last };
     let mut inspection = Inspection::default();
     loop {
-        let mut answer = stuck::inspect(&node, STUCK_US + 24 * node.delay_us());
+        let mut answer = stuck::inspect(&node, STUCK_US + 12 * node.round_trip_us());
         inspection = loop {
             match timeout(ROUND, &mut answer).await {
                 Ok(Ok(inspection)) => break inspection,

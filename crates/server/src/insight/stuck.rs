@@ -37,7 +37,7 @@ pub(super) fn inspect(node: &Node, patience_us: u64) -> oneshot::Receiver<Inspec
 
 /// The oldest, oldest first.
 pub(crate) async fn list(node: &Node) -> Vec<StuckTransaction> {
-    let inspection = inspect(node, LISTED_US + 10 * node.delay_us()).await.unwrap_or_default();
+    let inspection = inspect(node, LISTED_US + 5 * node.round_trip_us()).await.unwrap_or_default();
     let listed = inspection.stuck.into_iter().map(|stuck| StuckTransaction {
         id: format!("{:?}", stuck.id),
         age_us: stuck.age_us,

@@ -1,6 +1,10 @@
 //! The delay that stands in for a network when all nodes share a machine.
+//!
+//! Nothing else in a node may read that setting. Timers follow the round trips that are measured, as they must on a real network.
 
 use std::collections::VecDeque;
+
+use crate::Config;
 
 /// Holds each item for a fixed time.
 pub(crate) struct DelayLine<T> {
@@ -9,8 +13,8 @@ pub(crate) struct DelayLine<T> {
 }
 
 impl<T> DelayLine<T> {
-    pub fn new(delay_us: u64) -> Self {
-        Self { delay_us, items: VecDeque::new() }
+    pub fn new(config: &Config) -> Self {
+        Self { delay_us: config.delay.as_micros() as u64, items: VecDeque::new() }
     }
 
     pub fn is_off(&self) -> bool {

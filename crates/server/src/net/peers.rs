@@ -97,7 +97,7 @@ pub(crate) struct PeerTraffic {
 impl Peers {
     pub fn new(node: Arc<Node>, registry: mio::Registry) -> Self {
         Self {
-            delayed: DelayLine::new(node.delay_us()),
+            delayed: DelayLine::new(&node.config),
             node,
             registry,
             links: Map::default(),

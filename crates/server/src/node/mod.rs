@@ -123,8 +123,9 @@ impl Node {
         self.is_cut() || (peer.shard != self.me.shard && self.secluded.load(Relaxed))
     }
 
-    pub fn delay_us(&self) -> u64 {
-        self.config.delay.as_micros() as u64
+    /// The least round trip to other nodes that the replica has measured lately.
+    pub fn round_trip_us(&self) -> u64 {
+        self.insight.readings.lock().status.as_ref().map_or(0, |status| status.round_trip_us)
     }
 
     /// Returns how long ago `began_us` was, and logs it if that would show in clients' waits.

@@ -13,7 +13,7 @@ impl Node {
             retained_bytes: usual.retained_bytes.min(memory_bytes / 4),
             ..usual
         };
-        let usual = Settings::new(self.config.slot_map(), self.config.replicas() as u8, self.delay_us());
+        let usual = Settings::new(self.config.slot_map(), self.config.replicas() as u8);
         Settings {
             timing: if self.machine.has_own_cores { usual.timing.with_own_cores() } else { usual.timing },
             generation: self.own().generation,

@@ -16,7 +16,7 @@ use crate::door::Closing;
 use crate::mail::Mail;
 use crate::node::Node;
 
-/// How long a leader stays on after handing over, besides the network's delay. It votes for its heir, and Skein's own
+/// How long a leader stays on after handing over, besides four round trips. It votes for its heir, and Skein's own
 /// client notices within half of this that it no longer leads.
 const HANDOVER: Duration = Duration::from_millis(100);
 
@@ -63,7 +63,7 @@ async fn wind_down(node: &Node, accepting: JoinHandle<()>) {
     let leads = node.leads.load(Relaxed);
     node.mailbox.post(Mail::Leave);
     if leads && node.config.replicas() > 1 {
-        sleep(HANDOVER + 8 * node.config.delay).await;
+        sleep(HANDOVER + Duration::from_micros(4 * node.round_trip_us())).await;
     }
     // Not sooner, for until now clients may have had no chance to hear that another leads.
     accepting.abort();

@@ -161,7 +161,7 @@ impl Scenario {
 
     /// A new cluster, in which nothing is lost and a dead node refuses connections.
     pub fn cluster(&self, seed: u64) -> World {
-        let usual = Settings::new(SlotMap::even(self.shards), 3, DELAY_US);
+        let usual = Settings::new(SlotMap::even(self.shards), 3);
         let settings = Settings { limits: scaled_down(usual.limits.clone(), self.scale), ..usual };
         let weather = Weather {
             cpu: Cpu::scaled_down(self.scale),

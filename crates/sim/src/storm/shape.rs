@@ -24,7 +24,7 @@ pub(super) fn settings(tick_us: u64, dice: &mut Dice) -> Settings {
         reservation_us: dice.pick(&[0, 0, 1, tick_us, 20 * tick_us, 1_000_000]),
         timing: timing(tick_us, dice),
         limits: limits(dice),
-        ..Settings::new(slots, dice.pick(&[1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 5]), tick_us)
+        ..Settings::new(slots, dice.pick(&[1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 5]))
     }
 }
 

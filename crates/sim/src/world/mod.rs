@@ -125,6 +125,11 @@ impl World {
         world
     }
 
+    /// Changes how the network, the disks and the processors behave from now on.
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.weather = weather;
+    }
+
     /// The time since the run began.
     pub fn now_us(&self) -> u64 {
         self.now_us

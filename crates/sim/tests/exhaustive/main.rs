@@ -86,7 +86,7 @@ fn id(number: usize) -> NodeId {
 
 /// Whatever chases, probes or lets go does so at every tick. No leader is replaced but by the search.
 fn settings(reservation_us: u64) -> Settings {
-    let (usual, soon_us, never_us) = (Settings::new(SlotMap::even(2), 3, 0), TICK_US / 2, 1_000 * TICK_US);
+    let (usual, soon_us, never_us) = (Settings::new(SlotMap::even(2), 3), TICK_US / 2, 1_000 * TICK_US);
     let timing = Timing {
         homing_us: u64::MAX,
         starved_us: None,

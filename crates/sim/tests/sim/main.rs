@@ -23,3 +23,4 @@ mod shard;
 mod stage;
 mod starving;
 mod time;
+mod timers;

@@ -8,7 +8,7 @@ use crate::script::Script;
 use crate::stage::Outcome;
 use crate::{
     backlogs, complaints, exclusion, failover, fairness, five, founding, laggards, load, packets, rolling,
-    starving,
+    starving, timers,
 };
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
@@ -86,6 +86,11 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         }
         Bug::FirstComplaintOusts => Some(complaints::a_busy_machine_stalls_them_all_in_turn),
         Bug::OustedLeaderIsNotShunned => Some(complaints::every_replica_is_out_of_somebodys_reach),
+        Bug::TimersIgnoreRoundTrips | Bug::LeastRoundTripIsKept => {
+            Some(timers::nobody_loses_patience_on_a_slow_network)
+        }
+        Bug::TimersIgnoreSyncs => Some(timers::nobody_loses_patience_with_slow_disks),
+        Bug::OutliersCountInFull => Some(timers::one_sync_that_hangs_does_not_slow_the_timers),
         _ => None,
     }
 }

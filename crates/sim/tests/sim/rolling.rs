@@ -49,7 +49,7 @@ impl Load {
 }
 
 pub fn a_shards_nodes_restart_in_turn() -> Outcome {
-    let mut load = Load::new(Settings::new(SlotMap::even(SHARDS), 3, DELAY_US))?;
+    let mut load = Load::new(Settings::new(SlotMap::even(SHARDS), 3))?;
     let mut waits = vec![load.run(50)?];
     for node in [0, 1, 2].map(|replica| NodeId { shard: 0, replica }) {
         load.stage.world.leave(node);
@@ -73,7 +73,7 @@ fn a_rolling_restart_costs_no_more_than_its_elections() -> Outcome {
 /// Whoever restarts nodes in turn waits for this. Otherwise the next to stop may hand it the lead too soon.
 #[test]
 fn a_restarted_replica_says_that_it_is_recovering_until_its_store_has_caught_up() -> Outcome {
-    let mut settings = Settings::new(SlotMap::even(SHARDS), 3, DELAY_US);
+    let mut settings = Settings::new(SlotMap::even(SHARDS), 3);
     settings.limits.block_bytes = 8 << 10;
     let (mut load, node) = (Load::new(settings)?, NodeId { shard: 0, replica: 1 });
     load.run(50)?;
@@ -94,7 +94,7 @@ fn a_restarted_replica_says_that_it_is_recovering_until_its_store_has_caught_up(
 #[test]
 fn a_flood_of_reads_goes_on_whichever_follower_has_gone() -> Outcome {
     for replica in [1, 2] {
-        let mut stage = Stage::new(Settings::new(SlotMap::even(1), 3, DELAY_US))?;
+        let mut stage = Stage::new(Settings::new(SlotMap::even(1), 3))?;
         let mut tickets = Vec::new();
         for at in 0..60 {
             if at == 10 {

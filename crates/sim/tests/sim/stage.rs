@@ -23,7 +23,7 @@ pub struct Stage {
 
 /// The usual settings, but that a leader never waits to fill a block.
 pub fn settings(shards: u16) -> Settings {
-    let mut settings = Settings::new(SlotMap::even(shards), 3, DELAY_US);
+    let mut settings = Settings::new(SlotMap::even(shards), 3);
     settings.timing.pace_us = 0;
     settings
 }

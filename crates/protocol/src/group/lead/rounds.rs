@@ -118,7 +118,7 @@ impl Group {
 
     pub(super) fn begin_round(&mut self, cx: &Context) -> Round {
         self.seal();
-        let rest_us = (SAVES_IN_A_REST * self.save_us).min(2 * cx.timing.pace_us);
+        let rest_us = (SAVES_IN_A_REST * cx.measurements.sync_us()).min(2 * cx.timing.pace_us);
         let (ballot, tail) = (self.hard.promised, self.log.tail().index);
         let leader = self.leader();
         leader.round += 1;

@@ -135,8 +135,8 @@ impl Client {
 impl Clients {
     pub fn new(door: usize, node: Arc<Node>, registry: mio::Registry) -> Self {
         Self {
-            delayed_input: DelayLine::new(node.delay_us()),
-            delayed_output: DelayLine::new(node.delay_us()),
+            delayed_input: DelayLine::new(&node.config),
+            delayed_output: DelayLine::new(&node.config),
             evictor: Evictor::new(node.config.memory.as_u64()),
             door,
             node,

@@ -1,0 +1,151 @@
+//! The round trips and sync times that a replica measures, and the timers that follow from them.
+//!
+//! Nobody tells a replica how far away the others are. Ten times a second it adds a **ping** to a message that it is
+//! sending anyway, and the receiver answers at once. As in QUIC
+//! (RFC 9002), it keeps the least round trip, a smoothed value and the variation. It times its saves likewise.
+//!
+//! Which of those a timer follows depends on what the timer is for:
+//!
+//! - One that waits for an answer follows the smoothed values and the variation, so that a cluster which is slow
+//!   throughout blames nobody and repeats nothing.
+//! - One that bounds a queue follows only the least round trip. Queues lengthen round trips, so a bound that followed the
+//!   smoothed value would grow with the queue that it is to keep short.
+//!
+//! Every measurement is bounded by the configured timers, and no rule's safety depends on any of them.
+
+use skein_data::planted::{Bug, planted};
+
+use crate::time::Backoff;
+use crate::{Message, Request, Timing};
+
+const HEARTBEATS_PER_PING: u64 = 4;
+
+/// The least round trip is that of the last one or two periods of this many `quorum_us`.
+const QUORUMS_PER_PERIOD: u64 = 5;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Measurements {
+    pings: Pings,
+    /// In this period and in the last one that had a sample.
+    least_round_trips_us: [Option<u64>; 2],
+    period_ends_us: u64,
+    /// What round trips take beyond the least.
+    queueing: Estimate,
+    sync: Estimate,
+}
+
+/// Only the last ping's answer counts, and after one that got none the next waits longer (Karn's algorithm). So the pings
+/// that a paused node answers when it resumes are one sample at most.
+#[derive(Clone, Debug)]
+struct Pings {
+    next: Backoff,
+    awaited_us: Option<u64>,
+    sent: u8,
+    /// How many messages to let pass once a ping is due. It varies, or a leader would always ping its first follower.
+    skips: u8,
+}
+
+/// A smoothed value and its mean deviation, as in TCP (RFC 6298).
+#[derive(Clone, Copy, Debug, Default)]
+struct Estimate {
+    smoothed_us: u64,
+    variation_us: u64,
+}
+
+impl Estimate {
+    /// What a sample seldom exceeds.
+    fn high_us(self) -> u64 {
+        self.smoothed_us + 4 * self.variation_us
+    }
+
+    /// One sample that has waited out a pause counts for little. A lasting change about doubles the estimate with each.
+    fn add(&mut self, sample_us: u64, most_us: u64) {
+        let credible_us = if planted(Bug::OutliersCountInFull) { u64::MAX } else { 2 * self.high_us() };
+        let sample_us = sample_us.min(credible_us.max(most_us / 16)).min(most_us);
+        self.variation_us = (3 * self.variation_us + sample_us.abs_diff(self.smoothed_us)) / 4;
+        self.smoothed_us = (7 * self.smoothed_us + sample_us) / 8;
+    }
+}
+
+impl Measurements {
+    pub fn new() -> Self {
+        Self {
+            pings: Pings { next: Backoff::new(0, 0), awaited_us: None, sent: 0, skips: 0 },
+            least_round_trips_us: [None; 2],
+            period_ends_us: 0,
+            queueing: Estimate::default(),
+            sync: Estimate::default(),
+        }
+    }
+
+    /// The ping to send along with `message`, if one is due. No node hears a ping that would not hear of the work.
+    pub fn ping(&mut self, message: &Message, now_us: u64, base: &Timing) -> Option<Message> {
+        let pings = &mut self.pings;
+        let is_carrier = matches!(
+            message,
+            Message::Group(..) | Message::Ack(_) | Message::Request(Request::Part { .. } | Request::Read(..))
+        );
+        if !is_carrier || pings.next.urgency(now_us).is_none() {
+            return None;
+        }
+        if pings.skips > 0 {
+            pings.skips -= 1;
+            return None;
+        }
+        if pings.awaited_us.replace(now_us).is_some() {
+            pings.next.fire(now_us);
+        } else {
+            pings.next = Backoff::new(now_us, HEARTBEATS_PER_PING * base.heartbeat_us);
+        }
+        pings.sent = pings.sent.wrapping_add(1);
+        pings.skips = pings.sent % crate::MAX_REPLICAS as u8;
+        Some(Message::Ping(now_us))
+    }
+
+    pub fn on_pong(&mut self, sent_us: u64, now_us: u64, base: &Timing) {
+        if self.pings.awaited_us.take_if(|awaited_us| *awaited_us == sent_us).is_none() {
+            return;
+        }
+        let took_us = now_us - sent_us;
+        if now_us >= self.period_ends_us && !planted(Bug::LeastRoundTripIsKept) {
+            self.period_ends_us = now_us + QUORUMS_PER_PERIOD * base.quorum_us;
+            self.least_round_trips_us = [None, self.least_round_trips_us[0]];
+        }
+        let least_us = &mut self.least_round_trips_us[0];
+        *least_us = Some(least_us.unwrap_or(took_us).min(took_us));
+        self.queueing.add(took_us.saturating_sub(self.round_trip_us(base)), base.retry_us);
+    }
+
+    pub fn on_saved(&mut self, took_us: u64, base: &Timing) {
+        self.sync.add(took_us, 2 * base.patience_us);
+    }
+
+    /// A round trip that meets no queue. Until one has been measured, it errs on the slow side.
+    pub fn round_trip_us(&self, base: &Timing) -> u64 {
+        let least_us = self.least_round_trips_us.into_iter().flatten().min();
+        least_us.unwrap_or(base.probe_us).min(base.refuse_us / 4)
+    }
+
+    /// How long a save has taken lately.
+    pub fn sync_us(&self) -> u64 {
+        self.sync.smoothed_us
+    }
+
+    /// The timers in force, given those for a network and a disk that take no time.
+    pub fn timing(&self, base: &Timing) -> Timing {
+        let round_trip_us = if planted(Bug::TimersIgnoreRoundTrips) { 0 } else { self.round_trip_us(base) };
+        let sync_us = if planted(Bug::TimersIgnoreSyncs) { 0 } else { self.sync_us() };
+        // An answer may take two round trips and two syncs. The base is a floor, like TCP's least timeout.
+        let lateness_us = 2 * (self.queueing.high_us() + self.sync.high_us());
+        Timing {
+            linger_us: base.linger_us + round_trip_us + sync_us,
+            election_us: base.election_us + 2 * round_trip_us + 2 * sync_us,
+            quorum_us: base.quorum_us + 4 * round_trip_us,
+            probe_us: base.probe_us + round_trip_us,
+            retry_us: lateness_us.clamp(base.retry_us, 2 * base.retry_us) + 4 * round_trip_us,
+            patience_us: base.patience_us + 5 * round_trip_us / 2 + sync_us,
+            refuse_us: base.refuse_us + 12 * round_trip_us,
+            ..*base
+        }
+    }
+}
