@@ -24,9 +24,10 @@ fn transact_elsewhere(cluster: &Cluster, name: &str) {
 #[test]
 fn an_uninvolved_shard_hears_nothing() {
     let cluster = Cluster::start(3);
-    // Among themselves its replicas may keep the shard going and look for its leader, and do no more.
-    let about_transactions =
-        |labels: &str| !["append", "ack", "group", "directory"].iter().any(|kind| labels.contains(kind));
+    // Among themselves its replicas may keep the shard going, time their links and look for its leader, and do no more.
+    let about_transactions = |labels: &str| {
+        !["append", "ack", "group", "ping", "directory"].iter().any(|kind| labels.contains(kind))
+    };
     let from_outside = |id| cluster.metric(id, "skein_cross_shard_messages_received_total", |_| true);
     let heard = |id| (from_outside(id), cluster.metric(id, RECEIVED, about_transactions));
 
