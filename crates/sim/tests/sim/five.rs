@@ -2,7 +2,7 @@
 //! the case for which one rule exists, and is also what catches that rule's planted bug.
 
 use crate::shard::Shard;
-use crate::stage::{Outcome, node};
+use crate::stage::{Outcome, ensure, node};
 
 #[test]
 fn with_one_gone_for_good_the_others_restart_in_turn_even_without_their_disks() -> Outcome {
@@ -61,6 +61,21 @@ pub fn a_promise_is_forgotten_on_its_way() -> Outcome {
     five.find_the_write()
 }
 
+/// Were b's forgotten ack to count together with c's, a would commit a write that b, d and e know nothing of.
+pub fn an_ack_is_forgotten_while_its_leader_is_out_of_reach() -> Outcome {
+    let mut five = Shard::new(5)?;
+    five.connect(&["ab", "cde"])?;
+    let ticket = five.0.ask("s0a", "set y0 a")?;
+    five.0.run_until("s0a", "from s0b: ack")?;
+    five.run(5)?;
+    five.connect(&["bcde"])?;
+    five.restart("s0b", true)?;
+    five.0.run_until("s0b", "has recovered")?;
+    five.connect(&["ac", "bde"])?;
+    five.run(100)?;
+    ensure(five.0.world.reply(ticket).is_none(), five.0.world.reply(ticket))
+}
+
 /// A delegate's ids must rise with every start, or other shards take them for a dead process's.
 pub fn a_fence_is_forgotten_by_one_peer_after_another() -> Outcome {
     let mut five = Shard::new(5)?;
@@ -104,6 +119,11 @@ fn two_lost_disks_lose_no_write() -> Outcome {
 #[test]
 fn a_forgotten_promise_elects_nobody() -> Outcome {
     a_promise_is_forgotten_on_its_way()
+}
+
+#[test]
+fn a_forgotten_ack_commits_nothing() -> Outcome {
+    an_ack_is_forgotten_while_its_leader_is_out_of_reach()
 }
 
 #[test]

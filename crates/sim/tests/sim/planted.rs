@@ -47,6 +47,7 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::TimeIgnoresBallots => Some(crate::time::a_replica_that_kept_counting_alone_ends_no_hold_early),
         Bug::IdleTimeIsNotLogged => Some(crate::time::a_power_cut_adds_little_more_than_its_own_length),
         Bug::TokenClockFollowsLeader => Some(crate::time::wrong_clocks_shut_out_no_token_once_corrected),
+        Bug::RestartWithoutFence => Some(five::an_ack_is_forgotten_while_its_leader_is_out_of_reach),
         Bug::PromisesUnconfirmed => Some(five::a_promise_is_forgotten_on_its_way),
         Bug::FenceUnconfirmed => Some(five::a_fence_is_forgotten_by_one_peer_after_another),
         Bug::OneRouteTakesAllRoom => Some(fairness::a_crowd_for_a_stalled_shard_leaves_room),
