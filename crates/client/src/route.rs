@@ -24,7 +24,7 @@ use crate::{Credentials, Reply};
 /// The most requests that a route holds. Beyond it they are refused.
 const MAX_REQUESTS: usize = 1 << 15;
 /// How long requests may go without any real answer before the other replicas are asked who leads.
-const SILENCE: Duration = Duration::from_millis(100);
+const SILENCE: Duration = Duration::from_millis(50);
 /// Each false alarm doubles that, up to this, so that a slow cluster is not kept busy with questions as well.
 const LONGEST_SILENCE: Duration = Duration::from_millis(400);
 /// How long a false alarm is remembered.

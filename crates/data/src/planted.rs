@@ -227,6 +227,12 @@ bugs! {
     OutliersCountInFull,
     /// The least round trip is never forgotten, although the network has slowed.
     LeastRoundTripIsKept,
+    /// A follower gives up on a silent leader as soon as ever, although its process has answered.
+    BusyLeaderCountsAsDead,
+    /// A follower waits no longer for a process that has lately answered late.
+    NoiseIsIgnored,
+    /// A follower takes an outage for noise, and is then slow to notice the next.
+    OutageCountsAsNoise,
     /// The first shard is told of every transaction.
     FirstShardHearsAll,
 }

@@ -89,6 +89,11 @@ impl Context {
         }
     }
 
+    /// The least round trip to other nodes that it has measured lately.
+    pub fn round_trip_us(&self) -> u64 {
+        self.measurements.round_trip_us(&self.settings.timing)
+    }
+
     /// Takes in the answer to the ping that was sent at `sent_us`.
     pub fn measure_round_trip(&mut self, sent_us: u64) {
         self.measurements.on_pong(sent_us, self.now_us, &self.settings.timing);

@@ -15,6 +15,14 @@ pub type Ticket = u64;
 pub enum Effect {
     /// Send a message to another node.
     Send(NodeId, Message),
+    /// Ask a peer's process whether it runs, in a way that does not need its event loop. If it answers, however late, call
+    /// [`handle_alive`](crate::Replica::handle_alive).
+    CheckAlive {
+        /// The peer.
+        peer: NodeId,
+        /// Ties the answer to this question.
+        asked_us: u64,
+    },
     /// Make this durable, then call [`handle_saved`](crate::Replica::handle_saved).
     Save(Save),
     /// Apply these to the store in order, then call [`handle_applied`](crate::Replica::handle_applied).

@@ -14,6 +14,10 @@ macro_rules! marks {
 }
 
 marks! {
+    /// A follower missed a heartbeat, and checked whether its leader's process runs.
+    LeaderChecked,
+    /// It did, so the follower waited on.
+    LeaderWasAlive,
     /// A replica stood for election.
     Campaigned,
     /// A replica won an election.

@@ -85,7 +85,13 @@ pub struct Timing {
     pub linger_us: u64,
     /// The longest that a leader stays silent.
     pub heartbeat_us: u64,
-    /// A follower that hears nothing for this long looks for a new leader.
+    /// A follower that hears nothing for this long checks its leader's process. See `group/detector.rs`.
+    pub suspicion_us: u64,
+    /// How long that may take to answer on a quiet machine.
+    pub check_us: u64,
+    /// Late answers lengthen that time. They count half as much after this long.
+    pub noise_half_life_us: u64,
+    /// The longest that a follower waits for a leader that gives no sign of life, before it looks for a new one.
     pub election_us: u64,
     /// A leader or candidate that no majority answers for this long gives up. So does one whose disk hangs.
     pub quorum_us: u64,
@@ -120,6 +126,9 @@ impl Default for Timing {
             standby_us: 20 * MS,
             linger_us: 20 * MS,
             heartbeat_us: 25 * MS,
+            suspicion_us: 35 * MS,
+            check_us: 15 * MS,
+            noise_half_life_us: 60_000 * MS,
             election_us: 150 * MS,
             quorum_us: 1_000 * MS,
             exclusion_us: 7_000 * MS,

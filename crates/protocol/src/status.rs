@@ -43,6 +43,8 @@ pub struct Status {
     pub requests: usize,
     /// The least round trip to other nodes that it has measured lately.
     pub round_trip_us: u64,
+    /// The silence after which it would give up on a leader whose process does not answer.
+    pub election_timeout_us: u64,
 }
 
 /// What a replica does for its shard, as far as it knows.

@@ -12,6 +12,7 @@ use crate::door::Door;
 use crate::insight::Readings;
 use crate::mail::Mail;
 use crate::mailbox::Inbox;
+use crate::net::handshake::{self, Purpose};
 use crate::net::{Errand, Links, PeerNews};
 use crate::node::Node;
 use crate::turns::{Poller, Worker};
@@ -169,6 +170,7 @@ impl EventLoop {
             Mail::Survey => {
                 self.survey_us = self.survey_us.min(self.replica.survey_leaders(self.node.clock.now()))
             }
+            Mail::Alive { asked_us } => self.replica.handle_alive(asked_us),
             Mail::Links(errand) => self.links.run(errand, now_us),
             Mail::Initialize(origin, reply) => _ = reply.send(self.replica.initialize(origin)),
             Mail::Vouch(origin, left_out) => self.replica.vouch(origin, left_out),
@@ -185,6 +187,9 @@ impl EventLoop {
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
                 Effect::Send(to, message) => self.links.run(Errand::Send(to, message), now_us),
+                Effect::CheckAlive { peer, asked_us } => {
+                    self.node.runtime.spawn(check_alive(self.node.clone(), peer, asked_us));
+                }
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
                 Effect::Save(save) => self.disk.save(save),
                 Effect::Apply { index, deliveries } => self.disk.apply(index, deliveries),
@@ -209,5 +214,12 @@ impl EventLoop {
         if !replies.is_empty() {
             self.node.doors.answer(replies);
         }
+    }
+}
+
+/// A greeting is answered by the peer's main thread, however busy its event loop is.
+async fn check_alive(node: Arc<Node>, peer: NodeId, asked_us: u64) {
+    if handshake::open(&node, peer, Purpose::News).await.is_ok() && !node.is_cut() {
+        node.mailbox.post(Mail::Alive { asked_us });
     }
 }

@@ -27,6 +27,10 @@ pub(crate) enum Mail {
     /// A client wants to know who leads each shard.
     Survey,
     Links(Errand),
+    /// A peer's process has answered a check.
+    Alive {
+        asked_us: u64,
+    },
     /// An operator says that the shard is new, and is told the origin that the disk has.
     Initialize(Origin, oneshot::Sender<Option<Origin>>),
     /// An operator has the shard go on without these replicas.

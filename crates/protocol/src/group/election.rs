@@ -33,7 +33,7 @@ impl Group {
         let Phase::Follower(follower) = &mut self.phase else { return };
         match self.hard.promised.owner {
             Some(leader) if leader == peer.replica => {
-                (follower.canvass_us, follower.loyal_until_us) = (cx.now_us, 0)
+                (follower.canvass_us, follower.loyal_until_us, follower.watch) = (cx.now_us, 0, None)
             }
             // A busy leader may have left this replica standing by, and would wait for the other until the next batch.
             Some(replica) if follower.has_leader() && !planted(Bug::StandbyAwaitsItsBatch) => {
@@ -50,6 +50,7 @@ impl Group {
     }
 
     pub(super) fn tick_follower(&mut self, cx: &mut Context) {
+        self.check_silent_leader(cx);
         let fit = self.is_fit_to_lead(cx);
         let Phase::Follower(follower) = &mut self.phase else { return };
         if cx.now_us < follower.canvass_us {

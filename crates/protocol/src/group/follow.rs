@@ -2,6 +2,7 @@
 
 use skein_data::planted::{Bug, planted};
 
+use super::detector::Watch;
 use super::lead::add_listeners;
 use super::{Group, Log, Phase};
 use crate::context::Context;
@@ -24,6 +25,8 @@ pub(super) struct Follower {
     pub loyal_until_us: u64,
     /// The peers that support its canvass, one bit each, while it canvasses.
     pub supporters: Option<u8>,
+    /// From the leader's last word until it is known whether its process lives.
+    pub watch: Option<Watch>,
 }
 
 impl Follower {
@@ -37,6 +40,7 @@ impl Follower {
             canvass_us,
             loyal_until_us: 0,
             supporters: None,
+            watch: None,
         }
     }
 
@@ -49,16 +53,20 @@ impl Follower {
         self.round > 0 && self.supporters.is_none()
     }
 
-    pub fn wake_us(&self) -> u64 {
-        self.canvass_us
+    pub fn wake_us(&self, cx: &Context) -> u64 {
+        self.watch.map_or(u64::MAX, |watch| watch.check_due_us(cx)).min(self.canvass_us)
     }
 
     /// Puts off any thought of an election.
     pub fn stay_loyal(&mut self, cx: &Context) {
+        self.wait_for_leader(cx.timing.election_us, cx);
+    }
+
+    pub fn wait_for_leader(&mut self, wait_us: u64, cx: &Context) {
         // If this replica keeps stalling the leader probably does too, and an election would only add to the load.
-        self.canvass_us = cx.now_us + cx.timing.election_us + 2 * cx.stalls.debt_us;
+        self.canvass_us = cx.now_us + wait_us + 2 * cx.stalls.debt_us;
         // A little sooner, so that the first follower to canvass does not find the others still loyal.
-        self.loyal_until_us = self.canvass_us - cx.timing.election_us / 8;
+        self.loyal_until_us = self.canvass_us - wait_us / 8;
         self.supporters = None;
     }
 
@@ -115,6 +123,7 @@ impl Group {
 
         let Phase::Follower(follower) = &mut self.phase else { unreachable!("two leaders share a ballot") };
         follower.stay_loyal(cx);
+        follower.watch = Some(Watch::new(from, cx));
         add_listeners(follower.ack_due.get_or_insert_default(), append.listeners);
         follower.round = follower.round.max(append.round);
         if let Some(matched) = matched.filter(|&matched| matched > follower.matched) {

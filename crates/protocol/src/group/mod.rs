@@ -11,12 +11,14 @@
 //! - A replica does not trust its disk after a start. It **recovers** from its peers first.
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
+//! The [`detector`] says when a leader has failed.
 //! [`origin`] starts a shard, [`membership`] does without a dead replica, and [`succession`] replaces a server.
 //! [`homing`] keeps leaders where the config wants them, [`complaints`] where
 //! other shards can reach them, and [`save_time`] off machines that are slow.
 
 mod catch_up;
 mod complaints;
+mod detector;
 mod election;
 mod follow;
 mod homing;
@@ -33,6 +35,7 @@ mod succession;
 use std::collections::VecDeque;
 
 use self::complaints::Complaints;
+use self::detector::Noise;
 use self::election::Candidate;
 use self::follow::Follower;
 use self::homing::Homing;
@@ -77,6 +80,7 @@ pub(crate) struct Group {
     homing: Homing,
     complaints: Complaints,
     save_time: SaveTime,
+    noise: Noise,
 }
 
 /// Where a replica stands in the agreement, with what it needs to keep only there.
@@ -115,6 +119,7 @@ impl Group {
             homing: Homing::default(),
             complaints: Complaints::default(),
             save_time: SaveTime::default(),
+            noise: Noise::default(),
         };
         group.adopt_checkpoint(checkpoint);
         group
@@ -217,7 +222,7 @@ impl Group {
     pub fn wake_us(&self, cx: &Context) -> u64 {
         match &self.phase {
             Phase::Recovering(_) | Phase::Candidate(_) => cx.now_us + cx.timing.probe_us,
-            Phase::Follower(follower) => follower.wake_us(),
+            Phase::Follower(follower) => follower.wake_us(cx),
             Phase::Leader(leader) => leader.wake_us(cx),
         }
     }

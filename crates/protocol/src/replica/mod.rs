@@ -55,6 +55,7 @@ enum Input {
     Message(NodeId, Message),
     Unsent(NodeId, Message),
     PeerLost(NodeId),
+    Alive { asked_us: u64 },
     Saved(Receipt),
 }
 
@@ -116,6 +117,11 @@ impl Replica {
     /// A connection with `peer` broke or was refused. This is only a hint, which makes failover faster.
     pub fn handle_peer_lost(&mut self, peer: NodeId) {
         self.inbox.push_back(Input::PeerLost(peer));
+    }
+
+    /// The process that an [`Effect::CheckAlive`] named has answered.
+    pub fn handle_alive(&mut self, asked_us: u64) {
+        self.inbox.push_back(Input::Alive { asked_us });
     }
 
     /// The host's thread has run for about this long since the last [`Replica::advance`] began. A leader that is late
@@ -317,7 +323,8 @@ impl Replica {
             open_transactions: self.applying.ledger().open.len(),
             remembered_transactions: self.applying.ledger().ended.len(),
             requests: self.delegate.requests(),
-            round_trip_us: self.cx.measurements.round_trip_us(&self.cx.settings.timing),
+            round_trip_us: self.cx.round_trip_us(),
+            election_timeout_us: self.group.election_timeout_us(&self.cx),
         }
     }
 

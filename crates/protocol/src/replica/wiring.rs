@@ -17,6 +17,7 @@ impl Replica {
                 self.delegate.submit(ticket, transaction, &mut self.directory, cx)
             }
             Input::Message(from, message) => self.receive(from, message),
+            Input::Alive { asked_us } => self.group.on_alive(asked_us, cx),
             Input::Saved(receipt) => self.group.on_saved(receipt, cx),
             // The next one makes up for it, and it says nothing about who leads.
             Input::Unsent(_, Message::Gossip(_) | Message::Ping(_) | Message::Pong(_)) => {}

@@ -54,6 +54,11 @@ impl Collector for Metrics {
             ("skein_save_seconds", "A recent log sync.", node.insight.save_us.load(Relaxed)),
             ("skein_round_trip_seconds", "The least recent round trip to other nodes.", status.round_trip_us),
             (
+                "skein_election_timeout_seconds",
+                "The silence after which this node gives up on a leader that is dead, paused or cut off.",
+                status.election_timeout_us,
+            ),
+            (
                 "skein_oldest_stuck_seconds",
                 "The longest wait of a stuck transaction.",
                 findings.oldest_stuck_us,

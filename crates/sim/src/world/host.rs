@@ -36,6 +36,7 @@ impl World {
                 self.checkers.genuineness.on_send(self.replica_on(node), to, &message)?;
                 self.send(node, to, message);
             }
+            Effect::CheckAlive { peer, asked_us } => self.check_alive(node, peer, asked_us),
             Effect::Save(save) => {
                 self.checkers.finality.on_blocks(self.replica_on(node), &save.blocks)?;
                 let process = self.process(node);

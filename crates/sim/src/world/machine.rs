@@ -33,6 +33,8 @@ pub(crate) struct Machine {
     /// Every save takes this much longer than the weather has it.
     pub(super) slowness_us: u64,
     pub(super) paused_until_us: u64,
+    /// Until then its event loop stands still, although its process runs.
+    pub(super) busy_until_us: u64,
     pub(super) full_until_us: u64,
     pub(super) stalled_until_us: [u64; 4],
 }
@@ -173,7 +175,7 @@ impl World {
         let machine = &mut self.machines[number];
         let Some(mut process) = machine.process.take() else { return };
         (machine.life, machine.unflushed_percent) = (life, unflushed_percent);
-        machine.paused_until_us = 0;
+        (machine.paused_until_us, machine.busy_until_us) = (0, 0);
         match process.save {
             Some((save, _)) if self.dice.percent(30) => machine.write(&save),
             Some(_) => self.coverage.see(Sight::SaveLost),
@@ -220,6 +222,11 @@ impl World {
         let until_us = self.now_us + for_us;
         let machine = self.machine_mut(node);
         machine.paused_until_us = machine.paused_until_us.max(until_us);
+    }
+
+    /// Holds up the node's event loop alone, as one long turn does.
+    pub fn keep_busy(&mut self, node: NodeId, for_us: u64) {
+        self.machine_mut(node).busy_until_us = self.now_us + for_us;
     }
 
     /// Keeps one of the node's devices from finishing anything for a while.

@@ -81,6 +81,7 @@ enum Input {
     Message(NodeId, Message),
     Unsent(NodeId, Message),
     PeerLost(NodeId),
+    Alive { asked_us: u64 },
     Saved(Receipt),
     Applied(Index),
     Checkpointed(Index),

@@ -46,6 +46,23 @@ impl World {
         }
     }
 
+    /// Opens a connection to `peer`, whose process answers unless it is paused, however busy its event loop is.
+    pub(super) fn check_alive(&mut self, node: NodeId, peer: NodeId, asked_us: u64) {
+        if !self.can_reach(node, peer)
+            || !self.can_reach(peer, node)
+            || self.dice.percent(self.weather.loss_percent)
+        {
+            return;
+        }
+        let links = [self.link_number(node, peer), self.link_number(peer, node)];
+        let [there_us, back_us] = links.map(|link| self.links[link].held_until_us);
+        let blocked_us =
+            self.machine(peer).paused_until_us.max(there_us).max(back_us).saturating_sub(self.now_us);
+        let round_trip_us: u64 =
+            links.map(|link| self.weather.transit_us(link, "check", &mut self.dice)).iter().sum();
+        self.input(blocked_us + 2 * round_trip_us, node, Input::Alive { asked_us });
+    }
+
     pub(super) fn can_reach(&self, from: NodeId, to: NodeId) -> bool {
         self.machine(to).process.is_some()
             && self.links[self.link_number(from, to)].cut_until_us <= self.now_us

@@ -23,8 +23,9 @@ impl World {
     pub(super) fn hand_in(&mut self, node: NodeId, mut input: Input) -> Verdict {
         let (machine, now_us) = (self.machine(node), self.now_us);
         let Some(process) = &machine.process else { return Ok(()) };
-        if machine.paused_until_us > now_us {
-            self.input(machine.paused_until_us - now_us, node, input);
+        let deaf_until_us = machine.paused_until_us.max(machine.busy_until_us);
+        if deaf_until_us > now_us {
+            self.input(deaf_until_us - now_us, node, input);
             return Ok(());
         }
         if let Input::Message(_, Message::Request(Request::Part { part, .. } | Request::Read(_, part))) =
@@ -180,6 +181,7 @@ impl World {
             Input::Message(from, message) => replica.handle_message(from, message),
             Input::Unsent(to, message) => replica.handle_unsent(to, message),
             Input::PeerLost(peer) => replica.handle_peer_lost(peer),
+            Input::Alive { asked_us } => replica.handle_alive(asked_us),
             Input::Saved(receipt) => {
                 process.awaits_receipt = false;
                 replica.handle_saved(receipt);

@@ -4,6 +4,7 @@
 mod backlogs;
 mod complaints;
 mod delays;
+mod detection;
 mod exclusion;
 mod failover;
 mod fairness;

@@ -7,8 +7,8 @@ use skein_data::planted::{Bug, plant};
 use crate::script::Script;
 use crate::stage::Outcome;
 use crate::{
-    backlogs, complaints, exclusion, failover, fairness, five, founding, laggards, load, packets, rolling,
-    starving, timers,
+    backlogs, complaints, detection, exclusion, failover, fairness, five, founding, laggards, load, packets,
+    rolling, starving, timers,
 };
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
@@ -90,6 +90,9 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::TimersIgnoreRoundTrips | Bug::LeastRoundTripIsKept => {
             Some(timers::nobody_loses_patience_on_a_slow_network)
         }
+        Bug::BusyLeaderCountsAsDead => Some(detection::a_leader_whose_process_answers_gets_longer),
+        Bug::NoiseIsIgnored => Some(detection::a_noisy_machine_gets_a_slower_failover_and_not_more_elections),
+        Bug::OutageCountsAsNoise => Some(detection::a_shard_commits_again_within_100_ms),
         Bug::TimersIgnoreSyncs => Some(timers::nobody_loses_patience_with_slow_disks),
         Bug::OutliersCountInFull => Some(timers::one_sync_that_hangs_does_not_slow_the_timers),
         _ => None,

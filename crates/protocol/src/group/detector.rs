@@ -1,0 +1,111 @@
+//! How long a follower waits for a silent leader.
+//!
+//! Heartbeats come from the leader's event loop, so they stop during any long turn, and one expensive transaction can take
+//! longer than a failover. Silence alone thus cannot be acted on soon. But a busy leader's *process* still answers, on
+//! another thread and another connection, and one that is dead, paused or cut off does not. So there are two steps:
+//!
+//! 1. After `suspicion_us` of silence, the follower has its host [check](Effect::CheckAlive) the leader's process.
+//! 2. If that answers, the leader gets twice `election_us` in all. If it does not answer in time, the follower canvasses.
+//!
+//! A host that withholds its processors stops the whole process, which then answers late. So the time for an answer grows
+//! with the lateness of those that came lately, until the whole wait is `election_us`. A noisy machine gets a slower
+//! failover and not more elections. One that has only just started is taken to be noisy.
+
+use skein_data::planted::{Bug, planted};
+
+use super::{Group, Phase};
+use crate::context::Context;
+use crate::{Effect, Mark, NodeId};
+
+/// A check opens a connection, which may be encrypted.
+const ROUND_TRIPS_PER_CHECK: u64 = 3;
+
+/// The next stall may be this many times as long as the longest of late.
+const MARGIN: u64 = 3;
+
+/// A replica knows how noisy its machine is after this part of `noise_half_life_us`.
+const START_UP_PARTS: u64 = 12;
+
+/// How late the answers to checks have been.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Noise {
+    lateness_us: u64,
+    since_us: u64,
+}
+
+/// A follower's watch on its leader, since it last heard from that.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Watch {
+    leader: NodeId,
+    heard_us: u64,
+    /// When it checked the leader's process, on the host's monotonic clock.
+    checked_us: Option<u64>,
+}
+
+impl Noise {
+    fn lateness_us(&self, cx: &Context) -> u64 {
+        self.lateness_us >> ((cx.now_us - self.since_us) / cx.timing.noise_half_life_us).min(63)
+    }
+
+    fn on_answer(&mut self, took_us: u64, cx: &Context) {
+        let lateness_us = took_us.saturating_sub(ROUND_TRIPS_PER_CHECK * cx.round_trip_us());
+        // What no timeout would have waited out was an outage.
+        let is_outage = took_us > 2 * cx.timing.election_us && !planted(Bug::OutageCountsAsNoise);
+        if lateness_us >= self.lateness_us(cx) && !is_outage && !planted(Bug::NoiseIsIgnored) {
+            *self = Self { lateness_us, since_us: cx.now_us };
+        }
+    }
+
+    /// How long the answer to a check may take.
+    fn answer_us(&self, cx: &Context) -> u64 {
+        let timing = &cx.timing;
+        let longest_us = timing.election_us.saturating_sub(timing.suspicion_us);
+        if cx.now_us < timing.noise_half_life_us / START_UP_PARTS {
+            return longest_us;
+        }
+        let usual_us = timing.check_us + ROUND_TRIPS_PER_CHECK * cx.round_trip_us();
+        (usual_us + MARGIN * self.lateness_us(cx)).min(longest_us)
+    }
+}
+
+impl Watch {
+    pub fn new(leader: NodeId, cx: &Context) -> Self {
+        Self { leader, heard_us: cx.now_us, checked_us: None }
+    }
+
+    pub fn check_due_us(&self, cx: &Context) -> u64 {
+        if self.checked_us.is_none() { self.heard_us + cx.timing.suspicion_us } else { u64::MAX }
+    }
+}
+
+impl Group {
+    /// The silence after which it would now give up on a leader whose process does not answer.
+    pub fn election_timeout_us(&self, cx: &Context) -> u64 {
+        cx.timing.suspicion_us + self.noise.answer_us(cx)
+    }
+
+    pub(super) fn check_silent_leader(&mut self, cx: &mut Context) {
+        let Phase::Follower(follower) = &mut self.phase else { return };
+        let Some(watch) = follower.watch.as_mut().filter(|watch| cx.now_us >= watch.check_due_us(cx)) else {
+            return;
+        };
+        watch.checked_us = Some(cx.monotonic_us);
+        cx.mark(Mark::LeaderChecked);
+        cx.emit(Effect::CheckAlive { peer: watch.leader, asked_us: cx.monotonic_us });
+        // From now, and not from the last heartbeat: whatever has made this replica late may have stopped the leader too.
+        follower.wait_for_leader(self.noise.answer_us(cx), cx);
+    }
+
+    /// A peer's process has answered the check that began at `asked_us`.
+    pub fn on_alive(&mut self, asked_us: u64, cx: &mut Context) {
+        self.noise.on_answer(cx.monotonic_us - asked_us, cx);
+        if let Phase::Follower(follower) = &mut self.phase
+            && let Some(watch) = follower.watch.take_if(|watch| watch.checked_us == Some(asked_us))
+            && let Some(left_us) = (watch.heard_us + 2 * cx.timing.election_us).checked_sub(cx.now_us)
+            && !planted(Bug::BusyLeaderCountsAsDead)
+        {
+            cx.mark(Mark::LeaderWasAlive);
+            follower.wait_for_leader(left_us, cx);
+        }
+    }
+}
