@@ -7,8 +7,6 @@ mod output;
 
 mod allocator;
 mod interrupt;
-#[cfg(target_os = "linux")]
-mod memory_holder;
 mod options;
 mod subcommands;
 mod table;

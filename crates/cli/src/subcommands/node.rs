@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::Context;
+use nix::sys::socket::{Shutdown, shutdown};
 use skein_server::{Config, Security};
 use tracing_subscriber::EnvFilter;
 
@@ -39,11 +40,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
+        shut_down_sockets();
         std::process::abort()
     }));
     let config = Config::load(&args.config)?;
     crate::allocator::give_back_in_the_background(config.memory.as_u64())?;
-    match serve(config, args) {
+    let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
+    match skein_server::run(config, &args.id, &args.data, args.keys.map_or(unlocked, Security::Locked)) {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
         Err(error) if error.is_damage() => {
             tracing::error!("{error}");
@@ -58,10 +61,30 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn serve(config: Config, args: Args) -> Result<(), skein_server::Error> {
+/// Peers and clients act on a crash the moment that its connections close. But Linux closes them only after it has dumped
+/// the core and freed the memory, which takes the longer the larger the node is.
+fn shut_down_sockets() {
+    let files = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    // The standard streams may be sockets too, and shared with other processes.
+    for file in files.filter_map(|file| file.file_name().to_str()?.parse().ok()).filter(|&file| file > 2) {
+        let _ = shutdown(file, Shutdown::Both);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::{TcpListener, TcpStream};
+
+    /// It reaches every socket of the process, so no other test of this binary may use one.
+    #[test]
     #[cfg(target_os = "linux")]
-    let _memory_holder = crate::memory_holder::MemoryHolder::start()
-        .inspect_err(|error| tracing::warn!("peers will be slower to notice a crash of this node: {error}"));
-    let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
-    skein_server::run(config, &args.id, &args.data, args.keys.map_or(unlocked, Security::Locked))
+    fn connections_end_and_new_ones_are_refused() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let (mut dialled, _accepted) = (TcpStream::connect(address).unwrap(), listener.accept().unwrap());
+        super::shut_down_sockets();
+        assert!(TcpStream::connect(address).is_err());
+        assert_eq!(dialled.read(&mut [0]).unwrap(), 0);
+    }
 }
