@@ -1,6 +1,8 @@
 //! Those who knock and should get nowhere.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Fault, LocalCluster, Role};
@@ -85,4 +87,24 @@ fn malformed_input_harms_nobody_else() {
     cluster.audit(load);
     assert_eq!(bystander.call("EXEC").unwrap(), Reply::Array(vec![text("unharmed")]));
     assert_eq!(pids(), before);
+}
+
+/// Their clients have timed out and asked elsewhere. Running all of that would make the next clients time out too.
+#[test]
+#[cfg(target_os = "linux")]
+fn most_of_a_long_queue_of_closed_connections_is_dropped_unread() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0c", &["SET n 0"]), ok());
+    cluster.fault(Fault::Pause, "s0c");
+    for _ in 0..500 {
+        TcpStream::connect(cluster.node("s0c").client.to_string()).unwrap().write_all(b"INCR n\r\n").unwrap();
+    }
+    cluster.fault(Fault::Resume, "s0c");
+    assert_eq!(cluster.ask("s0c", &["PING"]), Reply::Status("PONG".into()));
+    eventually("the first to be run", || {
+        cluster.metric("s0c", "skein_client_connections", |_| true) == 0
+            && cluster.ask("s0a", &["GET n"]) != text(0)
+    });
+    let counted = cluster.ask("s0a", &["INCR n"]);
+    assert!(matches!(counted, Reply::Integer(..250)), "{counted:?}");
 }

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use skein_trust::{Port, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -25,6 +26,10 @@ pub(crate) const MAX_STRANGERS: usize = 1024;
 /// because behind idle strangers that queue moves only by one lobbyful in this time.
 const GRACE: Duration = Duration::from_millis(250);
 
+/// Behind this many others, a connection that is already closed has timed out, and is dropped unread. Running such
+/// requests would keep the queue long, so that the clients behind them timed out too.
+const LONG_QUEUE: usize = 128;
+
 /// How the first record of TLS begins.
 const TLS_HANDSHAKE: u8 = 0x16;
 
@@ -34,8 +39,14 @@ where
     F: Future<Output: Send> + Send + 'static,
 {
     let mut guests = VecDeque::<(Instant, AbortHandle)>::new();
+    let mut in_a_row = 0;
     loop {
         let tcp = accept(&listener).await;
+        let (has_more, has_hung_up) = inspect(&listener, &tcp);
+        in_a_row = if has_more { in_a_row + 1 } else { 0 };
+        if has_hung_up && in_a_row > LONG_QUEUE {
+            continue;
+        }
         while guests.len() >= MAX_STRANGERS {
             guests.retain(|(_, guest)| !guest.is_finished());
             if guests.len() < MAX_STRANGERS {
@@ -48,6 +59,18 @@ where
         }
         guests.push_back((Instant::now(), tokio::spawn(attend(tcp)).abort_handle()));
     }
+}
+
+/// Whether more connections wait to be accepted, and whether the client of this one has closed it.
+fn inspect(listener: &TcpListener, tcp: &TcpStream) -> (bool, bool) {
+    #[cfg(target_os = "linux")]
+    const CLOSED: PollFlags = PollFlags::RDHUP;
+    #[cfg(not(target_os = "linux"))]
+    const CLOSED: PollFlags = PollFlags::HUP;
+
+    let mut sockets = [PollFd::new(listener, PollFlags::IN), PollFd::new(tcp, CLOSED)];
+    let _ = poll(&mut sockets, Some(&Timespec::default()));
+    sockets.map(|socket| !socket.revents().is_empty()).into()
 }
 
 async fn accept(listener: &TcpListener) -> TcpStream {

@@ -26,7 +26,7 @@ pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpList
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        socket.listen(4096)
+        socket.listen(1024)
     };
     bind().map_err(|cause| Error::Listen { setting, address, cause })
 }
