@@ -199,7 +199,7 @@ impl Scheduler {
         let part = Arc::new(Share::from(&proposed.part));
         let place = self.take_place(id, &part, &proposed);
         if !planted(Bug::ReadIgnoresInherited) {
-            self.conflicts.expose(place);
+            self.conflicts.expose(place, self.clock);
         }
         self.propose(id, Open { inherited: true, ..Open::new(proposed, part, start, place, env.cx) }, env);
         // The other destinations may have sent their proposals only to the old leader, or be done already.

@@ -6,6 +6,10 @@
 //! cannot starve. Reads of the same keys share a place: however many there are, a hot key's writers are held up
 //! once. And if any were, the next reads rest a little before they take a place, so that the writers can catch up.
 //!
+//! A vote usually goes out before the disks have synced, so a hot counter has hundreds out, and one of those is always slow.
+//! Where reads have had to wait, writers therefore **vote late**, when their stamp is final. That costs them a message delay,
+//! and leaves a read only a few votes to wait for, none of which waits for a disk.
+//!
 //! Only *after* that does a majority confirm that the leader still leads. The other way round would not do: a
 //! deposed leader goes on learning outcomes from other shards, so what it has is not even an old truth.
 
@@ -13,7 +17,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Applied, Claim, Key, Map, Stamp, TokenWindow, Verdict, View, run_within};
+use skein_data::{Applied, Claim, Key, Map, ShardId, Stamp, TokenWindow, Verdict, View, run_within};
 
 use super::shedding::Obstacle;
 use super::{Env, Holder, PlaceId, Scheduler};
@@ -84,6 +88,7 @@ impl Scheduler {
         if handling_bytes > self.allowance(env) {
             return self.defer_read(id, part, env);
         }
+        part.steps.iter().for_each(|step| self.conflicts.note_read(&step.key, &self.overlay, env.cx));
         if !part.steps.iter().any(|step| self.conflicts.has_exposed_writer(&step.key, &self.overlay)) {
             return self.evaluate(id, part, store, env);
         }
@@ -100,11 +105,13 @@ impl Scheduler {
         self.reads.waiting_count += 1;
     }
 
-    /// The stamp lies above that of every vote cast so far, and no writer above it votes before the reads are done.
+    /// The stamp lies just above every vote that is out on these keys, and no writer above it votes before the reads are done.
     fn place_reads(&mut self, keys: Vec<Key>, env: &mut Env) {
-        let stamp = self.next_stamp(env);
         let mut claims: Vec<_> = keys.iter().map(|key| (self.overlay.row(key), Claim::Read)).collect();
         claims.sort_unstable_by_key(|(row, _)| *row);
+        let exposed = self.conflicts.highest_exposed(claims.iter().map(|(row, _)| *row));
+        // No shard has that number, so no transaction has that stamp.
+        let stamp = Stamp { counter: exposed.unwrap_or(0), shard: ShardId::MAX };
         let place = self.conflicts.enter(Holder::Reads, claims, stamp, &mut self.overlay);
         self.conflicts.wake(place);
         self.reads.placed.insert(place, (keys, stamp));

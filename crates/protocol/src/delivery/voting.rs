@@ -69,6 +69,9 @@ impl Scheduler {
             return;
         }
         let Some(stamp) = open.stamp else { return };
+        if !open.is_final && self.conflicts.votes_late(open.place, env.cx.now_us) {
+            return;
+        }
         // Whoever has had its turn keeps it: nothing can come before it any more.
         let had_turn = open.vote.as_ref().is_some_and(|vote| vote.stamp == stamp)
             || (open.outcome.is_some() && planted(Bug::DeliverWithoutWait));
@@ -117,7 +120,7 @@ impl Scheduler {
         }
         (open.progress_us, open.chase) = (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
         if !planted(Bug::ReadIgnoresVoted) {
-            self.conflicts.expose(open.place);
+            self.conflicts.expose(open.place, stamp.counter);
         }
         let audience = env.audience(id, &open.proposed.destinations);
         env.publish_with_summary(&audience, Evidence::Vote(vote), open.index, |_| true);

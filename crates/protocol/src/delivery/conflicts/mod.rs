@@ -8,13 +8,14 @@
 //! Each key keeps its claims sorted by floor, and one that must wait is woken only by the claim that it waits
 //! for, or by an add that lets it pass. So the work for a transaction does not depend on how many others are stuck.
 
+mod exposure;
 mod obstacles;
 mod queue;
 
 use std::collections::VecDeque;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, Key, Map, Stamp, Swing, View};
+use skein_data::{Claim, Map, Stamp, Swing, View};
 use slab::Slab;
 
 use self::queue::Queue;
@@ -43,8 +44,8 @@ struct Place {
     /// Sorted by row.
     claims: Vec<(RowId, Claim)>,
     floor: Stamp,
-    /// It may have committed already, for all that this leader knows.
-    exposed: bool,
+    /// It may have committed already, for all that this leader knows, at a stamp up to this clock.
+    exposed_up_to: Option<u64>,
     flushes: bool,
     is_cross_shard: bool,
     /// Since when it has stood still, if it is [in doubt](super::shedding).
@@ -116,6 +117,7 @@ impl Conflicts {
                 queue.reach.iter_mut().for_each(|reach| reach.add(swing));
             }
             queue.line(claim).insert((floor, id));
+            queue.waiting_reads += u32::from(holder == Holder::Reads);
         }
         if let (Some(everyone), Holder::Transaction(_)) = (&mut self.everyone, holder) {
             everyone.insert((floor, id));
@@ -124,7 +126,7 @@ impl Conflicts {
             holder,
             claims,
             floor,
-            exposed: false,
+            exposed_up_to: None,
             flushes: false,
             is_cross_shard: false,
             in_doubt_since_us: None,
@@ -141,6 +143,7 @@ impl Conflicts {
 
     pub fn leave(&mut self, id: PlaceId, overlay: &mut Overlay) {
         self.release_waiters(id);
+        self.end_exposure(id);
         self.set_blocker(id, None);
         let place = self.places.remove(id);
         if place.flushes {
@@ -151,7 +154,7 @@ impl Conflicts {
             let queue = &mut self.queues[*row];
             queue.line(claim).remove((place.floor, id));
             *queue.cross_shard.of(claim) -= u32::from(place.is_cross_shard);
-            queue.exposed_writers -= u32::from(place.exposed && *claim != Claim::Read);
+            queue.waiting_reads -= u32::from(place.holder == Holder::Reads);
             if place.in_doubt_since_us.is_some() {
                 let places = self.in_doubt.get_mut(row).expect("a place in doubt is listed at its keys");
                 places.retain(|&other| other != id);
@@ -188,29 +191,10 @@ impl Conflicts {
         self.release_waiters(id);
     }
 
-    /// Notes that a transaction may commit without another word from this leader, so reads must wait for it.
-    pub fn expose(&mut self, id: PlaceId) {
-        let place = &mut self.places[id];
-        if !std::mem::replace(&mut place.exposed, true) {
-            for (row, _) in place.claims.iter().filter(|(_, claim)| *claim != Claim::Read) {
-                self.queues[*row].exposed_writers += 1;
-            }
-        }
-    }
-
     pub fn is_claimed(&self, row: RowId) -> bool {
         self.queues.get(row).is_some_and(|Queue { readers, counters, writers, .. }| {
             [readers, counters, writers].iter().any(|line| !line.is_empty())
         })
-    }
-
-    pub fn is_exposed(&self, id: PlaceId) -> bool {
-        self.places[id].exposed
-    }
-
-    pub fn has_exposed_writer(&self, key: &Key, overlay: &Overlay) -> bool {
-        overlay.find(key).and_then(|row| self.queues.get(row)).is_some_and(|queue| queue.exposed_writers > 0)
-            || (self.flushes.places().any(|flush| self.is_exposed(flush)) && !planted(Bug::ReadIgnoresFlush))
     }
 
     /// Whether the place's holder may go ahead at `stamp`. If not, it is woken when that may have changed.

@@ -18,6 +18,10 @@ pub(super) struct Queue {
     /// Of all the counters together, once there have been two at a time.
     pub reach: Option<Box<Reach>>,
     pub exposed_writers: u32,
+    /// How many of the readers are reads of this shard alone.
+    pub waiting_reads: u32,
+    /// Its writers vote late until then, because such reads have had to wait for them.
+    pub late_votes_until_us: u64,
     /// How many places wait at this key.
     pub waiting: u32,
     pub cross_shard: Tally,
