@@ -23,6 +23,9 @@ use crate::resp::{Buffer, Protocol, Reader, Writer};
 /// Formatting a reply takes about as long as copying it this many times.
 const FORMATTING_FACTOR: usize = 4;
 
+/// No more output than this waits for an answer.
+const HELD_OUTPUT_BYTES: usize = 1 << 10;
+
 /// Room for more `ASYNC` units than this is given back once it is mostly unused.
 const KEPT_FLIGHTS: usize = 256;
 
@@ -80,6 +83,8 @@ pub struct Session {
     map_flights: usize,
     ids_issued: u64,
     output: Buffer,
+    /// A request has been answered since the output was last written in full.
+    has_answer: bool,
     phase: Phase,
 }
 
@@ -96,6 +101,7 @@ impl Session {
             map_flights: 0,
             ids_issued: 0,
             output: Buffer::default(),
+            has_answer: false,
             phase: Phase::Open,
         }
     }
@@ -151,14 +157,29 @@ impl Session {
         self.flights.len() + usize::from(self.ordered_request.is_some())
     }
 
+    /// Whether it has more than one command to answer in order. A refusal of the first is then followed by more requests.
+    pub fn has_queued_commands(&self) -> bool {
+        self.ordered.len() > 1
+    }
+
     /// The bytes to write to the client.
     pub fn output(&self) -> &[u8] {
         self.output.unread()
     }
 
+    /// Whether the output had better be written together with the answer that is awaited. That is so for the `QUEUED`s of
+    /// a block that came at once, which would otherwise cost both sides a system call and a wake-up.
+    pub fn output_can_wait(&self) -> bool {
+        self.ordered_request.is_some()
+            && self.flights.is_empty()
+            && !self.has_answer
+            && self.output().len() <= HELD_OUTPUT_BYTES
+    }
+
     /// Notes that the first `count` bytes of the output were written.
     pub fn consume(&mut self, count: usize) {
         self.output.consume(count);
+        self.has_answer &= !self.output().is_empty();
     }
 
     /// Roughly the memory held for unparsed input, an open block, watches, pending requests and unread output.
@@ -245,6 +266,7 @@ impl Session {
             None => assert_eq!(self.ordered_request.take(), Some(id), "each request is completed once"),
         }
         answer(flight, &mut self.output, &mut self.ordered);
+        self.has_answer = true;
         if self.output().len() > MAX_UNREAD_OUTPUT_BYTES {
             self.hang_up();
         }

@@ -2,8 +2,9 @@
 
 use proptest::prelude::*;
 use proptest::sample::select;
+use skein_commands::Session;
 
-use crate::memory::assert_arrival_does_not_matter;
+use crate::memory::{Memory, assert_arrival_does_not_matter};
 
 /// `K` stands for a key and `V` for a value.
 const TEMPLATES: &str = "GET K, SET K V, SET K V NX GET, SET K V IFEQ V, DEL K K, INCR K, INCRBY K V, ADD K V, \
@@ -49,4 +50,16 @@ proptest! {
     ) {
         assert_arrival_does_not_matter(&commands.concat(), chunk_bytes, down);
     }
+}
+
+#[test]
+fn acknowledgments_wait_for_the_answer_but_answers_wait_for_nothing() {
+    let (mut memory, mut session) = (Memory::default(), Session::new(1));
+    session.receive(b"MULTI\nINCR a\n");
+    assert!(session.poll_request(&memory).is_none() && !session.output_can_wait());
+    session.receive(b"EXEC\nMULTI\nINCR a\nEXEC\n");
+    let (id, request) = session.poll_request(&memory).unwrap();
+    assert!(session.output_can_wait());
+    memory.answer(&mut session, id, request);
+    assert!(session.poll_request(&memory).is_some() && !session.output_can_wait());
 }
