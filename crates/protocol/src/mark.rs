@@ -98,6 +98,8 @@ marks! {
     Resent,
     /// A delegate tried a refused transaction again.
     Retried,
+    /// A delegate refused so many requests that it kept one refusal back.
+    RefusalDelayed,
     /// A request met a key past its deadline, and waited for that to be expired.
     PostponedForExpiry,
     /// A delegate had guessed wrong whether keys exist, and tried again.

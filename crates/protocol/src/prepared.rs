@@ -19,6 +19,8 @@ pub struct Prepared {
     pub(crate) writes: bool,
     pub(crate) bytes: usize,
     pub(crate) is_sparse: bool,
+    /// It is sparse, and no command of its client waits behind it.
+    pub(crate) is_last: bool,
 }
 
 impl Prepared {
@@ -26,7 +28,7 @@ impl Prepared {
     pub fn new(transaction: Transaction, slots: &SlotMap) -> Self {
         let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
         let shares = transaction.cut(slots).into_iter().map(|(shard, part)| (shard, Arc::new(part.into())));
-        Self { shares: shares.collect(), writes, bytes, is_sparse: false }
+        Self { shares: shares.collect(), writes, bytes, is_sparse: false, is_last: false }
     }
 
     /// Encodes its shares, which is otherwise left to whoever first needs that. A command of kilobytes that repeats a long
@@ -36,9 +38,10 @@ impl Prepared {
     }
 
     /// Marks it as **sparse**: the only request of a client that has no more to send. Such requests are queued and counted
-    /// apart from the others, so that a client which sends thousands at once cannot crowd them out.
-    pub fn mark_sparse(&mut self) {
-        self.is_sparse = true;
+    /// apart from the others, so that a client which sends thousands at once cannot crowd them out. A few commands may wait
+    /// behind it, unless it `is_last`.
+    pub fn mark_sparse(&mut self, is_last: bool) {
+        (self.is_sparse, self.is_last) = (true, is_last);
     }
 
     /// Whether it is marked as sparse.

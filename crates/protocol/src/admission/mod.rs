@@ -146,7 +146,7 @@ mod tests {
     fn only_sparse_requests_go_to_a_saturated_shard() {
         let (admission, mut sparse, mut taken) =
             (&mut Admission::new(0, TURN_REQUESTS), requests(1, &[1], 1), Vec::new());
-        sparse[0].1.mark_sparse();
+        sparse[0].1.mark_sparse(true);
         admission
             .push([requests(0, &[1], 3), requests(0, &[0, 1], 3), sparse, requests(2, &[2], 1)].concat(), 0);
         admission.take(|shard| shard == 1, |ticket, _| taken.push(ticket));

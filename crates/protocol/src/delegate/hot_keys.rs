@@ -6,21 +6,21 @@
 //! one request it turns into a pause between them, so that any number of delegates can share a key, and only an
 //! occasional probe goes to one that is held by a transaction in doubt.
 
-use std::collections::VecDeque;
 use std::mem::{Discriminant, discriminant};
 
 use skein_data::{Claim, Key, Map};
 
 use super::Job;
+use super::queue::Queue;
+use super::refusals::HOLD_US;
 use crate::context::Context;
 use crate::{Contention, Mark, Share};
 
 /// A window grows by one request for this many answers.
 const ANSWERS_PER_STEP: u32 = 4;
 
-/// The longest pause, and the longest wait for a window that moves, in `patience_us`.
+/// The longest pause, in `patience_us`.
 const LONGEST_PAUSE: u64 = 4;
-const LONGEST_WAIT: u64 = 13;
 
 /// A key, the way in which it is claimed, and whether across shards. Transactions of one shard take far less time there.
 pub(super) type Use = (Key, Discriminant<Claim>, bool);
@@ -49,9 +49,7 @@ struct Window {
     stalled_since_us: Option<u64>,
     /// When it last stopped being so.
     freed_us: u64,
-    /// Until then it is known to get more requests than it can serve, because one has had to be refused.
-    overloaded_until_us: u64,
-    queue: VecDeque<Job>,
+    queue: Queue,
 }
 
 /// What is to be done with a request.
@@ -67,21 +65,13 @@ impl Window {
         self.under_way < self.size / ANSWERS_PER_STEP && cx.now_us >= self.resume_us
     }
 
-    /// Once the queue is too long for all to be served in time, the newest go first, so that some are. The others are
-    /// refused only at their deadline, which keeps their clients from asking again at once.
-    fn pop(&mut self, cx: &Context) -> Option<Job> {
-        if cx.now_us < self.overloaded_until_us { self.queue.pop_back() } else { self.queue.pop_front() }
-    }
-
-    /// A request waits for a failover, but not as long for its turn.
-    fn is_worth_waiting(&self, job: &Job, cx: &Context) -> bool {
-        let timing = &cx.timing;
-        match (self.stalled_since_us, job.parked_us) {
-            (Some(since_us), _) => cx.now_us - since_us <= timing.failover_us(),
-            (None, Some(parked_us)) => {
-                cx.now_us - parked_us.max(self.freed_us) <= LONGEST_WAIT * timing.patience_us
-            }
-            (None, None) => true,
+    /// Which requests have waited long enough. A wait for a transaction in doubt counts from the start of the doubt.
+    fn expiry(&self, cx: &Context) -> impl Fn(&Job) -> bool + use<> {
+        let (now_us, freed_us) = (cx.now_us, self.freed_us);
+        let patience_us = if self.queue.is_overloaded(cx) { HOLD_US } else { cx.timing.failover_us() };
+        let is_lost = self.stalled_since_us.map(|since_us| now_us - since_us > cx.timing.failover_us());
+        move |job| {
+            is_lost.unwrap_or(job.parked_us.is_some_and(|at_us| now_us - at_us.max(freed_us) > patience_us))
         }
     }
 }
@@ -107,16 +97,15 @@ impl HotKeys {
             match self.windows.get(&usage) {
                 None => {}
                 Some(window) if window.has_room(cx) => open.push(usage),
-                Some(window) if !window.is_worth_waiting(job, cx) => return Admission::Refuse,
+                Some(window) if window.expiry(cx)(job) => return Admission::Refuse,
                 Some(_) => shut = shut.or(Some(usage)),
             }
         }
         shut.map_or(Admission::Send(open), Admission::Wait)
     }
 
-    pub fn park(&mut self, usage: &Use, mut job: Job, cx: &Context) {
-        job.parked_us.get_or_insert(cx.now_us);
-        self.windows.get_mut(usage).expect("a request waits for a window that exists").queue.push_back(job);
+    pub fn park(&mut self, usage: &Use, job: Job, cx: &Context) {
+        self.windows.get_mut(usage).expect("a request waits for a window that exists").queue.push(job, cx);
         self.waiting += 1;
     }
 
@@ -180,7 +169,7 @@ impl HotKeys {
     pub fn poll(&mut self, cx: &Context) -> Option<Job> {
         while let Some(usage) = self.opened.last() {
             let window = self.windows.get_mut(usage).filter(|window| window.has_room(cx));
-            if let Some(job) = window.and_then(|window| window.pop(cx)) {
+            if let Some(job) = window.and_then(|window| window.queue.pop(cx)) {
                 self.waiting -= 1;
                 return Some(job);
             }
@@ -192,25 +181,21 @@ impl HotKeys {
     /// Ends pauses, drops the windows of keys that have cooled, and gives back the requests that should wait no longer.
     pub fn sweep(&mut self, cx: &mut Context) -> Vec<Job> {
         let reviews = cx.now_us >= self.review_us;
-        cx.count_steps(self.windows.len() + if reviews { self.waiting } else { 0 });
-        let (timing, mut released) = (&cx.timing, Vec::new());
+        cx.count_steps(self.windows.len());
+        let (now_us, refuse_us, mut released) = (cx.now_us, cx.timing.refuse_us, Vec::new());
         if reviews {
-            self.review_us = cx.now_us + timing.patience_us;
+            self.review_us = now_us + cx.timing.patience_us;
         }
         self.windows.retain(|usage, window| {
-            if cx.now_us - window.complained_us > timing.refuse_us {
-                released.extend(window.queue.drain(..));
+            if now_us - window.complained_us > refuse_us {
+                released.extend(window.queue.take_all());
                 return false;
             }
-            for _ in 0..if reviews { window.queue.len() } else { 0 } {
-                let job = window.queue.pop_front().expect("it has been counted");
-                let stays = window.is_worth_waiting(&job, cx) && cx.now_us - job.came_us <= timing.refuse_us;
-                if stays {
-                    window.queue.push_back(job);
-                } else {
-                    window.overloaded_until_us = cx.now_us + LONGEST_PAUSE * timing.patience_us;
-                    released.push(job);
-                }
+            if reviews {
+                let has_expired = window.expiry(cx);
+                released.extend(
+                    window.queue.expire(|job| has_expired(job) || now_us - job.came_us > refuse_us, cx),
+                );
             }
             self.opened.extend((window.has_room(cx) && !window.queue.is_empty()).then(|| usage.clone()));
             true

@@ -9,6 +9,8 @@
 
 mod endings;
 mod hot_keys;
+mod queue;
+mod refusals;
 mod room;
 mod sequels;
 mod windows;
@@ -21,6 +23,7 @@ use skein_data::{Answer, Map, Part, ShardId, Verdict, Walked};
 use smallvec::{SmallVec, smallvec};
 
 use self::hot_keys::{Admission, HotKeys, Use};
+use self::refusals::Refusals;
 use self::room::{Load, Room};
 use self::sequels::{Asker, Walker};
 use self::windows::Windows;
@@ -53,6 +56,7 @@ pub(crate) struct Delegate {
     resumed: bool,
     reaping: bool,
     room: Room,
+    refusals: Refusals,
     /// The shards that remember transactions which this delegate is done with.
     to_release: BTreeSet<ShardId>,
     unreleased: u64,
@@ -66,6 +70,8 @@ struct Job {
     parts: SmallVec<[(ShardId, Arc<Share>); 2]>,
     writes: bool,
     load: Load,
+    /// Its client waits for nothing else.
+    is_last: bool,
     came_us: u64,
     /// It is not sent before then.
     not_before_us: u64,
@@ -97,7 +103,7 @@ impl Job {
     #[inline]
     fn new(
         asker: Asker,
-        Prepared { shares: parts, writes, bytes, is_sparse }: Prepared,
+        Prepared { shares: parts, writes, bytes, is_sparse, is_last }: Prepared,
         cx: &Context,
     ) -> Self {
         let load = Load::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
@@ -106,6 +112,7 @@ impl Job {
             parts,
             writes,
             load,
+            is_last,
             came_us: cx.now_us,
             not_before_us: 0,
             parked_us: None,
@@ -176,7 +183,11 @@ impl Attempt {
 
 impl Delegate {
     pub fn requests(&self) -> usize {
-        self.sent.len() + self.held.len() + self.hot_keys.waiting() + self.windows.waiting()
+        self.sent.len()
+            + self.held.len()
+            + self.hot_keys.waiting()
+            + self.windows.waiting()
+            + self.refusals.waiting()
     }
 
     /// The attempts under way for requests that came before `before_us`.
@@ -337,7 +348,7 @@ impl Delegate {
         if self.resumed {
             self.dispatch_held(directory, cx);
         }
-        while let Some(job) = self.hot_keys.poll(cx).or_else(|| self.windows.poll()) {
+        while let Some(job) = self.hot_keys.poll(cx).or_else(|| self.windows.poll(cx)) {
             self.dispatch(job, directory, cx);
         }
     }
@@ -392,6 +403,9 @@ impl Delegate {
         for id in given_up {
             let job = self.finish(id, false, cx);
             self.held.extend(job);
+        }
+        while let Some((job, refusal)) = self.refusals.poll(cx) {
+            self.answer(job, Err(refusal), cx);
         }
         self.held.extend(self.hot_keys.sweep(cx));
         self.windows.review(directory, cx);

@@ -22,12 +22,20 @@ pub(super) struct Load {
     route: u64,
     /// [Sparse](crate::Prepared::mark_sparse) requests count as a route of their own.
     pub is_sparse: bool,
+    /// How many shards it touches.
+    pub width: usize,
     bytes: usize,
 }
 
 impl Load {
-    pub fn new(shards: impl Iterator<Item = ShardId>, bytes: usize, is_sparse: bool) -> Self {
-        Self { route: shards.fold(0, |route, shard| route << 16 | (u64::from(shard) + 1)), is_sparse, bytes }
+    pub fn new(shards: impl ExactSizeIterator<Item = ShardId>, bytes: usize, is_sparse: bool) -> Self {
+        let width = shards.len();
+        Self {
+            route: shards.fold(0, |route, shard| route << 16 | (u64::from(shard) + 1)),
+            is_sparse,
+            width,
+            bytes,
+        }
     }
 
     fn key(self) -> (u64, bool) {

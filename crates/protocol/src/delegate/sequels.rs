@@ -142,6 +142,13 @@ impl Delegate {
     }
 
     pub(super) fn reply(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
+        match result {
+            Err(refusal) if self.refusals.must_delay(&job, cx) => self.refusals.delay(job, refusal, cx),
+            result => self.answer(job, result, cx),
+        }
+    }
+
+    pub(super) fn answer(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
         self.room.leave(job.load);
         match job.asker {
             Asker::Client(ticket) => cx.emit(Effect::Reply(ticket, result)),

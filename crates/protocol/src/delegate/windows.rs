@@ -4,9 +4,11 @@
 //! is, work piles up behind it until all of it is overdue, is abandoned and comes back as retries, and nothing ever
 //! finishes. So each shard has a **window**, which follows the delay, and the requests beyond it wait here:
 //!
-//! - It grows by one with each answer that took little longer than the quickest of late.
+//! - It grows with each answer that took little longer than the quickest of late.
 //! - It halves when most answers take much longer, or none come.
 //! - It is never far above what has lately been used. So what gathers during an outage goes out in a slow start.
+//!
+//! An attempt counts once for each of its shards, because a leader exchanges messages with all the others.
 //!
 //! Attempts that wait for a shard that has failed cease to count, or they would keep the windows of their other shards shut
 //! for as long as it is down.
@@ -14,12 +16,13 @@
 //! Bulky requests also have a fixed window in bytes. They share the link to a leader with small requests and with acks,
 //! which would otherwise wait behind them, or be dropped.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use skein_data::ShardId;
 use skein_data::planted::{Bug, planted};
 
 use super::Job;
+use super::queue::Queue;
 use super::room::Load;
 use crate::Mark;
 use crate::context::Context;
@@ -62,7 +65,7 @@ struct Window {
     was_empty: bool,
     prompt: usize,
     late: usize,
-    queue: VecDeque<Job>,
+    queue: Queue,
     /// Since when no review has found the queue empty.
     standing_since_us: Option<u64>,
 }
@@ -88,7 +91,7 @@ impl Window {
             was_empty: true,
             prompt: 0,
             late: 0,
-            queue: VecDeque::new(),
+            queue: Queue::default(),
             standing_since_us: None,
         }
     }
@@ -102,13 +105,13 @@ impl Window {
         self.standing_since_us.is_some_and(|since_us| cx.now_us - since_us > cx.timing.failover_us())
     }
 
-    fn measure(&mut self, Sample { sent_us, is_logged }: Sample, cx: &Context) {
+    fn measure(&mut self, Sample { sent_us, is_logged }: Sample, width: usize, cx: &Context) {
         let (timing, took_us) = (&cx.timing, cx.now_us - sent_us);
         if is_logged {
             self.base_us = Some(self.base_us.unwrap_or(2 * timing.retry_us).min(took_us));
         }
         let queued_us = took_us.saturating_sub(self.base_us.unwrap_or(0));
-        self.size += usize::from(queued_us < timing.patience_us && self.size < HEADROOM * self.peak);
+        self.size += width * usize::from(queued_us < timing.patience_us && self.size < HEADROOM * self.peak);
         if queued_us < 2 * timing.patience_us {
             self.prompt += 1;
         } else if sent_us >= self.sized_us {
@@ -158,15 +161,14 @@ impl Windows {
     }
 
     /// Has a request wait for a window that has no room, or gives it back if it should be refused.
-    pub fn park(&mut self, shard: ShardId, mut job: Job, cx: &Context) -> Option<Job> {
+    pub fn park(&mut self, shard: ShardId, job: Job, cx: &Context) -> Option<Job> {
         let window = self.shards.get_mut(&shard).expect("only a window that exists has no room");
         let is_narrow = window.size <= cx.settings.limits.least_window;
         if (is_narrow || window.is_standing(cx)) && window.queue.len() >= cx.settings.limits.held {
             return Some(job);
         }
-        job.parked_us.get_or_insert(cx.now_us);
         window.standing_since_us.get_or_insert(cx.now_us);
-        window.queue.push_back(job);
+        window.queue.push(job, cx);
         self.waiting += 1;
         None
     }
@@ -174,7 +176,7 @@ impl Windows {
     pub fn on_sent(&mut self, shard: ShardId, load: Load, cx: &Context) {
         let window = self.shards.entry(shard).or_insert_with(|| Window::new(cx));
         window.was_empty |= window.under_way == 0;
-        window.under_way += 1;
+        window.under_way += load.width;
         window.peak = window.peak.max(window.under_way);
         window.small_bytes += load.small_bytes();
         window.bulk_bytes += load.bulk_bytes();
@@ -183,18 +185,18 @@ impl Windows {
     /// An attempt that was refused, or given up, is no `sample`.
     pub fn on_ended(&mut self, shard: ShardId, load: Load, sample: Option<Sample>, cx: &Context) {
         let window = self.shards.get_mut(&shard).expect("an attempt under way keeps its windows");
-        window.under_way -= 1;
+        window.under_way -= load.width;
         window.small_bytes -= load.small_bytes();
         window.bulk_bytes -= load.bulk_bytes();
-        sample.into_iter().for_each(|sample| window.measure(sample, cx));
+        sample.into_iter().for_each(|sample| window.measure(sample, load.width, cx));
         self.opened.extend((!window.queue.is_empty()).then_some(shard));
     }
 
     /// The next request whose window has room for it. It may yet have to wait for another.
-    pub fn poll(&mut self) -> Option<Job> {
+    pub fn poll(&mut self, cx: &Context) -> Option<Job> {
         while let Some(shard) = self.opened.last() {
             let window = self.shards.get_mut(shard).filter(|window| window.has_room());
-            if let Some(job) = window.and_then(|window| window.queue.pop_front()) {
+            if let Some(job) = window.and_then(|window| window.queue.pop(cx)) {
                 self.waiting -= 1;
                 return Some(job);
             }
@@ -204,15 +206,20 @@ impl Windows {
     }
 
     /// The requests that have waited too long for a window. Those for a shard that is in doubt are given back too.
-    pub fn expire(&mut self, directory: &Directory, cx: &Context) -> Vec<Job> {
-        let (timing, mut expired) = (&cx.timing, Vec::new());
+    pub fn expire(&mut self, directory: &Directory, cx: &mut Context) -> Vec<Job> {
+        let (now_us, mut expired) = (cx.now_us, Vec::new());
         for (&shard, window) in self.shards.iter_mut().filter(|_| self.waiting > 0) {
-            let longest_us = if window.is_standing(cx) { timing.retry_us } else { timing.refuse_us };
-            let is_doubted = directory.doubted_us(shard, cx).is_some();
-            let has_expired = |job: &mut Job| {
-                is_doubted || job.parked_us.is_some_and(|at_us| cx.now_us - at_us > longest_us)
+            let pipelined_us = if window.is_standing(cx) { cx.timing.retry_us } else { cx.timing.refuse_us };
+            // A client that waits for this alone would only ask again, at the cost of those who are being served.
+            let sparse_us = cx.timing.failover_us();
+            let has_expired = |job: &Job| {
+                let longest_us = if job.load.is_sparse { sparse_us } else { pipelined_us };
+                job.parked_us.is_some_and(|at_us| now_us - at_us > longest_us)
             };
-            expired.extend(std::iter::from_fn(|| window.queue.pop_front_if(has_expired)));
+            expired.extend(match directory.doubted_us(shard, cx) {
+                Some(_) => window.queue.take_all(),
+                None => window.queue.expire(has_expired, cx),
+            });
         }
         self.waiting -= expired.len();
         expired

@@ -168,9 +168,7 @@ impl Door {
         let slots = self.node.config.slot_map();
         let prepare = |(ticket, transaction)| {
             let mut prepared = Prepared::new(transaction, &slots);
-            if self.clients.is_sparse(ticket) {
-                prepared.mark_sparse();
-            }
+            self.clients.classify(ticket, &mut prepared);
             self.clients.keep(ticket, prepared.clone());
             (ticket, prepared)
         };

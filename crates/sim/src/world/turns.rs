@@ -60,7 +60,7 @@ impl World {
     fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) -> bool {
         let (mut request, now_us) = (Prepared::new(transaction, &self.settings.slots), self.now_us);
         if self.dice.percent(self.weather.sparse_percent) {
-            request.mark_sparse();
+            request.mark_sparse(true);
         }
         let process = self.process(node);
         request.share(node.shard).into_iter().for_each(|share| process.fetch(share));

@@ -40,6 +40,11 @@ impl Weather {
         Self { delay_us, ..Self::default() }
     }
 
+    /// The same, with clients that each have one request at a time.
+    pub fn with_sparse_requests(self) -> Self {
+        Self { sparse_percent: 100, ..self }
+    }
+
     /// The same network and disks on a good day.
     pub(crate) fn calmed(&self) -> Self {
         Self { cpu: self.cpu, jitter_us: self.jitter_us, disk_us: self.disk_us, ..Self::exact(self.delay_us) }

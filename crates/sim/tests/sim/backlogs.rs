@@ -1,5 +1,7 @@
 //! Requests wait at their delegates, where they hold nothing, and queues at leaders stay short.
 
+use skein_sim::world::Weather;
+
 use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
 
 fn attempts(stage: &Stage) -> usize {
@@ -118,4 +120,42 @@ pub fn a_deposed_leader_hears_the_outcome_of_a_read() -> Outcome {
     stage.run(100 * DELAY_US)?;
     stage.committed_after_us(read)?;
     ensure(!stage.lines.iter().any(|line| line.text.contains("from s0a: read ")), "that it answers")
+}
+
+#[test]
+fn a_crowd_for_a_dead_shard_is_refused_slowly() -> Outcome {
+    let mut stage = Stage::new(settings(2))?;
+    stage.world.set_weather(Weather::exact(DELAY_US).with_sparse_requests());
+    for name in ["s1a", "s1b", "s1c"] {
+        stage.world.crash(node(name)?, 0);
+    }
+    stage.ask("s0a", "get x1")?;
+    stage.run(2_000 * DELAY_US)?;
+    let tickets = (0..100).map(|_| stage.ask("s0a", "set x1 a")).collect::<Outcome<Vec<_>>>()?;
+    for (after_us, expected) in [(DELAY_US, 1..=20), (140 * DELAY_US, 1..=20), (20 * DELAY_US, 100..=100)] {
+        stage.run(after_us)?;
+        let refused = tickets.iter().filter(|&&ticket| stage.world.reply(ticket).is_some()).count();
+        ensure(expected.contains(&refused), refused)?;
+    }
+    Ok(())
+}
+
+/// Each add waits 30 ms for shard 1's disks, and there always is one. Were its vote out meanwhile, so would every read.
+#[test]
+fn reads_of_a_hot_counter_wait_for_no_disk() -> Outcome {
+    let mut stage = Stage::new(settings(2))?;
+    for name in ["s1a", "s1b", "s1c"] {
+        stage.world.slow_down(node(name)?, 30 * DELAY_US);
+    }
+    let mut reads = Vec::new();
+    for _ in 0..600 {
+        stage.ask("s0b", "add n0 1, add n1 1")?;
+        reads.push(stage.ask("s0c", "get n0")?);
+        stage.run(DELAY_US)?;
+    }
+    stage.run(200 * DELAY_US)?;
+    let waits_us = reads[300..].iter().map(|&read| stage.committed_after_us(read));
+    let longest_us = waits_us.collect::<Outcome<Vec<_>>>()?.into_iter().max();
+    ensure(longest_us < Some(20 * DELAY_US), longest_us)?;
+    Ok(stage.world.check_history()?)
 }

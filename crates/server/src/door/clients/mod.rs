@@ -355,12 +355,14 @@ impl Clients {
         }
     }
 
-    /// Whether a request is all that its client waits for, and little.
-    pub fn is_sparse(&mut self, ticket: Ticket) -> bool {
-        let Destination::Here(id) = self.tickets[doors::split_ticket(ticket).1].destination else {
-            return false;
-        };
-        self.find(id).is_some_and(|client| !client.is_busy && client.session.requests() == 1)
+    /// Marks a request as sparse if it is all that its client waits for, and little.
+    pub fn classify(&mut self, ticket: Ticket, request: &mut Prepared) {
+        if let Destination::Here(id) = self.tickets[doors::split_ticket(ticket).1].destination
+            && let Some(client) =
+                self.find(id).filter(|client| !client.is_busy && client.session.requests() == 1)
+        {
+            request.mark_sparse(!client.session.has_queued_commands());
+        }
     }
 
     pub fn keep(&mut self, ticket: Ticket, transaction: Prepared) {
@@ -449,7 +451,7 @@ impl Clients {
         let Client { socket, session, .. } = &mut self.clients[key];
         socket.write(&[])?;
         let output = session.output();
-        if output.is_empty() || socket.backlog_bytes() >= IN_TRANSIT_BYTES {
+        if output.is_empty() || session.output_can_wait() || socket.backlog_bytes() >= IN_TRANSIT_BYTES {
             return Ok(());
         }
         let (unread_bytes, output) = (output.len(), &output[..output.len().min(IN_TRANSIT_BYTES)]);
