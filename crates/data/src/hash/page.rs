@@ -11,8 +11,12 @@ const ENTRY_BYTES: usize = 32;
 
 /// Some fields of a hash.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Vec<Entry>")]
 pub struct Page {
     pub(super) entries: Vec<Entry>,
+    /// Kept, for every step that uses the page is metered by it.
+    #[serde(skip)]
+    size_bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,9 +49,27 @@ impl Field {
     }
 }
 
+impl Entry {
+    fn size_bytes(&self) -> usize {
+        ENTRY_BYTES + self.field.bytes_in_page()
+    }
+}
+
+impl From<Vec<Entry>> for Page {
+    fn from(entries: Vec<Entry>) -> Self {
+        Self { size_bytes: entries.iter().map(Entry::size_bytes).sum(), entries }
+    }
+}
+
 impl Page {
     pub(crate) fn size_bytes(&self) -> usize {
-        self.entries.iter().map(|entry| ENTRY_BYTES + entry.field.bytes_in_page()).sum()
+        self.size_bytes
+    }
+
+    /// Puts `entry`, if there is one, in the place of those at `places`.
+    pub(super) fn splice(&mut self, places: Range<usize>, entry: Option<Entry>) {
+        self.size_bytes += entry.as_ref().map_or(0, Entry::size_bytes);
+        self.size_bytes -= self.entries.splice(places, entry).map(|old| old.size_bytes()).sum::<usize>();
     }
 
     /// The place of the first entry that is not before `cursor`.
@@ -58,5 +80,23 @@ impl Page {
     /// The places of the entries with this cursor.
     pub(super) fn at(&self, cursor: u32) -> Range<usize> {
         self.seek(cursor)..self.entries.partition_point(|entry| entry.cursor <= cursor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_size_follows_changes_in_place_and_is_not_stored() {
+        let entry = |cursor, value: &str| Entry { cursor, field: Field::Small("name".into(), value.into()) };
+        let mut page = Page::from(vec![entry(1, "a"), entry(3, "bb")]);
+        page.splice(1..1, Some(entry(2, "ccc")));
+        page.splice(0..1, Some(entry(1, "dddd")));
+        page.splice(2..3, None);
+        let entries = vec![entry(1, "dddd"), entry(2, "ccc")];
+        let encoded = postcard::to_stdvec(&entries).unwrap();
+        assert_eq!(postcard::to_stdvec(&page).unwrap(), encoded);
+        assert_eq!(postcard::from_bytes(&encoded), Ok(page));
     }
 }

@@ -174,8 +174,7 @@ impl<V: View> Opened<'_, '_, V> {
         }
     }
 
-    fn write(&mut self, number: u32, entries: Vec<Entry>) {
-        let page = Arc::new(Page { entries });
+    fn write(&mut self, number: u32, page: Arc<Page>) {
         if self.hash.pages == 0 {
             self.hash.inline = page;
         } else {
@@ -215,22 +214,28 @@ impl<V: View> Opened<'_, '_, V> {
     pub fn put(&mut self, name: &Blob, value: Option<Blob>) -> Result<bool, Fault> {
         let cursor = cursor_of(self.key, name);
         let number = self.hash.page_at(cursor).0;
-        let page = self.read(number)?;
+        let mut page = self.read(number)?;
         let found = self.find(&page, cursor, name)?.map(|(at, _)| at);
-        let mut entries = page.entries.clone();
         match found {
-            Some(at) => self.discard(&entries.remove(at).field),
+            Some(at) => self.discard(&page.entries[at].field),
             None if value.is_none() => return Ok(false),
-            None if entries.len() >= MAX_PAGE_FIELDS || page.at(cursor).len() >= MAX_FIELDS_PER_CURSOR => {
+            None if page.entries.len() >= MAX_PAGE_FIELDS
+                || page.at(cursor).len() >= MAX_FIELDS_PER_CURSOR =>
+            {
                 return Err(Fault::FieldsCollide);
             }
             None => {}
         }
-        if let Some(value) = value {
-            let field = self.make_field(name.clone(), value)?;
-            entries.insert(found.unwrap_or_else(|| page.seek(cursor)), Entry { cursor, field });
+        let field = value.map(|value| self.make_field(name.clone(), value)).transpose()?;
+        if self.hash.pages > 0 {
+            // With no other copy left, the page changes in place.
+            self.draft.written.insert(&page_key(self.key, number), None);
         }
-        self.write(number, entries);
+        let at = found.unwrap_or_else(|| page.seek(cursor));
+        let (places, entry) =
+            (at..at + usize::from(found.is_some()), field.map(|field| Entry { cursor, field }));
+        Arc::make_mut(&mut page).splice(places, entry);
+        self.write(number, page);
         self.resize()?;
         self.changed = true;
         Ok(found.is_some())
@@ -297,8 +302,8 @@ impl<V: View> Opened<'_, '_, V> {
         let page = self.read(parent(new))?;
         let (kept, moved) = page.entries.split_at(page.seek(new.reverse_bits()));
         self.hash.pages += 1;
-        self.write(parent(new), kept.to_vec());
-        self.write(new, moved.to_vec());
+        self.write(parent(new), Arc::new(kept.to_vec().into()));
+        self.write(new, Arc::new(moved.to_vec().into()));
         Ok(())
     }
 
@@ -307,7 +312,7 @@ impl<V: View> Opened<'_, '_, V> {
         let (lower, upper) = (self.read(parent(last))?, self.read(last)?);
         if lower.entries.len() + upper.entries.len() <= MAX_PAGE_FIELDS {
             self.hash.pages = last;
-            self.write(parent(last), [&lower.entries[..], &upper.entries].concat());
+            self.write(parent(last), Arc::new([&lower.entries[..], &upper.entries].concat().into()));
             self.draft.written.insert(&page_key(self.key, last), None);
         }
         Ok(())
