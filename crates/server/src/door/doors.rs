@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use skein_protocol::Ticket;
 use skein_trust::Channel;
 
+use super::balance::FLOOD_DOOR;
 use super::{ClientTraffic, Closing, Door, DoorMail, Reply};
 use crate::disk::Warmer;
 use crate::mailbox::Mailbox;
@@ -15,7 +16,7 @@ use crate::node::Node;
 use crate::turns::Poller;
 
 /// More could not be fed by one event loop.
-const MAX_DOORS: usize = 8;
+const MAX_DOORS: usize = 9;
 /// The event loop, the applier and the store's threads need cores too.
 const CORES_PER_DOOR: usize = 3;
 
@@ -58,8 +59,9 @@ pub(super) struct Report {
 impl Default for Doors {
     fn default() -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let handles =
-            (0..(1 + cores / CORES_PER_DOOR).clamp(2, MAX_DOORS)).map(|_| Handle::default()).collect();
+        let handles = (0..(FLOOD_DOOR + (cores / CORES_PER_DOOR).max(1)).min(MAX_DOORS))
+            .map(|_| Handle::default())
+            .collect();
         Self { handles, opening: Mutex::default(), seats: Arc::default() }
     }
 }

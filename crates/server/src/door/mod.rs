@@ -5,7 +5,8 @@
 //!
 //! Passing a request between threads costs two wake-ups, which on a quiet node is more than all the rest. So the first
 //! door shares the event loop's thread. When that gets busy its connections move to a door with a thread of its own, and
-//! a door that gets busy opens yet another ([`balance`]). Connections that flood the first door leave it at once, and stay away.
+//! a door that gets busy opens yet another ([`balance`]). Connections that flood one of the first two leave
+//! it at once, and stay away.
 
 mod balance;
 mod clients;
@@ -20,6 +21,7 @@ use skein_data::{Answer, Transaction};
 use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
 
+use self::balance::{BUSY_PERCENT, CALM_DOOR, FLOOD_DOOR};
 use self::clients::{Clients, Forwarded, Mover};
 pub(crate) use self::doors::Doors;
 pub(crate) use self::traffic::ClientTraffic;
@@ -33,7 +35,7 @@ use crate::turns::{Worker, lower_priority};
 
 /// How long a door's load is measured before it is acted on.
 const WEIGHING_US: u64 = 100_000;
-/// A flood pauses while its requests wait. So a door sends nobody back to the event loop's thread for this long after one.
+/// A flood pauses while its requests wait. So a door sends nobody back to the first two for this long after one.
 const FLOOD_MEMORY_US: u64 = 2_000_000;
 
 type Reply = Result<Answer, Refusal>;
@@ -89,7 +91,9 @@ impl Worker for Door {
 
     /// A flood keeps every door busy, if only with refusing it. That must not take the event loop's core, or the log's.
     fn on_start(&self) {
-        lower_priority();
+        if self.number >= FLOOD_DOOR {
+            lower_priority();
+        }
     }
 }
 
@@ -135,8 +139,8 @@ impl Door {
         }
         let wake_us = self.clients.flush(self.node.clock.monotonic_us());
         // Its load would not show a flood where cores are short, which is when the event loop can least spare the time.
-        if self.number == 0 && self.clients.is_flooded_since(now_us) {
-            self.hand_over(&self.clients.pick_busy(), 1);
+        if self.clients.is_flooded_since(now_us) {
+            self.part_from_flood();
         }
         if now_us >= self.weighed_us + WEIGHING_US {
             self.weigh(now_us);
@@ -181,6 +185,14 @@ impl Door {
         self.warmer.pass_requests(requests);
     }
 
+    fn part_from_flood(&mut self) {
+        if self.number < FLOOD_DOOR {
+            self.hand_over(&self.clients.pick_busy(), FLOOD_DOOR);
+        } else if self.node.doors.loads_percent()[CALM_DOOR] < BUSY_PERCENT {
+            self.hand_over(&self.clients.pick_sparse(), CALM_DOOR);
+        }
+    }
+
     /// Measures its load, and hands connections to another door if that would be better.
     fn weigh(&mut self, now_us: u64) {
         let cpu_us = thread_cpu_us();
@@ -191,8 +203,7 @@ impl Door {
         self.clients.share_budget();
         let mut loads_percent = self.node.doors.loads_percent();
         loads_percent[self.number] = self.load_percent;
-        let wanted = balance::plan(self.number, &loads_percent).filter(|wanted| wanted.to > 0 || !is_flooded);
-        if let Some(balance::Move { to, percent }) = wanted {
+        if let Some(balance::Move { to, percent }) = balance::plan(self.number, is_flooded, &loads_percent) {
             self.hand_over(&self.clients.pick(percent), to);
         }
         self.clients.forget_recent_work();

@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 
 use skein_commands::RequestId;
 
-use super::{Client, ClientId, Clients, Destination};
+use super::{Client, ClientId, Clients, Destination, QUIET_BYTES};
 use crate::door::{Closing, Reply, balance};
 use crate::net::Token;
 
@@ -37,6 +37,14 @@ impl Clients {
     /// The busy connections that are free to go.
     pub fn pick_busy(&self) -> Vec<usize> {
         self.free_to_go().filter(|(_, client)| client.is_busy).map(|(key, _)| key).collect()
+    }
+
+    /// Those that have lately asked for little, one request at a time.
+    pub fn pick_sparse(&self) -> Vec<usize> {
+        let is_sparse = |client: &Client| {
+            !client.is_busy && client.session.requests() <= 1 && client.recent_work < QUIET_BYTES as u64
+        };
+        self.free_to_go().filter(|(_, client)| is_sparse(client)).map(|(key, _)| key).collect()
     }
 
     /// The connections that have taken about `percent` of the recent work, among those that are free to go.

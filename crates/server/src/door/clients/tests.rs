@@ -99,6 +99,6 @@ async fn a_flood_is_noticed_in_its_first_turn_and_only_its_connections_are_picke
         door.receive(now_us);
         assert_eq!(door.is_flooded_since(now_us), is_flood);
     }
-    assert_eq!(door.pick_busy(), [1]);
+    assert_eq!((door.pick_sparse(), door.pick_busy()), (vec![0], vec![1]));
     assert!(!door.is_flooded_since(3));
 }
