@@ -27,6 +27,9 @@ const TURN_REFUSALS: usize = 16 * TURN_REQUESTS;
 /// The lines never hold more than this together, and none gets more while it has more than is free.
 const MAX_BYTES: usize = 128 << 20;
 
+/// Except that a line for sparse requests may always have this much. A flood overshoots by what is still being fetched for.
+const SPARSE_BYTES: usize = 64 << 10;
+
 /// A shard, and whether the line is for sparse requests.
 type LineId = (ShardId, bool);
 
@@ -58,8 +61,9 @@ impl Admission {
             let line = by_shard
                 .entry(Self::line_of(self.own, request))
                 .or_insert_with(|| Line::new(self.turn_requests));
+            let is_reserved = request.is_sparse() && line.bytes < SPARSE_BYTES;
             match line.room(now_us) {
-                _ if *bytes + line.bytes > MAX_BYTES => true,
+                _ if *bytes + line.bytes > MAX_BYTES && !is_reserved => true,
                 Room::Everything => false,
                 Room::Writes => !request.writes(),
                 Room::Nothing => true,
@@ -156,6 +160,16 @@ mod tests {
         assert!(admission.expire(|shard| shard == 1, 1_000).is_empty());
         assert_eq!(admission.expire(|shard| shard == 1, 1_000_000), [0; 6]);
         assert!(!admission.has_more(|_| false));
+    }
+
+    #[test]
+    fn a_flood_that_has_taken_all_the_memory_leaves_room_for_sparse_requests() {
+        let (admission, mut large) = (&mut Admission::new(0, TURN_REQUESTS), requests(0, &[0], 1));
+        large[0].1.bytes = MAX_BYTES + 1;
+        admission.push(large, 0);
+        let mut more = [requests(0, &[0], 1), requests(1, &[0], 1)].concat();
+        more[1].1.mark_sparse();
+        assert!(admission.refuse(&mut more, 0).iter().map(|(ticket, _)| *ticket).eq([0]));
     }
 
     #[test]
