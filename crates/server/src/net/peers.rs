@@ -30,6 +30,12 @@ const DIALLING_MESSAGES: usize = 4096;
 /// dozens of turns, and so would the heartbeats behind it.
 const READS_PER_FRAME: usize = 32;
 
+/// And for this long, however small its frames. A backlog had better wait in the replica, where sparse requests can pass it.
+const LINK_READING_US: u64 = 1_000;
+
+/// After this long the other links are read only once, for all of them may have large frames. They take turns to go first.
+const TURN_READING_US: u64 = 5_000;
+
 const REDIAL_US: u64 = 20_000;
 
 pub(crate) struct Peers {
@@ -223,12 +229,16 @@ impl Peers {
 
     /// Reads the links that are ready, and tells of all that has happened on them.
     pub fn receive(&mut self, mut tell: impl FnMut(NodeId, PeerNews)) {
-        for key in std::mem::take(&mut self.readable) {
+        let (mut readable, mut began_us) = (std::mem::take(&mut self.readable), None);
+        let turned = readable.len().min(1);
+        readable.rotate_left(turned);
+        for key in readable {
             let Some(Connection { peer, socket, deframer, .. }) = self.connections.get_mut(key) else {
                 continue;
             };
             let cut = self.node.is_cut_from(*peer);
             let (mut result, mut has_message) = (Ok(()), false);
+            let mut link_began_us = None;
             for _ in 0..READS_PER_FRAME {
                 result = socket.read(&mut self.buffer).and_then(|bytes| {
                     deframer.receive(bytes.ok_or(io::ErrorKind::UnexpectedEof)?, |message| {
@@ -241,7 +251,13 @@ impl Peers {
                         }
                     })
                 });
-                if has_message || result.is_err() || !socket.readable {
+                if result.is_err() || !socket.readable {
+                    break;
+                }
+                let now_us = self.node.clock.monotonic_us();
+                let [turn_us, link_us] = [&mut began_us, &mut link_began_us]
+                    .map(|began_us| now_us - *began_us.get_or_insert(now_us));
+                if (has_message && link_us >= LINK_READING_US) || turn_us - link_us >= TURN_READING_US {
                     break;
                 }
             }

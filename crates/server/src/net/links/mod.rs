@@ -199,6 +199,8 @@ impl Worker for LinkThread {
         drop(exchange);
         let now_us = self.node.clock.monotonic_us();
         errands.into_iter().for_each(|errand| peers.run(errand, now_us));
+        // Reading can take long, and heartbeats must not wait for it.
+        peers.flush(now_us);
 
         let mut news = Vec::new();
         if !is_blocked {
