@@ -65,7 +65,7 @@ I thought that this was most of the work. The first two minutes of `skein fuzz` 
 The simulator found one mistake of mine: the rest after expensive work could be longer than a request may wait, so that a flush never got
 through. It is now capped.
 
-## The long run, which failed
+## The first long run, which failed
 
 2 × 3 nodes with `--memory 256MiB` and a limit of 2 GiB resident, from seed 1000, on 32 cores that other builds and tests shared. Three earlier
 attempts I stopped within four minutes, each at a finding above. The fourth was meant to last 30 minutes, and **ended after 23, when a node
@@ -86,10 +86,44 @@ that, so it is not only others' load. The other two changes gave the lead back t
 loop starved by 40% or more, one had a slow disk, and seven had neither. The worst of those is seed 1184.
 
 The memory went in seed 1323, which alone takes a node to 1.9 GiB: 300 connections queue `COMMAND DOCS` with replies of megabytes. The node drops
-nearly all of them, as it should, so I suspect freed memory that the allocator keeps. I have not shown that.
+nearly all of them, as it should, so I suspected freed memory that the allocator keeps.
 
 Five more minutes from that seed, on a fresh cluster and with the store by then compressed, had no election, a longest wait of 562 ms, three rounds
 over 250 ms, and a peak of 1.9 GiB.
+
+## What I changed after it
+
+These are single rounds on a fresh cluster, on a machine at a load of 25 to 60, so only large differences mean anything. By then the delegates'
+windows followed the delay, and keys' queues were bounded.
+
+**The memory was the allocator's.** Seed 1323 took a node to 1,320 MiB, and to 595 MiB with the allocator told to give freed memory back at once. We keep it for
+up to 30 s on purpose, because touching a new page is slow.
+
+| Option | Peak in seed 1323 | |
+| --- | --- | --- |
+| Keep nothing | 595 MiB | Every thread would pay for page faults, under ordinary load too |
+| Give it back when the node is 64 MiB past the most that it has ever needed | 1,044 MiB | I measured the need just after giving back, when a flood has already made new garbage, so it can creep up without limit |
+| Give it back every 10 ms while the node is above twice `--memory` plus 256 MiB | 820 MiB | Other floods stay above that, and would fault their pages in again and again |
+| **The same, plus 512 MiB** | 1,070 MiB | Chosen. Below the ceiling nothing changes |
+
+This bounds what is kept, and not what is in use, which the budgets for clients, requests and the log bound.
+
+**Seed 1184** no longer waited for 2 s: 105 ms with the new windows alone, and 106 to 571 ms in five more rounds during the changes below. So I left the leader's
+queue as it is, and went through the other slow rounds of that run.
+
+| Seed | Cause | Fix | Longest wait, elections |
+| --- | --- | --- | --- |
+| 1219 | `HDEL` of 9,999 fields under a key of 800 bytes has a step for each field, and each step carried the key: 8 MB on the links and in the log, from a command some fifty times smaller | A run of steps shares a long key, in memory and encoded. A request is encoded only once it is admitted | From 0.5–4.4 s and up to 5, to 0.2–0.3 s and none |
+| 1165 | While any key had a window, the delegate sorted the thousands of keys of each waiting bulky request, at every sweep: turns of 280 ms | It first sees whether the request must wait anyway | From 1.2–1.9 s and 1 or 2, to 0.1–0.5 s and none |
+| 1209 | A flood left the event loop's thread only once that had used half a core for 100 ms, which a starved thread never does | It leaves in its first turn. The other doors run at nice 10 | Clients' work fell from 12% of the loops' samples to under 1% |
+
+My wrong turn: I made the last change for seed 1219, because a profile showed over half of the event loop's time in parsing. That was an artifact: `perf report --comms`
+merges all threads' samples unless it also sorts by thread. Neither the move nor the priority cured that seed, and I have not measured the priority's gain by itself, nor
+what any of these changes cost bookings.
+
+## The second long run
+
+SECOND
 
 ## The price
 
@@ -99,9 +133,9 @@ throttle. I then trimmed those a little, and two more pairs gave 128 and 128 µs
 
 ## What is not solved
 
-- A leader takes cheap requests in the order of their arrival. A flood through several nodes at once can queue a second or two of them there,
-  and an unrelated client behind those. That is my reading of seed 1184, where the leader's loop was busy throughout, in short turns.
-- A door parses and refuses a flood as fast as it can. Where cores are short, that takes them from the event loop. Slowing a refused
-  connection, or a lower priority for the doors' threads, might help; I tried neither.
+- A leader takes cheap requests in the order of their arrival. A flood through several nodes at once queues there,
+  and an unrelated client behind those. That was my reading of seed 1184. The windows now keep that queue shorter, but nothing passes it.
+- A door parses and refuses a flood as fast as it can. An unrelated client that shares the door waits for its turns. Slowing a refused
+  connection might help; I have not tried it.
 - `EXISTS`, `DEL` and `EXPIRE` pay for a value that they do not need, and `HEXISTS` for a large field that exists. That would take a record's header stored apart from its value.
 - The rate of 512 MiB a second is fixed, and not measured on the machine.

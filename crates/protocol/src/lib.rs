@@ -40,6 +40,7 @@ mod gossip;
 mod group;
 mod ids;
 mod inspection;
+mod lanes;
 mod mark;
 mod measurements;
 mod message;

@@ -42,6 +42,7 @@ impl Prepared {
     /// behind it, unless it `is_last`.
     pub fn mark_sparse(&mut self, is_last: bool) {
         (self.is_sparse, self.is_last) = (true, is_last);
+        self.shares.iter_mut().for_each(|(_, share)| Arc::make_mut(share).is_sparse = true);
     }
 
     /// Whether it is marked as sparse.
@@ -77,6 +78,8 @@ pub struct Share {
     packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
     flushes: bool,
+    /// It is sent, but not logged.
+    is_sparse: bool,
     /// It means something only on this node, and is not sent.
     fetched: OnceLock<Fetched>,
 }
@@ -103,12 +106,22 @@ impl Share {
         Fetched::new(&self.part, applied, look).map(|fetched| self.fetched.set(fetched)).is_some()
     }
 
+    /// The share as another node would decode it.
+    pub fn as_received(&self) -> Self {
+        Self { fetched: OnceLock::new(), ..self.clone() }
+    }
+
     pub(crate) fn fetched(&self) -> Option<&Fetched> {
         self.fetched.get()
     }
 
     fn new(part: Part, packed: OnceLock<Packed>) -> Self {
-        Self { flushes: part.flushes(), part, packed, fetched: OnceLock::new() }
+        Self { flushes: part.flushes(), part, packed, is_sparse: false, fetched: OnceLock::new() }
+    }
+
+    /// Whether its request is marked as [sparse](Prepared::mark_sparse).
+    pub fn is_sparse(&self) -> bool {
+        self.is_sparse
     }
 
     /// As [`Part::flushes`], without going through the steps.
@@ -162,14 +175,15 @@ impl Deref for Share {
 
 impl Serialize for Share {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.packed().serialize(serializer)
+        (self.is_sparse, self.packed()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Share {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let packed = Packed::deserialize(deserializer)?;
-        Ok(Self::new(postcard::from_bytes(&packed.0).map_err(de::Error::custom)?, packed.into()))
+        let (is_sparse, packed) = <(bool, Packed)>::deserialize(deserializer)?;
+        let part = postcard::from_bytes(&packed.0).map_err(de::Error::custom)?;
+        Ok(Self { is_sparse, ..Self::new(part, packed.into()) })
     }
 }
 

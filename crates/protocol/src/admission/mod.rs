@@ -168,7 +168,7 @@ mod tests {
         large[0].1.bytes = MAX_BYTES + 1;
         admission.push(large, 0);
         let mut more = [requests(0, &[0], 1), requests(1, &[0], 1)].concat();
-        more[1].1.mark_sparse();
+        more[1].1.mark_sparse(true);
         assert!(admission.refuse(&mut more, 0).iter().map(|(ticket, _)| *ticket).eq([0]));
     }
 

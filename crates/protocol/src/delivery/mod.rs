@@ -240,6 +240,7 @@ impl Scheduler {
         self.chase_overdue(env);
         self.shed(store, env);
         self.sweep_reads(env);
+        self.clear_way_for_flush(env);
         self.shed_throttled(env);
         self.forgetting.sweep(&mut self.timekeeper, env);
     }

@@ -127,7 +127,14 @@ impl Scheduler {
             return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
         }
         if must_wait {
-            return self.throttle.defer(id, Some(Request::Part { id, destinations, part }), false, env.cx);
+            // A flush holds up all the other shards meanwhile.
+            let goes_first = part.flushes();
+            return self.throttle.defer(
+                id,
+                Some(Request::Part { id, destinations, part }),
+                goes_first,
+                env.cx,
+            );
         }
         self.throttle.charge(handling_bytes, env.cx);
         if let Some(obstacle) = self.obstacle(&part, store, env.cx) {
@@ -216,7 +223,8 @@ impl Scheduler {
     }
 
     fn enter(&mut self, id: TxnId, part: &Share, claims: Vec<(RowId, Claim)>, stamp: Stamp) -> PlaceId {
-        let place = self.conflicts.enter(Holder::Transaction(id), claims, stamp, &mut self.overlay);
+        let place =
+            self.conflicts.enter(Holder::Transaction(id), claims, stamp, part.is_sparse(), &mut self.overlay);
         if part.flushes() {
             self.conflicts.claim_everything(place);
         }

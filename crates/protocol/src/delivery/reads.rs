@@ -99,20 +99,20 @@ impl Scheduler {
         }
         let keys: Vec<_> = part.claims().into_iter().map(|(key, _)| key).collect();
         if !self.reads.waiting.contains_key(&keys) {
-            self.place_reads(keys.clone(), env);
+            self.place_reads(keys.clone(), part.is_sparse(), env);
         }
         self.reads.waiting.entry(keys).or_default().reads.push((id, part, env.cx.now_us));
         self.reads.waiting_count += 1;
     }
 
     /// The stamp lies just above every vote that is out on these keys, and no writer above it votes before the reads are done.
-    fn place_reads(&mut self, keys: Vec<Key>, env: &mut Env) {
+    fn place_reads(&mut self, keys: Vec<Key>, is_sparse: bool, env: &mut Env) {
         let mut claims: Vec<_> = keys.iter().map(|key| (self.overlay.row(key), Claim::Read)).collect();
         claims.sort_unstable_by_key(|(row, _)| *row);
         let exposed = self.conflicts.highest_exposed(claims.iter().map(|(row, _)| *row));
         // No shard has that number, so no transaction has that stamp.
         let stamp = Stamp { counter: exposed.unwrap_or(0), shard: ShardId::MAX };
-        let place = self.conflicts.enter(Holder::Reads, claims, stamp, &mut self.overlay);
+        let place = self.conflicts.enter(Holder::Reads, claims, stamp, is_sparse, &mut self.overlay);
         self.conflicts.wake(place);
         self.reads.placed.insert(place, (keys, stamp));
         env.cx.mark(Mark::ReadQueued);
@@ -167,11 +167,11 @@ impl Scheduler {
             self.reads.waiting_count += party.reads.len();
             let is_due = party.yielded_until_us.take_if(|until_us| now_us >= *until_us).is_some();
             if is_due && !party.reads.is_empty() {
-                returning.push(keys.clone());
+                returning.push((keys.clone(), party.reads[0].1.is_sparse()));
             }
             !(is_due && party.reads.is_empty())
         });
-        returning.into_iter().for_each(|keys| self.place_reads(keys, env));
+        returning.into_iter().for_each(|(keys, is_sparse)| self.place_reads(keys, is_sparse, env));
     }
 
     /// When its turn comes it starts over, for there may be new writers by then.

@@ -147,10 +147,15 @@ impl Scheduler {
         self.throttle.cheap_bytes < cx.settings.limits.turn_bytes
     }
 
+    /// Whether this turn may take in more. Half of it is kept for finishing what was taken in before.
+    pub fn takes_requests(&self, cx: &Context) -> bool {
+        2 * self.throttle.cheap_bytes < cx.settings.limits.turn_bytes
+    }
+
     /// When it wants another turn, if nothing comes in before. Backlogs are looked at again with the next sweep.
     pub fn wake_us(&self, cx: &Context) -> u64 {
         let throttle = &self.throttle;
-        if !self.has_time(cx) || throttle.expensive_bytes > 0 {
+        if !self.takes_requests(cx) || throttle.expensive_bytes > 0 {
             cx.now_us
         } else if !throttle.is_idle() && throttle.rest_until_us > cx.now_us {
             throttle.rest_until_us
@@ -195,6 +200,18 @@ impl Scheduler {
         }
         self.throttle.is_serving = false;
         true
+    }
+
+    /// Everybody waits for a flush, and it for all before it. So those of them that wait here let go.
+    pub(super) fn clear_way_for_flush(&mut self, env: &mut Env) {
+        let queued =
+            self.throttle.queue.iter().take_while(|_| self.conflicts.has_flush()).map(|queued| queued.id);
+        let in_the_way = queued.filter(|id| {
+            self.open.get(id).is_some_and(|open| open.may_be_abandoned() && !open.part.flushes())
+        });
+        for id in in_the_way.collect::<Vec<_>>() {
+            self.abandon(id, Mark::AbandonedInTheWay, env);
+        }
     }
 
     /// Sheds requests soon enough for those that are served to be answered before their delegates give up. A read is

@@ -32,6 +32,12 @@ pub enum Request {
     Ended(Vec<TxnId>),
 }
 
+impl Request {
+    pub(crate) fn is_sparse(&self) -> bool {
+        matches!(self, Self::Part { part, .. } | Self::Read(_, part) if part.is_sparse())
+    }
+}
+
 /// A leader's complaint that a request waits, or would wait, too long at one of its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Contention {

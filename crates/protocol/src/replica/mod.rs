@@ -12,6 +12,7 @@ use crate::delivery::{Applying, Scheduler, Written};
 use crate::full_disks::FullDisks;
 use crate::gossip::Gossip;
 use crate::group::Group;
+use crate::lanes::Lanes;
 use crate::multicast::{Directory, Learner};
 use crate::reaper::Reaper;
 use crate::time::Stopwatch;
@@ -40,7 +41,7 @@ pub struct Replica {
     /// Only while it leads, and serves.
     scheduler: Option<Scheduler>,
     /// Requests for the leader that this replica is, or may be about to become.
-    lobby: VecDeque<(NodeId, Request)>,
+    lobby: Lanes<(NodeId, Request)>,
     /// Those who asked who leads while nobody did. They are told the moment that this replica does.
     seekers: Vec<NodeId>,
     /// Its store has caught up since the start.
@@ -86,7 +87,7 @@ impl Replica {
             delegate: Delegate::default(),
             reaper: Reaper::default(),
             scheduler: None,
-            lobby: VecDeque::new(),
+            lobby: Lanes::new(),
             seekers: Vec::new(),
             replayed: false,
             sweep_us: 0,

@@ -75,7 +75,8 @@ impl Replica {
                 // They do not bound reads, for a delegate gives those up and sends others.
                 let is_bounded = self.scheduler.is_some() && !matches!(request, Request::Read(..));
                 if is_bounded || self.lobby.len() < 2 * cx.settings.limits.open {
-                    self.lobby.push_back((from, request));
+                    let is_sparse = request.is_sparse();
+                    self.lobby.push((from, request), is_sparse);
                 }
             }
             Message::ReadReply(id, verdict) => {
@@ -155,7 +156,9 @@ impl Replica {
             }
             if let Some(scheduler) = scheduler {
                 scheduler.catch_up(applying.applied(), &mut env);
-                while let Some((from, request)) = lobby.pop_front_if(|_| scheduler.has_time(env.cx)) {
+                while scheduler.takes_requests(env.cx)
+                    && let Some((from, request)) = lobby.pop()
+                {
                     scheduler.receive(from, request, store, &mut env);
                 }
             }
@@ -189,7 +192,8 @@ impl Replica {
             *written = Default::default();
             cx.shard_clock.step_down(cx.monotonic_us);
             // After a fence it leads again at once, and need not wait to be sent anew what it had not yet logged.
-            self.lobby.extend(old.parts_after(group.log().tail().index).filter(|_| group.aspires()));
+            let parts = old.parts_after(group.log().tail().index).filter(|_| group.aspires());
+            parts.for_each(|part| self.lobby.push(part, false));
         }
         if let Some(start) = start.filter(|&start| self.scheduler.is_none() && applying.applied() >= start) {
             directory.confirm(cx.me.shard, group.promised());
@@ -203,7 +207,7 @@ impl Replica {
             self.seekers.clear();
         }
         if !group.aspires() {
-            let mut askers: Vec<_> = self.lobby.drain(..).map(|(from, _)| from).collect();
+            let mut askers: Vec<_> = std::iter::from_fn(|| self.lobby.pop()).map(|(from, _)| from).collect();
             askers.dedup();
             askers.into_iter().for_each(|asker| cx.send(asker, Message::NotLeader(group.known_leader())));
         }

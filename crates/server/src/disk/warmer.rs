@@ -31,7 +31,8 @@ const MAX_CHEAP_STEPS: usize = (CHEAP_COST_BYTES / RECORD_COST_BYTES) as usize;
 /// Doors and links fetch for thousands of requests in a turn, so they stop well short of what a leader calls cheap.
 const MAX_CHEAP_BYTES: u64 = CHEAP_COST_BYTES / 4;
 
-/// And once they have read this much in one turn, the rest of its requests count as expensive too.
+/// And once they have read this much in one turn, the rest of its requests count as expensive too. Sparse ones may go on
+/// to twice as much.
 const TURN_BYTES: u64 = 1 << 20;
 
 const BULK_THREADS: usize = 2;
@@ -153,7 +154,7 @@ impl Warmer {
     }
 
     fn fetch_cached(&self, share: &Share, read_bytes: &mut u64) -> Result<(), Skipped> {
-        if *read_bytes > TURN_BYTES {
+        if *read_bytes > if share.is_sparse() { 2 * TURN_BYTES } else { TURN_BYTES } {
             return Err(Skipped::Large);
         }
         self.fetch_cheap(share, |key| {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use skein_data::{MapStore, Part, ShardId, Transaction};
+use skein_data::{MapStore, ShardId, Transaction};
 use skein_protocol::{Effect, Leg, Message, NodeId, Prepared, Refusal, Request, Share, Ticket};
 
 use super::cpu::{Turn, Work};
@@ -31,8 +31,8 @@ impl World {
         if let Input::Message(_, Message::Request(Request::Part { part, .. } | Request::Read(_, part))) =
             &mut input
         {
-            // Only the part itself crosses a real network.
-            *part = Arc::new(Part::clone(part).into());
+            // What was fetched does not cross a real network.
+            *part = Arc::new(part.as_received());
             process.fetch(part);
         }
         match input {

@@ -23,5 +23,6 @@ mod seeds;
 mod shard;
 mod stage;
 mod starving;
+mod throttle;
 mod time;
 mod timers;

@@ -12,8 +12,6 @@ mod exposure;
 mod obstacles;
 mod queue;
 
-use std::collections::VecDeque;
-
 use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Map, Stamp, Swing, View};
 use slab::Slab;
@@ -23,6 +21,7 @@ use super::counters::Escrow;
 use super::line::Line;
 use super::overlay::{Overlay, RowId};
 use crate::context::Context;
+use crate::lanes::Lanes;
 use crate::{Mark, Order, TxnId};
 
 /// Names a place. It is used again once the place is given up.
@@ -48,6 +47,7 @@ struct Place {
     exposed_up_to: Option<u64>,
     flushes: bool,
     is_cross_shard: bool,
+    is_sparse: bool,
     /// Since when it has stood still, if it is [in doubt](super::shedding).
     in_doubt_since_us: Option<u64>,
     blocker: Option<Blocker>,
@@ -72,7 +72,7 @@ pub(super) struct Conflicts {
     /// Those that conflict with all others.
     flushes: Line,
     /// Places to be looked at again.
-    woken: VecDeque<PlaceId>,
+    woken: Lanes<PlaceId>,
     /// The counters at which an add has left or moved back, so that some of those that wait may now pass.
     changed_counters: Vec<RowId>,
     /// The places in doubt that claim each key.
@@ -89,7 +89,7 @@ impl Conflicts {
             queues: Vec::new(),
             everyone,
             flushes: Line::default(),
-            woken: VecDeque::new(),
+            woken: Lanes::new(),
             changed_counters: Vec::new(),
             in_doubt: Map::default(),
             congested: Map::default(),
@@ -101,6 +101,7 @@ impl Conflicts {
         holder: Holder,
         claims: Vec<(RowId, Claim)>,
         floor: Stamp,
+        is_sparse: bool,
         overlay: &mut Overlay,
     ) -> PlaceId {
         let id = self.places.vacant_key();
@@ -129,6 +130,7 @@ impl Conflicts {
             exposed_up_to: None,
             flushes: false,
             is_cross_shard: false,
+            is_sparse,
             in_doubt_since_us: None,
             blocker: None,
             waiters: Vec::new(),
@@ -189,6 +191,10 @@ impl Conflicts {
         }
         self.everyone.iter_mut().chain(place.flushes.then_some(&mut self.flushes)).for_each(reorder);
         self.release_waiters(id);
+    }
+
+    pub fn has_flush(&self) -> bool {
+        !self.flushes.is_empty()
     }
 
     pub fn is_claimed(&self, row: RowId) -> bool {
@@ -279,7 +285,7 @@ impl Conflicts {
         for waiter in std::mem::take(&mut self.places[id].waiters) {
             if self.waits_for(waiter) == Some(id) {
                 self.set_blocker(waiter, None);
-                self.woken.push_back(waiter);
+                self.wake(waiter);
             }
         }
         for (row, claim) in &self.places[id].claims {
@@ -310,14 +316,15 @@ impl Conflicts {
                 if barrier.is_some_and(|floor| floor <= place.floor) || !escrow.admit(place.swing(row)) {
                     break;
                 }
-                self.woken
-                    .extend(place.blocker.is_some_and(|blocker| blocker.row == Some(row)).then_some(id));
+                if place.blocker.is_some_and(|blocker| blocker.row == Some(row)) {
+                    self.woken.push(id, place.is_sparse);
+                }
             }
         }
     }
 
     pub fn wake(&mut self, id: PlaceId) {
-        self.woken.push_back(id);
+        self.woken.push(id, self.places[id].is_sparse);
     }
 
     /// The next place to be looked at again. Looking at one too often does no harm.
@@ -330,7 +337,7 @@ impl Conflicts {
         if self.woken.is_empty() && !self.changed_counters.is_empty() {
             self.wake_settled_adds(overlay, store, cx);
         }
-        std::iter::from_fn(|| self.woken.pop_front()).find_map(|id| Some((id, self.places.get(id)?.holder)))
+        std::iter::from_fn(|| self.woken.pop()).find_map(|id| Some((id, self.places.get(id)?.holder)))
     }
 
     pub fn holder(&self, id: PlaceId) -> Holder {
