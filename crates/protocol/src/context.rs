@@ -11,6 +11,12 @@ use crate::shard_clock::ShardClock;
 use crate::time::Stalls;
 use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, Settings, Timing};
 
+/// Nothing large is taken to be lost or late before a link this slow would have carried it.
+pub(crate) const SLOW_LINK_BYTES_PER_US: u64 = 32;
+
+/// Blocks are cut well below this, unless a single request is that large.
+const LARGE_BYTES: usize = 2 << 20;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Context {
     pub me: NodeId,
@@ -34,6 +40,8 @@ pub(crate) struct Context {
     pub store_lags: bool,
     /// Until then it should not be offered the lead, because other shards could not reach it when it led.
     pub shunned_until_us: u64,
+    /// Until then its leader may be silent because it is moving a large request, and is not missed.
+    pub bulk_until_us: u64,
     pub effects: VecDeque<Effect>,
     /// Messages to itself, such as a part for a destination that the delegate happens to lead.
     pub loopback: VecDeque<Message>,
@@ -62,6 +70,7 @@ impl Context {
             leaving,
             store_lags: false,
             shunned_until_us: 0,
+            bulk_until_us: 0,
             effects,
             loopback,
             outbox: Outbox::default(),
@@ -72,6 +81,13 @@ impl Context {
 
     pub fn is_shunned(&self) -> bool {
         self.now_us < self.shunned_until_us
+    }
+
+    /// Notes a request or a block that its leader has to move. One of megabytes takes a long turn, and fresh memory.
+    pub fn note_bulk(&mut self, bytes: usize) {
+        if bytes >= LARGE_BYTES {
+            self.bulk_until_us = self.bulk_until_us.max(self.now_us + bytes as u64 / SLOW_LINK_BYTES_PER_US);
+        }
     }
 
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {

@@ -27,16 +27,13 @@ use self::refusals::Refusals;
 use self::room::{Load, Room};
 use self::sequels::{Asker, Walker};
 use self::windows::Windows;
-use crate::context::Context;
+use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::multicast::Directory;
 use crate::time::{Backoff, most_urgent};
 use crate::{Effect, Hindrance, Horizon, Mark, Pending, Prepared, Refusal, Request, Share, Ticket, TxnId};
 
 /// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
 const SEQUENCE_STEP_US: u64 = 100_000;
-
-/// A bulky request is not sent again before a link this slow would have carried it.
-const SLOW_LINK_BYTES_PER_US: u64 = 32;
 
 /// Messages are seldom lost. When many answers are late their leader is slow, and asking again would only add to its work.
 const RESENDS_PER_SWEEP: usize = 2;
@@ -311,6 +308,9 @@ impl Delegate {
         self.next_sequence += 1;
         cx.trace(|| job.sent_as(id));
         job.shards().for_each(|shard| self.windows.on_sent(shard, job.load, cx));
+        if job.shards().any(|shard| shard == cx.me.shard) {
+            cx.note_bulk(job.load.bulk_bytes());
+        }
         let sending_us = job.load.bulk_bytes() as u64 / SLOW_LINK_BYTES_PER_US;
         let resend = Backoff::new(cx.now_us, 2 * cx.timing.retry_us + sending_us);
         let copies = job.parts.iter().map(|_| 0).collect();

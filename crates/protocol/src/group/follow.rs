@@ -64,7 +64,7 @@ impl Follower {
 
     pub fn wait_for_leader(&mut self, wait_us: u64, cx: &Context) {
         // If this replica keeps stalling the leader probably does too, and an election would only add to the load.
-        self.canvass_us = cx.now_us + wait_us + 2 * cx.stalls.debt_us;
+        self.canvass_us = cx.now_us.max(cx.bulk_until_us) + wait_us + 2 * cx.stalls.debt_us;
         // A little sooner, so that the first follower to canvass does not find the others still loyal.
         self.loyal_until_us = self.canvass_us - wait_us / 8;
         self.supporters = None;
@@ -117,6 +117,7 @@ impl Group {
         if append.established {
             self.hard.membership.on_established(append.ballot);
         }
+        append.blocks.iter().for_each(|block| cx.note_bulk(block.payload.len()));
         let congested = self.is_congested(cx);
         let matched = if congested { None } else { self.splice(append.after, append.blocks, cx) };
         self.hard.clock = self.hard.clock.max(append.clock);
