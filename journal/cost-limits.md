@@ -123,7 +123,55 @@ what any of these changes cost bookings.
 
 ## The second long run
 
-SECOND
+The same settings, from seed 1000, on a machine that other builds loaded. It was **cut off after about 20 minutes, when the machine was shut down, and its
+record is lost.** What I had noted by then: no crash, a peak of 1,399 MiB, 6 elections, and about 14 rounds with an unrelated wait over 250 ms, the
+worst of 2.7 s.
+
+## What I changed after that
+
+From here on the six nodes and the fuzzer had 16 cores to themselves, and shared the disk. A fresh start from seed 1000 had 4 elections and 6 slow
+rounds in its first 55, so I stopped it. A temporary build then logged an unrelated request's age at each stage, from door to door, and I went on to seed 1251 with it.
+Each figure is a single round, and those after a fix include the other fixes.
+
+| Seed | Where the request waited | Fix | Longest wait, ms |
+| --- | --- | --- | --- |
+| 1009 | 125 ms in the leader's lobby, and 150 among the transactions that were ready for a vote, which got no time until the lobby was empty | A request carries its sparse mark to the leader, where both queues have a passing lane. Half of a turn is kept for the second | 333 → 110 |
+| 1010, 1015 | At a door. A busy event loop sent all its clients to the door that had the flood, with a low priority and turns of 200 ms | Floods start at the third door. The second has normal priority, and sparse clients are sent back to it | 409 → 117, 268 → 164 |
+| 1014 | 100 ms on the link each way, which was read 256 KiB a turn | A link is read for up to 1 ms | |
+| 1014 | Each step of an `HSET` copied a page of 256 fields and added up its size, which the meter does not see | A page changes in place, and keeps its size | |
+| 1014 | It was refused, for the flood had overshot the admission lines' memory | 64 KiB are kept for sparse requests | 557 → 83 |
+| 1024 | Behind one `FLUSHALL`, which waited in the throttle behind the last round's work | A flush goes first there, and throttled transactions in its way are abandoned and retried | 304 → 69 |
+| 1121 | An election. Heartbeats waited while the link thread decoded | That thread sends before it reads, and after 5 ms the other links get one read each | 294 → 313, no election |
+| 1154 | Two elections. Transactions of 7 MiB made turns of 140 to 260 ms, spent in copies and page faults | A follower that has just sent or received over 2 MiB waits longer for its leader, by the time that takes at 32 MB/s | 1,769 → 600, no election |
+
+My wrong turn: I first read each link eight times a turn, whatever that took. It made the leader's turns longer, and probably caused the election in seed 1121.
+No test holds the changes to the links, which are a matter of time. Only the fuzzer does.
+
+## The third long run
+
+The same settings, from seed 1000, for the whole 30 minutes. **No node crashed, no shard held an election, and every unrelated request was answered. But six rounds of
+427 had a wait over 250 ms, so `skein fuzz` reports a failure.** Steal time was 0.1%.
+
+| | |
+| --- | --- |
+| Rounds, attacks, sent | 427, 750, 1,064 GiB |
+| Peak memory, disk | 1,278 MiB, 2.0 GiB |
+| Unrelated requests | 2,914,688; 177 refusals on the way, all in one round |
+| A round's longest unrelated wait | Median 44 ms, 90th percentile 112, at most 704; 575 behind floods of `FLUSHALL` |
+
+| Seed | Wait, ms | The control's longest sync, ms | The round |
+| --- | --- | --- | --- |
+| 1121 | 313 | 6 | `EXISTS` of 1,000 long keys, on 300 connections |
+| 1154 | 600 | 30 | Blocks of 7 MiB, on 300 |
+| 1212 | 389 | 25 | Blocks of 7 MiB, on 2,000 |
+| 1301 | 704 | 36 | `EXISTS` of values of 1 MiB, on 300. The wait was a run of refusals as overloaded |
+| 1392 | 497 | 27 | It began with a `FLUSHALL`. I have not shown that this is the cause |
+| 1395 | 282 | 11 | Blocks of 10,000 conditions on values of 1 MiB, on 2,000. No core was idle, and one save took 216 ms |
+
+The control syncs beside the nodes, so the disk explains none of these. I traced only the first two, in earlier rounds: the request waits behind large frames on the links.
+
+The run was made before the two-step failure detector and the late votes for keys that are read often were merged. That detector gives a busy leader
+300 ms, which may make the longer wait after large requests needless. I have not measured what the changes since the second run cost bookings.
 
 ## The price
 
@@ -133,9 +181,10 @@ throttle. I then trimmed those a little, and two more pairs gave 128 and 128 µs
 
 ## What is not solved
 
-- A leader takes cheap requests in the order of their arrival. A flood through several nodes at once queues there,
-  and an unrelated client behind those. That was my reading of seed 1184. The windows now keep that queue shorter, but nothing passes it.
-- A door parses and refuses a flood as fast as it can. An unrelated client that shares the door waits for its turns. Slowing a refused
+- Small requests share a link with large ones, and the event loop or the link thread copies each large one several times. Transactions of megabytes through
+  every node at once can so delay others for over half a second. That would take a second connection for bulk.
+- A sparse request can still be refused at its delegate during a flood, as in seed 1301. I have not found by which bound.
+- A door parses and refuses a flood as fast as it can, which takes cores from the event loop even at a low priority. Slowing a refused
   connection might help; I have not tried it.
 - `EXISTS`, `DEL` and `EXPIRE` pay for a value that they do not need, and `HEXISTS` for a large field that exists. That would take a record's header stored apart from its value.
 - The rate of 512 MiB a second is fixed, and not measured on the machine.
