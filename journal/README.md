@@ -32,6 +32,7 @@ A few words come up everywhere:
 - [Restarting while a peer is dead](exclusion.md)
 - [Starting a shard once](origins.md)
 - [A leader that only other shards cannot reach](complaints.md)
+- [Timers from measurement](timers.md)
 
 ## Speed
 

@@ -232,7 +232,7 @@ committed again after 41, 69 and 80, where it had taken 67 to 125. The machines'
 election, the dialling and the client's search.
 
 The price is some unsafe code, and a second line in `ps` that seems to have the node's memory. Huge pages should be freed faster, but [they stall](hot-leader.md). So that
-was not tried.
+was not tried. The holder has [since been removed](timers.md#without-the-memory-holder).
 
 ## A third time
 

@@ -12,7 +12,7 @@ use crate::world::Meter;
 /// The bound on p99.
 pub(super) const LATENCY_US: u64 = 50 * MS;
 
-/// Followers wait for about 150 ms, and a leader may have been silent for 25 ms when a turn begins.
+/// A third of what followers wait for a leader that is busy, which may have been silent for 25 ms when a turn begins.
 const TURN_US: u64 = 100 * MS;
 
 /// How many times its cost without a fault a request may cost. Its delegate may rightly make six attempts at it.
