@@ -68,18 +68,22 @@ impl Membership {
     }
 }
 
-/// Since when each peer has left this replica's appends unanswered. It outlasts elections, so that a lead which moves
-/// back and forth does not keep a dead peer in.
+/// For how long each peer has left this replica's appends unanswered. Only time as leader counts, for a follower hears
+/// no other follower. It adds up over terms, so that a lead which moves back and forth does not keep a dead peer in.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Silences([Option<u64>; MAX_REPLICAS]);
+pub(super) struct Silences {
+    lasted_us: [u64; MAX_REPLICAS],
+    counted_us: u64,
+}
 
 impl Silences {
     pub fn end(&mut self, peer: NodeId) {
-        self.0[usize::from(peer.replica)] = None;
+        self.lasted_us[usize::from(peer.replica)] = 0;
     }
 
-    fn lasted_us(&mut self, peer: NodeId, cx: &Context) -> u64 {
-        cx.now_us - *self.0[usize::from(peer.replica)].get_or_insert(cx.now_us)
+    fn count(&mut self, elected_us: u64, cx: &Context) {
+        let passed_us = cx.now_us - std::mem::replace(&mut self.counted_us, cx.now_us).max(elected_us);
+        self.lasted_us.iter_mut().for_each(|lasted_us| *lasted_us += passed_us);
     }
 }
 
@@ -97,8 +101,9 @@ impl Group {
         let Phase::Leader(leader) = &self.phase else { return };
         let (ballot, timing) = (self.hard.promised, &cx.timing);
         let (mut silent, mut answering) = (Replicas::default(), 1);
+        self.silences.count(leader.elected_us, cx);
         for peer in cx.peers().filter(|peer| ballot.includes(peer.replica)) {
-            if self.silences.lasted_us(peer, cx) > timing.exclusion_us {
+            if self.silences.lasted_us[usize::from(peer.replica)] > timing.exclusion_us {
                 silent = silent.with(peer.replica);
             } else if leader.is_alive(peer, cx) {
                 answering += 1;

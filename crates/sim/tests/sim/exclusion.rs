@@ -5,7 +5,7 @@ use skein_protocol::Role;
 use skein_sim::Disk;
 
 use crate::shard::Shard;
-use crate::stage::{Outcome, ensure, node};
+use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
 
 /// The time, in message delays, after which a dead replica is promised to be excluded.
 const TEN_SECONDS: u64 = 10_000;
@@ -181,4 +181,24 @@ fn a_readmission_outlasts_an_old_disk() -> Outcome {
 fn an_excluded_replica_neither_acks_nor_elects() -> Outcome {
     an_excluded_replica_meets_only_the_leader()?;
     an_excluded_replica_meets_only_a_candidate()
+}
+
+/// s0a heard nobody at the end of its first term. That must not count when it leads again.
+#[test]
+fn a_silence_from_an_earlier_term_excludes_nobody() -> Outcome {
+    for (away, other) in [("s0b", "s0c"), ("s0c", "s0b")] {
+        let mut stage = Stage::new(settings(1))?;
+        for peer in [node(away)?, node(other)?] {
+            stage.world.cut(node("s0a")?, peer, 500 * DELAY_US);
+            stage.world.cut(peer, node("s0a")?, 500 * DELAY_US);
+        }
+        stage.run(1_000 * DELAY_US)?;
+        ensure(stage.world.leader(0) != Some(node("s0a")?), "that it still leads")?;
+        stage.run(28_000 * DELAY_US)?;
+        stage.run_until("s0a", "(Campaigned")?;
+        stage.world.pause(node(away)?, 2_000 * DELAY_US);
+        stage.run(1_000 * DELAY_US)?;
+        ensure(!stage.lines.iter().any(|line| line.text.starts_with("(Excluded")), away)?;
+    }
+    Ok(())
 }
