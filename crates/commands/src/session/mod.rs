@@ -83,7 +83,7 @@ pub struct Session {
     map_flights: usize,
     ids_issued: u64,
     output: Buffer,
-    /// A request has been answered since the output was last written in full.
+    /// A request or an `ASYNC` unit has been answered since the output was last written in full.
     has_answer: bool,
     phase: Phase,
 }
@@ -170,7 +170,7 @@ impl Session {
     /// Whether the output had better be written together with the answer that is awaited. That is so for the `QUEUED`s of
     /// a block that came at once, which would otherwise cost both sides a system call and a wake-up.
     pub fn output_can_wait(&self) -> bool {
-        self.ordered_request.is_some()
+        self.ordered.runs_a_block()
             && self.flights.is_empty()
             && !self.has_answer
             && self.output().len() <= HELD_OUTPUT_BYTES
@@ -343,6 +343,7 @@ impl Session {
             }
             Work::Draw(chart) => (Request::FindLeaders, Awaited::Leaders(chart)),
             local => {
+                self.has_answer = true;
                 let mut out = Writer { bytes: self.output.tail(), protocol };
                 match local {
                     Work::Run(_, form) => form.write_commit(&[], out.tag(tag)),

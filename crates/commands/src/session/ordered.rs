@@ -63,6 +63,10 @@ impl Ordered {
         self.queue.len()
     }
 
+    pub fn runs_a_block(&self) -> bool {
+        self.running > 0 && matches!(self.queue[0].work, Work::Run(_, Form::Block(_)))
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
     }

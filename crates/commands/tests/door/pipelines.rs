@@ -63,3 +63,13 @@ fn acknowledgments_wait_for_the_answer_but_answers_wait_for_nothing() {
     memory.answer(&mut session, id, request);
     assert!(session.poll_request(&memory).is_some() && !session.output_can_wait());
 }
+
+#[test]
+fn a_local_answer_does_not_wait_for_a_shard() {
+    for input in ["PING\nSET a 1\n", "MULTI\nINCR a\nEXEC\nASYNC 1\nPING\n"] {
+        let (memory, mut session) = (Memory::default(), Session::new(1));
+        session.receive(input.as_bytes());
+        while session.poll_request(&memory).is_some() {}
+        assert!(session.output().ends_with(b"+PONG\r\n") && !session.output_can_wait(), "{input}");
+    }
+}
