@@ -104,12 +104,12 @@ impl Cluster {
         eventually("the lead to come round", || {
             let [leader, one, other] = self.replicas(shard);
             if leader != id {
-                // A replica that has missed a commit cannot win the next election.
+                // A replica that has missed a commit cannot win the next election. A paused one would find it in its socket.
                 let rival = if one == id { other } else { one };
-                self.fault(Fault::Pause, &rival);
+                self.fault(Fault::Cut, &rival);
                 self.ask(id, &[format!("SET {} 1", self.key(shard, "nudge"))]);
                 self.fault(Fault::Pause, &leader);
-                self.fault(Fault::Resume, &rival);
+                self.fault(Fault::Heal, &rival);
                 self.wait_until(|status| status.leader(shard).is_some());
                 self.fault(Fault::Resume, &leader);
             }
