@@ -1,8 +1,9 @@
 //! Those who knock and should get nowhere.
 
 use std::fs;
-use std::io::Write;
-use std::net::TcpStream;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::time::Duration;
 
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Fault, LocalCluster, Role};
@@ -92,19 +93,18 @@ fn malformed_input_harms_nobody_else() {
 /// Their clients have timed out and asked elsewhere. Running all of that would make the next clients time out too.
 #[test]
 #[cfg(target_os = "linux")]
-fn most_of_a_long_queue_of_closed_connections_is_dropped_unread() {
+fn connections_that_were_closed_while_a_node_stood_still_are_dropped_unread() {
     let cluster = Cluster::start(1);
-    assert_eq!(cluster.ask("s0c", &["SET n 0"]), ok());
+    let send = || {
+        let mut socket = TcpStream::connect(cluster.node("s0c").client.to_string()).unwrap();
+        socket.write_all(b"INCR n\r\n").and_then(|()| socket.shutdown(Shutdown::Write)).unwrap();
+        socket
+    };
+    let is_answered = |mut socket: TcpStream| socket.read(&mut [0]).is_ok_and(|bytes| bytes > 0);
+    eventually("an answer to a client that has shut its side", || is_answered(send()));
     cluster.fault(Fault::Pause, "s0c");
-    for _ in 0..500 {
-        TcpStream::connect(cluster.node("s0c").client.to_string()).unwrap().write_all(b"INCR n\r\n").unwrap();
-    }
+    let sockets: Vec<_> = (0..100).map(|_| send()).collect();
+    std::thread::sleep(Duration::from_secs(1));
     cluster.fault(Fault::Resume, "s0c");
-    assert_eq!(cluster.ask("s0c", &["PING"]), Reply::Status("PONG".into()));
-    eventually("the first to be run", || {
-        cluster.metric("s0c", "skein_client_connections", |_| true) == 0
-            && cluster.ask("s0a", &["GET n"]) != text(0)
-    });
-    let counted = cluster.ask("s0a", &["INCR n"]);
-    assert!(matches!(counted, Reply::Integer(..250)), "{counted:?}");
+    assert!(!sockets.into_iter().any(is_answered));
 }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -12,7 +13,7 @@ use skein_trust::{Port, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::Node;
 
@@ -26,9 +27,14 @@ pub(crate) const MAX_STRANGERS: usize = 1024;
 /// because behind idle strangers that queue moves only by one lobbyful in this time.
 const GRACE: Duration = Duration::from_millis(250);
 
-/// Behind this many others, a connection that is already closed has timed out, and is dropped unread. Running such
-/// requests would keep the queue long, so that the clients behind them timed out too.
-const LONG_QUEUE: usize = 128;
+/// Once the kernel's queue has not been empty for this long, a connection in it that is already closed has timed out, and is
+/// dropped unread. Running such requests would keep the queue long, so that the clients behind them timed out too.
+const STANDING_QUEUE: Duration = Duration::from_millis(500);
+
+#[cfg(target_os = "linux")]
+const CLOSED: PollFlags = PollFlags::RDHUP;
+#[cfg(not(target_os = "linux"))]
+const CLOSED: PollFlags = PollFlags::HUP;
 
 /// How the first record of TLS begins.
 const TLS_HANDSHAKE: u8 = 0x16;
@@ -39,14 +45,15 @@ where
     F: Future<Output: Send> + Send + 'static,
 {
     let mut guests = VecDeque::<(Instant, AbortHandle)>::new();
-    let mut in_a_row = 0;
+    let mut empty_at = Instant::now();
     loop {
-        let tcp = accept(&listener).await;
-        let (has_more, has_hung_up) = inspect(&listener, &tcp);
-        in_a_row = if has_more { in_a_row + 1 } else { 0 };
-        if has_hung_up && in_a_row > LONG_QUEUE {
-            continue;
+        // Waking now and then is what tells an idle port from a process that stood still.
+        let tcp = timeout(STANDING_QUEUE / 2, accept(&listener)).await;
+        let is_stale = empty_at.elapsed() > STANDING_QUEUE;
+        if !is_ready(&listener, PollFlags::IN) {
+            empty_at = Instant::now();
         }
+        let Some(tcp) = tcp.ok().filter(|tcp| !(is_stale && is_ready(tcp, CLOSED))) else { continue };
         while guests.len() >= MAX_STRANGERS {
             guests.retain(|(_, guest)| !guest.is_finished());
             if guests.len() < MAX_STRANGERS {
@@ -61,16 +68,8 @@ where
     }
 }
 
-/// Whether more connections wait to be accepted, and whether the client of this one has closed it.
-fn inspect(listener: &TcpListener, tcp: &TcpStream) -> (bool, bool) {
-    #[cfg(target_os = "linux")]
-    const CLOSED: PollFlags = PollFlags::RDHUP;
-    #[cfg(not(target_os = "linux"))]
-    const CLOSED: PollFlags = PollFlags::HUP;
-
-    let mut sockets = [PollFd::new(listener, PollFlags::IN), PollFd::new(tcp, CLOSED)];
-    let _ = poll(&mut sockets, Some(&Timespec::default()));
-    sockets.map(|socket| !socket.revents().is_empty()).into()
+fn is_ready(socket: &impl AsFd, flags: PollFlags) -> bool {
+    poll(&mut [PollFd::new(socket, flags)], Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }
 
 async fn accept(listener: &TcpListener) -> TcpStream {
@@ -101,5 +100,5 @@ pub(crate) async fn secure(node: &Node, port: Port, mut tcp: TcpStream, rebuff: 
         tokio::io::copy(&mut tcp.take(64 << 10), &mut tokio::io::sink()).await?;
         Err(io::Error::new(ErrorKind::InvalidData, "it does not speak TLS"))
     };
-    tokio::time::timeout(LOGIN_PATIENCE, handshake).await?
+    timeout(LOGIN_PATIENCE, handshake).await?
 }
