@@ -1,5 +1,9 @@
 //! Reading several runs as one.
 
+use std::cmp::{Ordering, Reverse};
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+
 use skein_data::Space;
 
 use super::encoding::Place;
@@ -7,34 +11,83 @@ use super::run::Run;
 use super::table::Cursor;
 use crate::Error;
 
-/// A cursor for each run that has rows left, from the newest to the oldest. They are too few for a heap.
-pub(super) struct Cursors(pub Vec<Cursor>);
+/// Stands at one key after another, and shows the newest row of each.
+pub(super) struct Cursors {
+    least: Option<Source>,
+    /// The other runs that have rows left.
+    others: BinaryHeap<Reverse<Source>>,
+}
+
+/// A cursor in one run. These sort by their keys, and then from the newest to the oldest.
+struct Source {
+    /// The cursor's, kept here because it settles nearly every comparison.
+    place: Place,
+    age: usize,
+    cursor: Box<Cursor>,
+}
 
 impl Cursors {
-    /// Stands at the first rows that are not before `from`.
+    /// Stands at the first key that is not before `from`. The runs go from the newest to the oldest.
     pub fn new(runs: Vec<Run>, space: Space, from: Place) -> Result<Self, Error> {
-        let mut cursors = Vec::new();
-        for Run { tables, first, .. } in runs {
-            cursors.extend(Cursor::at(tables, space, first.max(from))?);
+        let mut others = BinaryHeap::new();
+        for (age, Run { tables, first, .. }) in runs.into_iter().enumerate() {
+            let cursor = Cursor::at(tables, space, first.max(from))?;
+            others.extend(
+                cursor.map(|cursor| Reverse(Source { place: cursor.place, age, cursor: cursor.into() })),
+            );
         }
-        Ok(Self(cursors))
+        Ok(Self { least: others.pop().map(|Reverse(source)| source), others })
     }
 
-    /// The newest of those that stand at the least key.
-    pub fn least(&self) -> Option<usize> {
-        let place = self.0.iter().map(|cursor| cursor.place).min()?;
-        (0..self.0.len()).filter(|&at| self.0[at].place == place).min_by_key(|&at| self.0[at].name())
+    /// `None` after the last key.
+    pub fn row(&self) -> Option<&Cursor> {
+        self.least.as_ref().map(|source| &*source.cursor)
     }
 
-    /// Moves every cursor past the key at which the one that [`least`](Self::least) chose stands.
-    pub fn pass(&mut self, least: usize) -> Result<(), Error> {
-        for at in (least..self.0.len()).rev() {
-            let (cursor, chosen) = (&self.0[at], &self.0[least]);
-            let same_key = at == least || cursor.place == chosen.place && cursor.name() == chosen.name();
-            if same_key && !self.0[at].advance()? {
-                self.0.remove(at);
+    /// Moves on to the next key.
+    pub fn advance(&mut self) -> Result<(), Error> {
+        let Some(least) = &mut self.least else { return Ok(()) };
+        while let Some(mut older) = self.others.peek_mut().filter(|other| other.0.compare_keys(least).is_eq())
+        {
+            if !older.0.advance()? {
+                PeekMut::pop(older);
             }
+        }
+        if !least.advance()? {
+            self.least = self.others.pop().map(|Reverse(source)| source);
+        } else if let Some(mut other) = self.others.peek_mut().filter(|other| other.0 < *least) {
+            std::mem::swap(&mut other.0, least);
         }
         Ok(())
     }
 }
+
+impl Source {
+    fn advance(&mut self) -> Result<bool, Error> {
+        self.cursor.advance().inspect(|_| self.place = self.cursor.place)
+    }
+
+    fn compare_keys(&self, other: &Self) -> Ordering {
+        self.place.cmp(&other.place).then_with(|| self.cursor.name().cmp(other.cursor.name()))
+    }
+}
+
+impl Ord for Source {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.compare_keys(other).then(self.age.cmp(&other.age))
+    }
+}
+
+impl PartialOrd for Source {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Source {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Source {}

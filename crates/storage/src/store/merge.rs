@@ -65,8 +65,7 @@ impl Merge {
         let mut output = RunWriter::new(shelf, self.seed, input_bytes);
         (output.run.since, output.run.until) = written;
         for count in 0.. {
-            let Some(at) = cursors.least() else { break };
-            let row = &cursors.0[at];
+            let Some(row) = cursors.row() else { break };
             let dead = self.is_dead(row.name(), row.value(), store)?;
             let value = if dead { ABSENT } else { row.value() };
             let needed = value != ABSENT || !self.reaches_bottom;
@@ -76,7 +75,7 @@ impl Merge {
             {
                 return Ok(());
             }
-            cursors.pass(at)?;
+            cursors.advance()?;
         }
         output.finish_table()?;
         self.commit(catalog, &output.run, None).map(drop)

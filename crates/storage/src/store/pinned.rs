@@ -60,15 +60,14 @@ impl Pinned {
             let [from, end] =
                 if space == Space::Deadline { [Place::default(), Place::END] } else { in_slots };
             let mut cursors = Cursors::new(self.layout.runs(space).to_vec(), space, from)?;
-            while let Some(at) = cursors.least().filter(|&at| cursors.0[at].place < end) {
-                let row = &cursors.0[at];
+            while let Some(row) = cursors.row().filter(|row| row.place < end) {
                 if (space != Space::Deadline || slots.contains(&slot_of(Due::in_entry(row.name()).1)))
                     && let Some(record) = encoding::decode_record(row.value(), self.store.shelf.folder())?
                     && visit(Key { space, name: row.name().into() }, record).is_break()
                 {
                     return Ok(ControlFlow::Break(()));
                 }
-                cursors.pass(at)?;
+                cursors.advance()?;
             }
         }
         Ok(ControlFlow::Continue(()))

@@ -76,7 +76,7 @@ impl<'a> Purge<'a> {
             Cursors::new(vec![Run::new(vec![self.table.clone()])], self.space, Place::default())?;
         let (newer, older) = self.layout.runs(self.space).split_at(self.run_at);
         let mut all_bytes = 0;
-        while let Some(row) = cursors.0.first() {
+        while let Some(row) = cursors.row() {
             let (place, name) = (row.place, row.name());
             all_bytes += (name.len() + row.value().len()) as u64;
             if place >= self.run().first && !any_has(newer, self.layout.seed, place, name)? {
@@ -85,7 +85,7 @@ impl<'a> Purge<'a> {
                     visit(place, name, value)?;
                 }
             }
-            cursors.pass(0)?;
+            cursors.advance()?;
         }
         Ok(all_bytes)
     }

@@ -109,8 +109,7 @@ impl Reader {
 
         let (mut seen_rows, mut seen_bytes) = (0, 0);
         loop {
-            let least = disk.least();
-            let on_disk = least.map(|at| &disk.0[at]).map(|row| (row.place, row.name(), row.value()));
+            let on_disk = disk.row().map(|row| (row.place, row.name(), row.value()));
             let (in_memory, key_of) = (memory.last().copied(), |row: &(Place, _, _)| (row.0, row.1));
             let first = in_memory.into_iter().chain(on_disk).min_by_key(key_of);
             let Some(row @ (place, name, value)) = first.filter(|(place, ..)| *place < end) else {
@@ -124,8 +123,8 @@ impl Reader {
                 end = end.min(grain_after(place));
             }
             while memory.pop_if(|other| (other.0, other.1) == (place, name)).is_some() {}
-            if let Some(at) = least.filter(|_| is_at(on_disk)) {
-                disk.pass(at)?;
+            if is_at(on_disk) {
+                disk.advance()?;
             }
         }
     }

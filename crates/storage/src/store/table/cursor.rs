@@ -87,7 +87,9 @@ impl Cursor {
         let Some(table) = self.tables.front() else { return Ok(false) };
         let span = table.span(self.next_block);
         if span.end > self.chunk_span.end {
-            let past = table.ends.partition_point(|&end| end as usize <= span.end + CHUNK_BYTES);
+            // A short scan takes only a few rows from each run, so chunks begin small.
+            let ahead_bytes = CHUNK_BYTES.min(2 * self.chunk.len());
+            let past = table.ends.partition_point(|&end| end as usize <= span.end + ahead_bytes);
             self.chunk_span = span.start..table.ends[past - 1] as usize;
             self.chunk.resize(self.chunk_span.len(), 0);
             table.read_at(&mut self.chunk, span.start as u64)?;
