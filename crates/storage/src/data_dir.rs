@@ -26,7 +26,7 @@ use crate::fs::{self, File, TryLockError};
 use crate::{Log, Quarantine, Reader, Writer, files, store};
 
 /// The version of everything in the folder, and of snapshots.
-pub(crate) const FORMAT: u32 = 4;
+pub(crate) const FORMAT: u32 = 5;
 
 const IDENTITY: &str = "identity";
 const LOG: &str = "log";

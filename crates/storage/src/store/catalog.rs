@@ -83,7 +83,7 @@ impl Catalog {
     /// Whether the last checkpoint is not durable yet, or runs are piling up.
     pub fn is_behind(&self) -> bool {
         let flushing = !self.work.lock().pending.is_empty();
-        flushing || SPACES.iter().any(|&space| self.layout().runs(space).len() > policy::CROWD)
+        flushing || SPACES.iter().any(|&space| policy::crowding(self.layout().groups(space)) > policy::CROWD)
     }
 
     pub fn wait_for_room(&self) {

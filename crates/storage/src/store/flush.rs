@@ -11,22 +11,22 @@ use std::time::{Duration, Instant};
 use skein_data::Space;
 
 use super::catalog::{Pending, Task};
-use super::encoding::Place;
+use super::encoding::{self, Place};
+use super::filter::{Group, Member};
 use super::garbage::{self, Tolerance};
 use super::layout::SPACES;
 use super::merge::Merge;
 use super::pace::Urgency;
 use super::purge::Purge;
-use super::run::{Run, RunWriter};
+use super::run::{ROWS_AT_ONCE, Run, RunWriter};
 use super::{Store, policy};
 use crate::error::{At, Error};
 use crate::files;
 
 /// A merge of old runs takes minutes, and must not hold up those of new ones.
 const MAX_MERGES_PER_SPACE: usize = 3;
-/// With this many runs in a space, flushes wait for merges, so that reads cannot slow down without end.
-const MAX_RUNS: usize = 48;
-const ROWS_FETCHED_AT_ONCE: usize = 32;
+/// In a space this crowded, flushes wait for merges, so that reads cannot slow down without end.
+const MAX_CROWDING: usize = 2 * policy::CROWD;
 /// About what a table adds to a row: lengths, and a share of the locator and of a checksum.
 const ROW_OVERHEAD_BYTES: usize = 9;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(if cfg!(test) { 5 } else { 500 });
@@ -204,12 +204,12 @@ impl Flusher<'_> {
     }
 
     /// As many of the newest of the `chosen` runs as there is room to merge. Fewer than all are worth merging only in a crowd.
-    fn affordable(&self, runs: &[Run], mut chosen: Range<usize>) -> Option<Range<usize>> {
+    fn affordable(&self, runs: &[Run], mut chosen: Range<usize>, is_crowded: bool) -> Option<Range<usize>> {
         let room_bytes = self.free_bytes() / 2;
         let largest_bytes = |run: &Run| run.tables.iter().map(|table| table.bytes()).max().unwrap_or(0);
         while runs[chosen.clone()].iter().map(largest_bytes).sum::<u64>() > room_bytes {
             chosen.end -= 1;
-            if chosen.len() < 2 || runs.len() < policy::CROWD {
+            if chosen.len() < 2 || !is_crowded {
                 return None;
             }
         }
@@ -218,7 +218,7 @@ impl Flusher<'_> {
 
     fn swamped(&self) -> bool {
         let layout = self.store.catalog.layout();
-        self.merges.iter().any(|merge| layout.runs(merge.space).len() >= MAX_RUNS)
+        self.merges.iter().any(|merge| policy::crowding(layout.groups(merge.space)) >= MAX_CROWDING)
     }
 
     fn flush(&mut self, pending: &Arc<Pending>) -> Result<(), Error> {
@@ -245,16 +245,29 @@ impl Flusher<'_> {
             let bytes: usize =
                 rows.iter().map(|(_, name, value)| name.len() + value.len() + ROW_OVERHEAD_BYTES).sum();
             let mut writer = RunWriter::new(&self.store.shelf, seed, bytes as u64);
-            for some in rows.chunks(ROWS_FETCHED_AT_ONCE) {
+            let member = self.join_filter(space, rows.len() as u64);
+            let mut hashes = Vec::new();
+            for some in rows.chunks(ROWS_AT_ONCE) {
                 // In this order the rows lie all over memory. These loads wait for their cache misses together.
                 let ends = some.iter().flat_map(|(_, name, value)| [name.first(), value.last()]);
                 black_box(ends.flatten().fold(0, |sum, byte| sum ^ byte));
                 some.iter().try_for_each(|&(place, name, value)| writer.add(place, name, value).map(drop))?;
+                if let Some(member) = &member {
+                    hashes.clear();
+                    hashes.extend(some.iter().map(|(_, name, _)| encoding::locator_hash(name, seed)));
+                    member.enter(&hashes);
+                }
             }
             writer.finish_table()?;
-            runs.push((space, writer.run));
+            member.iter().for_each(Member::complete);
+            runs.push((space, Run { member, ..writer.run }));
         }
         Ok(runs)
+    }
+
+    fn join_filter(&self, space: Space, keys: u64) -> Option<Member> {
+        let (layout, most_bytes) = (self.store.catalog.layout(), self.store.shelf.filter_bytes);
+        policy::wants_filters(space).then(|| Member::above(layout.runs(space).first(), keys, most_bytes))?
     }
 
     fn collect(&mut self, id: u64) -> Result<(), Error> {
@@ -269,6 +282,8 @@ impl Flusher<'_> {
         for space in SPACES {
             let (runs, merges) =
                 (layout.runs(space), self.merges.iter().filter(|merge| merge.space == space).count());
+            let groups = layout.groups(space);
+            let is_crowded = policy::crowding(groups) >= policy::CROWD;
             let wasteful = self.wasteful[space as usize].as_ref().and_then(|ids| {
                 let first = runs.iter().position(|run| run.id == ids[0])?;
                 let end = 1 + runs.iter().position(|run| Some(&run.id) == ids.last())?;
@@ -280,20 +295,28 @@ impl Flusher<'_> {
                     self.wasteful[space as usize] = None;
                     (Some(chosen), true)
                 }
-                Some(_) if runs.len() < policy::CROWD => continue,
+                Some(_) if !is_crowded => continue,
                 _ if merges >= MAX_MERGES_PER_SPACE => continue,
-                _ => {
-                    let shape = |run: &Run| policy::Shape { bytes: run.bytes(), busy: self.is_busy(run) };
-                    (policy::choose(&runs.iter().map(shape).collect::<Vec<_>>()), false)
-                }
+                _ => (self.choose(space, runs, groups), false),
             };
-            if let Some(chosen) = chosen.and_then(|chosen| self.affordable(runs, chosen)) {
+            if let Some(chosen) = chosen.and_then(|chosen| self.affordable(runs, chosen, is_crowded)) {
                 let bytes: u64 = runs[chosen.clone()].iter().map(Run::bytes).sum();
                 tracing::debug!(?space, runs = ?chosen, of = runs.len(), bytes, is_for_garbage, "merging");
                 self.start(space, Merge::new(&layout, space, chosen), is_for_garbage)?;
             }
         }
         Ok(())
+    }
+
+    /// The runs that the policy would merge.
+    fn choose(&self, space: Space, runs: &[Run], groups: &[Group]) -> Option<Range<usize>> {
+        let shape = |group: &Group| policy::Shape {
+            bytes: runs[group.runs.clone()].iter().map(Run::bytes).sum(),
+            has_filter: group.has_filter(),
+            busy: runs[group.runs.clone()].iter().any(|run| self.is_busy(run)),
+        };
+        let chosen = policy::choose(&Vec::from_iter(groups.iter().map(shape)), policy::growth(space))?;
+        Some(groups[chosen.start].runs.start..groups[chosen.end - 1].runs.end)
     }
 
     fn start(&mut self, space: Space, merge: Merge, is_for_garbage: bool) -> Result<(), Error> {

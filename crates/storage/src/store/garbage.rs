@@ -13,7 +13,7 @@ use super::Store;
 use super::encoding::ABSENT;
 use super::layout::Layout;
 use super::merge::Merge;
-use super::run::{Run, any_has};
+use super::run::Run;
 use super::table::{OwnedRow, Table};
 use crate::Error;
 
@@ -54,7 +54,7 @@ pub(super) fn survey(
             while offset < table.bytes() {
                 let (key, value) = row_at(table, space, offset)?;
                 if key.place < run.first
-                    || any_has(&runs[..at], layout.seed, key.place, &key.name)?
+                    || layout.any_has(space, ..at, key.place, &key.name)?
                     || value != ABSENT && rules.is_dead(&key.name, &value, store)?
                 {
                     dead.push(at);

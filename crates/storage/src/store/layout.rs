@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
+use std::ops::RangeBounds;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use skein_data::{Key, Record, Space};
@@ -11,6 +12,7 @@ use skein_protocol::Checkpoint;
 use smallvec::SmallVec;
 
 use super::encoding::{self, ABSENT, Place};
+use super::filter::{Group, Member};
 use super::run::Run;
 use super::table::{Facts, Patience, Shelf, Table, Unanswered};
 use crate::{Error, files};
@@ -36,6 +38,8 @@ pub(super) struct Layout {
     pub seed: u64,
     /// For each space, its runs from the newest to the oldest.
     runs: [Vec<Run>; SPACES.len()],
+    /// The same as lookups see them, worked out when first needed.
+    groups: [OnceLock<Vec<Group>>; SPACES.len()],
 }
 
 /// A layout as it is saved, and sent at the head of a snapshot.
@@ -53,6 +57,7 @@ struct ListedRun {
     first: Place,
     since: u64,
     until: u64,
+    has_filter: bool,
     tables: Vec<(u64, Facts)>,
 }
 
@@ -71,8 +76,9 @@ impl Layout {
         }
         // The layout that we read may be newer than the one that a power cut would leave.
         files::sync_folder(shelf.folder())?;
-        let layout =
-            Self::from_listing(listing, |number, facts| Table::open(shelf.listed_file(number), facts))?;
+        let layout = Self::from_listing(listing, shelf, |number, facts| {
+            Table::open(shelf.listed_file(number), facts)
+        })?;
         layout.tables().for_each(|table| table.set_verified_at(None));
         let listed: HashSet<_> = layout.tables().map(|table| table.file.number).collect();
         for stray in files::numbers(shelf.folder())?.into_iter().filter(|number| !listed.contains(number)) {
@@ -92,6 +98,7 @@ impl Layout {
             first: run.first,
             since: run.since,
             until: run.until,
+            has_filter: run.member.is_some(),
             tables: run.tables.iter().map(|table| (table.file.number, table.facts.clone())).collect(),
         };
         let runs = self.runs.each_ref().map(|runs| runs.iter().map(list).collect());
@@ -99,21 +106,36 @@ impl Layout {
         Listing { checkpoint: self.checkpoint.clone(), sequence, horizons, seed, runs }
     }
 
-    /// Gets each listed table from `open`, in the order of [`tables`](Self::tables).
+    /// Gets each listed table from `open`, in the order of [`tables`](Self::tables). The filters rule nothing out
+    /// until they are [loaded](Self::load_filters).
     pub fn from_listing(
         listing: Listing,
+        shelf: &Shelf,
         mut open: impl FnMut(u64, Facts) -> Result<Arc<Table>, Error>,
     ) -> Result<Self, Error> {
         let Listing { checkpoint, sequence, horizons, seed, runs } = listing;
         let mut layout = Self { checkpoint, sequence, horizons, seed, ..Self::default() };
         for (runs, listed) in layout.runs.iter_mut().zip(runs) {
-            for ListedRun { first, since, until, tables } in listed {
+            let with_filter = Vec::from_iter((0..listed.len()).filter(|&at| listed[at].has_filter));
+            for ListedRun { first, since, until, tables, .. } in listed {
                 let tables = tables.into_iter().map(|(number, facts)| open(number, facts));
                 let run = Run::new(tables.collect::<Result<_, _>>()?);
                 runs.push(Run { first, since, until, ..run });
             }
+            for at in with_filter.into_iter().rev() {
+                let keys = runs[at].tables.iter().map(|table| u64::from(table.facts.rows)).sum();
+                runs[at].member = Member::above(runs.get(at + 1), keys, shelf.filter_bytes);
+            }
         }
         Ok(layout)
+    }
+
+    /// Reads the runs that have filters, for as long as `goes_on` says so. One that cannot be read is marked as damaged, and
+    /// every lookup goes on asking it.
+    pub fn load_filters(&self, goes_on: impl Fn() -> bool) {
+        for space in SPACES {
+            self.runs(space).iter().for_each(|run| drop(run.load_filter(space, self.seed, &goes_on)));
+        }
     }
 
     pub fn runs(&self, space: Space) -> &[Run] {
@@ -121,7 +143,12 @@ impl Layout {
     }
 
     pub fn runs_mut(&mut self, space: Space) -> &mut Vec<Run> {
+        self.groups[space as usize].take();
         &mut self.runs[space as usize]
+    }
+
+    pub fn groups(&self, space: Space) -> &[Group] {
+        self.groups[space as usize].get_or_init(|| Group::all_in(self.runs(space)))
     }
 
     pub fn horizon(&self, space: Space) -> u64 {
@@ -154,16 +181,40 @@ impl Layout {
         )?
     }
 
-    /// Has the processor start on the lines at which a lookup of `key` begins.
-    pub fn prefetch(&self, key: &Key) {
+    /// Has the processor start on the lines at which a lookup of `key` begins. Returns the key's locator hash.
+    pub fn prefetch_filters(&self, key: &Key) -> u64 {
         let hash = encoding::locator_hash(&key.name, self.seed);
-        self.tables_for(key).for_each(|table| table.prefetch(hash));
+        self.groups(key.space).iter().for_each(|group| group.prefetch(hash));
+        hash
     }
 
-    /// The tables that may hold `key`, from the newest to the oldest.
-    fn tables_for(&self, key: &Key) -> impl Iterator<Item = &Table> {
-        let place = Place::of(key.space, &key.name);
-        self.runs(key.space).iter().filter_map(move |run| run.table_for(place, &key.name))
+    /// The tables that may hold `key`, from the newest to the oldest. Has the processor start on their locators.
+    pub fn prefetch_tables(&self, key: &Key, hash: u64) -> SmallVec<[&Table; 32]> {
+        let (runs, place) = (self.runs(key.space), Place::of(key.space, &key.name));
+        let tables = self.candidates(key.space, hash).filter_map(|at| runs[at].table_for(place, &key.name));
+        tables.inspect(|table| table.prefetch(hash)).collect()
+    }
+
+    fn candidates(&self, space: Space, hash: u64) -> impl Iterator<Item = usize> {
+        self.groups(space).iter().flat_map(move |group| group.candidates(hash))
+    }
+
+    /// Whether any of these runs has a row for the key, be it a record or one that hides a record.
+    pub fn any_has(
+        &self,
+        space: Space,
+        runs: impl RangeBounds<usize>,
+        place: Place,
+        name: &[u8],
+    ) -> Result<bool, Error> {
+        let hash = encoding::locator_hash(name, self.seed);
+        let candidates = self.candidates(space, hash).filter(|at| runs.contains(at));
+        for table in candidates.filter_map(|at| self.runs(space)[at].table_for(place, name)) {
+            if Unanswered::after_waiting(table.get(name, hash, Patience::Wait, &mut |_| ()))?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Shows `read` the newest thing that any run says about `key`. The caller has seen no write of it up to `sequence`
@@ -175,10 +226,9 @@ impl Layout {
         patience: Patience,
         mut read: impl FnMut(&[u8]) -> T,
     ) -> Result<T, Unanswered> {
-        let hash = encoding::locator_hash(&key.name, self.seed);
-        // The processor waits for all these cache misses at once.
-        let tables: SmallVec<[_; 32]> = self.tables_for(key).inspect(|table| table.prefetch(hash)).collect();
-        for table in tables {
+        // The processor waits for all the cache misses of each step at once.
+        let hash = self.prefetch_filters(key);
+        for table in self.prefetch_tables(key, hash) {
             match table.get(&key.name, hash, patience, &mut read) {
                 Ok(None) => {}
                 Ok(Some(found)) => return Ok(found),

@@ -20,8 +20,6 @@ use super::rows::{Hashed, Row, Rows};
 use super::table::Direction;
 
 const STRIPES: usize = 32;
-/// A larger cache of rows would no longer fit in the processor's, and slow every lookup that misses it.
-const MAX_CACHE_BYTES: u64 = 8 << 20;
 
 /// The writes between two checkpoints: one map from each stripe.
 pub(super) type Frozen = Vec<Arc<Rows>>;
@@ -115,7 +113,7 @@ impl Memory {
         Self {
             stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
             hasher: foldhash::quality::RandomState::default(),
-            generation_bytes: cache_bytes.min(MAX_CACHE_BYTES) as usize / STRIPES / 2,
+            generation_bytes: cache_bytes as usize / STRIPES / 2,
             sequence: Apart(sequence.into()),
             emptied_at: 0.into(),
             elements: Mutex::default(),

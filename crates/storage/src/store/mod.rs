@@ -10,13 +10,14 @@
 //! checkpoint, a merge and the arrival of a snapshot are all atomic in the same way, and a reader never
 //! waits for any of them.
 //!
-//! Merges keep the runs few ([`policy`]) and free dead rows ([`garbage`]). Damage is looked for ([`scrub`]), and mended with a
-//! peer's help ([`repair`]).
+//! A lookup asks the newest runs all at once ([`filter`]). Merges keep the others few ([`policy`]) and free dead rows
+//! ([`garbage`]). Damage is looked for ([`scrub`]), and mended with a peer's help ([`repair`]).
 
 mod catalog;
 mod cursors;
 mod elements;
 mod encoding;
+mod filter;
 mod flush;
 mod garbage;
 mod index;
@@ -57,9 +58,12 @@ pub use self::table::Direction;
 use self::table::{Patience, Shelf, Unanswered};
 use crate::error::{At, Error};
 
-/// The part of the memory budget, as a divisor, that goes to cached rows. The rest is for the
+/// The parts of the memory budget, as divisors, that go to cached rows and to filters. The rest is for the
 /// tables' locators. Their blocks are cached by the operating system.
 const ROW_CACHE_SHARE: u64 = 16;
+const FILTER_SHARE: u64 = 16;
+/// A larger cache of rows would no longer fit in the processor's, and slow every lookup that misses it.
+const MAX_ROW_CACHE_BYTES: u64 = 8 << 20;
 
 /// The lines of more keys than this would push one another out of the processor's cache.
 const MAX_PREFETCHED: usize = 128;
@@ -76,12 +80,13 @@ struct Store {
 }
 
 impl Store {
-    /// Lookups read locators from the files meanwhile, so a start takes no longer for more keys.
-    fn load_locators(&self) {
-        let mut tables: Vec<_> = self.catalog.layout().tables().cloned().collect();
+    /// Lookups ask every run meanwhile, and read locators from the files, so a start takes no longer for more keys.
+    fn load_indexes(&self, layout: &Layout) {
+        let mut tables: Vec<_> = layout.tables().collect();
         // Every lookup visits every run, so a byte saves the most reads in a small table.
         tables.sort_by_key(|table| table.bytes());
         tables.into_iter().take_while(|_| !self.catalog.stopped()).for_each(|table| table.load_locator());
+        layout.load_filters(|| !self.catalog.stopped());
     }
 
     fn unsaved_bytes(&self) -> u64 {
@@ -101,13 +106,16 @@ pub(crate) fn open(
     memory_bytes: u64,
     listener: Listener,
 ) -> Result<(Reader, Writer, Checkpoint), Error> {
-    let row_cache_bytes = memory_bytes / ROW_CACHE_SHARE;
-    let shelf = Shelf::new(folder, memory_bytes - row_cache_bytes)?;
+    let row_cache_bytes = MAX_ROW_CACHE_BYTES.min(memory_bytes / ROW_CACHE_SHARE);
+    let filters_bytes = memory_bytes / FILTER_SHARE;
+    let locators_bytes = memory_bytes - row_cache_bytes - filters_bytes;
+    let shelf = Shelf::new(folder, locators_bytes, filters_bytes / (policy::FILTERS as u64 + 1))?;
     let layout = Layout::load(&shelf, log_base)?;
     let checkpoint = layout.checkpoint.clone();
     let memory = Memory::new(row_cache_bytes, layout.sequence);
     let catalog = Catalog::new(folder, layout, listener);
     let store = Arc::new(Store { memory, catalog, shelf, earliest_ms: 0.into(), dirty_bytes: 0.into() });
+    let opened = store.catalog.layout();
     let flusher = thread::Builder::new().name("store-flush".into());
     let flusher = flusher.spawn({
         let store = store.clone();
@@ -121,7 +129,7 @@ pub(crate) fn open(
     };
     let loader = thread::Builder::new().name("store-load".into()).spawn({
         let store = store.clone();
-        move || store.load_locators()
+        move || store.load_indexes(&opened)
     });
     writer.threads.push(loader.at(folder)?);
     Ok((Reader { store }, writer, checkpoint))
@@ -203,7 +211,10 @@ impl Reader {
             read.take(MAX_PREFETCHED).map(|key| memory.prefetch_indexes(key)).collect();
         written.take(MAX_PREFETCHED).for_each(|key| _ = memory.prefetch_indexes(key));
         let layout = catalog.layout();
-        spots.into_iter().filter_map(Spot::prefetch_row).for_each(|key| layout.prefetch(key));
+        let on_disk = spots.into_iter().filter_map(Spot::prefetch_row);
+        let on_disk: SmallVec<[_; MAX_PREFETCHED]> =
+            on_disk.map(|key| (key, layout.prefetch_filters(key))).collect();
+        on_disk.into_iter().for_each(|(key, hash)| drop(layout.prefetch_tables(key, hash)));
     }
 
     /// Has the disk start on `key`, without waiting for it. So one thread can keep many reads under way.

@@ -2,75 +2,152 @@
 //!
 //! Keys are scattered over slots, so every flush overlaps all of the store, and keeping it in a few sorted
 //! levels would rewrite each record ten times or more. The disk is shared with the log, whereas one more run
-//! costs a read only one more cache line. So runs are merged by *tiers*: a run is rewritten only
-//! when several times its size has gathered on top of it.
+//! costs a read only one more cache line. So data is rewritten as seldom as lookups allow.
+//!
+//! ```text
+//! flushes, 32 to a filter ──two filters' worth──▶ runs without one ──by tiers──▶ larger runs
+//! ```
+//!
+//! The last hundred flushes or so share a few [filters](super::filter), and are left as they are. Older ones are merged
+//! 64 at a time, and then by *tiers*: a run is rewritten only when many times its size has gathered on top of it.
 //!
 //! That bounds the number of runs and not the space that they waste, which [`garbage`](super::garbage) sees to.
 
 use std::ops::Range;
 
-/// A run is merged with all newer ones once they are this many times its size.
+use skein_data::Space;
+
+use super::filter::Group;
+
 const GROWTH: u64 = 6;
-/// Sizes that rise slowly and steadily would escape the rules above. At this many runs the newest are merged.
+const GROWTH_WITH_FILTERS: u64 = 16;
+/// With more filters than this in a space, the runs of the oldest two are merged.
+pub(super) const FILTERS: usize = if cfg!(test) { 2 } else { 4 };
+/// Sizes that rise slowly and steadily would escape the tiers. At this many runs the newest are merged.
 pub(super) const CROWD: usize = 24;
 
-/// What the policy needs to know of a run.
+/// Whether the space is mostly read a key at a time. Reading a range costs a search in every run, and no filter helps it.
+pub(super) fn wants_filters(space: Space) -> bool {
+    matches!(space, Space::Data | Space::Token | Space::Page)
+}
+
+/// A run is merged with all newer ones once they are this many times its size. Where filters stand for the newest
+/// tier, a lookup can afford more runs in the others. Tests have few flushes.
+pub(super) fn growth(space: Space) -> u64 {
+    if wants_filters(space) && !cfg!(test) { GROWTH_WITH_FILTERS } else { GROWTH }
+}
+
+/// How far merges are behind, as a number to hold against [`CROWD`]: the runs without a filter, or twice as many filters
+/// as there should be.
+pub(super) fn crowding(groups: &[Group]) -> usize {
+    let filters = groups.iter().filter(|group| group.has_filter()).count();
+    usize::max(groups.len() - filters, filters * CROWD / (2 * FILTERS))
+}
+
+/// What the policy needs to know of a [`Group`].
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Shape {
     pub bytes: u64,
-    /// Whether it is being merged, or waits for a repair.
+    pub has_filter: bool,
+    /// Whether any of it is being merged, or waits for a repair.
     pub busy: bool,
 }
 
-/// Chooses among `runs`, which go from the newest to the oldest: the newest, down to the oldest that they have outgrown.
-pub(super) fn choose(runs: &[Shape]) -> Option<Range<usize>> {
-    let idle = runs.iter().take_while(|run| !run.busy).count();
-    let (mut newer_bytes, mut chosen) = (0, (idle >= CROWD).then_some(0..CROWD / 2));
-    for (at, run) in runs[..idle].iter().enumerate() {
-        if newer_bytes >= run.bytes * GROWTH {
-            chosen = Some(0..at + 1);
+/// Chooses among `groups`, which go from the newest to the oldest.
+pub(super) fn choose(groups: &[Shape], growth: u64) -> Option<Range<usize>> {
+    let filtered = Vec::from_iter((0..groups.len()).filter(|&at| groups[at].has_filter && !groups[at].busy));
+    let due = match filtered[..] {
+        _ if filtered.len() <= FILTERS => None,
+        [.., next, oldest] if next + 1 == oldest => Some(next..oldest + 1),
+        _ => filtered.last().map(|&oldest| oldest..oldest + 1),
+    };
+    let start = due.as_ref().map(|due| due.start).or(groups.iter().position(|group| !group.has_filter))?;
+    let outgrown = outgrown(&groups[start..], growth).map(|count| start + count);
+    outgrown.max(due.map(|due| due.end)).map(|end| start..end)
+}
+
+/// How many to merge: the newest, down to the oldest that they have outgrown.
+fn outgrown(groups: &[Shape], growth: u64) -> Option<usize> {
+    let idle = groups.iter().take_while(|group| !group.busy).count();
+    let (mut newer_bytes, mut count) = (0, (idle >= CROWD).then_some(CROWD / 2));
+    for (at, group) in groups[..idle].iter().enumerate() {
+        if newer_bytes >= group.bytes * growth {
+            count = Some(at + 1);
         }
-        newer_bytes += run.bytes;
+        newer_bytes += group.bytes;
     }
-    chosen
+    count
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Flushes runs of these sizes. Returns the bytes written for each byte flushed, and the most runs seen.
-    fn grow(sizes: impl Iterator<Item = u64>) -> (f64, usize) {
-        let shape = |bytes| Shape { bytes, busy: false };
-        let (mut runs, mut flushed, mut merged, mut most_runs) = (Vec::new(), 0, 0, 0);
-        for bytes in sizes {
-            runs.insert(0, shape(bytes));
-            flushed += bytes;
-            most_runs = most_runs.max(runs.len());
-            while let Some(chosen) = choose(&runs) {
-                let bytes = runs[chosen.clone()].iter().map(|run| run.bytes).sum();
-                runs.splice(chosen, [shape(bytes)]);
+    fn run(bytes: u64) -> Shape {
+        Shape { bytes, has_filter: false, busy: false }
+    }
+
+    fn filtered(bytes: u64) -> Shape {
+        Shape { has_filter: true, ..run(bytes) }
+    }
+
+    fn busy(shape: Shape) -> Shape {
+        Shape { busy: true, ..shape }
+    }
+
+    /// Adds these groups one by one. Returns the bytes written for each byte added, and the most groups seen.
+    fn grow(growth: u64, added: impl Iterator<Item = Shape>) -> (f64, usize) {
+        let (mut groups, mut flushed, mut merged, mut most_groups) = (Vec::new(), 0, 0, 0);
+        for shape in added {
+            groups.insert(0, shape);
+            flushed += shape.bytes;
+            most_groups = most_groups.max(groups.len());
+            while let Some(chosen) = choose(&groups, growth) {
+                let bytes = groups[chosen.clone()].iter().map(|group| group.bytes).sum();
+                groups.splice(chosen, [run(bytes)]);
                 merged += bytes;
             }
         }
-        (1.0 + merged as f64 / flushed as f64, most_runs)
+        (1.0 + merged as f64 / flushed as f64, most_groups)
     }
 
     #[test]
     fn thirty_gigabytes_are_rewritten_only_a_few_times() {
-        let (amplification, most_runs) = grow(std::iter::repeat_n(32 << 20, 1000));
-        assert!(amplification < 5.0 && most_runs <= CROWD, "{amplification} times, {most_runs} runs");
+        let (amplification, most) = grow(GROWTH, std::iter::repeat_n(run(32 << 20), 1000));
+        assert!(amplification < 5.0 && most <= CROWD, "{amplification} times, {most} runs");
+    }
+
+    #[test]
+    fn with_filters_they_are_rewritten_less_than_twice() {
+        for (gigabytes, bound) in [(16, 2.0), (30, 2.6), (100, 3.0)] {
+            let (amplification, most) =
+                grow(GROWTH_WITH_FILTERS, std::iter::repeat_n(filtered(1 << 30), gigabytes));
+            assert!(
+                amplification <= bound && most <= CROWD + FILTERS,
+                "{amplification} times, {most} groups"
+            );
+        }
     }
 
     #[test]
     fn ever_smaller_flushes_do_not_pile_up() {
-        assert_eq!(grow((0..100).map(|step| (1e9 * 0.85_f64.powi(step)) as u64)).1, CROWD);
+        let sizes = (0..100).map(|step| (1e9 * 0.85_f64.powi(step)) as u64);
+        assert_eq!(grow(GROWTH, sizes.map(run)).1, CROWD);
     }
 
     #[test]
     fn a_busy_run_is_left_alone() {
-        let run = |bytes, busy| Shape { bytes, busy };
-        assert_eq!(choose(&[run(100, false), run(1, false), run(1, true)]), Some(0..2));
-        assert_eq!(choose(&[run(100, false), run(1, true), run(1, false)]), None);
+        assert_eq!(choose(&[run(100), run(1), busy(run(1))], GROWTH), Some(0..2));
+        assert_eq!(choose(&[run(100), busy(run(1)), run(1)], GROWTH), None);
+    }
+
+    #[test]
+    fn the_oldest_filters_go_first_wherever_they_lie() {
+        let (full, new) = (filtered(100), filtered(1));
+        assert_eq!(choose(&[new, full, run(1)], GROWTH), None);
+        assert_eq!(choose(&[new, full, full, run(100)], GROWTH), Some(1..3));
+        assert_eq!(choose(&[new, full, full, run(1)], GROWTH), Some(1..4));
+        assert_eq!(choose(&[new, full, run(100), full], GROWTH), Some(3..4));
+        assert_eq!(choose(&[new, full, full, busy(full)], GROWTH), Some(1..3));
     }
 }

@@ -12,7 +12,7 @@ use super::cursors::Cursors;
 use super::encoding::{ABSENT, Place};
 use super::layout::Layout;
 use super::merge::Merge;
-use super::run::{Run, RunWriter, any_has};
+use super::run::{Run, RunWriter};
 use super::table::Table;
 use crate::Error;
 
@@ -74,14 +74,14 @@ impl<'a> Purge<'a> {
         let mut rules = Merge::new(self.layout, self.space, self.run_at..self.run_at + 1);
         let mut cursors =
             Cursors::new(vec![Run::new(vec![self.table.clone()])], self.space, Place::default())?;
-        let (newer, older) = self.layout.runs(self.space).split_at(self.run_at);
+        let (newer, older) = (..self.run_at, self.run_at + 1..);
         let mut all_bytes = 0;
         while let Some(row) = cursors.row() {
             let (place, name) = (row.place, row.name());
             all_bytes += (name.len() + row.value().len()) as u64;
-            if place >= self.run().first && !any_has(newer, self.layout.seed, place, name)? {
+            if place >= self.run().first && !self.layout.any_has(self.space, newer, place, name)? {
                 let value = if rules.is_dead(name, row.value(), store)? { ABSENT } else { row.value() };
-                if value != ABSENT || any_has(&older[1..], self.layout.seed, place, name)? {
+                if value != ABSENT || self.layout.any_has(self.space, older.clone(), place, name)? {
                     visit(place, name, value)?;
                 }
             }

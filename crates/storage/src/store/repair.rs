@@ -25,7 +25,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::{Key, Space};
 
-use super::encoding::{ABSENT, Bounds, SortKey};
+use super::encoding::{self, ABSENT, Bounds, SortKey};
 use super::layout::{Layout, SPACES};
 use super::run::{Run, RunWriter};
 use super::table::{Diagnosis, Direction, Hole, OwnedRow, Table};
@@ -292,6 +292,10 @@ impl Site<'_> {
                 _ = run.scan(self.space, &hole.bounds, Direction::Ascending, hide)?;
             }
             patched.extend(patch.rows.clone());
+        }
+        if let Some(member) = &self.runs[0].member {
+            let hash = |key: &SortKey| encoding::locator_hash(&key.name, self.layout.seed);
+            member.enter(&Vec::from_iter(patched.keys().map(hash)));
         }
         store.shelf.pace.hurry();
         let mut output = RunWriter::new(&store.shelf, self.layout.seed, self.table.bytes());

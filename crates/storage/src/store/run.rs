@@ -6,11 +6,14 @@ use std::sync::Arc;
 use skein_data::Space;
 
 use super::encoding::{self, Bounds, Place};
-use super::table::{Builder, Direction, OwnedRow, Patience, Shelf, Table, Unanswered, fresh_number};
+use super::filter::Member;
+use super::table::{Builder, Cursor, Direction, OwnedRow, Shelf, Table, fresh_number};
 use crate::Error;
 
 /// Where a table of small rows runs out of blocks.
 const USUAL_TABLE_BYTES: u64 = 48 << 20;
+/// So many cache misses can overlap.
+pub(super) const ROWS_AT_ONCE: usize = 32;
 
 /// Tables in order, with at most one record for each key.
 #[derive(Clone)]
@@ -23,11 +26,13 @@ pub(super) struct Run {
     pub since: u64,
     pub until: u64,
     pub tables: Vec<Arc<Table>>,
+    /// Its part in a filter, which only a flush gets. Whoever adds a key to the run must enter it there first.
+    pub member: Option<Member>,
 }
 
 impl Run {
     pub fn new(tables: Vec<Arc<Table>>) -> Self {
-        Self { id: fresh_number(), first: Place::default(), since: 0, until: 0, tables }
+        Self { id: fresh_number(), first: Place::default(), since: 0, until: 0, tables, member: None }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -65,22 +70,33 @@ impl Run {
         Ok(ControlFlow::Continue(()))
     }
 
+    /// Reads all its keys into its filter, if it has one, for as long as `goes_on` says so.
+    pub fn load_filter(&self, space: Space, seed: u64, goes_on: impl Fn() -> bool) -> Result<(), Error> {
+        let Some(member) = &self.member else { return Ok(()) };
+        let mut hashes = Vec::new();
+        for table in &self.tables {
+            if !goes_on() {
+                return Ok(());
+            }
+            let mut cursor = Cursor::at(vec![table.clone()], space, Place::default())?;
+            while let Some(row) = &mut cursor {
+                hashes.push(encoding::locator_hash(row.name(), seed));
+                if !row.advance()? {
+                    cursor = None;
+                }
+            }
+            hashes.chunks(ROWS_AT_ONCE).for_each(|some| member.enter(some));
+            hashes.clear();
+        }
+        member.complete();
+        Ok(())
+    }
+
     /// Gives up the keys before `place`.
     pub fn cut(&mut self, place: Place) {
         self.tables.retain(|table| table.facts.last.place >= place);
         self.first = self.first.max(place);
     }
-}
-
-/// Whether any of these runs has a row for the key, be it a record or one that hides a record.
-pub(super) fn any_has(runs: &[Run], seed: u64, place: Place, name: &[u8]) -> Result<bool, Error> {
-    let hash = encoding::locator_hash(name, seed);
-    for table in runs.iter().filter_map(|run| run.table_for(place, name)) {
-        if Unanswered::after_waiting(table.get(name, hash, Patience::Wait, &mut |_| ()))?.is_some() {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Writes a run, starting a new table whenever one is full.

@@ -49,7 +49,7 @@ impl Stock {
 
 /// A snapshot that has arrived whole. Dropping it removes its files.
 pub struct Staged {
-    layout: Layout,
+    layout: Box<Layout>,
     shelf: Arc<Shelf>,
 }
 
@@ -61,7 +61,7 @@ impl Staged {
 
     pub(super) fn into_layout(self, shelf: &Arc<Shelf>) -> Layout {
         assert!(Arc::ptr_eq(&self.shelf, shelf), "a snapshot is installed in the store that staged it");
-        self.layout
+        *self.layout
     }
 }
 
@@ -117,7 +117,7 @@ impl Reader {
         let listing =
             files::unseal(&listing).ok_or_else(|| Error::Transfer(garbled("its listing is garbled")))?;
         let missing = || Error::Transfer(garbled("a table is missing"));
-        let layout = Layout::from_listing(listing, |_, facts| {
+        let layout = Layout::from_listing(listing, &shelf, |_, facts| {
             match read_array(&mut source).map_err(Error::Transfer)? {
                 [FOLLOWS] => {}
                 [IN_STOCK] => return stock.0.remove(&facts.checksum).ok_or_else(missing),
@@ -133,7 +133,8 @@ impl Reader {
             }
             Table::open(table, facts).inspect(|table| table.load_locator())
         })?;
-        Ok(Staged { layout, shelf })
+        layout.load_filters(|| true);
+        Ok(Staged { layout: layout.into(), shelf })
     }
 }
 

@@ -24,8 +24,8 @@ const MAX_BLOCKS: usize = 1 << 16;
 const MAX_ROWS: usize = 1 << 20;
 /// A merge frees its inputs a table at a time, so a run is cut into this many, within these sizes. Tests use tiny tables.
 const TABLES_IN_RUN: u64 = 32;
-const TABLE_BYTES: [u64; 2] = if cfg!(test) { [4 << 10; 2] } else { [16 << 20, 128 << 20] };
-const LARGE_RUN_BYTES: u64 = 16 * TABLE_BYTES[0];
+const TABLE_BYTES: [u64; 2] = if cfg!(test) { [4 << 10; 2] } else { [4 << 20, 128 << 20] };
+const LARGE_RUN_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 256 << 20 };
 
 pub(in crate::store) struct Builder {
     handle: File,
@@ -131,6 +131,7 @@ impl Builder {
             checksum: self.hasher.digest128(),
             first: self.first.expect("a table has a row"),
             last: self.last,
+            rows: self.keys.len() as u32,
             is_in_large_run: self.run_bytes >= LARGE_RUN_BYTES,
             blocks: self.ends.len() as u32,
             buckets: buckets.len() as u32,

@@ -53,6 +53,7 @@ pub(super) struct Facts {
     /// The keys of its first row and of its last.
     pub first: SortKey,
     pub last: SortKey,
+    pub rows: u32,
     is_in_large_run: bool,
     blocks: u32,
     buckets: u32,

@@ -26,6 +26,9 @@ pub(in crate::store) fn fresh_number() -> u64 {
 pub(in crate::store) struct Shelf {
     folder: PathBuf,
     pub pace: Pace,
+    /// The most that one filter may take.
+    pub filter_bytes: u64,
+    /// What the locators take, and may take.
     reserved_bytes: AtomicU64,
     memory_bytes: u64,
     spares: Arc<Spares>,
@@ -46,7 +49,7 @@ impl Drop for Reaper {
 }
 
 impl Shelf {
-    pub fn new(folder: &Path, memory_bytes: u64) -> Result<Arc<Self>, Error> {
+    pub fn new(folder: &Path, memory_bytes: u64, filter_bytes: u64) -> Result<Arc<Self>, Error> {
         let (doomed, arrivals) = mpsc::channel();
         let spares = Arc::new(Spares::new(folder));
         let reap = {
@@ -57,6 +60,7 @@ impl Shelf {
         Ok(Arc::new(Self {
             folder: folder.to_owned(),
             pace: Pace::new(),
+            filter_bytes,
             reserved_bytes: 0.into(),
             memory_bytes,
             spares,

@@ -12,6 +12,7 @@ use tempfile::TempDir;
 
 use super::*;
 
+mod filters;
 mod in_order;
 mod ranges;
 mod repair;

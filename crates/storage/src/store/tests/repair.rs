@@ -23,7 +23,11 @@ impl Rig {
 
 /// A replica with a large run, a small one on top of it, and a write that is not saved yet.
 fn replica() -> Rig {
-    let mut rig = Rig::new(0);
+    replica_with(0)
+}
+
+fn replica_with(memory_bytes: u64) -> Rig {
+    let mut rig = Rig::new(memory_bytes);
     rig.fill(1);
     rig.change_some(2);
     rig.checkpoint(0);
@@ -69,8 +73,8 @@ fn a_peer_that_no_longer_has_the_old_values_says_so() {
 
 /// A replica whose newest run a repair has filled with older keys, whose rows in the older run a purge has then dropped.
 /// `meanwhile` sees it before that.
-fn repaired_and_purged<T>(meanwhile: impl FnOnce(&Store) -> T) -> (Rig, T) {
-    let (mut rig, peer) = (replica(), replica());
+fn repaired_and_purged<T>(memory_bytes: u64, meanwhile: impl FnOnce(&Store) -> T) -> (Rig, T) {
+    let (mut rig, peer) = (replica_with(memory_bytes), replica());
     rig.checkpoint(0);
     rig.settle();
     rig.write(key(0), None);
@@ -97,16 +101,23 @@ fn repaired_and_purged<T>(meanwhile: impl FnOnce(&Store) -> T) -> (Rig, T) {
 
 #[test]
 fn older_keys_that_a_repair_has_brought_into_a_run_survive_its_next_repair() {
-    let (rig, ()) = repaired_and_purged(|_| ());
+    let (rig, ()) = repaired_and_purged(0, |_| ());
     rig.damage_newest();
     assert_eq!(rig.repair_from(&replica()).finished.len(), 1);
     rig.check();
 }
 
 #[test]
+fn they_are_found_there_through_its_filter() {
+    let (rig, ()) = repaired_and_purged(1 << 20, |_| ());
+    assert!(rig.reader.store.catalog.layout().groups(Space::Data)[0].has_filter());
+    rig.check();
+}
+
+#[test]
 fn a_merge_that_began_before_a_repair_does_not_undo_it() {
     let (rig, merge) =
-        repaired_and_purged(|store| merge::Merge::new(&store.catalog.layout(), Space::Data, 0..1));
+        repaired_and_purged(0, |store| merge::Merge::new(&store.catalog.layout(), Space::Data, 0..1));
     merge.run(&rig.reader.store).unwrap();
     rig.check();
 }

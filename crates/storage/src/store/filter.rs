@@ -1,0 +1,209 @@
+//! One Bloom filter for many runs, which says in one cache line which of them may have a key.
+//!
+//! A lookup that asks each run's locator gets dearer with every flush, and merges must rewrite the data only to keep the
+//! runs few. But flushes that follow each other can share a filter, and then cost a lookup about as much as one run.
+//!
+//! A key picks one line, and in it a few words and a rotation for each. Each member has one bit, which it sets in those
+//! words, so rotated. Undoing the rotations and intersecting the words leaves the bits of the members that may have the key.
+//! The rotations spread each member over the whole line, so members need not be of one size.
+//!
+//! Filters are only in memory. Bits are never cleared, and no member's bit is given out twice, so a filter is right for
+//! every layout that refers to it, however old.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use prefetch_index::prefetch_index;
+
+use super::run::Run;
+
+/// Tests have few flushes.
+pub(super) const MEMBERS: u32 = if cfg!(test) { 3 } else { u32::BITS };
+/// Two bytes a key. A full filter then names some member in vain for about one lookup in sixteen.
+const KEYS_PER_LINE: u64 = 32;
+const PROBES: u32 = 5;
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Line([AtomicU32; 16]);
+
+struct Filter {
+    lines: Box<[Line]>,
+    /// How many members have joined, and with how many keys.
+    members: AtomicU32,
+    keys: AtomicU64,
+    /// The members that have entered all their keys. Any other may have any key.
+    complete: AtomicU32,
+}
+
+impl Filter {
+    fn line_at(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.lines.len() as u64) >> 32) as usize
+    }
+
+    fn prefetch(&self, hash: u64) {
+        prefetch_index(&self.lines, self.line_at(hash));
+    }
+
+    /// The key's words, each with its rotation.
+    fn probes(&self, hash: u64) -> impl Iterator<Item = (&AtomicU32, u32)> {
+        let Line(words) = &self.lines[self.line_at(hash)];
+        let fields = (0..PROBES).map(move |probe| (hash >> (9 * probe)) as u32);
+        fields.map(|field| (&words[field as usize % 16], field / 16 % 32))
+    }
+
+    fn members_with(&self, hash: u64) -> u32 {
+        let incomplete = !self.complete.load(Acquire);
+        let words = self.probes(hash).map(|(word, rotation)| word.load(Relaxed).rotate_right(rotation));
+        words.fold(u32::MAX, |members, word| members & word) | incomplete
+    }
+
+    /// A new member's bit, if there is room for one with this many keys. Later members get lower bits.
+    fn admit(&self, keys: u64) -> Option<u32> {
+        let one_more = |members| (members < MEMBERS).then_some(members + 1);
+        let earlier = self.members.fetch_update(Relaxed, Relaxed, one_more).ok()?;
+        let fits = self.keys.fetch_add(keys, Relaxed) + keys <= self.lines.len() as u64 * KEYS_PER_LINE;
+        fits.then_some(1 << (MEMBERS - 1 - earlier))
+    }
+}
+
+/// A run's part in a filter.
+#[derive(Clone)]
+pub(super) struct Member {
+    filter: Arc<Filter>,
+    bit: u32,
+}
+
+impl Member {
+    /// For a run of this many keys: a part in the filter of the run `below` it, or else in a new one that is made for runs
+    /// of its size. `None` if it would not fit in `most_bytes` even alone.
+    pub fn above(below: Option<&Run>, keys: u64, most_bytes: u64) -> Option<Self> {
+        let join = |filter: Arc<Filter>| Some(Self { bit: filter.admit(keys)?, filter });
+        below.and_then(|run| join(run.member.as_ref()?.filter.clone())).or_else(|| {
+            let lines = (keys * u64::from(MEMBERS)).div_ceil(KEYS_PER_LINE);
+            let lines =
+                (0..lines.min(most_bytes / size_of::<Line>() as u64)).map(|_| Line::default()).collect();
+            join(Arc::new(Filter { lines, members: 0.into(), keys: 0.into(), complete: 0.into() }))
+        })
+    }
+
+    /// Enters keys by their locator hashes. Their cache misses overlap, if they are some dozens.
+    pub fn enter(&self, hashes: &[u64]) {
+        hashes.iter().for_each(|&hash| self.filter.prefetch(hash));
+        for (word, rotation) in hashes.iter().flat_map(|&hash| self.filter.probes(hash)) {
+            word.fetch_or(self.bit.rotate_left(rotation), Relaxed);
+        }
+    }
+
+    /// Declares that all the run's keys have been entered.
+    pub fn complete(&self) {
+        self.filter.complete.fetch_or(self.bit, Release);
+    }
+}
+
+/// What a lookup asks at once: neighbouring runs that share a filter, or one run that has none.
+#[derive(Clone)]
+pub(super) struct Group {
+    pub runs: Range<usize>,
+    filter: Option<Arc<Filter>>,
+    /// The runs' bits. The newest has the lowest.
+    members: u32,
+}
+
+impl Group {
+    /// The groups among `runs`. Both go from the newest to the oldest.
+    pub fn all_in(runs: &[Run]) -> Vec<Self> {
+        let share = |newer: &Run, older: &Run| match (&newer.member, &older.member) {
+            (Some(newer), Some(older)) => Arc::ptr_eq(&newer.filter, &older.filter) && newer.bit < older.bit,
+            _ => false,
+        };
+        let mut end = 0;
+        let group = |runs: &[Run]| {
+            end += runs.len();
+            Self {
+                runs: end - runs.len()..end,
+                filter: runs[0].member.as_ref().map(|member| member.filter.clone()),
+                members: runs.iter().map(|run| run.member.as_ref().map_or(1, |member| member.bit)).sum(),
+            }
+        };
+        runs.chunk_by(share).map(group).collect()
+    }
+
+    pub fn has_filter(&self) -> bool {
+        self.filter.is_some()
+    }
+
+    /// Has the processor start on the line that [`candidates`](Self::candidates) will read.
+    pub fn prefetch(&self, hash: u64) {
+        self.filter.iter().for_each(|filter| filter.prefetch(hash));
+    }
+
+    /// Those of its runs that may have the key with this locator hash, from the newest to the oldest.
+    pub fn candidates(&self, hash: u64) -> impl Iterator<Item = usize> {
+        let mut left =
+            self.members & self.filter.as_ref().map_or(u32::MAX, |filter| filter.members_with(hash));
+        std::iter::from_fn(move || {
+            let below = left.checked_sub(1)? & !left;
+            left &= left - 1;
+            Some(self.runs.start + (self.members & below).count_ones() as usize)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs of these sizes from the newest to the oldest, and the hashes that each has entered.
+    fn runs(sizes: &[u64], most_bytes: u64) -> (Vec<Run>, Vec<Vec<u64>>) {
+        let (mut rng, mut runs, mut hashes) = (fastrand::Rng::with_seed(1), Vec::new(), Vec::new());
+        for &keys in sizes.iter().rev() {
+            let member = Member::above(runs.first(), keys, most_bytes);
+            hashes.insert(0, Vec::from_iter((0..keys).map(|_| rng.u64(..))));
+            member.iter().for_each(|member| member.enter(&hashes[0]));
+            runs.insert(0, Run { member, ..Run::new(Vec::new()) });
+        }
+        (runs, hashes)
+    }
+
+    fn candidates(runs: &[Run], hash: u64) -> Vec<usize> {
+        Group::all_in(runs).iter().flat_map(|group| group.candidates(hash)).collect()
+    }
+
+    #[test]
+    fn a_key_is_looked_for_in_its_run_and_seldom_in_another() {
+        let (mut runs, mut hashes) = runs(&[900, 50, 1_000, 7, 1_500, 1_200], u64::MAX);
+        runs.iter().flat_map(|run| &run.member).for_each(Member::complete);
+        // A purge can take a run out of the middle.
+        drop((runs.remove(4), hashes.remove(4)));
+        let mut in_vain = 0;
+        for (at, hash) in
+            hashes.iter().enumerate().flat_map(|(at, all)| all.iter().map(move |hash| (at, hash)))
+        {
+            let found = candidates(&runs, *hash);
+            assert!(found.contains(&at) && found.is_sorted());
+            in_vain += found.len() - 1;
+        }
+        assert!(in_vain < 40, "{in_vain}");
+    }
+
+    #[test]
+    fn a_run_that_has_not_entered_all_its_keys_is_always_asked() {
+        let (runs, _) = runs(&[100; 3], u64::MAX);
+        runs[1].member.as_ref().unwrap().complete();
+        assert_eq!(candidates(&runs, 7), [0, 2]);
+    }
+
+    #[test]
+    fn a_filter_takes_no_more_than_it_has_room_for() {
+        let groups = |sizes, most_bytes| {
+            let groups = Group::all_in(&runs(sizes, most_bytes).0);
+            Vec::from_iter(groups.iter().map(|group| (group.runs.len(), group.has_filter())))
+        };
+        assert_eq!(groups(&[64; 7], u64::MAX), [(1, true), (3, true), (3, true)]);
+        assert_eq!(groups(&[100, 100, 64], u64::MAX), [(1, true), (2, true)]);
+        assert_eq!(groups(&[64, 64, 64, 129], 256), [(1, true), (2, true), (1, false)]);
+    }
+}
