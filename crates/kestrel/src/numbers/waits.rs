@@ -15,6 +15,8 @@ pub struct Waits {
     pub p50_ms: f64,
     /// The least wait that 99% of them do not exceed.
     pub p99_ms: f64,
+    /// The same for 99.9%.
+    pub p999_ms: f64,
     /// The longest.
     pub max_ms: f64,
 }
@@ -26,11 +28,12 @@ impl Waits {
     pub(crate) fn of(waits_us: impl IntoIterator<Item = Micros>) -> Self {
         let mut waits_us: Vec<_> = waits_us.into_iter().collect();
         let count = waits_us.len();
-        let mut percentile = |percent: usize| match count {
+        let quantile = |per_mille: usize| match count {
             0 => 0.0,
-            _ => ms(*waits_us.select_nth_unstable((count * percent).div_ceil(100) - 1).1),
+            _ => ms(*waits_us.select_nth_unstable((count * per_mille).div_ceil(1_000) - 1).1),
         };
-        Self { count: count as u64, p50_ms: percentile(50), p99_ms: percentile(99), max_ms: percentile(100) }
+        let [p50_ms, p99_ms, p999_ms, max_ms] = [500, 990, 999, 1_000].map(quantile);
+        Self { count: count as u64, p50_ms, p99_ms, p999_ms, max_ms }
     }
 
     /// Says so if more than 1% are over `bound_us`.
@@ -58,6 +61,12 @@ pub(crate) fn ms(micros: Micros) -> f64 {
 mod tests {
     use super::*;
     use crate::workload::BOUND;
+
+    #[test]
+    fn percentiles_are_exact() {
+        let Waits { p50_ms, p99_ms, p999_ms, max_ms, .. } = Waits::of((1..=2_000).rev().map(|ms| ms * 1_000));
+        assert_eq!([p50_ms, p99_ms, p999_ms, max_ms], [1_000.0, 1_980.0, 1_998.0, 2_000.0]);
+    }
 
     #[test]
     fn one_booking_in_a_hundred_may_go_unanswered_and_no_more() {

@@ -17,7 +17,8 @@ fn p99(waits: &Waits) -> String {
 }
 
 fn spread(waits: &Waits) -> String {
-    format!("median {}, p99 {}, longest {}", wait(waits.p50_ms), wait(waits.p99_ms), wait(waits.max_ms))
+    let [median, p99, p999, longest] = [waits.p50_ms, waits.p99_ms, waits.p999_ms, waits.max_ms].map(wait);
+    format!("median {median}, p99 {p99}, p99.9 {p999}, longest {longest}")
 }
 
 fn plural(number: u64, noun: &str) -> String {
