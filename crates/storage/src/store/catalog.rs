@@ -168,7 +168,7 @@ impl Catalog {
         if pending.rows.iter().any(|rows| rows.hides_older) {
             for space in SPACES.into_iter().filter(|space| space.is_flushed()) {
                 layout.runs_mut(space).clear();
-                layout.raise_horizon(space, until);
+                layout.forget_deletes(space, until);
             }
         }
         for (space, run) in runs {

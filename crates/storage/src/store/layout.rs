@@ -29,8 +29,7 @@ pub(super) struct Layout {
     pub checkpoint: Checkpoint,
     /// The [sequence number](super::repair) of the last write that it holds.
     pub sequence: u64,
-    /// For each space, the sequence number up to which rows have been dropped without a trace, or replaced by a repair.
-    horizons: [u64; SPACES.len()],
+    horizons: [Horizons; SPACES.len()],
     /// Counts the repairs since it was opened. A repair may put keys in a run that had none of them, and other work may come
     /// to rely on those. So a merge or a purge that began before one must not take effect after it.
     pub repairs: u64,
@@ -42,12 +41,21 @@ pub(super) struct Layout {
     groups: [OnceLock<Vec<Group>>; SPACES.len()],
 }
 
+/// How far back one space can be trusted in a [repair](super::repair), as sequence numbers.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Horizons {
+    /// Rows that counted before this have been dropped, or replaced by a repair.
+    records: u64,
+    /// A key that was deleted up to this may have no row at all. It is never beyond the other.
+    deletes: u64,
+}
+
 /// A layout as it is saved, and sent at the head of a snapshot.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Listing {
     checkpoint: Checkpoint,
     sequence: u64,
-    horizons: [u64; SPACES.len()],
+    horizons: [Horizons; SPACES.len()],
     seed: u64,
     runs: [Vec<ListedRun>; SPACES.len()],
 }
@@ -152,11 +160,21 @@ impl Layout {
     }
 
     pub fn horizon(&self, space: Space) -> u64 {
-        self.horizons[space as usize]
+        self.horizons[space as usize].records
     }
 
     pub fn raise_horizon(&mut self, space: Space, sequence: u64) {
-        self.horizons[space as usize] = self.horizon(space).max(sequence);
+        self.horizons[space as usize].records = self.horizon(space).max(sequence);
+    }
+
+    pub fn deletes_horizon(&self, space: Space) -> u64 {
+        self.horizons[space as usize].deletes
+    }
+
+    /// Raises both horizons.
+    pub fn forget_deletes(&mut self, space: Space, sequence: u64) {
+        self.horizons[space as usize].deletes = self.deletes_horizon(space).max(sequence);
+        self.raise_horizon(space, sequence);
     }
 
     /// Puts `tables` in the place of one table of the run `id`, and returns whether that was still there.

@@ -33,6 +33,9 @@ pub(super) struct Merge {
     reaches_bottom: bool,
     /// Tokens with an earlier deadline are dead.
     floor_ms: u64,
+    /// Whether it has found a token or a page dead, and whether it has left a key without any row.
+    has_judged: bool,
+    has_erased: bool,
     /// The key that the last page was written for, and what it holds.
     owner: Option<(Key, Option<Record>)>,
 }
@@ -49,6 +52,8 @@ impl Merge {
             reaches_bottom: chosen.end == runs.len(),
             inputs: runs[chosen].to_vec(),
             floor_ms: layout.checkpoint.token_floor_ms,
+            has_judged: false,
+            has_erased: false,
             owner: None,
         }
     }
@@ -69,6 +74,8 @@ impl Merge {
             let dead = self.is_dead(row.name(), row.value(), store)?;
             let value = if dead { ABSENT } else { row.value() };
             let needed = value != ABSENT || !self.reaches_bottom;
+            self.has_judged |= dead;
+            self.has_erased |= !needed;
             let finished_table = needed && output.add(row.place, row.name(), value)?;
             if finished_table && !self.commit(catalog, &output.run, Some(row.place))?
                 || count % RECORDS_PER_CHECK == 0 && catalog.stopped()
@@ -115,10 +122,13 @@ impl Merge {
             runs.insert(at, Run { id: self.id, ..output.clone() });
             runs.retain(|run| !run.tables.is_empty());
             // Tokens and pages are judged by a checkpoint that may be later than the inputs.
-            if matches!(self.space, Space::Token | Space::Page) {
+            if self.has_judged {
                 layout.raise_horizon(self.space, layout.sequence);
             } else if self.reaches_bottom {
                 layout.raise_horizon(self.space, output.until);
+            }
+            if self.has_erased {
+                layout.forget_deletes(self.space, output.until);
             }
             true
         })

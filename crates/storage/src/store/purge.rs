@@ -58,7 +58,7 @@ impl<'a> Purge<'a> {
         self.visit_live(store, |place, name, value| output.add(place, name, value).map(drop))?;
         output.finish_table()?;
         store.catalog.commit_edit(|layout| {
-            layout.raise_horizon(self.space, layout.sequence);
+            layout.forget_deletes(self.space, layout.sequence);
             layout.repairs == self.layout.repairs
                 && layout.replace(self.space, self.run().id, self.table, output.run.tables)
         })?;

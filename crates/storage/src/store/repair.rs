@@ -12,6 +12,10 @@
 //! Rows that vanish without a trace would spoil this on either side, so a layout has a **horizon** for each space, and
 //! no number below that is used.
 //!
+//! A block of a small run spans many keys, so a peer sends only those written since the run began, and reads none of its
+//! older runs. For that it must still have a row for every key deleted since, which a second horizon tells. It lags far
+//! behind the first when old tokens expire, and so keeps damage among a peer's old tokens out of the way.
+//!
 //! The answer is a **patch**. It serves lookups at once, from memory. It goes to disk only when a checkpoint has passed
 //! its number, because a restart applies the log again from the checkpoint. Then the table is written anew, read back,
 //! and swapped for the damaged one.
@@ -157,8 +161,8 @@ impl Store {
         if sequence < least.max(layout.horizon(space)) || !is_intact {
             return if is_intact && most < layout.sequence { Reply::Unable } else { Reply::Later };
         }
-        // Beyond the horizon every deleted key still has its row, so the older runs need not be read.
-        let wanted_since = Some(since).filter(|&since| since >= layout.horizon(space));
+        // Beyond this horizon every deleted key still has its row, so the older runs need not be read.
+        let wanted_since = Some(since).filter(|&since| since >= layout.deletes_horizon(space));
         let mut since = wanted_since.map(|since| since.min(layout.sequence));
         let mut bytes: usize = rows.iter().map(|(key, value)| key.name.len() + value.len()).sum();
         let is_wanted = |run: &&Run| run.until <= sequence && Some(run.until) > wanted_since;
@@ -317,6 +321,9 @@ impl Site<'_> {
             layout.repairs += 1;
             for patch in patches {
                 layout.raise_horizon(self.space, patch.sequence);
+                if patch.since.is_none() {
+                    layout.forget_deletes(self.space, self.runs[0].until);
+                }
                 for run in layout.runs_mut(self.space).iter_mut().filter(|run| run.id == patch.run) {
                     run.since = run.since.min(patch.since.unwrap_or(0));
                 }

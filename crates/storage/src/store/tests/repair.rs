@@ -3,9 +3,13 @@
 use super::*;
 
 impl Rig {
-    /// Damages the first block of the newest run, and has that noticed.
     fn damage_newest(&self) {
-        let table = self.reader.store.catalog.layout().runs(Space::Data)[0].tables[0].clone();
+        self.damage(Space::Data, 0);
+    }
+
+    /// Damages the first block of a run, and has that noticed.
+    fn damage(&self, space: Space, run_at: usize) {
+        let table = self.reader.store.catalog.layout().runs(space)[run_at].tables[0].clone();
         let mut bytes = fs::read(&table.file.path).unwrap();
         bytes[3] ^= 1;
         fs::write(&table.file.path, bytes).unwrap();
@@ -81,7 +85,7 @@ fn repaired_and_purged<T>(memory_bytes: u64, meanwhile: impl FnOnce(&Store) -> T
     let seen = meanwhile(&rig.reader.store);
     // The peer can then send only all keys of the range.
     let forget = |layout: &mut Layout| {
-        layout.raise_horizon(Space::Data, layout.sequence);
+        layout.forget_deletes(Space::Data, layout.sequence);
         true
     };
     peer.reader.store.catalog.commit_edit(forget).unwrap();
@@ -119,5 +123,51 @@ fn a_merge_that_began_before_a_repair_does_not_undo_it() {
     let (rig, merge) =
         repaired_and_purged(0, |store| merge::Merge::new(&store.catalog.layout(), Space::Data, 0..1));
     merge.run(&rig.reader.store).unwrap();
+    rig.check();
+}
+
+/// A replica with three runs of tokens, of which the first has died and been merged away.
+fn replica_with_old_tokens() -> Rig {
+    let mut rig = Rig::new(0);
+    for (stamp, count) in [(1, 40), (2, 60), (3, 9)] {
+        let token = |number| (Key::token(format!("{{{number}}}{stamp}")), Some(record(stamp, 40)));
+        rig.write_all((0..count).map(token).collect());
+        rig.checkpoint(stamp.min(2));
+    }
+    rig.settle();
+    let store = &rig.reader.store;
+    merge::Merge::new(&store.catalog.layout(), Space::Token, 2..3).run(store).unwrap();
+    rig
+}
+
+#[test]
+fn holes_among_old_and_new_tokens_do_not_block_each_other() {
+    let (a, b) = (replica_with_old_tokens(), replica_with_old_tokens());
+    // The new run is one block, whose range takes in the old run's first.
+    a.damage(Space::Token, 0);
+    b.damage(Space::Token, 1);
+    assert_eq!(b.repair_from(&a).missing_ranges, 1);
+    assert_eq!(a.repair_from(&b).finished.len(), 1);
+    assert_eq!(b.repair_from(&a).finished.len(), 1);
+    for (key, record) in a.model.iter().filter(|(_, record)| record.deadline_ms >= Some(2)) {
+        [&a, &b].iter().for_each(|rig| assert_eq!(rig.reader.get(key).unwrap().as_ref(), Some(record)));
+    }
+}
+
+#[test]
+fn a_delete_that_the_peer_has_merged_away_does_not_come_undone() {
+    let [rig, peer] = [(); 2].map(|()| {
+        let mut rig = Rig::new(0);
+        rig.fill(1);
+        rig.write(key(1), None);
+        rig.checkpoint(0);
+        rig.settle();
+        rig
+    });
+    merge::Merge::new(&peer.reader.store.catalog.layout(), Space::Data, 0..2)
+        .run(&peer.reader.store)
+        .unwrap();
+    rig.damage_newest();
+    assert_eq!(rig.repair_from(&peer).finished.len(), 1);
     rig.check();
 }
