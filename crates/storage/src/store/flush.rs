@@ -13,13 +13,12 @@ use skein_data::Space;
 use super::catalog::{Pending, Task};
 use super::encoding::{self, Place};
 use super::filter::{Group, Member};
-use super::garbage::{self, Tolerance};
 use super::layout::SPACES;
 use super::merge::Merge;
 use super::pace::Urgency;
 use super::purge::Purge;
 use super::run::{ROWS_AT_ONCE, Run, RunWriter};
-use super::{Store, policy};
+use super::{Store, garbage, policy};
 use crate::error::{At, Error};
 use crate::files;
 
@@ -164,7 +163,6 @@ impl Flusher<'_> {
             self.written_at = Instant::now();
         }
         let (layout, is_idle) = (self.store.catalog.layout(), self.written_at.elapsed() >= IDLE_AFTER);
-        let tolerance = if is_idle { Tolerance::IDLE } else { Tolerance::BUSY };
         if self.surveyed_idle.replace(is_idle) != Some(is_idle) {
             for space in SPACES {
                 let runs = layout.runs(space);
@@ -173,7 +171,7 @@ impl Flusher<'_> {
                 let chosen = match is_collecting {
                     true => Ok(None),
                     false if runs.iter().any(Run::is_damaged) => Ok(None),
-                    false => garbage::survey(self.store, &layout, space, tolerance),
+                    false => garbage::survey(self.store, &layout, space, is_idle),
                 };
                 self.wasteful[space as usize] = match chosen {
                     Err(Error::Damaged { .. }) => None,

@@ -9,68 +9,88 @@ use std::ops::Range;
 
 use skein_data::Space;
 
-use super::Store;
 use super::encoding::ABSENT;
 use super::layout::Layout;
 use super::merge::Merge;
 use super::run::Run;
 use super::table::{OwnedRow, Table};
+use super::{Store, policy};
 use crate::Error;
 
 /// The estimate's standard error is then under 2% of the space's size.
 const SAMPLES: u64 = if cfg!(test) { 64 } else { 512 };
 
 /// How much garbage a space may hold: a share of its size, and some bytes besides.
-#[derive(Clone, Copy)]
-pub(super) struct Tolerance {
+struct Tolerance {
     one_part_in: u64,
     bytes: u64,
 }
 
 impl Tolerance {
     /// A quarter of what is alive. More gathers while the merge runs.
-    pub const BUSY: Self = Self { one_part_in: 5, bytes: if cfg!(test) { 16 << 10 } else { 48 << 20 } };
-    pub const IDLE: Self = Self { one_part_in: 20, bytes: if cfg!(test) { 1 << 10 } else { 1 << 20 } };
+    const ANY: Self = Self { one_part_in: 5, bytes: if cfg!(test) { 16 << 10 } else { 48 << 20 } };
+    /// Who deletes expects the room back. Holding overwrites to this too would rewrite the store at every lull.
+    const DELETED_WHEN_IDLE: Self =
+        Self { one_part_in: 20, bytes: if cfg!(test) { 1 << 10 } else { 1 << 20 } };
+
+    fn of(&self, bytes: u64) -> u64 {
+        self.bytes + bytes / self.one_part_in
+    }
 }
 
-/// If the space has too much garbage, the fewest neighbouring runs whose merge frees two thirds of it.
+/// If the space has too much garbage, the fewest neighbouring runs whose merge leaves a third of what it may hold.
 pub(super) fn survey(
     store: &Store,
     layout: &Layout,
     space: Space,
-    tolerance: Tolerance,
+    is_idle: bool,
 ) -> Result<Option<Range<usize>>, Error> {
     let runs = layout.runs(space);
-    let bytes: u64 = runs.iter().map(Run::bytes).sum();
-    let allowed_bytes = tolerance.bytes + bytes / tolerance.one_part_in;
-    if bytes <= allowed_bytes {
+    let bytes_in = |runs: &[Run]| runs.iter().map(Run::bytes).sum::<u64>();
+    let bytes = bytes_in(runs);
+    let for_deleted = if is_idle { Tolerance::DELETED_WHEN_IDLE } else { Tolerance::ANY };
+    if bytes <= for_deleted.of(bytes) {
         return Ok(None);
     }
-    // For each dead sample, the run that a merge must take in to free it.
-    let (mut dead, step_bytes) = (Vec::new(), bytes.div_ceil(SAMPLES));
+    // For each dead sample, the run that a merge must take in to free it. Those that nothing has replaced are in both.
+    let (mut dead, mut deleted, step_bytes) = (Vec::new(), Vec::new(), bytes.div_ceil(SAMPLES));
     let (mut rules, mut offset) = (Merge::new(layout, space, 0..runs.len()), fastrand::u64(..step_bytes));
     for (at, run) in runs.iter().enumerate() {
         for table in &run.tables {
             while offset < table.bytes() {
                 let (key, value) = row_at(table, space, offset)?;
-                if key.place < run.first
-                    || layout.any_has(space, ..at, key.place, &key.name)?
-                    || value != ABSENT && rules.is_dead(&key.name, &value, store)?
-                {
-                    dead.push(at);
-                } else if value == ABSENT {
-                    dead.push(if space == Space::Token { at } else { runs.len() - 1 });
-                }
+                let (freed_at, successor_bytes) =
+                    match layout.value_bytes(space, ..at, key.place, &key.name)? {
+                        _ if key.place < run.first => (Some(at), 0),
+                        Some(bytes) => (Some(at), bytes),
+                        None if value == ABSENT => {
+                            (Some(if space == Space::Token { at } else { runs.len() - 1 }), 0)
+                        }
+                        None => (rules.is_dead(&key.name, &value, store)?.then_some(at), 0),
+                    };
+                dead.extend(freed_at);
+                // A value that has shrunk is deleted in part.
+                deleted.extend(freed_at.filter(|_| fastrand::usize(..value.len().max(1)) >= successor_bytes));
                 offset += step_bytes;
             }
             offset -= table.bytes();
         }
     }
-    dead.sort_unstable();
-    // A token dies by itself, in the oldest runs. Any other row is killed by a newer one, which the merge must see.
-    Ok((dead.len() as u64 * step_bytes > allowed_bytes).then(|| match space {
-        Space::Token => dead[dead.len() / 3]..runs.len(),
-        _ => 0..dead[dead.len() * 2 / 3] + 1,
+    let choose = |mut samples: Vec<usize>, tolerance: Tolerance| {
+        let allowed = (tolerance.of(bytes) / step_bytes) as usize;
+        samples.sort_unstable();
+        // A token dies by itself, in the oldest runs. Any other row is killed by a newer one, which the merge must see.
+        (samples.len() > allowed).then(|| match space {
+            Space::Token => samples[allowed / 3]..runs.len(),
+            _ => 0..samples[samples.len() - 1 - allowed / 3] + 1,
+        })
+    };
+    let chosen = [choose(dead, Tolerance::ANY), choose(deleted, for_deleted)].into_iter().flatten();
+    Ok(chosen.max_by_key(Range::len).map(|chosen| {
+        // The output would at once be merged again with a small rest.
+        let is_outgrown =
+            bytes_in(&runs[chosen.end..]) * policy::growth(space) <= bytes_in(&runs[chosen.clone()]);
+        if is_outgrown { chosen.start..runs.len() } else { chosen }
     }))
 }
 

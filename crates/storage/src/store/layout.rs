@@ -217,22 +217,23 @@ impl Layout {
         self.groups(space).iter().flat_map(move |group| group.candidates(hash))
     }
 
-    /// Whether any of these runs has a row for the key, be it a record or one that hides a record.
-    pub fn any_has(
+    /// The size of the value in the newest row that these runs have for the key. It is 0 in one that hides a record.
+    pub fn value_bytes(
         &self,
         space: Space,
         runs: impl RangeBounds<usize>,
         place: Place,
         name: &[u8],
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<usize>, Error> {
         let hash = encoding::locator_hash(name, self.seed);
         let candidates = self.candidates(space, hash).filter(|at| runs.contains(at));
         for table in candidates.filter_map(|at| self.runs(space)[at].table_for(place, name)) {
-            if Unanswered::after_waiting(table.get(name, hash, Patience::Wait, &mut |_| ()))?.is_some() {
-                return Ok(true);
+            let found = Unanswered::after_waiting(table.get(name, hash, Patience::Wait, &mut <[u8]>::len))?;
+            if found.is_some() {
+                return Ok(found);
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Shows `read` the newest thing that any run says about `key`. The caller has seen no write of it up to `sequence`

@@ -79,9 +79,12 @@ impl<'a> Purge<'a> {
         while let Some(row) = cursors.row() {
             let (place, name) = (row.place, row.name());
             all_bytes += (name.len() + row.value().len()) as u64;
-            if place >= self.run().first && !self.layout.any_has(self.space, newer, place, name)? {
+            if place >= self.run().first && self.layout.value_bytes(self.space, newer, place, name)?.is_none()
+            {
                 let value = if rules.is_dead(name, row.value(), store)? { ABSENT } else { row.value() };
-                if value != ABSENT || self.layout.any_has(self.space, older.clone(), place, name)? {
+                if value != ABSENT
+                    || self.layout.value_bytes(self.space, older.clone(), place, name)?.is_some()
+                {
                     visit(place, name, value)?;
                 }
             }

@@ -17,6 +17,11 @@ impl Rig {
         self.checkpoint(0);
         self.settle();
     }
+
+    fn is_wasteful_when_idle(&self) -> bool {
+        let store = &self.reader.store;
+        garbage::survey(store, &store.catalog.layout(), Space::Data, true).unwrap().is_some()
+    }
 }
 
 #[test]
@@ -42,8 +47,24 @@ fn an_idle_store_gives_back_the_room_of_what_was_deleted() {
 fn data_that_only_grows_is_not_taken_for_garbage() {
     let mut rig = Rig::new(0);
     (0..4).for_each(|round| rig.set(round * 250..(round + 1) * 250, Some(0)));
-    let (store, idle) = (&rig.reader.store, garbage::Tolerance::IDLE);
-    assert_eq!(garbage::survey(store, &store.catalog.layout(), Space::Data, idle).unwrap(), None);
+    assert!(!rig.is_wasteful_when_idle());
+}
+
+#[test]
+fn a_lull_is_no_reason_to_rewrite_the_store_for_a_few_overwrites() {
+    let mut rig = Rig::new(0);
+    rig.set(0..1_000, Some(0));
+    rig.set(0..80, Some(1));
+    assert!(!rig.is_wasteful_when_idle() && rig.reader.disk_bytes() > LIVE_BYTES * 108 / 100);
+}
+
+#[test]
+fn an_idle_store_gives_back_the_room_of_values_that_have_shrunk() {
+    let mut rig = Rig::new(0);
+    rig.set(0..1_000, Some(0));
+    rig.write_all((0..180).map(|number| (Key::data(format!("{number}")), Some(record(1, 1)))).collect());
+    rig.checkpoint(0);
+    eventually("a merge", || rig.reader.disk_bytes() < LIVE_BYTES * 95 / 100);
 }
 
 #[test]
