@@ -171,7 +171,7 @@ impl Flusher<'_> {
                 let chosen = match is_collecting {
                     true => Ok(None),
                     false if runs.iter().any(Run::is_damaged) => Ok(None),
-                    false => garbage::survey(self.store, &layout, space, is_idle),
+                    false => garbage::survey(self.store, &layout, space, is_idle, |run| self.is_busy(run)),
                 };
                 self.wasteful[space as usize] = match chosen {
                     Err(Error::Damaged { .. }) => None,

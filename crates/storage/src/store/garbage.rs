@@ -44,6 +44,7 @@ pub(super) fn survey(
     layout: &Layout,
     space: Space,
     is_idle: bool,
+    is_merging: impl Fn(&Run) -> bool,
 ) -> Result<Option<Range<usize>>, Error> {
     let runs = layout.runs(space);
     let bytes_in = |runs: &[Run]| runs.iter().map(Run::bytes).sum::<u64>();
@@ -61,7 +62,8 @@ pub(super) fn survey(
                 let (key, value) = row_at(table, space, offset)?;
                 let (freed_at, successor_bytes) =
                     match layout.value_bytes(space, ..at, key.place, &key.name)? {
-                        _ if key.place < run.first => (Some(at), 0),
+                        // The merge that took it over frees it, unless that was broken off.
+                        _ if key.place < run.first => ((!is_merging(run)).then_some(at), 0),
                         Some(bytes) => (Some(at), bytes),
                         None if value == ABSENT => {
                             (Some(if space == Space::Token { at } else { runs.len() - 1 }), 0)

@@ -20,7 +20,7 @@ impl Rig {
 
     fn is_wasteful_when_idle(&self) -> bool {
         let store = &self.reader.store;
-        garbage::survey(store, &store.catalog.layout(), Space::Data, true).unwrap().is_some()
+        garbage::survey(store, &store.catalog.layout(), Space::Data, true, |_| false).unwrap().is_some()
     }
 }
 
@@ -65,6 +65,16 @@ fn an_idle_store_gives_back_the_room_of_values_that_have_shrunk() {
     rig.write_all((0..180).map(|number| (Key::data(format!("{number}")), Some(record(1, 1)))).collect());
     rig.checkpoint(0);
     eventually("a merge", || rig.reader.disk_bytes() < LIVE_BYTES * 95 / 100);
+}
+
+#[test]
+fn what_a_merge_has_taken_over_is_garbage_only_once_that_merge_is_gone() {
+    let mut rig = Rig::new(0);
+    rig.set(0..1_000, Some(0));
+    let mut layout = Layout::clone(&rig.reader.store.catalog.layout());
+    layout.runs_mut(Space::Data)[0].first = encoding::Place::END;
+    let survey = |is_merging| garbage::survey(&rig.reader.store, &layout, Space::Data, false, |_| is_merging);
+    assert_eq!([true, false].map(|is_merging| survey(is_merging).unwrap()), [None, Some(0..1)]);
 }
 
 #[test]
