@@ -20,6 +20,12 @@ impl Rig {
         self.reader.repair(1, |_, request| Some(peer.reader.answer_repair(request))).unwrap()
     }
 
+    /// Merges one run and all older ones.
+    fn merge_from(&self, space: Space, run_at: usize) {
+        let layout = self.reader.store.catalog.layout();
+        merge::Merge::new(&layout, space, run_at..layout.runs(space).len()).run(&self.reader.store).unwrap();
+    }
+
     fn change_some(&mut self, stamp: u64) {
         (1..KEYS).step_by(40).for_each(|number| self.write(key(number), Some(record(stamp, 300))));
     }
@@ -114,7 +120,11 @@ fn older_keys_that_a_repair_has_brought_into_a_run_survive_its_next_repair() {
 #[test]
 fn they_are_found_there_through_its_filter() {
     let (rig, ()) = repaired_and_purged(1 << 20, |_| ());
-    assert!(rig.reader.store.catalog.layout().groups(Space::Data)[0].has_filter());
+    let layout = rig.reader.store.catalog.layout();
+    assert!(layout.groups(Space::Data)[0].has_filter());
+    for (key, value) in layout.runs(Space::Data)[0].tables[0].rows(Space::Data, 0).unwrap() {
+        assert_eq!(layout.value_bytes(Space::Data, ..1, key.place, &key.name).unwrap(), Some(value.len()));
+    }
     rig.check();
 }
 
@@ -135,8 +145,7 @@ fn replica_with_old_tokens() -> Rig {
         rig.checkpoint(stamp.min(2));
     }
     rig.settle();
-    let store = &rig.reader.store;
-    merge::Merge::new(&store.catalog.layout(), Space::Token, 2..3).run(store).unwrap();
+    rig.merge_from(Space::Token, 2);
     rig
 }
 
@@ -155,19 +164,35 @@ fn holes_among_old_and_new_tokens_do_not_block_each_other() {
 }
 
 #[test]
-fn a_delete_that_the_peer_has_merged_away_does_not_come_undone() {
-    let [rig, peer] = [(); 2].map(|()| {
+fn a_peer_that_has_dropped_tokens_which_still_count_here_cannot_help() {
+    let (rig, mut peer) = (replica_with_old_tokens(), replica_with_old_tokens());
+    peer.write(key(1), None);
+    peer.checkpoint(3);
+    peer.settle();
+    peer.merge_from(Space::Token, 1);
+    rig.damage(Space::Token, 1);
+    assert!(rig.repair_from(&peer).is_hopeless);
+}
+
+#[test]
+fn a_delete_that_peers_have_no_trace_of_does_not_come_undone() {
+    let brief = Key::data("brief");
+    let [rig, repaired, merged] = [true, false, false].map(|saves_it| {
         let mut rig = Rig::new(0);
         rig.fill(1);
-        rig.write(key(1), None);
+        rig.write(brief.clone(), Some(record(2, 1)));
+        if saves_it {
+            rig.checkpoint(0);
+        }
+        rig.write(brief.clone(), None);
         rig.checkpoint(0);
         rig.settle();
         rig
     });
-    merge::Merge::new(&peer.reader.store.catalog.layout(), Space::Data, 0..2)
-        .run(&peer.reader.store)
-        .unwrap();
-    rig.damage_newest();
-    assert_eq!(rig.repair_from(&peer).finished.len(), 1);
-    rig.check();
+    merged.merge_from(Space::Data, 0);
+    for (rig, peer) in [(&repaired, &merged), (&rig, &repaired)] {
+        rig.damage_newest();
+        assert_eq!(rig.repair_from(peer).finished.len(), 1);
+        assert_eq!(rig.reader.get(&brief).unwrap(), None);
+    }
 }
