@@ -22,9 +22,10 @@ const BLOCK_ROWS: usize = 10;
 const MAX_BLOCKS: usize = 1 << 16;
 /// Bounds the memory that building takes.
 const MAX_ROWS: usize = 1 << 20;
-/// A merge frees its inputs a table at a time, so a run is cut into this many, within these sizes. Tests use tiny tables.
+/// A merge frees its inputs a table at a time, and may have over a hundred of them. So a run is cut into this many,
+/// within these sizes. Tests use tiny tables.
 const TABLES_IN_RUN: u64 = 32;
-const TABLE_BYTES: [u64; 2] = if cfg!(test) { [4 << 10; 2] } else { [4 << 20, 128 << 20] };
+const TABLE_BYTES: [u64; 2] = if cfg!(test) { [4 << 10; 2] } else { [2 << 20, 128 << 20] };
 const LARGE_RUN_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 256 << 20 };
 
 pub(in crate::store) struct Builder {
