@@ -58,6 +58,7 @@ A few words come up everywhere:
 - [The storage engine](storage-engine.md)
 - [Our engine against RocksDB and fjall, at 200 million keys](engine-comparison.md)
 - [Space, and bytes written](space.md)
+- [Halving the bytes written](bytes-written.md)
 - [Repairing a range from a peer](repair.md)
 - [The real log and store on a faulty disk](faulty-disk.md)
 - [Full disks](full-disks.md)

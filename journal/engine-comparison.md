@@ -3,8 +3,8 @@
 **Problem.** The case for [an engine of our own](storage-engine.md) rested on 30 s with ten million keys. The test that it was set: it stays only if whole nodes
 hold a rate at least 25% higher than on the best existing engine at 200 million keys, and if it meets five goals for repair, faults, space, density and bytes written.
 
-**It passes the first half, and misses one of the five goals**, the halving of [bytes written](space.md#bytes-written). By the letter of that test it should have gone. It was
-kept, for the reasons [at the end](#the-choice).
+**It passed the first half, and at first missed one of the five goals**, the halving of bytes written. It was kept all the same, for the reasons [at the end](#the-choice).
+That goal has [since been met](bytes-written.md), on one shard for 270 s: a booking writes 47% of what it did. In older stores it is 51 to 62%. **The runs on this page are from before that change, and were not repeated.**
 
 ## The engines
 
@@ -44,7 +44,7 @@ Each figure in a list is one cluster. A range is over all replicas. Ours is `541
 | Restart with nothing cached, s | 0.6 to 1.5 | 1.5 to 2.8 | 1.7 to 2.6 | 1.0 to 2.3 |
 | To build | no more | 42 minutes of CPU, a C++ compiler and libclang | the same | Rust only; not timed |
 
-The benchmark does not report a p99.9. The share over 50 ms, which is taken from its progress lines, puts it near 50 ms for ours and for RocksDB alike. Every audit that ended was clean.
+The benchmark did not yet report a p99.9. The share over 50 ms, which is taken from its progress lines, puts it near 50 ms for ours and for RocksDB alike. Every audit that ended was clean.
 
 **What went wrong.**
 
@@ -58,9 +58,9 @@ The benchmark does not report a p99.9. The share over 50 ms, which is taken from
 
 The median of ours is 16,000, and that of RocksDB's better form 11,250: **42% higher**. That is thin evidence: their ranges overlap, and had the run that missed by half a millisecond held, it would be 12%. The CPU for a booking says about the same as the rates, 148 µs against 208 on average. RocksDB takes 30% less room, for ours spends six bytes a key on its locators and has small blocks.
 
-Taking RocksDB for the one missed goal would not have met that goal either, since at best it writes about as much as ours. It would also lose the repair of a range, for it has no way to replace one block; the test on
-[a faulty disk](faulty-disk.md), since its Rust binding takes no other file system; and the README's two commands, which would need libclang and twenty more minutes on two cores. So ours stays. If the letter of the test
-is to count, `c67239a` is where to begin.
+Taking RocksDB for the one missed goal would not have met that goal either, since at best it wrote about as much as ours did then. It would also lose the repair of a range, for it has no way to replace one block; the test on
+[a faulty disk](faulty-disk.md), since its Rust binding takes no other file system; and the README's two commands, which would need libclang and twenty more minutes on two cores. So ours stays. To compare them
+again, `c67239a` is where to begin.
 
 ## As dense as the disks allow
 

@@ -67,13 +67,15 @@ What changed is what the nodes say. A repair that has lacked a patch for five se
 After eight failed transfers from one peer a replica pauses for 3 s between attempts, and it logs only the attempts whose number is a power of two.
 Restarted on those folders, the three logged 61 lines in a minute, and each reported its stall.
 
-The stall itself is still there. Leaving out the peer's older runs of tokens would end the blocking, but would bring back a token whose delete the peer has merged away.
-Doing it safely takes a second horizon on disk, for dropped deletes alone. That was not built, and it would not have mended the block that both had lost.
+**The blocking by old tokens was ended later.** Leaving out the peer's older runs would bring back a token whose delete the peer has merged away. So a space now has a second horizon, for dropped
+deletes alone, and a peer leaves out its older runs unless that one forbids it. Expiring tokens raise it only as far as the oldest runs. Neither horizon goes to the present for a merge that found nothing dead,
+which also lets a replica that lags be of use for longer. So a hole in a new run no longer waits for a peer's hole in an old one, and they are mended from the newest down.
+`holes_among_old_and_new_tokens_do_not_block_each_other` fails without this. The check that found the stall was not run again, and nothing mends a block that both had lost.
 
 ## Limits
 
 - A range that is damaged on every replica is lost. The unit is a block of about 1 KiB.
-- Holes in different keys can block each other if their ranges overlap, and a sound replica that lags may be of no help.
+- Holes in different keys can block each other if their ranges overlap in runs of about the same age, and a sound replica that lags may be of no help.
 - A replica that is far behind *and* stuck on a damaged key may find that no peer has the range as it was. It is then [rebuilt](quarantine.md), as it is for a range over 64 MiB.
 - The log and the list of tables are neither scrubbed nor repaired. They are read at a start, and damage there means a rebuild.
 - `SCAN` and the background expiry wait for the rewritten table, and not only for the patch.
