@@ -150,7 +150,10 @@ impl Store {
         let Request { space, ref bounds, since, window: [least, most] } = *request;
         let mut rows = BTreeMap::new();
         let (layout, sequence, is_intact) = self.catalog.hold(|layout| {
-            let sequence = layout.last_shown(space, most.min(self.memory.sequence()));
+            // Every later run would add its keys in the range to the patch, and there may be over a hundred.
+            let early = layout.first_shown(space, least.max(layout.horizon(space)));
+            let enough = if early < layout.sequence { early } else { self.memory.sequence() };
+            let sequence = layout.last_shown(space, most.min(enough));
             let is_intact = sequence <= layout.sequence
                 || self.memory.history(space, [layout.sequence, sequence], |row| {
                     let key = SortKey::of(space, row.name);
@@ -194,6 +197,14 @@ impl Layout {
             most = run.since;
         }
         most
+    }
+
+    /// The least such from `least` on.
+    fn first_shown(&self, space: Space, mut least: u64) -> u64 {
+        while let Some(run) = self.runs(space).iter().find(|run| run.since < least && least < run.until) {
+            least = run.until;
+        }
+        least
     }
 
     /// Within a space the oldest come first, for the repair of a newer one may have to read them.
