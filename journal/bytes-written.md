@@ -42,7 +42,9 @@ helps, and keep the old policy. Filters take two bytes a key, and a sixteenth of
 - **The first build saved little**: 2,970 bytes in one run and 3,560 in another. There was no merge under load. But the audit only reads, so the store went idle, found 17% of overwritten accounts, and rewrote itself
   twice. Now an idle store hurries only for what was deleted or has shrunk, and frees that in one merge. Overwrites are held to a fifth at all times.
 - **A wide merge looked like garbage.** The rows that it had copied stay in its inputs until a whole table is done. The survey counted them, and ordered a merge of everything: 3,670 and 3,860 bytes in the older store below, against 3,330.
-- **For the same reason a wide merge holds room**, up to a table of each input. So small runs are cut into tables of 2 MiB instead of 16. I tried 4 MiB too, and could measure no difference; with 128 inputs it would hold 256 MiB more.
+- **A repair fetched too much.** A peer sent the damaged range as of the present, with the keys of every later flush, and a block of a small run spans a wide range. Three cluster tests failed on their limit of 1 MiB.
+  The peer now stops at the first of its runs that will do.
+- **A wide merge also holds room**, up to a table of each input. So small runs are cut into tables of 2 MiB instead of 16. I tried 4 MiB too, and could measure no difference; with 128 inputs it would hold 256 MiB more.
 
 ## Measured
 
