@@ -54,10 +54,14 @@ runs did not hold, and their waits and CPU times say nothing. Bytes for each boo
 | | Log | Flushes | Merges | Zeros and other | Together | |
 | --- | --- | --- | --- | --- | --- | --- |
 | Before compression (`acff0b4`), two runs | 1,925; 1,903 | 1,448; 1,458 | 1,519; 1,539 | 128; 129 | 5,020; 5,028 | 100% |
-@MAIN@
-@NEW@
+| Compressed (`0dcd8ee`) | 1,552 | 1,241 | 1,447 | 176 | 4,416 | 88% |
+| **With filters**, two runs | 1,132; 1,175 | 1,171; 1,179 | 0 | 52; 61 | **2,355**; 2,415 | 47%; 48% |
+| The same, starved of CPU | 1,830 | 1,269 | 0 | 79 | 3,178 | 63% |
 | `acff0b4`, with `--memory 128MiB` | 1,894 | 1,498 | 2,723 | 397 | 6,511 | 100% |
-@NEW128@
+| With filters and that memory | 1,150 | 1,192 | 934 | 50 | 3,326 | 51% |
+| The same, starved of CPU | 1,553 | 1,287 | 895 | 86 | 3,822 | 59% |
+
+The two starved runs were side by side. Their log took far more for each booking that committed, and I did not trace why; the run of 2,355 was the same program at a higher priority.
 
 That memory makes checkpoints an eighth of the size, so the store goes through the flushes of 36 minutes, and is well into its routine merges. One shard has no cross-shard bookings and no hot shard, so its old figure is lower
 than the 6,050 of 4 × 3. **4 × 3 was not run again.** Its busiest shard would reach its first merge, and I expect about half.
@@ -85,4 +89,4 @@ So CPU and waits are no worse, and the gain is within the noise. Those runs end 
 | Copying that snapshot | 31 s | 37 s |
 | Keys whose locators fit in `--memory 2GiB`, by calculation | 260 million | 258 million |
 
-[Space](space.md) is still within its limit. **The runs with 200 million keys were not repeated**, nor was a restart under load timed. A start now reads up to 128 flushes, 2 to 4 GB, and lookups are slower until it has.
+[Space](space.md) is still within its limit. **The runs with 200 million keys were not repeated**, nor was a restart under load timed. A repair of very large values can exceed its 64 MiB sooner. A start now reads up to 128 flushes, 2 to 4 GB, and lookups are slower until it has.
