@@ -65,6 +65,8 @@ struct Window {
     was_empty: bool,
     prompt: usize,
     late: usize,
+    /// Some answer was late, if only one from before the last narrowing.
+    was_slow: bool,
     queue: Queue,
     /// Since when no review has found the queue empty.
     standing_since_us: Option<u64>,
@@ -91,6 +93,7 @@ impl Window {
             was_empty: true,
             prompt: 0,
             late: 0,
+            was_slow: false,
             queue: Queue::default(),
             standing_since_us: None,
         }
@@ -114,8 +117,9 @@ impl Window {
         self.size += width * usize::from(queued_us < timing.patience_us && self.size < HEADROOM * self.peak);
         if queued_us < 2 * timing.patience_us {
             self.prompt += 1;
-        } else if sent_us >= self.sized_us {
-            self.late += 1;
+        } else {
+            self.late += usize::from(sent_us >= self.sized_us);
+            self.was_slow = true;
         }
     }
 
@@ -129,7 +133,7 @@ impl Window {
         {
             (self.size, self.sized_us) = (least.max(self.size.min(self.under_way) / 2), cx.now_us);
             cx.mark(Mark::Narrowed);
-        } else if self.late == 0 && self.queue.is_empty() {
+        } else if !self.was_slow && (self.prompt > 0 || self.was_empty) && self.queue.is_empty() {
             self.size = (self.size + least).min(HEADROOM * least.max(self.peak));
         }
     }
@@ -237,7 +241,8 @@ impl Windows {
             } else {
                 window.resize(cx);
             }
-            (window.was_empty, window.prompt, window.late) = (window.under_way == 0, 0, 0);
+            (window.was_empty, window.was_slow) = (window.under_way == 0, false);
+            (window.prompt, window.late) = (0, 0);
             window.peak = window.under_way.max(window.peak - window.peak.div_ceil(16));
             window.base_us = window.base_us.map(|base_us| (base_us + base_us / 64).min(2 * period_us(cx)));
             if window.queue.is_empty() {
