@@ -21,6 +21,7 @@ pub struct Prepared {
     pub(crate) is_sparse: bool,
     /// It is sparse, and no command of its client waits behind it.
     pub(crate) is_last: bool,
+    pub(crate) is_impatient: bool,
 }
 
 impl Prepared {
@@ -28,7 +29,14 @@ impl Prepared {
     pub fn new(transaction: Transaction, slots: &SlotMap) -> Self {
         let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
         let shares = transaction.cut(slots).into_iter().map(|(shard, part)| (shard, Arc::new(part.into())));
-        Self { shares: shares.collect(), writes, bytes, is_sparse: false, is_last: false }
+        Self {
+            shares: shares.collect(),
+            writes,
+            bytes,
+            is_sparse: false,
+            is_last: false,
+            is_impatient: false,
+        }
     }
 
     /// Encodes its shares, which is otherwise left to whoever first needs that. A command of kilobytes that repeats a long
@@ -43,6 +51,11 @@ impl Prepared {
     pub fn mark_sparse(&mut self, is_last: bool) {
         (self.is_sparse, self.is_last) = (true, is_last);
         self.shares.iter_mut().for_each(|(_, share)| Arc::make_mut(share).is_sparse = true);
+    }
+
+    /// Says that clients have lately hung up before they were answered, so this one had better be refused than kept waiting.
+    pub fn mark_impatient(&mut self) {
+        self.is_impatient = true;
     }
 
     /// Whether it is marked as sparse.

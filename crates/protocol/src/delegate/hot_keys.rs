@@ -71,6 +71,7 @@ impl Window {
         let patience_us = if self.queue.is_overloaded(cx) { HOLD_US } else { cx.timing.failover_us() };
         let is_lost = self.stalled_since_us.map(|since_us| now_us - since_us > cx.timing.failover_us());
         move |job| {
+            let patience_us = if job.is_impatient { HOLD_US } else { patience_us };
             is_lost.unwrap_or(job.parked_us.is_some_and(|at_us| now_us - at_us.max(freed_us) > patience_us))
         }
     }
@@ -120,8 +121,12 @@ impl HotKeys {
         for usage in uses {
             // The window may have been dropped since, and even made anew.
             let Some(window) = self.windows.get_mut(&usage) else { continue };
-            if answered && window.stalled_since_us.take().is_some() {
-                (window.freed_us, window.pause_us) = (cx.now_us, 0);
+            if let Some(since_us) = window.stalled_since_us.take_if(|_| answered) {
+                // Behind a longer doubt nobody has been waiting, and an add that passes it must not extend the others' waits.
+                if cx.now_us - since_us <= cx.timing.failover_us() {
+                    window.freed_us = cx.now_us;
+                }
+                window.pause_us = 0;
             } else if answered && window.pause_us > 0 {
                 window.pause_us = (window.pause_us / 2).saturating_sub(cx.timing.patience_us / 2);
                 window.resume_us = cx.now_us + window.pause_us;

@@ -69,6 +69,7 @@ struct Job {
     load: Load,
     /// Its client waits for nothing else.
     is_last: bool,
+    is_impatient: bool,
     came_us: u64,
     /// It is not sent before then.
     not_before_us: u64,
@@ -100,7 +101,7 @@ impl Job {
     #[inline]
     fn new(
         asker: Asker,
-        Prepared { shares: parts, writes, bytes, is_sparse, is_last }: Prepared,
+        Prepared { shares: parts, writes, bytes, is_sparse, is_last, is_impatient }: Prepared,
         cx: &Context,
     ) -> Self {
         let load = Load::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
@@ -110,6 +111,7 @@ impl Job {
             writes,
             load,
             is_last,
+            is_impatient,
             came_us: cx.now_us,
             not_before_us: 0,
             parked_us: None,

@@ -23,6 +23,7 @@ use skein_data::planted::{Bug, planted};
 
 use super::Job;
 use super::queue::Queue;
+use super::refusals::HOLD_US;
 use super::room::Load;
 use crate::Mark;
 use crate::context::Context;
@@ -217,7 +218,11 @@ impl Windows {
             // A client that waits for this alone would only ask again, at the cost of those who are being served.
             let sparse_us = cx.timing.failover_us();
             let has_expired = |job: &Job| {
-                let longest_us = if job.load.is_sparse { sparse_us } else { pipelined_us };
+                let longest_us = match job.load.is_sparse {
+                    true if job.is_impatient => HOLD_US,
+                    true => sparse_us,
+                    false => pipelined_us,
+                };
                 job.parked_us.is_some_and(|at_us| now_us - at_us > longest_us)
             };
             expired.extend(match directory.doubted_us(shard, cx) {

@@ -172,7 +172,7 @@ impl Door {
         let slots = self.node.config.slot_map();
         let prepare = |(ticket, transaction)| {
             let mut prepared = Prepared::new(transaction, &slots);
-            self.clients.classify(ticket, &mut prepared);
+            self.clients.classify(ticket, &mut prepared, now_us);
             self.clients.keep(ticket, prepared.clone());
             (ticket, prepared)
         };

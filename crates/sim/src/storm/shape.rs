@@ -94,6 +94,7 @@ pub(super) fn weather(tick_us: u64, dice: &mut Dice) -> Weather {
         batch_percent: dice.pick(&[0, 0, 20, 80]),
         cpu: cpu(tick_us, dice),
         sparse_percent: dice.pick(&[0, 50]),
+        are_clients_impatient: dice.percent(25),
     }
 }
 

@@ -62,6 +62,9 @@ impl World {
         if self.dice.percent(self.weather.sparse_percent) {
             request.mark_sparse(true);
         }
+        if self.weather.are_clients_impatient {
+            request.mark_impatient();
+        }
         let process = self.process(node);
         request.share(node.shard).into_iter().for_each(|share| process.fetch(share));
         let mut requests = vec![(ticket, request)];

@@ -27,6 +27,8 @@ pub struct Weather {
     pub(crate) batch_percent: u64,
     /// The share of the requests that are all that their clients wait for.
     pub(crate) sparse_percent: u64,
+    /// Clients have been seen to time out.
+    pub(crate) are_clients_impatient: bool,
     /// The kinds of message that are always slow on some links, each with the share of such links. One late
     /// message seldom does harm, for the next makes up for it; a kind that is late throughout does.
     pub(crate) starved: Vec<(&'static str, u64)>,
@@ -43,6 +45,11 @@ impl Weather {
     /// The same, with clients that each have one request at a time.
     pub fn with_sparse_requests(self) -> Self {
         Self { sparse_percent: 100, ..self }
+    }
+
+    /// The same, with clients that have been seen to time out.
+    pub fn with_impatient_clients(self) -> Self {
+        Self { are_clients_impatient: true, ..self }
     }
 
     /// The same network and disks on a good day.

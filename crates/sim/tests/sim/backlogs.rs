@@ -1,6 +1,6 @@
 //! Requests wait at their delegates, where they hold nothing, and queues at leaders stay short.
 
-use skein_sim::world::Weather;
+use skein_sim::world::{Device, Weather};
 
 use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
 
@@ -158,4 +158,22 @@ fn reads_of_a_hot_counter_wait_for_no_disk() -> Outcome {
     let longest_us = waits_us.collect::<Outcome<Vec<_>>>()?.into_iter().max();
     ensure(longest_us < Some(20 * DELAY_US), longest_us)?;
     Ok(stage.world.check_history()?)
+}
+
+/// The disks hang, so the window stays full.
+#[test]
+fn impatient_clients_are_refused_sooner() -> Outcome {
+    let patient = Weather::exact(DELAY_US).with_sparse_requests();
+    for (weather, is_refused) in [(patient.clone(), false), (patient.with_impatient_clients(), true)] {
+        let mut stage = Stage::new(settings(2))?;
+        stage.world.set_weather(weather);
+        for name in ["s0a", "s0b", "s0c"] {
+            stage.world.stall(node(name)?, Device::Log, 400 * DELAY_US);
+        }
+        let tickets =
+            (0..200).map(|n| stage.ask("s0a", &format!("set k{n}x0 a"))).collect::<Outcome<Vec<_>>>()?;
+        stage.run(200 * DELAY_US)?;
+        ensure(stage.world.reply(tickets[199]).is_some() == is_refused, is_refused)?;
+    }
+    Ok(())
 }

@@ -46,6 +46,11 @@ const TURN_MAPS: usize = 64;
 /// From a quiet one very little is, since all of them may turn out to be busy at once.
 const CROWD: usize = 256;
 
+/// A client that has hung up on a request which waited this long is taken to have timed out, and others are expected to
+/// for this long.
+const TIMEOUT_US: u64 = 200_000;
+const TIMEOUT_MEMORY_US: u64 = 2_000_000;
+
 /// A connection's key, and its socket's serial number.
 type ClientId = (usize, u64);
 
@@ -72,6 +77,8 @@ pub(super) struct Clients {
     newcomers: HashMap<u64, (usize, usize)>,
     /// When a turn last had as much work as one connection may ask for.
     flooded_us: Option<u64>,
+    /// Until then clients are expected to time out.
+    impatient_until_us: u64,
     evictor: Evictor,
     closing: Option<Closing>,
     buffer: Box<[u8]>,
@@ -151,6 +158,7 @@ impl Clients {
             forwarded: HashMap::new(),
             newcomers: HashMap::new(),
             flooded_us: None,
+            impatient_until_us: 0,
             closing: None,
             buffer: vec![0; READ_BYTES].into(),
             traffic: ClientTraffic::default(),
@@ -355,8 +363,11 @@ impl Clients {
         }
     }
 
-    /// Marks a request as sparse if it is all that its client waits for, and little.
-    pub fn classify(&mut self, ticket: Ticket, request: &mut Prepared) {
+    /// Marks a request as sparse if it is all that its client waits for, and little, and as impatient if clients time out.
+    pub fn classify(&mut self, ticket: Ticket, request: &mut Prepared, now_us: u64) {
+        if now_us < self.impatient_until_us {
+            request.mark_impatient();
+        }
         if let Destination::Here(id) = self.tickets[doors::split_ticket(ticket).1].destination
             && let Some(client) =
                 self.find(id).filter(|client| !client.is_busy && client.session.requests() == 1)
@@ -376,6 +387,12 @@ impl Clients {
         let wait_us = now_us.saturating_sub(came_us);
         self.traffic.waits.record(wait_us);
         self.usual_wait_us = (63 * self.usual_wait_us + wait_us) / 64;
+        if let Destination::Here(id) = destination
+            && wait_us > TIMEOUT_US
+            && self.find(id).is_none_or(|client| client.input_ended)
+        {
+            self.impatient_until_us = now_us + TIMEOUT_MEMORY_US;
+        }
         match destination {
             Destination::Here(id) => self.complete(id, request_id, reply),
             Destination::Moved { door, serial } => {
