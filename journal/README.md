@@ -25,6 +25,7 @@ A few words come up everywhere:
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)
 - [A backlog must drain](backlogs.md)
+- [Retry storms](retry-storms.md)
 - [What a transaction may cost](cost-limits.md)
 - [Verifying a leader before a write](verifying-leaders.md)
 - [Replacing a server](replacing-a-server.md)
