@@ -87,12 +87,14 @@ no other shard: 500 of 1,000 were refused.
 
 Windows are now kept apart for transactions of one shard, which cured the second. The newest go first only once a request has had to be refused, and a
 pause ends sooner. **The first is not cured**: a debug build on a busy machine still refused 2% and 26%. A wait of over 220 ms is taken for overload,
-and a delegate cannot tell a fixed crowd from a growing one. The table above was measured before these changes.
+and a delegate cannot tell a fixed crowd from a growing one. With the first limit at 360 ms (d18c0e4) it is 1.6% and 15%. The table above was measured before these changes.
 
 The check also found that 2,048 writes stranded at a dead shard used up the ration of resends, so that a lost message for a *healthy* shard was never
 sent again. The ration now leaves out shards in doubt, and goes first to those that have been asked least often.
 
 ## Not built
 
-A resend does not join its first copy. It waits behind it like any transaction, or is refused if that is in doubt. Since most requests are
-answered or refused within 250 ms, few clients now time out at all, but we have not counted the duplicates.
+A resend does not join its first copy. It waits behind it like any transaction, or is refused if that is in doubt. Duplicates were 25 to 40% of the deliveries, but most requests are now answered or refused before their
+clients time out. In ten random members with a shard down and a timeout of 500 ms or more, there were three timeouts for every thousand answers (95c9e4b). A join would have saved no more than that.
+
+[Retry storms](retry-storms.md) continues this, and replaces the 220 ms above.
