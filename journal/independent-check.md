@@ -282,3 +282,47 @@ But these workloads do not catch a build whose delegates answer a read from the 
 | An answer read from a token (84740dd) | Yes. It is placed early only where it fits and writes nothing. |
 | `full_disks` (5eff965) | Yes, for a narrower promise: what had to succeed must now be refused. The new flood runs only with all replicas up, and so misses the finding above. |
 | A cost for work (39b5e4f), and the load runs | Yes. The old checkers judge the same, and the load runs only add. Of 60 random load seeds, 2 miss the bound on recovery; CI plays only the fixed ones. |
+
+## Measured timers, late votes and filters
+
+Another independent check read all changes to the code from 0dcd8ee to d18c0e4, and ran a new client and judge on a shared machine. Each `ADD` owns a digit of its counter, so a read names the writes that it saw, and
+the judge looks for a cycle among dependencies, pipelines and real time. It also covers hot pairs of counters, guarded transfers, `WATCH`, `ASYNC`, resends, `OUTCOME`, `SCAN`, and large values and hashes. Besides the faults of
+`skein fault` and wiped, old and damaged disks, it held, delayed and reset single links through a proxy, slowed syncs, moved clocks by up to a day, and cut the power by shutting ext4 down without flushing its journal.
+
+| Build | Runs | Faults | Transactions | Wrong answers or lost writes |
+| --- | ---: | ---: | ---: | ---: |
+| e8f3830, c7ca621 | 6 | 225 | 2.7 million | 0 |
+| 95c9e4b: five replicas, five shards, total order | 3 | 262 | 1.5 million | 0 |
+| 9012767: the store, with 167 tables repaired | 3 | 144 | 3.7 million | 0 |
+| d18c0e4: all kinds of fault, with 106 tables repaired | 4 | 278 | 4.1 million | 0 |
+
+A fifth run on d18c0e4 ended at its first fault, the damaged `identity` below. Under floods of large appends, no add was missing from the snapshots of `FLUSHALL`. Nine overloaded nodes on one core held no election in a minute, and elections ended
+with 200 ms of delay or 400 ms for a sync.
+
+**The judge can fail.** It catches five lies planted in a record, and servers built with `ReadIgnoresVoted`, `ReadIgnoresInherited`, `ReadUnconfirmed`, or reads placed one microsecond too low. It catches `AckBeforeSave` only when the
+power is cut during slow syncs, which the last runs therefore do. It did not catch `DeposedLeaderAnswersRead`, so 169ccdd rests on reading and on its play.
+
+| Finding | State on d18c0e4 |
+| --- | --- |
+| **A write was lost when real folders came back just after `--lost-shard`.** | Fixed by 2399273: 0 of 40 tries, and 5 of 16 with the fix switched off. |
+| **A flood of `DEL`s used up the reserve while a replica was away.** | Fixed by a0e54c0: 0 of 21 runs, and 5 of 6 with the fix switched off. As little as 632 KiB stayed free. |
+| After that flood, the replica that was away needs a snapshot and has no room for it, even once two thirds of the keys are gone. It waits for an operator. | Open, and promise 5 now says so. 2 of 9 runs before the store's changes, and 12 of 12 since, in which it was watched for 8 or 30 s. |
+| **A replica was excluded after 0.6 s of silence**, if the new leader had led before. When that leader then died, two sound replicas did not serve. | Fixed by 98ab499: 7 of 7 such elections before, and 0 of 17 since. Its play fails without it. |
+| Of 900 clients that connected in a burst, sent a command and shut their side, a healthy node dropped over 700 unread. | Fixed by 95c9e4b: all are answered. |
+| The reply to a `PING`, even under `ASYNC`, was held behind a write that waited for a dead shard. | Fixed by b235930. |
+| Promise 5 said that refusals come at once. With 20 clients they take 150 ms. | The promise says so now. |
+| A flipped bit in `identity` keeps the node from starting, and its message asks for an empty folder. The manual says that such a node is rebuilt. | Open. The shard serves. |
+| With total order and links of up to 30 ms, a client that retried waited up to 12 s for a write to three shards. | Open. With the same links 0dcd8ee took 4 s, and the usual delivery at most 1.4 s. |
+
+*Not covered:* expiry, `SENT`, locked clusters, `skein replace`, `skein vouch`, nodes with cores of their own, stores over a gigabyte, and the bounds on bystanders' waits.
+
+| Change to a fault test | As strict as before? |
+| --- | --- |
+| Timers come from measurements (5857c7e, e722709) | The plays and load runs keep their limits, and the exhaustive search is as large: 4.35 million states with one stall, before and after. The storm's timers now grow by what its replicas measure, so the shortest that it draws are rarely in force. |
+| `RestartWithoutFence` by a play (339c8b7) | It must still be caught, but no longer shows that the seeds can find it. |
+| `commit`, `rejoin` | Still exact. Only the reserved clock differs. |
+| An uninvolved shard may hear pings (4458583) | Yes. From other shards it must still hear nothing. |
+| Parts keep their sparse mark in the simulator (c6b648e), and clients may be impatient (d18c0e4) | Yes. No checker changed, though the seeds now draw other runs. |
+| `make_leader` cuts the rival off (45ccd86) | Yes. It only stages a leader, and no assertion changed. |
+| Closed connections in the accept queue (95c9e4b) | Yes, about a new rule, and both its sides are pinned. |
+| The store's tests of repair, space and merge policy | Yes. They call the new interfaces, keep their bounds, and add cases. The faulty disk is unchanged. |
