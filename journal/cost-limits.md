@@ -173,6 +173,9 @@ The control syncs beside the nodes, so the disk explains none of these. I traced
 The run was made before the two-step failure detector and the late votes for keys that are read often were merged. That detector gives a busy leader
 300 ms, which may make the longer wait after large requests needless. I have not measured what the changes since the second run cost bookings.
 
+A fourth run, of 95c9e4b with those merged, on 16 cores at 0.1% of steal time, was much the same: **no crash and no election in 30 minutes, and 10 rounds of 430 over 250 ms.** Six of those were under 300 ms. The others were
+356, 383, 457 and 645, and the longest had been refused once as overloaded. The peak was 1,186 MiB.
+
 ## The price
 
 Bookings at 25,000 a second on 2 × 3, old and new side by side on a machine at a load of 65, took 100, 108 and 103 µs of server CPU before,
