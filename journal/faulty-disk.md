@@ -47,3 +47,13 @@ I broke fifteen rules by hand, one at a time, and ran 600 seeds.
 
 2 × 3 on three virtual machines at 4,000 bookings a second for five minutes, with `--memory 64MiB` so that checkpoints and merges were frequent (`fbc13a5`). The power failed 22 times, 13 of them on all machines at once. The audit of 1,120,117 bookings
 was clean, and no node found its disk damaged. 33,037 bookings got no answer in time while the machines were down.
+
+It was repeated in the same way once flushes [shared filters](bytes-written.md) (`9012767`), on two-core machines. The second run followed on the first one's data, with its faults drawn at random.
+
+| Length | Power losses; of them on all machines | Booked | No answer in time | Longest stall | Audit |
+| --- | --- | --- | --- | --- | --- |
+| 5 minutes | 16; 10 | 1,107,928 | 45,739 | 2.3 s | Clean |
+| 10 minutes | 29; 18 | 2,188,359 | 121,663 | 3.4 s | Clean |
+
+No node found its disk damaged. The stalls include the second for which the power stayed off, and with such outages neither run kept the benchmark's bounds on waits. In the second run each machine's threads were sampled, and a merge was
+running just before 36 of the 65 times that a machine went down.
