@@ -64,7 +64,8 @@ runs did not hold, and their waits and CPU times say nothing. Bytes for each boo
 The two starved runs were side by side. Their log took far more for each booking that committed, and I did not trace why; the run of 2,355 was the same program at a higher priority.
 
 That memory makes checkpoints an eighth of the size, so the store goes through the flushes of 36 minutes, and is well into its routine merges. One shard has no cross-shard bookings and no hot shard, so its old figure is lower
-than the 6,050 of 4 × 3. **4 × 3 was not run again.** Its busiest shard would reach its first merge, and I expect about half.
+than the 6,050 of 4 × 3. At 4 × 3 and 40,000 a second, old and new ran once, side by side on 15 cores each: **5,814 and 2,662 bytes, or 46%**. Neither held, for they shared a disk and the host withheld 7% of the time.
+The new code was the worse, with a p99 of 136 ms against 82, and 198 µs of CPU against 182. It also has the day's changes to the protocol.
 
 By a model of both policies without garbage, the share is 38 to 52% up to 1,100 flushes, or 20 GB of bookings a replica. Then the data is rewritten a second time, and it is 53 to 62% up to 100 GB.
 A load that mostly overwrites gains little, for its merges are those for garbage.
