@@ -51,3 +51,33 @@ connections. I took that for Linux growing the table of descriptors, and since t
 It has offered 640,000 new requests a second, ten times a measured capacity, with its busiest thread 23% busy. But only 57,000 of them got a connection,
 because the cluster held all 16,000; a cluster that refuses quickly will cost it much more, and that has not been measured. It was also up to 346 ms late, on a machine at a
 load of 30 to 45: in a like run its threads computed for 14 s and waited 42 s for a core. The report says so, and figures for overload need a quiet machine.
+
+## Seventy random members
+
+Seeds 0 to 69 of `skein bench --workload random --seeds`, once each, of 95c9e4b on 8 × 3, on 32 cores that ran nothing else. There was no time for the other 30. **46 kept every bound, and 24 did not.** Every audit was clean.
+
+| Fault | Held | Seeds that missed |
+| --- | --- | --- |
+| `shard-down` | 7 of 15 | 4, 5, 16, 23, 24, 42, 49, 64 |
+| `shard-pause` | 11 of 12 | 37 |
+| `cut` | 12 of 18 | 21, 27, 38, 58, 60, 68 |
+| `pause-all` | 10 of 12 | 14, 43 |
+| `overload` | 6 of 13 | 11, 15, 26, 28, 44, 47, 61 |
+
+| Bound | Missed by | Seeds |
+| --- | --- | --- |
+| Recovery within 2 s | 14 | After 2.1 to 2.7 s: 14, 15, 16, 23, 26, 38, 43. Not in the 5 s that the run went on: 5, 11, 24, 47, 49, 64, 68. |
+| 99% of bystanders | 10 | 98.4 to 98.9%: 4, 27, 42, 58. 87 to 90%: 37, 60, 68. 71%: 49. 60%: 5. 24%: 64. |
+| p99 before the fault | 5 | 11, 21, 49, 64, 68 |
+| Goodput of 80% | 3 | 50%: 44, 61. 74%: 47. |
+| No election under overload | 1 | 28, with two, at three times 75,343 a second |
+| Refusals within 250 ms | 0 | The worst p99 was 187 ms. |
+
+The host withheld 36 to 99 s of processor time from seeds 5, 47, 49, 60 and 64, more than from any other, and all five missed. They were not run again. These misses have no such excuse, since at most 1 s was withheld from each:
+
+- **Seed 24** (49 accounts that start with 10, 7,919 a second) did not recover within 5 s of a shard's being down for 21 s.
+- **Seeds 44 and 61** (eight accounts in each request, out of 30 and 80; clients give up after 250 ms) served half their capacity at three times the rate.
+- **Seed 37** (1,816 accounts with a skew of 1.2, 75,343 a second) kept only 87% of its bystanders within the bound while a shard was paused.
+- **Seed 68** (six of 47 accounts, all transfers optimistic) had a p99 of 415 ms before its fault, at 70% of the capacity that the short trials had found.
+
+None of these was traced.
