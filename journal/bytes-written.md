@@ -90,4 +90,4 @@ So CPU and waits are no worse, and the gain is within the noise. Those runs end 
 | Copying that snapshot | 31 s | 37 s |
 | Keys whose locators fit in `--memory 2GiB`, by calculation | 260 million | 258 million |
 
-[Space](space.md) is still within its limit. **The runs with 200 million keys were not repeated**, nor was a restart under load timed. A repair of very large values can exceed its 64 MiB sooner. A start now reads up to 128 flushes, 2 to 4 GB, and lookups are slower until it has.
+[Space](space.md) is still within its limit. Of two [new runs with 200 million keys](engine-comparison.md#again-with-shared-filters), **one held and one did not**. A restart under load was not timed at that size. A repair of very large values can exceed its 64 MiB sooner. A start now reads up to 128 flushes, 2 to 4 GB, and lookups are slower until it has.

@@ -4,7 +4,7 @@
 hold a rate at least 25% higher than on the best existing engine at 200 million keys, and if it meets five goals for repair, faults, space, density and bytes written.
 
 **It passed the first half, and at first missed one of the five goals**, the halving of bytes written. It was kept all the same, for the reasons [at the end](#the-choice).
-That goal has [since been met](bytes-written.md), on one shard for 270 s: a booking writes 47% of what it did. In older stores it is 51 to 62%. **The runs on this page are from before that change, and were not repeated.**
+That goal has [since been met](bytes-written.md), on one shard for 270 s: a booking writes 47% of what it did. In older stores it is 51 to 62%. **The comparison is from before that change.** Only the dense run [was repeated](#again-with-shared-filters).
 
 ## The engines
 
@@ -74,3 +74,25 @@ The machines have 24 GB of disk, so **33 GB was not run**. These had the same 20
 
 The last had 0.42% over 50 ms, against 0.11 and 0.14. Most came in two bursts of 5 to 10 s. During the first, in the rebuild, the leader's host withheld 1.4 cores; I did not trace the second, nor the unanswered bookings.
 The audits were clean. A restart no longer waits for the 1.2 GB of locators, which are loaded in the background. The stall of 1,360 ms that was once seen did not come again, and its cause is still unknown.
+
+### Again, with shared filters
+
+Two clusters ran side by side with `9012767`, set up as above. **One held and one did not.** Filling took 372 and 384 s. The second loaded its archive at a third of the first one's speed, for a reason that I did not find, which left it only 27 minutes.
+
+| | 30 minutes, 10 GB of archive | 27 minutes, 8 GB of archive |
+| --- | --- | --- |
+| Data folder, GB | 17 to 22 | 15 to 19 |
+| Bookings: p99, p99.9, longest, ms | 35, 55, 124: held | **77**, 132, 267: **not held** |
+| Archive reads: p99, p99.9, ms | 18, 31 | 37, 68 |
+| Wiped after ten minutes | A follower | The leader, by mistake: the lead had moved |
+| It had caught up after; applied everything after, s | 118; 134 | 170; 198 |
+| Own memory at most, GB | 2.2 to 2.5 | 2.2 to 2.7 |
+| Open files at most, with the loading | 2,948 | 2,831 |
+| Restart of all three, idle and with nothing cached, s | 0.9 to 1.2 | 0.9 to 1.2 |
+| Cores that the hosts withheld, on average | 0.1 to 0.7 | 0.2 to 0.8 |
+
+Every booking was answered, both audits were clean, and so were the samples of changed keys. The scrubs read 11 to 13 GB on each replica that was not wiped.
+
+The second was slowest in the three minutes of its rebuild, when up to 95% of a second's bookings took over 50 ms. Every commit then needed both remaining replicas, and the host withheld 0.9 to 1.4 cores from the one that
+also lent the snapshot. It had shorter bursts later too. Starved machines are the likely cause, but **these runs do not rule out the store**: the p99 of the first is also a little above the earlier 31 to 33, and memory peaked 0.3 GB higher.
+A restart under load was not timed.
