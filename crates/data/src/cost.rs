@@ -1,16 +1,32 @@
 //! What running a part costs: the records that it reads and writes, whatever its own size.
 //!
-//! A cost can decide a verdict, so it must be the same wherever and whenever the part is run. It therefore depends only
-//! on what the part's claims hold still. Commuting adds may create a counter or change its digits between a vote and its
-//! delivery, so a value no longer than an integer costs the same as no value.
+//! Only a vote compares a cost with the limit. A logged verdict is [replayed](crate::replay) without one.
+//!
+//! Votes are not logged, and a new leader must repeat its predecessor's. Commuting adds may create a counter or change its
+//! digits in between. So a value no longer than an integer costs the same as no value, and whatever charges for a record, or
+//! decides not to, must look only at its [`Cost`].
 
 use std::ops::{Add, AddAssign};
 
-use crate::limits::RECORD_COST_BYTES;
+use crate::limits::{MAX_COST_BYTES, RECORD_COST_BYTES};
 use crate::{Answer, Key, Output, Record, Value};
 
 /// The length of the longest 64-bit integer in decimal.
 pub(crate) const MAX_INTEGER_BYTES: usize = 20;
+
+/// What one run of a part may cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    /// Beyond this the verdict is that the part is too expensive.
+    pub limit_bytes: u64,
+    /// Beyond this, if it is the smaller, the run gives up without a verdict.
+    pub allowance_bytes: u64,
+}
+
+impl Budget {
+    /// The usual limit. A run with this budget never gives up.
+    pub const FULL: Self = Self { limit_bytes: MAX_COST_BYTES, allowance_bytes: u64::MAX };
+}
 
 /// Some records that were read or written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,7 +44,7 @@ impl Cost {
         Self { records: 1, bytes: (key.name.len() + record.map_or(0, Record::size_bytes)) as u64 }
     }
 
-    /// As one number, which is what [`MAX_COST_BYTES`](crate::limits::MAX_COST_BYTES) limits.
+    /// As one number, which is what [`MAX_COST_BYTES`] limits.
     #[inline]
     pub fn total_bytes(self) -> u64 {
         self.bytes + self.records * RECORD_COST_BYTES

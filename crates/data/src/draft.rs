@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use crate::guess::Findings;
-use crate::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
+use crate::limits::{CHEAP_COST_BYTES, MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
 use crate::planted::{Bug, planted};
 use crate::record::{counter, string};
-use crate::{Blob, Cost, Due, Fault, Key, Op, Output, Part, Record, Rejection, Stamp, Step};
+use crate::{
+    Blob, Budget, Cost, Due, Fault, Key, LifetimeOp, Op, Output, Part, Record, Rejection, Stamp, Step,
+};
 use crate::{Value, Version, View, Write};
 
 /// A record larger than this is read from the view, and paid for, only once.
@@ -17,12 +19,13 @@ pub(crate) struct Draft<'a, V> {
     pub stamp: Stamp,
     pub now_ms: u64,
     pub written: Written,
-    /// The larger records that the view has shown. Clients choose the keys, so this is no hash table.
-    read: BTreeMap<Key, Record>,
+    /// The costlier keys that were looked up, found or not. Clients choose the keys, so this is no hash table.
+    read: BTreeMap<Key, Option<Record>>,
     /// Of the reads, and of the writes that a flush has discarded.
     spent: Cost,
     /// A step fails once the cost passes this.
     allowance_bytes: u64,
+    limit_bytes: u64,
     /// A step has failed for that reason.
     pub is_exhausted: bool,
     /// A step has removed all that the view holds.
@@ -31,6 +34,8 @@ pub(crate) struct Draft<'a, V> {
     pub due: Vec<Due>,
     pub findings: Findings,
     pub output_bytes: usize,
+    /// The outputs that the shard has voted, if this is a replay.
+    pub voted: Option<&'a [(u32, Output)]>,
 }
 
 /// A part's writes, one for each key. A few are found fastest by looking at each; many need an index.
@@ -80,7 +85,7 @@ pub(crate) fn look(view: &impl View, key: &Key, allowance_bytes: u64) -> Option<
 }
 
 impl<'a, V: View> Draft<'a, V> {
-    pub fn new(view: &'a V, stamp: Stamp, now_ms: u64, allowance_bytes: u64) -> Self {
+    pub fn new(view: &'a V, stamp: Stamp, now_ms: u64, budget: Budget) -> Self {
         Self {
             view,
             stamp,
@@ -88,12 +93,14 @@ impl<'a, V: View> Draft<'a, V> {
             written: Written::default(),
             read: BTreeMap::new(),
             spent: Cost::default(),
-            allowance_bytes: allowance_bytes.min(MAX_COST_BYTES),
+            allowance_bytes: budget.allowance_bytes.min(budget.limit_bytes),
+            limit_bytes: budget.limit_bytes,
             is_exhausted: false,
             flushed: false,
             due: Vec::new(),
             findings: Findings::default(),
             output_bytes: 0,
+            voted: None,
         }
     }
 
@@ -117,7 +124,10 @@ impl<'a, V: View> Draft<'a, V> {
         let mut outputs = Vec::new();
         for Step { position, key, op } in &part.steps {
             let failed = |fault| Rejection::Failed { position: *position, fault };
-            let output = self.step(key, op).map_err(failed)?;
+            let output = match self.skips(op, outputs.len()) {
+                true => Some(Output::Nil),
+                false => self.step(key, op).map_err(failed)?,
+            };
             self.afford(0).map_err(failed)?;
             if let Some(output) = output {
                 self.output_bytes += output.payload_bytes();
@@ -128,6 +138,17 @@ impl<'a, V: View> Draft<'a, V> {
             }
         }
         Ok(outputs)
+    }
+
+    /// A batch of large keys to expire must not fail as a whole, again and again. So it stops at half of the limit, and
+    /// what is left stays due. A replay stops where the vote did. `earlier` is the number of outputs so far.
+    #[inline]
+    fn skips(&self, op: &Op, earlier: usize) -> bool {
+        matches!(op, Op::Lifetime(op) if matches!(**op, LifetimeOp::Expire(_)))
+            && match self.voted {
+                Some(voted) => matches!(voted.get(earlier), Some((_, Output::Nil))),
+                None => self.cost().total_bytes() >= self.limit_bytes / 2,
+            }
     }
 
     fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, Fault> {
@@ -180,7 +201,7 @@ impl<'a, V: View> Draft<'a, V> {
     #[inline]
     fn read_view(&mut self, key: &Key) -> Result<Option<Record>, Fault> {
         if let Some(record) = self.read.get(key) {
-            return Ok(Some(record.clone()));
+            return Ok(record.clone());
         }
         let Some(record) = look(self.view, key, self.allowance_bytes) else {
             self.is_exhausted = true;
@@ -189,7 +210,7 @@ impl<'a, V: View> Draft<'a, V> {
         let cost = Cost::of(key, record.as_ref());
         self.spent += cost;
         self.afford(0)?;
-        if let Some(record) = record.as_ref().filter(|_| cost.bytes > REREAD_BYTES) {
+        if cost.bytes > REREAD_BYTES {
             self.read.insert(key.clone(), record.clone());
         }
         Ok(record)

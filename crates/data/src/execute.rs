@@ -1,9 +1,10 @@
 //! Certifying and applying a part. Both run the same steps, so they cannot disagree about their meaning.
 
 use crate::draft::{Draft, look};
-use crate::limits::MAX_COST_BYTES;
 use crate::planted::{Bug, planted};
-use crate::{Answer, Cost, Key, Op, Output, Part, Record, Rejection, Stamp, Step, TokenWindow, Verdict};
+use crate::{
+    Answer, Budget, Cost, Key, Op, Output, Part, Record, Rejection, Stamp, Step, TokenWindow, Verdict,
+};
 
 /// A shard's data at one point in its history.
 pub trait View {
@@ -23,7 +24,7 @@ pub type Write = (Key, Option<Record>);
 /// What came of applying a part.
 #[derive(Debug)]
 pub struct Applied {
-    /// The verdict that the part gets now. It must equal the one that the shard voted.
+    /// The verdict that the part gets now.
     pub verdict: Verdict,
     /// The changes to make, in order, at most one for each key.
     pub writes: Vec<Write>,
@@ -36,7 +37,8 @@ pub fn certify(part: &Part, window: TokenWindow, view: &impl View) -> Verdict {
     run(part, window, Stamp::default(), view).verdict
 }
 
-/// Works out what a part changes, given its transaction's final stamp and the verdicts of all its shards.
+/// Works out what a part changes, given its transaction's final stamp and the verdicts of all its shards. It certifies the
+/// part again, so it is for a model whose data has not changed since the vote. Replicas use [`replay`].
 pub fn apply(
     part: &Part,
     window: TokenWindow,
@@ -93,19 +95,59 @@ fn settle(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &
 }
 
 fn run(part: &Part, window: TokenWindow, stamp: Stamp, view: &impl View) -> Applied {
-    run_within(MAX_COST_BYTES, part, window, stamp, view)
-        .expect("a part with the full allowance has a verdict")
+    run_within(Budget::FULL, part, window, stamp, view).expect("a part with the full allowance has a verdict")
 }
 
-/// Runs a part, whose writes must then be [settled](Applied::settle). With an allowance below [`MAX_COST_BYTES`] it
-/// gives up as soon as that proves too little. Whatever it returns does not depend on the allowance.
+/// Runs a part, whose writes must then be [settled](Applied::settle). With an allowance below the limit it gives up as
+/// soon as that proves too little. Whatever it returns does not depend on the allowance.
 pub fn run_within(
-    allowance_bytes: u64,
+    budget: Budget,
     part: &Part,
     window: TokenWindow,
     stamp: Stamp,
     view: &impl View,
 ) -> Option<Applied> {
+    execute(budget, None, part, window, stamp, view)
+}
+
+/// Works out the writes of a part on which its shard has `voted`; they must then be [settled](Applied::settle). No cost limit
+/// applies, and it gives up only for the allowance.
+///
+/// Any vote but yes stands as it is, and no step runs: the limit may have cut that run short. After a yes the part must
+/// get the same verdict again. If it gets another, the data is not what the vote saw. The writes are then those of the steps
+/// without their conditions, or none if a step fails.
+pub fn replay(
+    allowance_bytes: u64,
+    voted: &Verdict,
+    part: &Part,
+    window: TokenWindow,
+    stamp: Stamp,
+    view: &impl View,
+) -> Option<Applied> {
+    let Verdict::Yes(outputs) = voted else {
+        return Some(Applied { verdict: voted.clone(), writes: Vec::new(), cost: Cost::default() });
+    };
+    let budget = Budget { limit_bytes: u64::MAX, allowance_bytes };
+    let mut applied = execute(budget, Some(outputs), part, window, stamp, view)?;
+    if applied.verdict != *voted {
+        let mut draft =
+            Draft::new(view, stamp, window.now_ms, Budget { allowance_bytes: u64::MAX, ..budget });
+        draft.voted = Some(outputs);
+        applied.writes = draft.run(part).map(|_| draft.written.writes).unwrap_or_default();
+    }
+    Some(applied)
+}
+
+#[inline]
+fn execute(
+    budget: Budget,
+    voted: Option<&[(u32, Output)]>,
+    part: &Part,
+    window: TokenWindow,
+    stamp: Stamp,
+    view: &impl View,
+) -> Option<Applied> {
+    let Budget { limit_bytes, allowance_bytes } = budget;
     // A store may or may not still have a forgotten token, so this must not count toward the limit.
     let mut token_cost = Cost::default();
     if let Some(token) = &part.token {
@@ -118,7 +160,8 @@ pub fn run_within(
             return Some(Applied { verdict, writes: Vec::new(), cost: token_cost });
         }
     }
-    let mut draft = Draft::new(view, stamp, window.now_ms, allowance_bytes);
+    let mut draft = Draft::new(view, stamp, window.now_ms, budget);
+    draft.voted = voted;
     let ran = match part.steps.iter().filter_map(|step| unmet_condition(step, &mut draft)).min() {
         Some(failure @ Rejection::Failed { .. }) if !draft.is_exhausted => {
             Err(draft.run(part).err().map_or(failure, |own| own.min(failure)))
@@ -126,7 +169,7 @@ pub fn run_within(
         Some(rejection) => Err(rejection),
         None => draft.run(part),
     };
-    let gave_up = draft.is_exhausted && allowance_bytes < MAX_COST_BYTES;
+    let gave_up = draft.is_exhausted && allowance_bytes < limit_bytes;
     (!gave_up).then(|| conclude(part, ran, draft.cost() + token_cost, draft))
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A [`Transaction`] is a list of [`Step`]s, each one operation on one key. It is cut into a [`Part`] for
 //! each shard that it touches. A shard [`certify`]s its part and arrives at a [`Verdict`]; the verdicts of
-//! all shards combine into the client's [`Answer`]; and each shard then [`apply`]s its part in the light of
+//! all shards combine into the client's [`Answer`]; and each shard then [`replay`]s its part in the light of
 //! that answer.
 //!
 //! Everything here is a pure function of its arguments, which is what lets every replica reach the same
@@ -33,8 +33,8 @@ mod walk;
 pub use answer::{Answer, Fault, Hitch, Output, Rejection, Verdict};
 pub use blob::Blob;
 pub use claim::{Claim, Swing};
-pub use cost::Cost;
-pub use execute::{Applied, View, Write, apply, apply_alone, certify, run_within};
+pub use cost::{Budget, Cost};
+pub use execute::{Applied, View, Write, apply, apply_alone, certify, replay, run_within};
 pub use guess::Guess;
 pub use hash::{Fields, Hash, HashOp, Page};
 pub use joint::JointOp;

@@ -12,7 +12,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
-use crate::limits::MAX_COST_BYTES;
 use crate::planted::{Bug, planted};
 use crate::{Blob, Condition, Fault, Key, Op, Output, Part, Space, Step, Transaction, Value, View};
 
@@ -53,7 +52,8 @@ pub enum LifetimeOp {
     /// Takes the key's deadline away. Outputs 1 if it had one, else 0.
     Persist,
     /// Strikes this deadline, once it has passed, from the timetable, and deletes the key if it still has it.
-    /// Outputs 1 if it deleted the key, else 0. It does nothing if the steps before it have used half of the cost limit.
+    /// Outputs 1 if it deleted the key, else 0. It does nothing, and outputs `Nil`, if the steps before it have used half
+    /// of the cost limit.
     Expire(u64),
 }
 
@@ -161,11 +161,7 @@ impl<V: View> Draft<'_, V> {
                 let old = self.get(key)?.filter(|old| old.deadline_ms.is_some());
                 old.map(|old| self.limit(key, old.value, old.deadline_ms, None)).is_some()
             }
-            LifetimeOp::Expire(deadline_ms) => {
-                // A batch of large keys must not fail as a whole, again and again. What is left stays due.
-                let has_room = self.cost().total_bytes() < MAX_COST_BYTES / 2;
-                has_room && deadline_ms <= self.now_ms && self.expire(key, deadline_ms)?
-            }
+            LifetimeOp::Expire(deadline_ms) => deadline_ms <= self.now_ms && self.expire(key, deadline_ms)?,
         };
         Ok(Output::Integer(done.into()))
     }

@@ -55,7 +55,7 @@ mod status;
 mod time;
 
 pub use admission::{Admission, TURN_REQUESTS};
-pub use delivery::{Delivery, Entry, Proposed};
+pub use delivery::{Delivery, Entry, Proposed, VerdictMismatch};
 pub use disk::{Block, Checkpoint, HardState, Receipt, Save, Stored};
 pub use effect::{Effect, Event, Leg, Refusal, Ticket};
 pub use gossip::LeaderMap;

@@ -1,8 +1,8 @@
 //! The cluster's shape, its timers and its bounds.
 
 use serde::{Deserialize, Serialize};
-use skein_data::SlotMap;
-use skein_data::limits::CHEAP_COST_BYTES;
+use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES};
+use skein_data::{Budget, SlotMap};
 
 use crate::Generation;
 
@@ -178,6 +178,8 @@ pub struct Limits {
     pub block_bytes: u64,
     /// How far the log may run ahead of the disk, the majority or the store before new work is refused.
     pub backlog_bytes: u64,
+    /// The cost beyond which a part is too expensive. All replicas must have the same, and only the simulator changes it.
+    pub max_cost_bytes: u64,
     /// The [cost](skein_data::Cost) up to which a request is never throttled.
     pub cheap_bytes: u64,
     /// The cost of the cheap work after which a leader ends its turn.
@@ -193,6 +195,13 @@ pub struct Limits {
     pub retained_checkpoints: u64,
 }
 
+impl Limits {
+    /// The budget for a vote or a read.
+    pub fn budget(&self, allowance_bytes: u64) -> Budget {
+        Budget { limit_bytes: self.max_cost_bytes, allowance_bytes }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
@@ -204,6 +213,7 @@ impl Default for Limits {
             forget_batch: 2_048,
             block_bytes: 1 << 20,
             backlog_bytes: 64 << 20,
+            max_cost_bytes: MAX_COST_BYTES,
             cheap_bytes: CHEAP_COST_BYTES,
             turn_bytes: 2 << 20,
             expensive_bytes_per_us: 512,

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use crate::{Address, ConfigError};
 
@@ -42,6 +43,20 @@ pub enum Error {
         by: String,
         /// Its address.
         at: Address,
+    },
+    /// Its data contradicts its shard's log.
+    #[error(
+        "verdict mismatch: {0}. It has stopped before applying it, and will stop there at every start. If the shard \
+         serves without this node, rebuild the node. If not, see \"A verdict mismatch\" in docs/operations.md"
+    )]
+    VerdictMismatch(String),
+    /// A file that an operator has put in its data folder cannot be read.
+    #[error("cannot read {}: {cause}; correct or remove the file", path.display())]
+    OperatorFile {
+        /// The file.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
     },
     /// Its disk failed it.
     #[error(transparent)]

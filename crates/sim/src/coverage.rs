@@ -16,6 +16,7 @@ listed! {
         Conflict,
         Declined,
         Failed,
+        TooExpensive,
         TokenMisused,
         TokenExpired,
         RefusedRecovering,
@@ -42,6 +43,9 @@ impl Sight {
             Ok(Answer::Committed(_)) => Self::Committed,
             Ok(Answer::Rejected(Rejection::Conflict)) => Self::Conflict,
             Ok(Answer::Rejected(Rejection::Declined { .. })) => Self::Declined,
+            Ok(Answer::Rejected(Rejection::Failed { fault: skein_data::Fault::TooExpensive, .. })) => {
+                Self::TooExpensive
+            }
             Ok(Answer::Rejected(Rejection::Failed { .. })) => Self::Failed,
             Ok(Answer::TokenMisused) => Self::TokenMisused,
             Ok(Answer::TokenExpired) => Self::TokenExpired,

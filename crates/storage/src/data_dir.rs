@@ -8,6 +8,7 @@
 //! *.note      whatever else the node wants to remember, and can do without
 //! quarantine/ earlier logs and stores
 //! rebuild     if present, the next start swaps the log and the store for empty ones
+//! force-apply transactions to apply in spite of a verdict mismatch; an operator's doing
 //! restore/    if present, the next start swaps them for the ones in here; an operator's doing
 //! ```
 //!

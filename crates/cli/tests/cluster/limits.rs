@@ -34,7 +34,7 @@ fn repeat(cluster: &Cluster, command: &str, mut count: usize) {
     }
 }
 
-fn restart_all(cluster: &Cluster) {
+pub fn restart_all(cluster: &Cluster) {
     for fault in [Fault::Kill, Fault::Restart] {
         cluster.ids().into_iter().for_each(|id| cluster.fault(fault, id));
     }
@@ -70,7 +70,7 @@ fn a_transaction_over_the_cost_limit_is_told_so_and_every_replica_agrees() {
         "EXECABORT Transaction discarded because of: command 33 failed: transaction is too expensive";
     assert!(matches!(&refusal, Reply::Error(text) if text.starts_with(expected)), "{refusal:?}");
 
-    // Each replica judges it again as it replays its log, and would stop if it disagreed.
+    // Each replica saves the logged verdict under the token again as it replays its log.
     restart_all(&cluster);
     assert_eq!(block(&cluster, deletes()), refusal);
     assert_eq!(cluster.ask("s0c", &["DBSIZE"]), Reply::Integer(40));

@@ -25,3 +25,4 @@ mod strangers;
 mod time;
 mod transactions;
 mod types;
+mod verdicts;

@@ -5,8 +5,9 @@ use std::cell::Cell;
 use proptest::prelude::*;
 use skein_data::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_VALUE_BYTES};
 use skein_data::{
-    Answer, Blob, Condition, Cost, Deadline, Due, Fault, HashOp, Key, LifetimeOp, MapStore, Op, Part, Record,
-    Records, Rejection, Stamp, Step, Transaction, View, apply_alone, run_within,
+    Answer, Blob, Budget, Condition, Cost, Deadline, Due, Fault, HashOp, Key, LifetimeOp, MapStore, Op, Part,
+    Record, Records, Rejection, Stamp, Step, Transaction, Verdict, View, apply_alone, certify, replay,
+    run_within,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -126,13 +127,63 @@ fn adds_that_pass_each_other_do_not_change_each_others_cost() {
     assert_eq!(costs, [last; 3]);
 }
 
+/// As if the meter had changed since the vote.
+#[test]
+fn a_replay_keeps_to_the_vote_whatever_the_part_costs_now() {
+    let value = large(MAX_VALUE_BYTES);
+    let set = LifetimeOp::Set { value, condition: None, deadline: Some(Deadline::In(1)) };
+    let Database { records, window, .. } = Database::with_large_keys(40, &set.into());
+    let (stamp, later) = (Stamp::default(), skein_data::TokenWindow { now_ms: 1, ..window });
+    let deletes = |count| on_keys(count, &Op::Delete);
+    // The last two are cut short by the limit, and yet are not too expensive.
+    let parts = [
+        (deletes(20), window),
+        (deletes(40), window),
+        (deletes(40), later),
+        (Due::expire(records.due(1)), later),
+    ];
+    for ((transaction, window), limit_bytes) in
+        parts.into_iter().zip([1, 4, 1, 1].map(|n| n * MAX_COST_BYTES / 2))
+    {
+        let part = Part::from(transaction);
+        let voted =
+            run_within(Budget { limit_bytes, ..Budget::FULL }, &part, window, stamp, &records).unwrap();
+        assert!(voted.verdict != certify(&part, window, &records));
+        let view = Counting(&records, Cell::new(0));
+        let replayed = replay(u64::MAX, &voted.verdict, &part, window, stamp, &view).unwrap();
+        assert!(replayed.verdict == voted.verdict && replayed.writes == voted.writes);
+        assert!(matches!(voted.verdict, Verdict::Yes(_)) || view.1.get() == 0);
+    }
+}
+
 proptest! {
+    /// A new leader votes again, and adds may have passed the part since the first vote.
+    #[test]
+    fn no_add_changes_a_verdict_at_any_limit(
+        name_bytes in prop::sample::select(&[1, 490, 512, 513, 4_000]),
+        ops in prop::collection::vec(prop::sample::select(&[Op::Add(1), Op::Require(Condition::AtLeast(i64::MIN))]), 1..5),
+        added in prop::sample::select(&[0, 1, -1, i64::MIN + 5, i64::MAX - 5]),
+    ) {
+        let on_counter = |ops: Vec<Op>| {
+            let step = |(op, position)| Step { position, key: Key::data(large(name_bytes)), op };
+            Transaction { steps: ops.into_iter().zip(0..).map(step).collect(), token: None }
+        };
+        let (part, before, mut after) = (Part::from(on_counter(ops)), Database::default(), Database::default());
+        after.run(on_counter(vec![Op::Add(added)]));
+        for limit_bytes in (0..25_000).step_by(250) {
+            let [first, second] = [&before, &after].map(|Database { records, window, .. }| {
+                run_within(Budget { limit_bytes, ..Budget::FULL }, &part, *window, Stamp::default(), records).unwrap()
+            });
+            prop_assert_eq!((first.verdict, first.cost), (second.verdict, second.cost));
+        }
+    }
+
     #[test]
     fn an_allowance_decides_only_whether_there_is_a_result(
         database in any_database(), transaction in any_transaction(), allowance_bytes in 0..3_000_u64,
     ) {
         let part = Part::from(transaction);
-        let run = |bytes| run_within(bytes, &part, database.window, Stamp::default(), &database.records);
+        let run = |bytes| run_within(Budget { allowance_bytes: bytes, ..Budget::FULL }, &part, database.window, Stamp::default(), &database.records);
         let full = run(MAX_COST_BYTES).unwrap();
         match run(allowance_bytes) {
             Some(applied) => prop_assert_eq!((applied.verdict, applied.writes), (full.verdict, full.writes)),

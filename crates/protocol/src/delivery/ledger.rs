@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skein_data::planted::{Bug, planted};
-use skein_data::{ShardId, Stamp, TokenWindow, View, Write};
+use skein_data::{Part, ShardId, Stamp, TokenWindow, Verdict, View, Write, replay};
 
 use super::ends::{Ended, Ends};
 use super::timekeeping::TokenHistory;
@@ -67,6 +67,14 @@ pub struct Proposed {
     pub window: TokenWindow,
 }
 
+impl Proposed {
+    /// What this shard voted.
+    pub fn own_verdict<'a>(&self, decision: &'a Decision) -> &'a Verdict {
+        let own = self.destinations.iter().position(|&shard| shard == self.stamp.shard);
+        &decision.verdicts[own.expect("only a destination proposes")]
+    }
+}
+
 /// A committed delivery, for the store.
 #[derive(Clone, Debug)]
 pub struct Delivery {
@@ -80,28 +88,32 @@ pub struct Delivery {
     pub cost_bytes: u64,
 }
 
+/// A shard has voted yes on a transaction, and this replica's data gives another verdict.
+#[derive(Clone, Debug)]
+pub struct VerdictMismatch {
+    /// The verdict that this replica finds.
+    pub found: Verdict,
+    /// What it writes if an operator has it apply the transaction all the same; see [`replay`].
+    pub forced_writes: Vec<Write>,
+}
+
 impl Delivery {
-    /// Certifies the part once more, against a store that has all earlier deliveries, and returns its writes.
-    ///
-    /// # Panics
-    ///
-    /// If the verdict is not the one that the shard voted. The replica's data must then be wrong.
-    pub fn apply(&self, store: &impl View) -> Vec<Write> {
+    /// [Replays](replay) the part against a store that has all earlier deliveries, and returns its writes.
+    pub fn apply(&self, store: &impl View) -> Result<Vec<Write>, VerdictMismatch> {
         self.apply_unpacked(&self.proposed.part.unpack(), store)
     }
 
     /// As [`apply`](Self::apply), for a host that has unpacked the part already.
-    pub fn apply_unpacked(&self, part: &skein_data::Part, store: &impl View) -> Vec<Write> {
-        let Self { id, proposed, decision, .. } = self;
-        let applied = skein_data::apply(part, proposed.window, decision.stamp, &decision.verdicts, store);
-        let own = proposed.destinations.iter().position(|&shard| shard == proposed.stamp.shard);
-        let voted = own.map(|own| &decision.verdicts[own]);
-        assert_eq!(
-            Some(&applied.verdict),
-            voted,
-            "this replica's verdict on {id:?} differs from its shard's vote"
-        );
-        applied.writes
+    pub fn apply_unpacked(&self, part: &Part, store: &impl View) -> Result<Vec<Write>, VerdictMismatch> {
+        let Self { proposed, decision, .. } = self;
+        let voted = proposed.own_verdict(decision);
+        let mut applied = replay(u64::MAX, voted, part, proposed.window, decision.stamp, store)
+            .expect("a part with the full allowance has a verdict");
+        applied.settle(part, proposed.window, &decision.verdicts);
+        if applied.verdict != *voted {
+            return Err(VerdictMismatch { found: applied.verdict, forced_writes: applied.writes });
+        }
+        Ok(applied.writes)
     }
 }
 

@@ -44,7 +44,7 @@ use std::sync::Arc;
 
 pub(crate) use applying::{Applying, Written};
 pub(crate) use ledger::Ledger;
-pub use ledger::{Delivery, Entry, Proposed};
+pub use ledger::{Delivery, Entry, Proposed, VerdictMismatch};
 use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Map, Stamp, View};

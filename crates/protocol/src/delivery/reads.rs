@@ -187,11 +187,10 @@ impl Scheduler {
         } else {
             self.timekeeper.window(env.cx)
         };
-        let allowance = self.allowance(env);
+        let budget = env.cx.settings.limits.budget(self.allowance(env));
         let store = self.overlay.shortcut(&part, store);
         let view = self.overlay.over(&store);
-        let Some(Applied { verdict, cost, .. }) =
-            run_within(allowance, &part, window, Stamp::default(), &view)
+        let Some(Applied { verdict, cost, .. }) = run_within(budget, &part, window, Stamp::default(), &view)
         else {
             self.throttle.charge_attempt(env.cx);
             return self.defer_read(id, part, env);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Applied, Cost, Stamp, View, Write, run_within};
+use skein_data::{Applied, Cost, Stamp, View, Write, replay, run_within};
 use smallvec::smallvec;
 
 use super::{Ending, Entry, Env, Open, Proposed, Scheduler};
@@ -99,7 +99,11 @@ impl Scheduler {
         }
         let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
         let known_bytes = part.handling_bytes().max(decision.map_or(0, Decision::size_bytes));
-        let run = || run_within(allowance, part, proposed.window, stamp, &self.overlay.over(store));
+        let (window, view) = (proposed.window, self.overlay.over(store));
+        let run = || match decision {
+            Some(decision) => replay(allowance, proposed.own_verdict(decision), part, window, stamp, &view),
+            None => run_within(env.cx.settings.limits.budget(allowance), part, window, stamp, &view),
+        };
         let applied = (known_bytes <= allowance).then(run).flatten();
         if applied.is_none() {
             self.throttle.charge_attempt(env.cx);
@@ -156,7 +160,8 @@ impl Scheduler {
     ) -> bool {
         let &Proposed { stamp, window, .. } = proposed;
         let store = self.overlay.shortcut(part, store);
-        let Some(mut applied) = run_within(allowance, part, window, stamp, &self.overlay.over(&store)) else {
+        let budget = env.cx.settings.limits.budget(allowance);
+        let Some(mut applied) = run_within(budget, part, window, stamp, &self.overlay.over(&store)) else {
             return false;
         };
         applied.settle_alone(part, window);

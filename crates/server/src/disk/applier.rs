@@ -10,7 +10,7 @@ use skein_data::{Key, Op, Part, Record, Space, View};
 use skein_protocol::{Checkpoint, Delivery, Index};
 use skein_storage::{Error, Skipped, Staged, Writer};
 
-use super::{PREFETCHED_PARTS, Store};
+use super::{ForceApply, PREFETCHED_PARTS, Store};
 use crate::mail::Mail;
 
 /// No client waits for this thread, so it lets work gather instead of being woken for every block. A replica
@@ -51,7 +51,7 @@ impl View for Batch<'_> {
 }
 
 /// Returns whether one of the deliveries removed all keys.
-fn apply(store: &Store, writer: &mut Writer, deliveries: &[Delivery]) -> bool {
+fn apply(store: &Store, writer: &mut Writer, force_apply: &ForceApply, deliveries: &[Delivery]) -> bool {
     let (batch, mut flushed) = (Batch { store, unread: Cell::new(deliveries) }, false);
     for some in deliveries.chunks(PREFETCHED_PARTS) {
         let parts: Vec<_> = some.iter().map(|delivery| delivery.proposed.part.unpack()).collect();
@@ -59,7 +59,9 @@ fn apply(store: &Store, writer: &mut Writer, deliveries: &[Delivery]) -> bool {
         let set = parts.iter().flat_map(|part| &part.steps).filter(|step| matches!(step.op, Op::Set(_)));
         store.reader.prefetch(read, set.map(|step| &step.key));
         for (delivery, part) in some.iter().zip(&parts) {
-            let writes = delivery.apply_unpacked(part, &batch);
+            let writes = delivery.apply_unpacked(part, &batch).unwrap_or_else(|mismatch| {
+                force_apply.resolve(delivery, part, mismatch).unwrap_or_else(|error| store.node.halt(error))
+            });
             flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
             writer.write(writes);
         }
@@ -67,7 +69,7 @@ fn apply(store: &Store, writer: &mut Writer, deliveries: &[Delivery]) -> bool {
     flushed
 }
 
-pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>) {
+pub(super) fn run(store: &Store, mut writer: Writer, force_apply: &ForceApply, jobs: &mpsc::Receiver<Job>) {
     let node = &store.node;
     while let Ok(first) = jobs.recv() {
         for job in std::iter::once(first).chain(jobs.try_iter()) {
@@ -76,7 +78,7 @@ pub(super) fn run(store: &Store, mut writer: Writer, jobs: &mpsc::Receiver<Job>)
                     let was_dirty = writer.dirty_bytes() > DIRTY_BYTES;
                     node.insight.transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
                     // The disk gives up flushed keys at the next checkpoint.
-                    let flushed = apply(store, &mut writer, &deliveries);
+                    let flushed = apply(store, &mut writer, force_apply, &deliveries);
                     store.applied.store(index, Release);
                     if flushed || (!was_dirty && writer.dirty_bytes() > DIRTY_BYTES) {
                         node.mailbox.post(Mail::CheckpointWanted);

@@ -4,6 +4,7 @@
 //! more than it has reported applied.
 
 mod applier;
+mod mismatch;
 pub(crate) mod quarantine;
 pub(crate) mod repair;
 mod saver;
@@ -21,6 +22,7 @@ use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Origin, Save};
 use skein_storage::{Log, Reader, Reserve, Skipped, Writer};
 
 use self::applier::Job;
+pub(crate) use self::mismatch::ForceApply;
 pub(crate) use self::repair::Repairing;
 use self::repair::{patiently, patiently_until};
 pub(crate) use self::space::DiskSpace;
@@ -105,6 +107,7 @@ impl Disk {
         reader: Reader,
         writer: Writer,
         reserve: Reserve,
+        force_apply: ForceApply,
     ) -> io::Result<Self> {
         let store = Store { node: node.clone(), reader, applied: Arc::default() };
         repair::start(node, &store.reader)?;
@@ -120,7 +123,7 @@ impl Disk {
         let view = store.clone();
         let applier = thread::Builder::new()
             .name("applier".into())
-            .spawn(move || applier::run(&view, writer, &job_queue))?;
+            .spawn(move || applier::run(&view, writer, &force_apply, &job_queue))?;
         let (view, (scans, scan_queue)) = (store.clone(), mpsc::sync_channel(walker::MAX_SCANS));
         thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &scan_queue))?;
         Ok(Self {

@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::unbounded_channel;
 
 use self::ports::listen;
-use crate::disk::{Disk, quarantine};
+use crate::disk::{Disk, ForceApply, quarantine};
 use crate::event_loop::EventLoop;
 use crate::insight::monitor;
 use crate::mail::Mail;
@@ -64,7 +64,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
     let replica = Replica::new(node.me, node.settings(), stored, checkpoint, nonce, node.clock.now());
-    let disk = Disk::start(&node, log, reader.clone(), writer, reserve)?;
+    let disk = Disk::start(&node, log, reader.clone(), writer, reserve, ForceApply::read(data)?)?;
     EventLoop::start(&node, replica, disk, poller, inbox)?;
 
     let accepting = tokio::spawn(ports::accept_clients(node.clone(), clients));

@@ -11,6 +11,7 @@ pub(crate) mod order;
 pub(crate) mod replication;
 pub(crate) mod serializability;
 pub(crate) mod tokens;
+pub(crate) mod verdicts;
 
 use skein_data::{Answer, Transaction};
 use skein_protocol::{Delivery, Event, NodeId, Outcome, Refusal, Settings, Ticket, TxnId};
@@ -23,12 +24,15 @@ use self::lifetimes::Lifetimes;
 use self::order::Order;
 use self::replication::Replication;
 use self::tokens::Tokens;
+use self::verdicts::Verdicts;
 
 /// What a run must keep to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Invariant {
     /// All who know a transaction's final stamp or its outcome know the same.
     Agreement,
+    /// A part gets the verdict that its shard voted, wherever it is certified in the order of the log.
+    StableVerdicts,
     /// Conflicting transactions take effect in the order of their final stamps.
     Order,
     /// What is committed, or final, survives whoever is elected next.
@@ -91,6 +95,7 @@ pub(crate) struct Checkers {
     pub order: Order,
     pub replication: Replication,
     pub tokens: Tokens,
+    pub verdicts: Verdicts,
 }
 
 impl Checkers {
@@ -104,6 +109,7 @@ impl Checkers {
             order: Order::new(settings),
             replication: Replication::new(settings.slots.shards()),
             tokens: Tokens::new(settings.keep_tokens_ms),
+            verdicts: Verdicts::new(settings),
         }
     }
 

@@ -10,6 +10,7 @@ use skein_data::{Answer, MapStore, Part, Records, TokenWindow, Write};
 
 use super::hidden;
 use super::history::{Call, History};
+use super::verdicts::Verdicts;
 use super::{Invariant, Verdict, Violation, ensure};
 
 /// The search gives up after trying this many requests in vain.
@@ -22,6 +23,8 @@ struct Candidate<'a> {
     ticket: usize,
     call: &'a Call,
     whole: Part,
+    /// The cost limit is for each shard, so it is the one thing for which the machine must know of them.
+    shards: Option<&'a Verdicts>,
     answer: Option<&'a Answer>,
     /// Its answer says that it changed nothing, so it does no harm to place it as early as it fits.
     inert: bool,
@@ -35,11 +38,12 @@ struct Search<'a> {
     best: (usize, usize),
 }
 
-pub(crate) fn check(history: &History) -> Verdict {
+pub(crate) fn check(history: &History, shards: &Verdicts) -> Verdict {
     // Numbers past the last ticket name what is hidden.
     let walked = hidden::reads_in_walks(&history.calls);
     let calls = history.calls.iter().chain(&history.expiries).chain(&walked);
     let mut candidates: Vec<_> = calls.enumerate().filter_map(Candidate::of).collect();
+    candidates.iter_mut().for_each(|candidate| candidate.shards = Some(shards));
     let ran_at = |call: &Call| call.decided.filter(|decided| !decided.expired).map(|decided| decided.instant);
     candidates.sort_by_key(|candidate| ran_at(candidate.call).unwrap_or(u64::MAX));
     let all = (0..candidates.len()).collect();
@@ -98,12 +102,14 @@ impl<'a> Candidate<'a> {
         // A full shard answers for a token by reading it, which fits only where the token is saved already.
         let recalled = whole.token.is_some() && answer.is_some() && call.decided.is_none();
         let inert = !call.writes() || (rejected && whole.token.is_none()) || recalled;
-        Some(Self { ticket, call, whole, answer, inert })
+        Some(Self { ticket, call, whole, shards: None, answer, inert })
     }
 
-    /// The verdict in `state`, if it is the one that the client got.
-    fn verdict(&self, state: &State) -> Option<[skein_data::Verdict; 1]> {
-        let verdict = [skein_data::certify(&self.whole, TokenWindow::default(), state)];
+    /// The verdicts in `state`, if they make the answer that the client got.
+    fn verdict(&self, state: &State) -> Option<Vec<skein_data::Verdict>> {
+        let verdict = self.shards.and_then(|shards| shards.if_too_expensive(&self.call.transaction, state));
+        let verdict =
+            verdict.unwrap_or_else(|| vec![skein_data::certify(&self.whole, TokenWindow::default(), state)]);
         self.answer.is_none_or(|answer| *answer == Answer::of(&verdict)).then_some(verdict)
     }
 

@@ -4,6 +4,7 @@
 //! long and the limits tiny, so that a run of a few hundred ticks sees what a real cluster sees in a bad year.
 
 use skein_data::SlotMap;
+use skein_data::limits::MAX_COST_BYTES;
 use skein_protocol::{Limits, Order, Settings, Timing};
 
 use crate::dice::Dice;
@@ -14,6 +15,9 @@ const MESSAGE_KINDS: [&str; 10] =
 
 /// Longer than any run, and shorter than a clock's jump.
 pub(super) const KEEP_TOKENS_LONG_MS: u64 = 50 * 60_000;
+
+/// More than any request costs but those that are made to come near it.
+pub(super) const LOW_COST_LIMIT_BYTES: u64 = 20_000;
 
 pub(super) fn settings(tick_us: u64, dice: &mut Dice) -> Settings {
     let slots = SlotMap::even(dice.pick(&[1, 2, 2, 2, 2, 2, 3, 3, 3, 4]));
@@ -65,6 +69,7 @@ fn limits(dice: &mut Dice) -> Limits {
         forget_batch: 4,
         block_bytes: dice.pick(&[1, 300, 2_000, 2_000]),
         backlog_bytes: dice.pick(&[400, 2_000, 20_000]),
+        max_cost_bytes: if dice.percent(10) { LOW_COST_LIMIT_BYTES } else { MAX_COST_BYTES },
         cheap_bytes: dice.pick(&[300, 1_000, 16_000, 16_000]),
         turn_bytes: dice.pick(&[2_000, 1 << 20, 1 << 20]),
         expensive_bytes_per_us: dice.pick(&[8, 512]),

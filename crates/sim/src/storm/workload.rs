@@ -3,10 +3,10 @@
 use skein_data::{
     Answer, Blob, Condition, Key, Op, Output, ShardId, Step, Token, TokenUse, Transaction, Version,
 };
-use skein_data::{Deadline, HashOp, JointOp, LifetimeOp, Only, Walk};
+use skein_data::{Cost, Deadline, HashOp, JointOp, LifetimeOp, Only, Walk};
 use skein_protocol::{NodeId, Settings};
 
-use super::shape::KEEP_TOKENS_LONG_MS;
+use super::shape::{KEEP_TOKENS_LONG_MS, LOW_COST_LIMIT_BYTES};
 use crate::check::history::Call;
 use crate::dice::Dice;
 use crate::listed::listed;
@@ -155,6 +155,14 @@ impl Workload {
                 }
             }
         }
+        if world.settings.limits.max_cost_bytes == LOW_COST_LIMIT_BYTES
+            && !matches!(kind, Kind::Read | Kind::ReadSeveral | Kind::Flush | Kind::Joint)
+            && dice.percent(60)
+        {
+            let keys = &self.shards[dice.pick(&[home, home, 0])];
+            steps.retain(|(key, _)| !key.name.ends_with(keys.tag.as_bytes()));
+            steps.extend(keys.near_the_cost_limit(calls.len(), dice));
+        }
         if kind == Kind::Flush {
             steps.truncate(dice.pick(&[0, 0, 2]));
             steps.insert(dice.index(steps.len() + 1), (Key::all(), Op::Flush));
@@ -235,6 +243,22 @@ impl Keys {
         let tag = tag.expect("the letters cover a few shards");
         let key = |name| Key::data(format!("{name}{shard}{tag}"));
         Self { strings: [key('x'), key('y')], counter: key('n'), hash: key('h'), tag }
+    }
+
+    /// An add to a counter that a few requests in a row share, and that the first of them creates. Half of the adds come with
+    /// conditions that hold, and that cost a little more or less than the limit. The counter's name is long, so that it counts.
+    fn near_the_cost_limit(&self, number: usize, dice: &mut Dice) -> Vec<(Key, Op)> {
+        let [counter, absent] =
+            [format!("{:0600}", number / 4), "z".into()].map(|name| Key::data(name + &self.tag));
+        let mut steps = vec![(counter.clone(), Op::Add(1))];
+        if dice.percent(50) {
+            let cost = |key| Cost::of(key, None).total_bytes();
+            let most_reads = (LOW_COST_LIMIT_BYTES - cost(&counter)) / cost(&absent);
+            let reads = (most_reads - dice.up_to(8)) as usize;
+            steps.extend(std::iter::repeat_n((absent, Op::Require(Condition::Absent)), reads));
+            steps.insert(dice.index(steps.len()), (counter, Op::Require(Condition::AtLeast(0))));
+        }
+        steps
     }
 }
 

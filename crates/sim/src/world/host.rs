@@ -136,7 +136,7 @@ impl World {
             Some(StoreJob::Apply(index, deliveries)) => {
                 for delivery in &deliveries {
                     self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
-                    let writes = delivery.apply(&process.store.data);
+                    let writes = self.checkers.verdicts.apply(node, delivery, &process.store.data)?;
                     self.checkers.lifetimes.on_stored(&writes);
                     process.store.write(writes);
                 }

@@ -239,7 +239,7 @@ impl World {
 
     /// Checks that what the clients have seen so far is strictly serializable.
     pub fn check_history(&self) -> Verdict {
-        serializability::check(&self.checkers.history)
+        serializability::check(&self.checkers.history, &self.checkers.verdicts)
     }
 
     fn schedule(&mut self, after_us: u64, node: NodeId, what: Local) {

@@ -161,7 +161,7 @@ impl Nodes {
                     Effect::Save(save) => replica.handle_saved(save.done()),
                     Effect::Apply { index, deliveries } => {
                         for delivery in deliveries {
-                            let writes = delivery.apply(&store).into_iter();
+                            let writes = delivery.apply(&store).expect("the verdict stands").into_iter();
                             store.extend(
                                 writes.map(|(key, record)| (key, record.expect("nothing is deleted"))),
                             );

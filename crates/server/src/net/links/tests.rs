@@ -31,7 +31,10 @@ fn links(folder: &std::path::Path, delay: &str, poll: &mio::Poll) -> Links {
     let mut node = Node::new(config, me, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0);
     node.machine.has_spare_cores = true;
     let (node, Loaded { log, reader, writer, .. }) = (Arc::new(node), dir.load(1 << 26, |_| ()).unwrap());
-    let warmer = Disk::start(&node, log, reader, writer, dir.reserve(0)).unwrap().start_warmer().unwrap();
+    let warmer = Disk::start(&node, log, reader, writer, dir.reserve(0), Default::default())
+        .unwrap()
+        .start_warmer()
+        .unwrap();
     Links::new(node, warmer, poll.registry().try_clone().unwrap()).unwrap()
 }
 

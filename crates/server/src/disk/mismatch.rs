@@ -1,0 +1,78 @@
+//! What a node does when its data contradicts a logged verdict: it stops, unless an operator has named the transaction.
+
+use std::fs;
+use std::io::ErrorKind::NotFound;
+use std::path::Path;
+
+use skein_data::{Answer, Part, Space, Verdict, Write};
+use skein_protocol::{Delivery, VerdictMismatch};
+
+use crate::Error;
+
+/// In the data folder. It lists the transactions to apply in spite of a mismatch, or says `all`.
+const FILE: &str = "force-apply";
+
+/// The most keys that a message names.
+const KEYS_NAMED: usize = 16;
+
+/// The words in that file.
+#[derive(Default)]
+pub(crate) struct ForceApply(Vec<String>);
+
+impl ForceApply {
+    pub fn read(data: &Path) -> Result<Self, Error> {
+        let path = data.join(FILE);
+        match fs::read_to_string(&path) {
+            Ok(text) => {
+                tracing::warn!("will not stop at a verdict mismatch that {} names", path.display());
+                Ok(Self(text.split_whitespace().map(String::from).collect()))
+            }
+            Err(cause) if cause.kind() == NotFound => Ok(Self::default()),
+            Err(cause) => Err(Error::OperatorFile { path, cause }),
+        }
+    }
+
+    /// The writes to make, or the error with which to stop.
+    #[cold]
+    pub fn resolve(
+        &self,
+        delivery: &Delivery,
+        part: &Part,
+        mismatch: VerdictMismatch,
+    ) -> Result<Vec<Write>, Error> {
+        let (id, description) = (format!("{:?}", delivery.id), describe(delivery, part, &mismatch.found));
+        if !self.0.iter().any(|word| *word == id || word == "all") {
+            return Err(Error::VerdictMismatch(description));
+        }
+        let keys_written = mismatch.forced_writes.iter().filter(|(key, _)| key.space == Space::Data);
+        tracing::error!(keys_written = keys_written.count(), "forced past a verdict mismatch: {description}");
+        Ok(mismatch.forced_writes)
+    }
+}
+
+/// Names keys, and no values.
+fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
+    let Delivery { id, proposed, decision, .. } = delivery;
+    let ended = match Answer::of(&decision.verdicts) {
+        Answer::Committed(_) => "committed",
+        _ => "did not commit",
+    };
+    let found = match found {
+        Verdict::Yes(_) | Verdict::Bulky(_) => "other replies".into(),
+        Verdict::No(rejection) => format!("a rejection ({rejection:?})"),
+        Verdict::Overruled(_) => "a token that is used already".into(),
+        Verdict::Due(_) => "a key that has expired".into(),
+        Verdict::Mistaken(_) => "another result of MSETNX".into(),
+    };
+    let mut keys: Vec<_> = part.claims().iter().map(|(key, _)| format!("{key:?}")).collect();
+    if keys.len() > KEYS_NAMED {
+        keys[KEYS_NAMED] = format!("and {} more", keys.len() - KEYS_NAMED);
+        keys.truncate(KEYS_NAMED + 1);
+    }
+    format!(
+        "this shard voted yes on transaction {id:?}, which {ended} on shards {:?}, but this replica's data gives {found}; \
+         its keys here are {}",
+        proposed.destinations,
+        keys.join(", ")
+    )
+}

@@ -1,0 +1,58 @@
+//! A part gets the verdict that its shard voted, wherever it is certified in the order of the log.
+//!
+//! Replicas take a rejection from the log, and ignore the cost limit. This checker does neither, because a new leader that
+//! votes again has no logged verdict to go by.
+
+use skein_data::limits::MAX_COST_BYTES;
+use skein_data::{Budget, Fault, Part, Rejection, SlotMap, Stamp, TokenWindow, Transaction, View, Write};
+use skein_protocol::{Delivery, NodeId, Settings};
+
+use super::{Invariant, Verdict, Violation, ensure};
+
+pub(crate) struct Verdicts {
+    slots: SlotMap,
+    budget: Budget,
+}
+
+impl Verdicts {
+    pub fn new(settings: &Settings) -> Self {
+        Self { slots: settings.slots, budget: settings.limits.budget(u64::MAX) }
+    }
+
+    fn certify(&self, part: &Part, window: TokenWindow, store: &impl View) -> skein_data::Verdict {
+        let applied = skein_data::run_within(self.budget, part, window, Stamp::default(), store);
+        applied.expect("a part with the full allowance has a verdict").verdict
+    }
+
+    /// The writes that `node` makes for a delivery.
+    pub fn apply(&self, node: NodeId, delivery: &Delivery, store: &impl View) -> Verdict<Vec<Write>> {
+        let Delivery { id, proposed, decision, .. } = delivery;
+        let (part, voted) = (proposed.part.unpack(), proposed.own_verdict(decision));
+        let found = self.certify(&part, proposed.window, store);
+        ensure!(
+            found == *voted,
+            Invariant::StableVerdicts,
+            "{id:?} was voted {voted:?}, but {node:?} finds {found:?}"
+        );
+        delivery.apply_unpacked(&part, store).map_err(|mismatch| Violation {
+            invariant: Invariant::StableVerdicts,
+            evidence: format!("{node:?} stops at {id:?}, which it replays as {:?}", mismatch.found),
+        })
+    }
+
+    /// The verdicts on a transaction's parts, if one of them is too expensive for a lowered limit.
+    pub fn if_too_expensive(
+        &self,
+        transaction: &Transaction,
+        data: &impl View,
+    ) -> Option<Vec<skein_data::Verdict>> {
+        let parts =
+            (self.budget.limit_bytes < MAX_COST_BYTES).then(|| transaction.clone().cut(&self.slots))?;
+        let verdicts: Vec<_> =
+            parts.iter().map(|(_, part)| self.certify(part, TokenWindow::default(), data)).collect();
+        let is_too_expensive = |verdict: &_| {
+            matches!(verdict, skein_data::Verdict::No(Rejection::Failed { fault: Fault::TooExpensive, .. }))
+        };
+        verdicts.iter().any(is_too_expensive).then_some(verdicts)
+    }
+}
