@@ -4,10 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use skein_disk::Disk;
 use skein_protocol::{Effect, Event, NodeId, Prepared, Refusal, Replica, Ticket};
 
 use crate::clock::thread_cpu_us;
-use crate::disk::Disk;
 use crate::door::Door;
 use crate::insight::Readings;
 use crate::mail::Mail;
@@ -146,7 +146,7 @@ impl EventLoop {
         if now_us >= self.publish_us || surveyed || leads != self.node.leads.load(Relaxed) {
             self.publish_us = now_us + PUBLISH_US;
             self.node.leads.store(leads, Relaxed);
-            self.node.disk_space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
+            self.node.disk.space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
             let readings =
                 Readings::take(&self.replica, self.node.config.slot_map().shards(), self.links.traffic());
             *self.node.insight.readings.lock() = readings;
@@ -159,14 +159,7 @@ impl EventLoop {
 
     fn open(&mut self, mail: Mail, now_us: u64) {
         match mail {
-            Mail::Saved(receipt) => self.replica.handle_saved(receipt),
-            Mail::Checkpointed(index) => self.replica.handle_checkpointed(index),
-            Mail::CheckpointWanted => self.replica.request_checkpoint(),
-            Mail::DiskFull(is_full) => self.replica.set_disk_full(is_full),
-            Mail::Snapshot(installed) => self.replica.handle_snapshot(installed.as_ref()),
-            Mail::Warmed(from, message) => self.replica.handle_message(from, message),
-            Mail::Due { due, has_deadlines } => self.replica.handle_due(due, has_deadlines),
-            Mail::Walked(id, walked) => self.replica.handle_walked(id, walked),
+            Mail::Disk(event) => event.deliver(&mut self.replica),
             Mail::Survey => {
                 self.survey_us = self.survey_us.min(self.replica.survey_leaders(self.node.clock.now()))
             }
@@ -191,14 +184,6 @@ impl EventLoop {
                     self.node.runtime.spawn(check_alive(self.node.clone(), peer, asked_us));
                 }
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
-                Effect::Save(save) => self.disk.save(save),
-                Effect::Apply { index, deliveries } => self.disk.apply(index, deliveries),
-                Effect::Checkpoint(checkpoint) => self.disk.checkpoint(checkpoint),
-                Effect::FetchSnapshot { from, origin, beyond } => {
-                    self.disk.fetch_snapshot(from, origin, beyond)
-                }
-                Effect::FindDue { now_ms, most } => self.disk.find_due(now_ms, most),
-                Effect::Walk(leg) => self.disk.walk(leg),
                 Effect::Report(Event::Recovered) => tracing::info!("caught up with its peers"),
                 Effect::Report(Event::Elected(ballot)) => {
                     let name = |replica| self.node.config_of(NodeId { replica, ..self.node.me }).id;
@@ -209,6 +194,7 @@ impl EventLoop {
                     tracing::info!(ballot = ballot.number(), "stepped down")
                 }
                 Effect::Report(event) => tracing::trace!(target: "skein::transactions", "{event:?}"),
+                other => assert!(self.disk.carry_out(other).is_none(), "the other effects are the disk's"),
             }
         }
         if !replies.is_empty() {

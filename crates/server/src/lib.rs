@@ -1,9 +1,9 @@
 //! One Skein node: the protocol's [`Replica`](skein_protocol::Replica), given sockets, disks and clocks.
 //!
 //! ```text
-//!  clients ◀──▶ doors ◀─┐                       ┌─▶ disk::saver    the log: one durable write at a time
+//!  clients ◀──▶ doors ◀─┐                       ┌─▶ saver (skein_disk)    the log: one durable write at a time
 //!                       ├──▶ event_loop ────────┤
-//!  peers ◀───▶ net ◀────┘    (owns the replica) └─▶ disk::applier  the store: deliveries and checkpoints
+//!  peers ◀───▶ net ◀────┘    (owns the replica) └─▶ applier (skein_disk)  the store: deliveries and checkpoints
 //!
 //!  the calling thread: run (listening, signals), net::handshake (dialling), http, insight
 //! ```
@@ -16,7 +16,6 @@
 
 mod clock;
 mod config;
-mod disk;
 mod door;
 mod error;
 mod event_loop;

@@ -1,7 +1,6 @@
 //! All that other threads can tell the event loop.
 
-use skein_data::{Due, Walked};
-use skein_protocol::{Checkpoint, Index, Inspection, Message, NodeId, Origin, Receipt, Replicas, TxnId};
+use skein_protocol::{Inspection, Origin, Replicas};
 use tokio::sync::oneshot;
 
 use crate::net::Errand;
@@ -9,21 +8,7 @@ use crate::net::Errand;
 /// News for the event loop. Each answers something that it asked for, or stands for a connection or a request
 /// that is waiting, so the mailbox cannot grow without bound.
 pub(crate) enum Mail {
-    Saved(Receipt),
-    Checkpointed(Index),
-    /// The store wants a checkpoint sooner than the log calls for one.
-    CheckpointWanted,
-    /// The disk has become full, or has room again.
-    DiskFull(bool),
-    /// A snapshot has been installed, or its transfer has failed.
-    Snapshot(Option<Checkpoint>),
-    /// A peer's message whose keys have been fetched from the disk.
-    Warmed(NodeId, Message),
-    Due {
-        due: Vec<Due>,
-        has_deadlines: bool,
-    },
-    Walked(TxnId, Walked),
+    Disk(skein_disk::Event),
     /// A client wants to know who leads each shard.
     Survey,
     Links(Errand),

@@ -5,12 +5,12 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use parking_lot::Mutex;
+use skein_disk::Warmer;
 use skein_protocol::Ticket;
 use skein_trust::Channel;
 
 use super::balance::FLOOD_DOOR;
 use super::{ClientTraffic, Closing, Door, DoorMail, Reply};
-use crate::disk::Warmer;
 use crate::mailbox::Mailbox;
 use crate::node::Node;
 use crate::turns::Poller;

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use skein_data::{Answer, Transaction};
+use skein_disk::Warmer;
 use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
 
@@ -26,7 +27,6 @@ use self::clients::{Clients, Forwarded, Mover};
 pub(crate) use self::doors::Doors;
 pub(crate) use self::traffic::ClientTraffic;
 use crate::clock::thread_cpu_us;
-use crate::disk::Warmer;
 use crate::insight::hot_keys::Sampler;
 use crate::mailbox::Inbox;
 use crate::net::Token;

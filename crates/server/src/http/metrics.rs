@@ -51,7 +51,7 @@ impl Collector for Metrics {
             ConstGauge::new(value as i64).encode(gauge)?;
         }
         let times = [
-            ("skein_save_seconds", "A recent log sync.", node.insight.save_us.load(Relaxed)),
+            ("skein_save_seconds", "A recent log sync.", node.disk.save_us.load(Relaxed)),
             ("skein_round_trip_seconds", "The least recent round trip to other nodes.", status.round_trip_us),
             (
                 "skein_election_timeout_seconds",
@@ -128,7 +128,7 @@ fn gauges(
         (
             "skein_disk_full",
             "Whether that disk is down to its reserve.",
-            node.disk_space.is_full.load(Relaxed).into(),
+            node.disk.space.is_full.load(Relaxed).into(),
         ),
         ("skein_quarantined_copies", "Copies of its data in quarantine.", findings.quarantined.len() as u64),
         ("skein_damaged_tables", "Tables that are damaged and not yet replaced.", findings.damaged_tables),
@@ -143,7 +143,7 @@ fn gauges(
 }
 
 fn counters(node: &Node, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sample> {
-    let applied = node.insight.transactions_applied.load(Relaxed);
+    let applied = node.disk.transactions_applied.load(Relaxed);
     vec![
         ("skein_requests_answered", "Requests that got an answer.", clients.answered),
         ("skein_requests_refused", "Requests that got TRYAGAIN.", clients.refused),
@@ -151,17 +151,17 @@ fn counters(node: &Node, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sa
         (
             "skein_scrubbed_bytes",
             "Bytes of tables verified in the background.",
-            node.repairing.scrubbed_bytes.load(Relaxed),
+            node.disk.repairing.scrubbed_bytes.load(Relaxed),
         ),
         (
             "skein_tables_repaired",
             "Damaged tables that were replaced.",
-            node.repairing.repaired_tables.load(Relaxed),
+            node.disk.repairing.repaired_tables.load(Relaxed),
         ),
         (
             "skein_repair_fetched_bytes",
             "Bytes fetched from peers for that.",
-            node.repairing.fetched_bytes.load(Relaxed),
+            node.disk.repairing.fetched_bytes.load(Relaxed),
         ),
         ("skein_clients_dropped", "Clients that did not log in, stalled or held too much.", clients.dropped),
         ("skein_clients_moved", "Connections handed from one thread to another.", clients.moved),

@@ -14,8 +14,6 @@ pub(crate) mod status;
 pub(crate) mod stuck;
 pub(crate) mod waits;
 
-use std::sync::atomic::AtomicU64;
-
 use parking_lot::Mutex;
 
 pub(crate) use self::readings::Readings;
@@ -27,7 +25,4 @@ pub(crate) struct Insight {
     pub findings: Mutex<monitor::Findings>,
     pub key_samples: hot_keys::Samples,
     pub overview: overview::Overview,
-    /// How long a save has taken lately.
-    pub save_us: AtomicU64,
-    pub transactions_applied: AtomicU64,
 }

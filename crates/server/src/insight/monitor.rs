@@ -112,7 +112,7 @@ impl Monitor {
 
     fn recent(&mut self) -> Recent {
         let (traffic, now_us) = (self.node.doors.traffic(), self.node.clock.monotonic_us());
-        let applied = self.node.insight.transactions_applied.load(Relaxed);
+        let applied = self.node.disk.transactions_applied.load(Relaxed);
         let (earlier, applied_earlier, then_us) =
             std::mem::replace(&mut self.last, (traffic.clone(), applied, now_us));
         let per_s = |count: u64| count * 1_000_000 / (now_us - then_us).max(1);
@@ -173,11 +173,11 @@ fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
         note("stalled", "its event loop stands still; check the machine's disk, memory and load".into());
     }
     // An idle node's last saves may be long past.
-    let save_us = node.insight.save_us.load(Relaxed);
+    let save_us = node.disk.save_us.load(Relaxed);
     if save_us > SLOW_SAVE_US && findings.recent.applied_per_s > 0 {
         note("slow_disk", format!("takes {} ms to sync its log; give it a disk of its own", save_us / 1_000));
     }
-    if node.disk_space.is_full.load(Relaxed) {
+    if node.disk.space.is_full.load(Relaxed) {
         let advice = "its shard refuses new data unless most replicas have room; delete keys or add space";
         note("disk_full", format!("has a full disk, and lives on its reserve; {advice}"));
     } else if findings.disk_free_bytes
@@ -190,7 +190,7 @@ fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
         );
     }
     if findings.damaged_tables > 0 {
-        let ranges = node.repairing.stalled_ranges.load(Relaxed);
+        let ranges = node.disk.repairing.stalled_ranges.load(Relaxed);
         let advice = match ranges {
             0 => {
                 "it serves the rest, and repairs them from its peers; check that those are up, and check its disk"

@@ -123,14 +123,14 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
         disk_free_bytes: findings.disk_free_bytes,
         quarantined: findings.quarantined.iter().map(|copy| copy.path.display().to_string()).collect(),
         damaged_tables: findings.damaged_tables,
-        repaired_tables: node.repairing.repaired_tables.load(Relaxed),
+        repaired_tables: node.disk.repairing.repaired_tables.load(Relaxed),
         recent: findings.recent,
         followers: findings.followers,
         concerns: findings.concerns,
         cluster: node.config.cluster,
         id: node.own().id.clone(),
         shard: node.me.shard,
-        save_us: node.insight.save_us.load(Relaxed),
+        save_us: node.disk.save_us.load(Relaxed),
         ..machine()
     };
     let readings = node.insight.readings.lock();

@@ -2,6 +2,7 @@
 //!
 //! The replica, the sockets and the files are not here. Each has one thread that owns it.
 
+mod disk_host;
 mod info;
 mod machine;
 mod nap;
@@ -12,6 +13,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
+use skein_disk::DiskState;
 use skein_protocol::{Admission, NodeId, TURN_REQUESTS, Waiting};
 use skein_storage::DataDir;
 use skein_trust::Keys;
@@ -21,7 +23,6 @@ use self::machine::Machine;
 use self::nap::Nap;
 use self::roster::Roster;
 use crate::clock::Clock;
-use crate::disk::{DiskSpace, Repairing};
 use crate::door::Doors;
 use crate::insight::Insight;
 use crate::mail::Mail;
@@ -55,8 +56,7 @@ pub(crate) struct Node {
     pub cut: AtomicBool,
     /// Only its traffic with other shards is.
     pub secluded: AtomicBool,
-    pub disk_space: DiskSpace,
-    pub repairing: Repairing,
+    pub disk: DiskState,
     pub machine: Machine,
     pub nap: Nap,
     pub insight: Insight,
@@ -86,8 +86,7 @@ impl Node {
             runtime: tokio::runtime::Handle::current(),
             cut: false.into(),
             secluded: false.into(),
-            disk_space: DiskSpace::default(),
-            repairing: Repairing::default(),
+            disk: DiskState::default(),
             machine,
             nap: Nap::new(machine.is_crowded),
             stopping: false.into(),

@@ -5,26 +5,22 @@ mod stopping;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
+use skein_disk::{Disk, ForceApply, Host};
 use skein_protocol::Replica;
 use skein_storage::{DataDir, Loaded};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::unbounded_channel;
 
 use self::ports::listen;
-use crate::disk::{Disk, ForceApply, quarantine};
 use crate::event_loop::EventLoop;
 use crate::insight::monitor;
-use crate::mail::Mail;
 use crate::node::{Node, roster};
 use crate::turns::Poller;
 use crate::{Config, Error, Security, http, interrupts};
 
 /// For reads that wait for the disk, snapshots and name lookups. They are started as needed.
 const BLOCKING_THREADS: usize = 32;
-
-const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
 
 /// Runs the node `id` on the folder `data`, until it gets SIGTERM or SIGINT or cannot go on. The process must end
 /// when this returns: the node's threads stop where they are, as in a crash, which it is built to survive.
@@ -64,12 +60,21 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
     let replica = Replica::new(node.me, node.settings(), stored, checkpoint, nonce, node.clock.now());
-    let disk = Disk::start(&node, log, reader.clone(), writer, reserve, ForceApply::read(data)?)?;
+    let path = data.join(ForceApply::FILE);
+    let force_apply = ForceApply::read(&path).map_err(|cause| Error::OperatorFile { path, cause })?;
+    let disk = Disk::start(
+        &(node.clone() as Arc<dyn Host>),
+        &dir,
+        log,
+        reader.clone(),
+        writer,
+        reserve,
+        force_apply,
+    )?;
     EventLoop::start(&node, replica, disk, poller, inbox)?;
 
     let accepting = tokio::spawn(ports::accept_clients(node.clone(), clients));
     tokio::spawn(monitor::run(node.clone(), reader.clone(), data.to_owned(), dir.quarantine()));
-    tokio::spawn(quarantine::tend(node.clone(), dir.clone(), reader.clone()));
     tokio::spawn(ports::accept_peers(node.clone(), peers, reader));
     tokio::spawn(interrupts::watch(node.clone()));
     tokio::spawn(http::serve(node.clone(), http));
@@ -84,39 +89,8 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     result
 }
 
-/// Opens the log and the store. If they are damaged the node quarantines them and starts empty, and its peers fill it.
 async fn load(dir: &DataDir, node: &Arc<Node>) -> Result<Loaded, Error> {
-    let load = || {
-        let node = node.clone();
-        dir.load(node.config.memory.as_u64(), move |result| match result {
-            Ok(index) => node.mailbox.post(Mail::Checkpointed(index)),
-            Err(error) => node.end(Err(error.into())),
-        })
-    };
-    match when_there_is_room(load).await {
-        Err(error @ skein_storage::Error::Corrupt { .. }) => {
-            tracing::error!("{error}");
-            when_there_is_room(|| dir.mark_damaged()).await?;
-            Ok(when_there_is_room(load).await?)
-        }
-        result => Ok(result?),
-    }
-}
-
-/// A quarantined copy is never deleted to make room, so on a full disk the node waits for an operator to make some.
-async fn when_there_is_room<T>(
-    attempt: impl Fn() -> Result<T, skein_storage::Error>,
-) -> Result<T, skein_storage::Error> {
-    let mut has_told = false;
-    loop {
-        match attempt() {
-            Err(error @ skein_storage::Error::DiskFull { .. }) => {
-                if !std::mem::replace(&mut has_told, true) {
-                    tracing::error!("{error}");
-                }
-                tokio::time::sleep(RETRY_WHEN_FULL).await;
-            }
-            result => return result,
-        }
-    }
+    let (host, dir, memory_bytes) = (node.clone() as Arc<dyn Host>, dir.clone(), node.config.memory.as_u64());
+    let loading = tokio::task::spawn_blocking(move || skein_disk::load(&host, &dir, memory_bytes));
+    Ok(loading.await.map_err(std::io::Error::from)??)
 }

@@ -4,13 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use skein_disk::Transfer;
 use skein_storage::Reader;
 use skein_trust::{Channel, Port};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
-use crate::disk::{repair, snapshot};
 use crate::insight::overview;
 use crate::mail::Mail;
 use crate::net::Errand;
@@ -50,16 +50,18 @@ pub(super) async fn accept_peers(node: Arc<Node>, listener: TcpListener, reader:
 async fn admit_peer(node: Arc<Node>, reader: Reader, tcp: TcpStream) {
     let admit = async {
         let (hello, stream) = greet(&node, tcp).await?;
+        let serve = |transfer, stream| {
+            let stream = node.clone().blocking_stream(ready(stream)?)?;
+            skein_disk::serve(node.clone(), reader, hello.from, transfer, stream)
+        };
         match hello.purpose {
             // The news may have come while the answer was being sent.
             _ if is_replaced(&node, &hello) => {}
             Purpose::Messages => {
                 node.mailbox.post(Mail::Links(Errand::Accepted(hello.from, Box::new(ready(stream)?))))
             }
-            Purpose::Snapshot(origin) => snapshot::lend(node.clone(), reader, origin, ready(stream)?),
-            Purpose::Repair(origin) => {
-                repair::answer(node.clone(), reader, hello.from, origin, ready(stream)?)?
-            }
+            Purpose::Snapshot(origin) => serve(Transfer::Snapshot(origin), stream)?,
+            Purpose::Repair(origin) => serve(Transfer::Repair(origin), stream)?,
             Purpose::Status => drop(tokio::spawn(overview::answer(node.clone(), stream))),
             Purpose::News => {}
         }

@@ -11,10 +11,10 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use skein_disk::Warmer;
 use skein_protocol::NodeId;
 
 use super::peers::{Errand, PeerNews, PeerTraffic, Peers};
-use crate::disk::Warmer;
 use crate::mailbox::{Inbox, Mailbox};
 use crate::node::Node;
 use crate::turns::{Poller, Worker};

@@ -3,13 +3,13 @@
 use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
+use skein_disk::Disk;
 use skein_protocol::{Ballot, Message};
 use skein_storage::{DataDir, Loaded};
 use skein_trust::Channel;
 
 use super::*;
 use crate::Config;
-use crate::disk::Disk;
 
 const MESSAGES: u32 = 5_000;
 
@@ -31,10 +31,11 @@ fn links(folder: &std::path::Path, delay: &str, poll: &mio::Poll) -> Links {
     let mut node = Node::new(config, me, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0);
     node.machine.has_spare_cores = true;
     let (node, Loaded { log, reader, writer, .. }) = (Arc::new(node), dir.load(1 << 26, |_| ()).unwrap());
-    let warmer = Disk::start(&node, log, reader, writer, dir.reserve(0), Default::default())
-        .unwrap()
-        .start_warmer()
-        .unwrap();
+    let warmer =
+        Disk::start(&(node.clone() as _), &dir, log, reader, writer, dir.reserve(0), Default::default())
+            .unwrap()
+            .start_warmer()
+            .unwrap();
     Links::new(node, warmer, poll.registry().try_clone().unwrap()).unwrap()
 }
 

@@ -6,7 +6,7 @@ use skein_data::{Key, View};
 use skein_protocol::Leg;
 
 use super::{Store, patiently};
-use crate::mail::Mail;
+use crate::Event;
 
 /// With this many scans waiting, a leg is dropped. Its delegate asks again, or refuses.
 pub(super) const MAX_SCANS: usize = 16;
@@ -19,15 +19,15 @@ pub(super) enum Scan {
 pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
     let Store { node, reader, .. } = store;
     for scan in scans {
-        node.mailbox.post(match scan {
+        node.post(match scan {
             Scan::FindDue { now_ms, most } => {
                 let due = patiently(node, || reader.due(now_ms, most));
                 // The event loop is about to look them up, and should not wait for the disk.
                 due.iter().for_each(|due| drop(store.get(&Key::data(due.name.clone()))));
-                Mail::Due { due, has_deadlines: reader.has_deadlines() }
+                Event::Due { due, has_deadlines: reader.has_deadlines() }
             }
             Scan::Walk(Leg { id, walk, end, now_ms }) => {
-                Mail::Walked(id, patiently(node, || reader.walk(&walk, end, now_ms)))
+                Event::Walked(id, patiently(node, || reader.walk(&walk, end, now_ms)))
             }
         });
     }

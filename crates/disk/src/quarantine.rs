@@ -5,17 +5,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::thread::sleep;
 use std::time::Duration;
 
-use skein_protocol::{Index, Origin};
+use skein_protocol::{Index, Origin, Role};
 use skein_storage::{DataDir, Error, Reader};
-use tokio::task::spawn_blocking;
-use tokio::time::sleep;
 
 use super::snapshot::BYTES_PER_S;
-use crate::Role;
-use crate::mail::Mail;
-use crate::node::Node;
+use crate::{Event, Host};
 
 /// The origin under which the node last took part. It is kept apart from the log, which may be what is damaged.
 const ORIGIN_NOTE: &str = "origin";
@@ -25,33 +22,31 @@ const ROUND: Duration = Duration::from_millis(200);
 const FIRST_ROUNDS: Duration = Duration::from_millis(10);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
-pub(crate) async fn tend(node: Arc<Node>, dir: DataDir, reader: Reader) {
+pub(super) fn tend(node: &Arc<dyn Host>, dir: &DataDir, reader: &Reader) {
     let mut settled = None;
     loop {
         // An operator may give a running node a new origin.
-        if let Some((origin, _)) = caught_up(&node).filter(|&(origin, _)| settled != Some(origin)) {
-            match settle(&node, &dir, &reader, origin).await {
+        if let Some((origin, _)) = caught_up(node).filter(|&(origin, _)| settled != Some(origin)) {
+            match settle(node, dir, reader, origin) {
                 Ok(()) => settled = Some(origin),
                 Err(error) => {
                     tracing::warn!("cannot tend its quarantine yet: {error}");
-                    sleep(PAUSE_AFTER_FAILURE).await;
+                    sleep(PAUSE_AFTER_FAILURE);
                 }
             }
         }
-        sleep(if settled.is_none() { FIRST_ROUNDS } else { ROUND }).await;
+        sleep(if settled.is_none() { FIRST_ROUNDS } else { ROUND });
     }
 }
 
 /// The node's origin and the end of its log, unless it is recovering.
-fn caught_up(node: &Node) -> Option<(Origin, Index)> {
-    let readings = node.insight.readings.lock();
-    let status = readings.status.as_ref().filter(|status| status.role != Role::Recovering)?;
+fn caught_up(node: &Arc<dyn Host>) -> Option<(Origin, Index)> {
+    let status = node.status().filter(|status| status.role != Role::Recovering)?;
     Some((status.origin?, status.log_index))
 }
 
-async fn settle(node: &Node, dir: &DataDir, reader: &Reader, origin: Origin) -> Result<(), Error> {
-    let (own_dir, quarantine) = (dir.clone(), dir.quarantine());
-    if !blocking(move || has_copies_to_release(&own_dir, origin)).await? {
+fn settle(node: &Arc<dyn Host>, dir: &DataDir, reader: &Reader, origin: Origin) -> Result<(), Error> {
+    if !has_copies_to_release(dir, origin)? {
         return Ok(());
     }
     // A new leader may cut the log short, but only by blocks that were never committed.
@@ -62,13 +57,12 @@ async fn settle(node: &Node, dir: &DataDir, reader: &Reader, origin: Origin) -> 
             Some((_, log_index)) => goal = goal.min(log_index),
             None => {}
         }
-        node.mailbox.post(Mail::CheckpointWanted);
-        sleep(ROUND).await;
+        node.post(Event::CheckpointWanted);
+        sleep(ROUND);
     }
-    let reader = reader.clone();
     // What this finds is repaired, and then it is done again.
-    blocking(move || reader.export(io::sink(), Default::default(), BYTES_PER_S)).await?;
-    blocking(move || quarantine.release()).await?;
+    reader.export(io::sink(), Default::default(), BYTES_PER_S)?;
+    dir.quarantine().release()?;
     tracing::info!("has a verified copy from its peers, and has deleted the quarantined one");
     Ok(())
 }
@@ -82,8 +76,4 @@ fn has_copies_to_release(dir: &DataDir, origin: Origin) -> Result<bool, Error> {
         dir.keep_note(ORIGIN_NOTE, &origin)?;
     }
     Ok(quarantine.copies()?.iter().any(|copy| !copy.is_kept))
-}
-
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    spawn_blocking(work).await.expect("the runtime outlives its tasks")
 }

@@ -1,5 +1,6 @@
 //! The thread that watches the disk's free space, and has it reclaimed when the disk is [full](skein_storage::Reserve).
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::park_timeout;
@@ -7,8 +8,7 @@ use std::time::{Duration, Instant};
 
 use skein_storage::{Reader, Reserve};
 
-use crate::mail::Mail;
-use crate::node::Node;
+use crate::{Event, Host};
 
 /// The saver asks for a review sooner when it writes much.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -25,7 +25,8 @@ const QUIET_FOR: Duration = Duration::from_secs(10);
 
 /// What this thread and the others tell each other.
 #[derive(Default)]
-pub(crate) struct DiskSpace {
+pub struct DiskSpace {
+    /// The disk is down to its reserve.
     pub is_full: AtomicBool,
     /// Most of the shard's disks are. This node then reclaims space too, for it is likely to be next, or may share their disk.
     pub is_shard_full: AtomicBool,
@@ -36,16 +37,16 @@ pub(crate) struct DiskSpace {
     pub(super) write_failed: AtomicBool,
 }
 
-pub(super) fn run(node: &Node, mut reserve: Reserve, store: &Reader) {
+pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
     let DiskSpace { is_full, is_shard_full, is_reclaiming, log_allowance_bytes, write_failed } =
-        &node.disk_space;
+        &node.state().space;
     let (mut full_at, mut checkpoint_at) = (None, Instant::now());
     let (mut unsaved_bytes, mut written_at) = (0, Instant::now());
     loop {
         // A disk that cannot even be asked will soon fail a save, which says why.
         let full = reserve.review(store.reclaim_bytes(), write_failed.swap(false, Relaxed)).unwrap_or(false);
         if is_full.swap(full, Relaxed) != full {
-            node.mailbox.post(Mail::DiskFull(full));
+            node.post(Event::DiskFull(full));
         }
         full_at = (full || is_shard_full.load(Relaxed))
             .then(Instant::now)
@@ -61,14 +62,14 @@ pub(super) fn run(node: &Node, mut reserve: Reserve, store: &Reader) {
         let is_quiet = written_at.elapsed() >= QUIET_FOR && !keeps_log_for_a_peer(node, store);
         if (full_at.is_some() || is_quiet) && checkpoint_at.elapsed() >= interval {
             checkpoint_at = Instant::now();
-            node.mailbox.post(Mail::CheckpointWanted);
+            node.post(Event::CheckpointWanted);
         }
         park_timeout(REVIEW_EVERY);
     }
 }
 
 /// That log spans only so many checkpoints, so needless ones would soon leave the peer to copy a whole snapshot.
-fn keeps_log_for_a_peer(node: &Node, store: &Reader) -> bool {
+fn keeps_log_for_a_peer(node: &Arc<dyn Host>, store: &Reader) -> bool {
     let checkpointed = store.checkpointed();
-    node.insight.readings.lock().status.as_ref().is_none_or(|status| status.log_base_index < checkpointed)
+    node.status().is_none_or(|status| status.log_base_index < checkpointed)
 }

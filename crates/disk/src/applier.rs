@@ -11,7 +11,7 @@ use skein_protocol::{Checkpoint, Delivery, Index};
 use skein_storage::{Error, Skipped, Staged, Writer};
 
 use super::{ForceApply, PREFETCHED_PARTS, Store};
-use crate::mail::Mail;
+use crate::Event;
 
 /// No client waits for this thread, so it lets work gather instead of being woken for every block. A replica
 /// that does wait for it cuts the nap short, and so does a full batch.
@@ -60,7 +60,10 @@ fn apply(store: &Store, writer: &mut Writer, force_apply: &ForceApply, deliverie
         store.reader.prefetch(read, set.map(|step| &step.key));
         for (delivery, part) in some.iter().zip(&parts) {
             let writes = delivery.apply_unpacked(part, &batch).unwrap_or_else(|mismatch| {
-                force_apply.resolve(delivery, part, mismatch).unwrap_or_else(|error| store.node.halt(error))
+                force_apply.resolve(delivery, part, mismatch).unwrap_or_else(|description| {
+                    store.node.end_at_mismatch(description);
+                    crate::host::park_for_good()
+                })
             });
             flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
             writer.write(writes);
@@ -76,12 +79,12 @@ pub(super) fn run(store: &Store, mut writer: Writer, force_apply: &ForceApply, j
             match job {
                 Job::Apply(index, deliveries) => {
                     let was_dirty = writer.dirty_bytes() > DIRTY_BYTES;
-                    node.insight.transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
+                    node.state().transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
                     // The disk gives up flushed keys at the next checkpoint.
                     let flushed = apply(store, &mut writer, force_apply, &deliveries);
                     store.applied.store(index, Release);
                     if flushed || (!was_dirty && writer.dirty_bytes() > DIRTY_BYTES) {
-                        node.mailbox.post(Mail::CheckpointWanted);
+                        node.post(Event::CheckpointWanted);
                     }
                 }
                 Job::Checkpoint(checkpoint) => writer.checkpoint(checkpoint),
@@ -95,7 +98,7 @@ pub(super) fn run(store: &Store, mut writer: Writer, force_apply: &ForceApply, j
                         }
                         Err(error) => node.halt(error),
                     };
-                    node.mailbox.post(Mail::Snapshot(installed));
+                    node.post(Event::Snapshot(installed));
                 }
             }
         }

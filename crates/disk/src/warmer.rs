@@ -16,8 +16,7 @@ use skein_protocol::{Message, NodeId, Prepared, Refusal, Request, Share, Ticket}
 use skein_storage::Skipped;
 
 use super::{PREFETCHED_PARTS, Store};
-use crate::mail::Mail;
-use crate::node::Node;
+use crate::{Event, Host};
 
 /// Requests that one thread fetches for in a row. Fewer cost more wake-ups; more make each wait for the others.
 const ERRAND_REQUESTS: usize = 4;
@@ -44,8 +43,9 @@ const BULK_WAIT_US: u64 = 100_000;
 /// One that has waited this long for a repair is refused, or dropped if it is a peer's. The leader itself must not wait.
 const REPAIR_WAIT_US: u64 = 5_000_000;
 
+/// Fetches the records that requests need, on their way to the event loop.
 #[derive(Clone)]
-pub(crate) struct Warmer {
+pub struct Warmer {
     store: Store,
     errands: Arc<AtomicUsize>,
     /// The expensive requests, each with the time at which it came.
@@ -77,9 +77,9 @@ impl Warmer {
 
     /// Passes clients' requests on to the event loop.
     pub fn pass_requests(&self, mut requests: Vec<(Ticket, Prepared)>) {
-        let shard = self.store.node.me.shard;
+        let shard = self.store.node.me().shard;
         // Another replica's requests go to the leader, which fetches for itself.
-        if self.store.node.leads.load(Relaxed) {
+        if self.store.node.leads() {
             let mut read_bytes = 0;
             let mut skipped = Vec::with_capacity(requests.len());
             for some in requests.chunks(PREFETCHED_PARTS) {
@@ -106,7 +106,7 @@ impl Warmer {
     }
 
     fn fetch_and_admit(&self, requests: Vec<(Ticket, Prepared)>) {
-        let (shard, mut fetched) = (self.store.node.me.shard, Vec::new());
+        let (shard, mut fetched) = (self.store.node.me().shard, Vec::new());
         for (ticket, request) in requests {
             match request.share(shard).map(|share| self.fetch_uncached(share)) {
                 Some(Err(reason)) => self.divert(Bulk::Client(ticket, request), reason),
@@ -116,7 +116,7 @@ impl Warmer {
         admit(&self.store.node, fetched);
     }
 
-    /// Gives a peer's message back, unless it takes a detour and comes later as mail. `read_bytes` adds up what was read
+    /// Gives a peer's message back, unless it takes a detour and comes later as an event. `read_bytes` adds up what was read
     /// in this turn.
     pub fn pass_message(&self, from: NodeId, message: Message, read_bytes: &mut u64) -> Option<Message> {
         match share_in(&message).map(|share| self.fetch_cached(share, read_bytes)) {
@@ -128,7 +128,7 @@ impl Warmer {
                 if let Some(Err(reason)) = share_in(&message).map(|share| warmer.fetch_uncached(share)) {
                     warmer.divert(Bulk::Peer(from, message), reason);
                 } else {
-                    warmer.store.node.mailbox.post(Mail::Warmed(from, message));
+                    warmer.store.node.post(Event::Warmed(from, message));
                 }
             }),
         }
@@ -136,7 +136,7 @@ impl Warmer {
     }
 
     fn divert(&self, request: Bulk, reason: Skipped) {
-        let now_us = self.store.node.clock.monotonic_us();
+        let now_us = self.store.node.now_us();
         let queue = if reason == Skipped::Damaged { &self.damaged } else { &self.bulk };
         queue.send((now_us, request)).expect("the bulk warmers outlive every sender");
     }
@@ -147,10 +147,10 @@ impl Warmer {
         }
         self.errands.fetch_add(1, Relaxed);
         let warmer = self.clone();
-        self.store.node.runtime.spawn_blocking(move || {
+        self.store.node.spawn_blocking(Box::new(move || {
             errand(&warmer);
             warmer.errands.fetch_sub(1, Relaxed);
-        });
+        }));
     }
 
     fn fetch_cached(&self, share: &Share, read_bytes: &mut u64) -> Result<(), Skipped> {
@@ -205,18 +205,16 @@ fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>, wait_us: 
     let node = &store.node;
     for (came_us, request) in std::iter::from_fn(|| queue.lock().recv().ok()) {
         let share = match &request {
-            Bulk::Client(_, request) => request.share(node.me.shard),
+            Bulk::Client(_, request) => request.share(node.me().shard),
             Bulk::Peer(_, message) => share_in(message),
         };
-        let share = share.filter(|_| node.clock.monotonic_us() < came_us.saturating_add(wait_us));
+        let share = share.filter(|_| node.now_us() < came_us.saturating_add(wait_us));
         let is_sound = share.is_none_or(|share| fetch_expensive(store, share, came_us + REPAIR_WAIT_US));
         match request {
-            Bulk::Client(ticket, _) if !is_sound => {
-                node.doors.answer(vec![(ticket, Err(Refusal::Damaged(node.me.shard)))])
-            }
+            Bulk::Client(ticket, _) if !is_sound => node.refuse(ticket, Refusal::Damaged(node.me().shard)),
             Bulk::Peer(..) if !is_sound => {}
             Bulk::Client(ticket, request) => admit(node, vec![(ticket, request)]),
-            Bulk::Peer(from, message) => node.mailbox.post(Mail::Warmed(from, message)),
+            Bulk::Peer(from, message) => node.post(Event::Warmed(from, message)),
         }
     }
 }
@@ -252,9 +250,8 @@ fn share_in(message: &Message) -> Option<&Share> {
     }
 }
 
-fn admit(node: &Node, requests: Vec<(Ticket, Prepared)>) {
+fn admit(node: &Arc<dyn Host>, requests: Vec<(Ticket, Prepared)>) {
     if !requests.is_empty() {
-        node.admission.lock().push(requests, node.clock.monotonic_us());
-        node.mailbox.ring();
+        node.admit(requests);
     }
 }

@@ -2,13 +2,18 @@
 //!
 //! Their queues are bounded by the replica, which has one save under way at a time and gives the store only so much
 //! more than it has reported applied.
+//!
+//! They know the rest of the node only as a [`Host`], so the server and the simulator run the same code. A host calls
+//! [`load`], makes its replica from what that finds, and starts a [`Disk`].
 
 mod applier;
+mod host;
+mod load;
 mod mismatch;
-pub(crate) mod quarantine;
-pub(crate) mod repair;
+mod quarantine;
+mod repair;
 mod saver;
-pub(crate) mod snapshot;
+mod snapshot;
 mod space;
 mod walker;
 mod warmer;
@@ -18,24 +23,25 @@ use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
 use skein_data::{Key, Record, View};
-use skein_protocol::{Checkpoint, Delivery, Index, Leg, NodeId, Origin, Save};
-use skein_storage::{Log, Reader, Reserve, Skipped, Writer};
+use skein_protocol::{Delivery, Effect, Index, NodeId, Origin, Save};
+use skein_storage::{DataDir, Log, Reader, Reserve, Skipped, Writer};
 
 use self::applier::Job;
-pub(crate) use self::mismatch::ForceApply;
-pub(crate) use self::repair::Repairing;
+pub use self::host::{DiskState, Event, Host, STREAM_TIMEOUT, Stream, Transfer};
+pub use self::load::load;
+pub use self::mismatch::ForceApply;
+pub use self::repair::Repairing;
 use self::repair::{patiently, patiently_until};
-pub(crate) use self::space::DiskSpace;
+pub use self::space::DiskSpace;
 use self::walker::Scan;
-pub(crate) use self::warmer::Warmer;
-use crate::mail::Mail;
-use crate::node::Node;
+pub use self::warmer::Warmer;
 
 /// How many parts' keys are brought into the processor's cache together: enough to overlap the misses, and few enough
 /// to stay there until they are used.
 const PREFETCHED_PARTS: usize = 12;
 
-pub(crate) struct Disk {
+/// The event loop's handle on the disk threads.
+pub struct Disk {
     store: Store,
     saves: mpsc::Sender<Save>,
     applier: thread::Thread,
@@ -49,7 +55,7 @@ pub(crate) struct Disk {
 /// The store as certifying sees it. A read that fails waits for a repair or stops the node, for it has no right answer.
 #[derive(Clone)]
 struct Store {
-    node: Arc<Node>,
+    node: Arc<dyn Host>,
     reader: Reader,
     applied: Arc<AtomicU64>,
 }
@@ -101,8 +107,10 @@ impl View for Disk {
 }
 
 impl Disk {
+    /// Starts the threads, on what was [loaded](load) from `dir`.
     pub fn start(
-        node: &Arc<Node>,
+        node: &Arc<dyn Host>,
+        dir: &DataDir,
         log: Log,
         reader: Reader,
         writer: Writer,
@@ -111,6 +119,10 @@ impl Disk {
     ) -> io::Result<Self> {
         let store = Store { node: node.clone(), reader, applied: Arc::default() };
         repair::start(node, &store.reader)?;
+        let (view, dir) = (store.clone(), dir.clone());
+        thread::Builder::new()
+            .name("quarantine".into())
+            .spawn(move || quarantine::tend(&view.node, &dir, &view.reader))?;
         let view = store.clone();
         let watcher = thread::Builder::new()
             .name("disk-space".into())
@@ -137,6 +149,7 @@ impl Disk {
         })
     }
 
+    /// Starts the threads that fetch requests' records.
     pub fn start_warmer(&self) -> io::Result<Warmer> {
         Warmer::start(self.store.clone())
     }
@@ -146,8 +159,18 @@ impl Disk {
         self.store.applied()
     }
 
-    pub fn save(&self, save: Save) {
-        self.saves.send(save).expect("the saver outlives the event loop");
+    /// Starts the work that `effect` asks of the disk, or gives it back if it asks for none.
+    pub fn carry_out(&mut self, effect: Effect) -> Option<Effect> {
+        match effect {
+            Effect::Save(save) => self.saves.send(save).expect("the saver outlives the event loop"),
+            Effect::Apply { index, deliveries } => self.apply(index, deliveries),
+            Effect::Checkpoint(checkpoint) => self.give(Job::Checkpoint(checkpoint)),
+            Effect::FetchSnapshot { from, origin, beyond } => self.fetch_snapshot(from, origin, beyond),
+            Effect::FindDue { now_ms, most } => self.find_due(now_ms, most),
+            Effect::Walk(leg) => drop(self.scans.try_send(Scan::Walk(leg))),
+            other => return Some(other),
+        }
+        None
     }
 
     /// Has what was given to the store applied without delay.
@@ -156,7 +179,7 @@ impl Disk {
         self.applier.unpark();
     }
 
-    pub fn apply(&mut self, index: Index, deliveries: Vec<Delivery>) {
+    fn apply(&mut self, index: Index, deliveries: Vec<Delivery>) {
         self.gathered += deliveries.len();
         self.give(Job::Apply(index, deliveries));
         if self.gathered >= applier::FULL_BATCH {
@@ -164,27 +187,35 @@ impl Disk {
         }
     }
 
-    pub fn checkpoint(&self, checkpoint: Checkpoint) {
-        self.give(Job::Checkpoint(checkpoint));
-    }
-
-    pub fn fetch_snapshot(&self, from: NodeId, origin: Option<Origin>, beyond: Index) {
+    fn fetch_snapshot(&self, from: NodeId, origin: Option<Origin>, beyond: Index) {
         let (store, jobs) = (self.store.clone(), self.jobs.clone());
         let failures = self.snapshot_failures.clone();
-        self.store.node.runtime.spawn(snapshot::fetch(store, from, origin, beyond, jobs, failures));
+        let fetch = move || snapshot::fetch(store, from, origin, beyond, jobs, failures);
+        self.store.node.spawn_blocking(Box::new(fetch));
     }
 
-    pub fn find_due(&self, now_ms: u64, most: usize) {
+    fn find_due(&self, now_ms: u64, most: usize) {
         if self.scans.try_send(Scan::FindDue { now_ms, most }).is_err() {
-            self.store.node.mailbox.post(Mail::Due { due: Vec::new(), has_deadlines: true });
+            self.store.node.post(Event::Due { due: Vec::new(), has_deadlines: true });
         }
-    }
-
-    pub fn walk(&self, leg: Leg) {
-        drop(self.scans.try_send(Scan::Walk(leg)));
     }
 
     fn give(&self, job: Job) {
         self.jobs.send(job).expect("the applier outlives the event loop");
     }
+}
+
+/// Answers a peer that has [dialled](Host::dial) this node, on another thread.
+pub fn serve(
+    node: Arc<dyn Host>,
+    reader: Reader,
+    from: NodeId,
+    transfer: Transfer,
+    stream: Box<dyn Stream>,
+) -> io::Result<()> {
+    match transfer {
+        Transfer::Snapshot(origin) => snapshot::lend(node, reader, origin, stream),
+        Transfer::Repair(origin) => repair::answer(node, reader, from, origin, stream)?,
+    }
+    Ok(())
 }

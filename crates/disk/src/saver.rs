@@ -1,32 +1,42 @@
 //! The thread that writes the log.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use skein_protocol::Save;
 use skein_storage::{Error, Log};
 
-use crate::mail::Mail;
-use crate::node::Node;
+use crate::{Event, Host};
 
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
+
+/// A save that takes longer shows in clients' waits.
+const SLOW_SAVE_US: u64 = 15_000;
 
 /// A small save takes a whole page, so under light load the files grow far faster than the blocks in them.
 const WRITTEN_BETWEEN_CHECKPOINTS_BYTES: u64 = 64 << 20;
 
-pub(super) fn run(node: &Node, mut log: Log, saves: &mpsc::Receiver<Save>, space_watcher: &thread::Thread) {
+pub(super) fn run(
+    node: &Arc<dyn Host>,
+    mut log: Log,
+    saves: &mpsc::Receiver<Save>,
+    space_watcher: &thread::Thread,
+) {
     let (mut base, mut written_bytes, mut reviewed_bytes) = (0, 0, 0);
     for save in saves {
-        let began_us = node.clock.monotonic_us();
+        let began_us = node.now_us();
         save_when_there_is_room(node, &mut log, &save);
-        let took_us = node.note_if_slow("a save", began_us);
-        node.insight.save_us.store((15 * node.insight.save_us.load(Relaxed) + took_us) / 16, Relaxed);
+        let took_us = node.now_us() - began_us;
+        if took_us > SLOW_SAVE_US {
+            tracing::debug!(target: "skein::stalls", "a save took {} ms", took_us / 1_000);
+        }
+        node.state().save_us.store((15 * node.state().save_us.load(Relaxed) + took_us) / 16, Relaxed);
 
         let trimmed = std::mem::replace(&mut base, save.base.index) != base;
-        node.mailbox.post(Mail::Saved(save.done()));
-        let allowance_bytes = match node.disk_space.log_allowance_bytes.load(Relaxed) {
+        node.post(Event::Saved(save.done()));
+        let allowance_bytes = match node.state().space.log_allowance_bytes.load(Relaxed) {
             0 => WRITTEN_BETWEEN_CHECKPOINTS_BYTES,
             bytes => bytes.min(WRITTEN_BETWEEN_CHECKPOINTS_BYTES),
         };
@@ -34,7 +44,7 @@ pub(super) fn run(node: &Node, mut log: Log, saves: &mpsc::Receiver<Save>, space
             reviewed_bytes = log.written_bytes();
             space_watcher.unpark();
         }
-        if node.disk_space.is_reclaiming.load(Relaxed) {
+        if node.state().space.is_reclaiming.load(Relaxed) {
             log.release_spares();
         }
         let due = log.written_bytes() - written_bytes > allowance_bytes;
@@ -42,19 +52,19 @@ pub(super) fn run(node: &Node, mut log: Log, saves: &mpsc::Receiver<Save>, space
             written_bytes = log.written_bytes();
         }
         if due {
-            node.mailbox.post(Mail::CheckpointWanted);
+            node.post(Event::CheckpointWanted);
         }
     }
 }
 
 /// While this waits the replica acks nothing, so its shard goes on without it, or else refuses.
-fn save_when_there_is_room(node: &Node, log: &mut Log, save: &Save) {
+fn save_when_there_is_room(node: &Arc<dyn Host>, log: &mut Log, save: &Save) {
     for attempt in 0_u64.. {
         match log.save(save) {
             Ok(()) if attempt == 0 => return,
             Ok(()) => return tracing::info!("the disk has room again"),
             Err(error @ Error::DiskFull { .. }) => {
-                node.disk_space.write_failed.store(true, Relaxed);
+                node.state().space.write_failed.store(true, Relaxed);
                 if attempt % 50 == 0 {
                     tracing::error!("{error}");
                 }

@@ -13,13 +13,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use skein_protocol::{NodeId, Origin};
 use skein_storage::{Error, MAX_PATCH_BYTES, Reader};
-use skein_trust::Channel;
 
-use super::snapshot::Transfer;
-use crate::mail::Mail;
-use crate::net::handshake::{self, Purpose};
-use crate::net::parcels::parcel;
-use crate::node::Node;
+use crate::{Event, Host, Stream, Transfer};
 
 /// The most that a scrub reads, as it does after a start. Later it reads far less on average.
 const SCRUB_BYTES_PER_S: u64 = 16 << 20;
@@ -42,9 +37,12 @@ const MAX_REPLY_BYTES: usize = 8 * MAX_PATCH_BYTES;
 
 /// What these threads and the others tell each other.
 #[derive(Default)]
-pub(crate) struct Repairing {
+pub struct Repairing {
+    /// What the scrub has read.
     pub scrubbed_bytes: AtomicU64,
+    /// The tables that have been written anew.
     pub repaired_tables: AtomicU64,
+    /// What peers have sent for them.
     pub fetched_bytes: AtomicU64,
     /// The damaged ranges that no peer supplies, once the repair has stalled.
     pub stalled_ranges: AtomicU64,
@@ -59,8 +57,8 @@ impl Repairing {
     }
 }
 
-pub(super) fn start(node: &Arc<Node>, reader: &Reader) -> io::Result<()> {
-    for (name, run) in [("repair", repair as fn(&Arc<Node>, &Reader)), ("scrub", scrub)] {
+pub(super) fn start(node: &Arc<dyn Host>, reader: &Reader) -> io::Result<()> {
+    for (name, run) in [("repair", repair as fn(&Arc<dyn Host>, &Reader)), ("scrub", scrub)] {
         let (node, reader) = (node.clone(), reader.clone());
         thread::Builder::new().name(name.into()).spawn(move || run(&node, &reader))?;
     }
@@ -69,13 +67,13 @@ pub(super) fn start(node: &Arc<Node>, reader: &Reader) -> io::Result<()> {
 
 /// Makes a read of the store, and again if damage has to be repaired first. If that cannot be done the node ends, and is
 /// rebuilt at its next start.
-pub(super) fn patiently<T>(node: &Node, read: impl Fn() -> Result<T, Error>) -> T {
+pub(super) fn patiently<T>(node: &Arc<dyn Host>, read: impl Fn() -> Result<T, Error>) -> T {
     patiently_until(node, u64::MAX, read).expect("that time never comes")
 }
 
 /// The same, but it gives up if the damage is still there at `until_us`, and a peer may yet help.
 pub(super) fn patiently_until<T>(
-    node: &Node,
+    node: &Arc<dyn Host>,
     until_us: u64,
     read: impl Fn() -> Result<T, Error>,
 ) -> Option<T> {
@@ -83,12 +81,12 @@ pub(super) fn patiently_until<T>(
         match read() {
             Ok(found) => return Some(found),
             Err(Error::Damaged { path, what }) => {
-                let hopeless_since = *node.repairing.hopeless_since.lock();
+                let hopeless_since = *node.state().repairing.hopeless_since.lock();
                 if hopeless_since.is_some_and(|since| since.elapsed() > GIVE_UP_AFTER) {
                     node.halt(Error::Corrupt { path, what: format!("{what}, and no peer can repair that") });
                 }
-                node.repairing.wake();
-                if hopeless_since.is_none() && node.clock.monotonic_us() >= until_us {
+                node.state().repairing.wake();
+                if hopeless_since.is_none() && node.now_us() >= until_us {
                     return None;
                 }
                 thread::sleep(POLL_EVERY);
@@ -98,21 +96,21 @@ pub(super) fn patiently_until<T>(
     }
 }
 
-fn scrub(node: &Arc<Node>, reader: &Reader) {
+fn scrub(node: &Arc<dyn Host>, reader: &Reader) {
     loop {
         thread::sleep(SCRUB_PAUSE);
         while let Some(bytes) = reader.scrub(SCRUB_BYTES_PER_S) {
-            node.repairing.scrubbed_bytes.fetch_add(bytes, Relaxed);
+            node.state().repairing.scrubbed_bytes.fetch_add(bytes, Relaxed);
         }
     }
 }
 
-fn repair(node: &Arc<Node>, reader: &Reader) {
+fn repair(node: &Arc<dyn Host>, reader: &Reader) {
     let Repairing { repaired_tables, fetched_bytes, stalled_ranges, hopeless_since, thread, .. } =
-        &node.repairing;
+        &node.state().repairing;
     thread.get_or_init(thread::current);
-    let replicas = (0..node.config.replicas() as u8).filter(|&replica| replica != node.me.replica);
-    let peers: Vec<_> = replicas.map(|replica| NodeId { replica, ..node.me }).collect();
+    let replicas = (0..node.replicas()).filter(|&replica| replica != node.me().replica);
+    let peers: Vec<_> = replicas.map(|replica| NodeId { replica, ..node.me() }).collect();
     let (mut told, mut first_peer, mut missing_since) = (Vec::new(), 0, None);
     loop {
         let damage: Vec<_> = reader.damage().iter().map(Error::to_string).collect();
@@ -143,7 +141,7 @@ fn repair(node: &Arc<Node>, reader: &Reader) {
             repaired_tables.fetch_add(1, Relaxed);
         }
         if repairs.wants_checkpoint {
-            node.mailbox.post(Mail::CheckpointWanted);
+            node.post(Event::CheckpointWanted);
         }
         let mut since = hopeless_since.lock();
         *since = repairs.is_hopeless.then(|| since.unwrap_or_else(Instant::now));
@@ -159,44 +157,47 @@ fn repair(node: &Arc<Node>, reader: &Reader) {
     }
 }
 
-fn origin(node: &Node) -> Option<Origin> {
-    node.insight.readings.lock().status.as_ref()?.origin
+fn origin(node: &Arc<dyn Host>) -> Option<Origin> {
+    node.status()?.origin
 }
 
-fn ask(node: &Arc<Node>, peer: NodeId, request: &[u8]) -> io::Result<Vec<u8>> {
+fn ask(node: &Arc<dyn Host>, peer: NodeId, request: &[u8]) -> io::Result<Vec<u8>> {
     let origin = origin(node).ok_or(io::ErrorKind::NotConnected)?;
-    let stream = node.runtime.block_on(handshake::dial(node, peer, Purpose::Repair(origin)))?;
-    let mut transfer = Transfer::new(node.clone(), stream)?;
-    transfer.write_all(&parcel(request))?;
-    let reply = read_parcel(&mut transfer, MAX_REPLY_BYTES)?;
+    let mut stream = node.clone().dial(peer, Transfer::Repair(origin))?;
+    write_parcel(&mut stream, request)?;
+    let reply = read_parcel(&mut stream, MAX_REPLY_BYTES)?;
     if self::origin(node) == Some(origin) { Ok(reply) } else { Err(io::ErrorKind::NotConnected.into()) }
 }
 
 /// Sends a range of keys to a replica of this shard, if their disks have the same origin.
 pub(crate) fn answer(
-    node: Arc<Node>,
+    node: Arc<dyn Host>,
     reader: Reader,
     from: NodeId,
     theirs: Origin,
-    stream: Channel,
+    mut stream: Box<dyn Stream>,
 ) -> io::Result<()> {
-    let is_kin = move |node: &Node| from.shard == node.me.shard && origin(node) == Some(theirs);
+    let is_kin = move |node: &Arc<dyn Host>| from.shard == node.me().shard && origin(node) == Some(theirs);
     let answer = move || {
-        let mut transfer = Transfer::new(node.clone(), stream)?;
-        let request = read_parcel(&mut transfer, MAX_REQUEST_BYTES)?;
+        let request = read_parcel(&mut stream, MAX_REQUEST_BYTES)?;
         // An operator may give a running node a new origin.
         match is_kin(&node).then(|| reader.answer_repair(&request)).filter(|_| is_kin(&node)) {
-            Some(reply) => transfer.write_all(&parcel(&reply)),
+            Some(reply) => write_parcel(&mut stream, &reply),
             None => Ok(()),
         }
     };
     thread::Builder::new().name("repair-peer".into()).spawn(answer).map(drop)
 }
 
-fn read_parcel(transfer: &mut Transfer, most_bytes: usize) -> io::Result<Vec<u8>> {
+/// A length of four bytes, and then that many bytes.
+fn write_parcel(stream: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(&[&(bytes.len() as u32).to_le_bytes(), bytes].concat())
+}
+
+fn read_parcel(stream: &mut impl Read, most_bytes: usize) -> io::Result<Vec<u8>> {
     let (mut length, mut bytes) = ([0; 4], Vec::new());
-    transfer.read_exact(&mut length)?;
+    stream.read_exact(&mut length)?;
     let length = u32::from_le_bytes(length) as usize;
-    transfer.take(length.min(most_bytes) as u64).read_to_end(&mut bytes)?;
+    stream.take(length.min(most_bytes) as u64).read_to_end(&mut bytes)?;
     if bytes.len() == length { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
 }

@@ -1,48 +1,46 @@
 //! What a node does when its data contradicts a logged verdict: it stops, unless an operator has named the transaction.
 
 use std::fs;
-use std::io::ErrorKind::NotFound;
+use std::io::{self, ErrorKind::NotFound};
 use std::path::Path;
 
 use skein_data::{Answer, Part, Space, Verdict, Write};
 use skein_protocol::{Delivery, VerdictMismatch};
 
-use crate::Error;
-
-/// In the data folder. It lists the transactions to apply in spite of a mismatch, or says `all`.
-const FILE: &str = "force-apply";
-
 /// The most keys that a message names.
 const KEYS_NAMED: usize = 16;
 
-/// The words in that file.
+/// The words in the file by which an operator names them.
 #[derive(Default)]
-pub(crate) struct ForceApply(Vec<String>);
+pub struct ForceApply(Vec<String>);
 
 impl ForceApply {
-    pub fn read(data: &Path) -> Result<Self, Error> {
-        let path = data.join(FILE);
-        match fs::read_to_string(&path) {
+    /// In the data folder. It lists the transactions to apply in spite of a mismatch, or says `all`.
+    pub const FILE: &str = "force-apply";
+
+    /// Reads that file, if there is one.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        match fs::read_to_string(path) {
             Ok(text) => {
                 tracing::warn!("will not stop at a verdict mismatch that {} names", path.display());
                 Ok(Self(text.split_whitespace().map(String::from).collect()))
             }
             Err(cause) if cause.kind() == NotFound => Ok(Self::default()),
-            Err(cause) => Err(Error::OperatorFile { path, cause }),
+            Err(cause) => Err(cause),
         }
     }
 
-    /// The writes to make, or the error with which to stop.
+    /// The writes to make, or a description of the mismatch at which to stop.
     #[cold]
-    pub fn resolve(
+    pub(crate) fn resolve(
         &self,
         delivery: &Delivery,
         part: &Part,
         mismatch: VerdictMismatch,
-    ) -> Result<Vec<Write>, Error> {
+    ) -> Result<Vec<Write>, String> {
         let (id, description) = (format!("{:?}", delivery.id), describe(delivery, part, &mismatch.found));
         if !self.0.iter().any(|word| *word == id || word == "all") {
-            return Err(Error::VerdictMismatch(description));
+            return Err(description);
         }
         let keys_written = mismatch.forced_writes.iter().filter(|(key, _)| key.space == Space::Data);
         tracing::error!(keys_written = keys_written.count(), "forced past a verdict mismatch: {description}");

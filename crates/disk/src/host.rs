@@ -1,0 +1,134 @@
+//! What the disk threads need from the node around them, and what they tell it.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::thread;
+use std::time::Duration;
+
+use skein_data::{Due, Walked};
+use skein_protocol::{
+    Checkpoint, Index, Message, NodeId, Origin, Prepared, Receipt, Refusal, Replica, Status, Ticket, TxnId,
+};
+use skein_storage::Error;
+
+use crate::{DiskSpace, Repairing};
+
+/// A [`Stream`] that stands still for this long fails. A snapshot is then begun again, with whichever peer leads by then.
+pub const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The node that the disk threads work for. The server implements it with sockets, and the simulator with events.
+pub trait Host: Send + Sync {
+    /// Which replica it is.
+    fn me(&self) -> NodeId;
+    /// How many replicas its shard has.
+    fn replicas(&self) -> u8;
+    /// The name under which operators know a peer.
+    fn name_of(&self, peer: NodeId) -> String;
+    /// The monotonic time.
+    fn now_us(&self) -> u64;
+    /// What the disk threads publish.
+    fn state(&self) -> &DiskState;
+    /// The replica's status as it was last published. `None` until the event loop has turned once.
+    fn status(&self) -> Option<Status>;
+    /// Whether the replica led its shard at that time.
+    fn leads(&self) -> bool;
+
+    /// Has the event loop [deliver](Event::deliver) this.
+    fn post(&self, event: Event);
+    /// Puts clients' requests in line for the event loop.
+    fn admit(&self, requests: Vec<(Ticket, Prepared)>);
+    /// Refuses a client's request that the replica has not seen.
+    fn refuse(&self, ticket: Ticket, refusal: Refusal);
+    /// Has the process end. After [`Error::Corrupt`] it must first [mark](skein_storage::DataDir::mark_damaged) its data.
+    fn end(&self, error: Error);
+    /// Has the process end, because its data contradicts a logged verdict.
+    fn end_at_mismatch(&self, description: String);
+
+    /// Connects to a peer, whose host passes the other end to [`serve`](crate::serve). Blocks the calling thread.
+    fn dial(self: Arc<Self>, peer: NodeId, transfer: Transfer) -> io::Result<Box<dyn Stream>>;
+    /// Runs `work` on a pool of threads that may block.
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+}
+
+impl dyn Host {
+    /// Ends the node. The calling thread has no right answer to go on with, so it goes no further.
+    pub(crate) fn halt(&self, error: Error) -> ! {
+        self.end(error);
+        park_for_good()
+    }
+}
+
+pub(crate) fn park_for_good() -> ! {
+    loop {
+        thread::park();
+    }
+}
+
+/// A blocking connection with a peer, which fails after [`STREAM_TIMEOUT`] of silence.
+pub trait Stream: Read + Write + Send {}
+
+impl<T: Read + Write + Send> Stream for T {}
+
+/// What a replica connects to a peer for. The peer answers only if its store has this origin.
+#[derive(Clone, Copy, Debug)]
+pub enum Transfer {
+    /// A copy of the store.
+    Snapshot(Option<Origin>),
+    /// A range of keys.
+    Repair(Origin),
+}
+
+/// What the disk threads share with each other, and show to operators.
+#[derive(Default)]
+pub struct DiskState {
+    /// Free space.
+    pub space: DiskSpace,
+    /// Scrubs and repairs.
+    pub repairing: Repairing,
+    /// How long a save has taken lately.
+    pub save_us: AtomicU64,
+    /// How many transactions the store has applied since the start.
+    pub transactions_applied: AtomicU64,
+}
+
+/// Something that a disk thread tells the replica.
+pub enum Event {
+    /// A save is durable.
+    Saved(Receipt),
+    /// A checkpoint is durable.
+    Checkpointed(Index),
+    /// The store wants a checkpoint sooner than the log calls for one.
+    CheckpointWanted,
+    /// The disk has become full, or has room again.
+    DiskFull(bool),
+    /// A snapshot has been installed, or its transfer has failed.
+    Snapshot(Option<Checkpoint>),
+    /// A peer's message whose keys have been fetched from the disk.
+    Warmed(NodeId, Message),
+    /// The timetable has been read.
+    Due {
+        /// Its entries that are due.
+        due: Vec<Due>,
+        /// False only if it is empty.
+        has_deadlines: bool,
+    },
+    /// A leg of a walk is done.
+    Walked(TxnId, Walked),
+}
+
+impl Event {
+    /// Hands it to the replica.
+    pub fn deliver(self, replica: &mut Replica) {
+        match self {
+            Self::Saved(receipt) => replica.handle_saved(receipt),
+            Self::Checkpointed(index) => replica.handle_checkpointed(index),
+            Self::CheckpointWanted => replica.request_checkpoint(),
+            Self::DiskFull(is_full) => replica.set_disk_full(is_full),
+            Self::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
+            Self::Warmed(from, message) => replica.handle_message(from, message),
+            Self::Due { due, has_deadlines } => replica.handle_due(due, has_deadlines),
+            Self::Walked(id, walked) => replica.handle_walked(id, walked),
+        }
+    }
+}

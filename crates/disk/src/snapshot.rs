@@ -1,0 +1,118 @@
+//! Copying a peer's store, over a connection of its own so that the shard's messages do not queue behind it.
+
+use std::collections::HashSet;
+use std::io::{self, Read, Write};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use skein_protocol::{Index, NodeId, Origin};
+use skein_storage::{Error, Reader, Staged};
+
+use super::{Job, Store};
+use crate::{Event, Host, Stream, Transfer};
+
+/// Fast enough to rebuild a replica in minutes, and slow enough to leave the disks to the log.
+pub(super) const BYTES_PER_S: u64 = 200 << 20;
+
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
+
+/// After this many failures in a row the cause is a lasting one, such as damage that the peer cannot repair.
+const QUICK_RETRIES: u32 = 8;
+const LONG_PAUSE: Duration = Duration::from_secs(3);
+const FORGET_FAILURES_AFTER: Duration = Duration::from_secs(30);
+
+/// The peer that was last asked for a snapshot, when that ended, and how many transfers from it have failed in a row.
+#[derive(Default)]
+pub(super) struct Failures(Mutex<Option<(NodeId, Instant, u32)>>);
+
+impl Failures {
+    fn of(&self, peer: NodeId) -> u32 {
+        match *self.0.lock() {
+            Some((last, at, count)) if last == peer && at.elapsed() < FORGET_FAILURES_AFTER => count,
+            _ => 0,
+        }
+    }
+
+    fn set(&self, peer: NodeId, count: u32) {
+        *self.0.lock() = Some((peer, Instant::now(), count));
+    }
+}
+
+pub(super) fn fetch(
+    store: Store,
+    from: NodeId,
+    origin: Option<Origin>,
+    beyond: Index,
+    jobs: mpsc::Sender<Job>,
+    failures: Arc<Failures>,
+) {
+    let node = store.node.clone();
+    let peer = node.name_of(from);
+    let attempt = failures.of(from).saturating_add(1);
+    // Of a long series of failures, ever fewer are logged.
+    let is_logged = attempt.is_power_of_two();
+    if is_logged {
+        tracing::info!(peer, attempt, "too far behind for the log; copying a snapshot");
+    }
+    let staged = stage(&store, from, origin);
+    failures.set(from, if staged.is_ok() { 0 } else { attempt });
+    match staged {
+        Ok(staged) if staged.checkpoint().position.index > beyond => {
+            tracing::info!(peer, index = staged.checkpoint().position.index, "copied a snapshot");
+            return drop(jobs.send(Job::Install(staged)));
+        }
+        Ok(_) => {}
+        Err(error @ (Error::Transfer(_) | Error::DiskFull { .. })) => {
+            if is_logged {
+                tracing::warn!(peer, attempt, "{error}");
+            }
+        }
+        Err(error) => return node.end(error),
+    }
+    thread::sleep(if failures.of(from) < QUICK_RETRIES { PAUSE_AFTER_FAILURE } else { LONG_PAUSE });
+    node.post(Event::Snapshot(None));
+}
+
+fn stage(store: &Store, from: NodeId, origin: Option<Origin>) -> Result<Staged, Error> {
+    let mut stream = store.node.clone().dial(from, Transfer::Snapshot(origin)).map_err(Error::Transfer)?;
+    let stock = store.reader.stock();
+    write_stock(&mut stream, stock.checksums()).map_err(Error::Transfer)?;
+    store.reader.stage(stream, stock)
+}
+
+/// Sends this node's last checkpoint to a peer that asked for it, if their disks have the same `origin`.
+pub(crate) fn lend(node: Arc<dyn Host>, reader: Reader, origin: Option<Origin>, mut stream: Box<dyn Stream>) {
+    if node.status().is_none_or(|status| status.origin != origin) {
+        return;
+    }
+    node.clone().spawn_blocking(Box::new(move || {
+        let export = || {
+            let in_stock = read_stock(&mut stream).map_err(Error::Transfer)?;
+            reader.export(stream, in_stock, BYTES_PER_S)
+        };
+        match export() {
+            Ok(checkpoint) => tracing::info!(index = checkpoint.position.index, "sent a snapshot"),
+            Err(error @ Error::Transfer(_)) => tracing::warn!("{error}"),
+            // The repair thread reports each damaged table once, however often a peer asks for it.
+            Err(Error::Damaged { .. }) => node.state().repairing.wake(),
+            Err(error) => node.end(error),
+        }
+    }));
+}
+
+/// The receiver begins by naming the tables that it has.
+fn write_stock(stream: &mut impl Write, checksums: HashSet<u128>) -> io::Result<()> {
+    let count = u16::try_from(checksums.len()).unwrap_or(u16::MAX);
+    let checksums = checksums.into_iter().take(count.into()).flat_map(u128::to_le_bytes);
+    stream.write_all(&count.to_le_bytes().into_iter().chain(checksums).collect::<Vec<_>>())
+}
+
+fn read_stock(stream: &mut impl Read) -> io::Result<HashSet<u128>> {
+    let mut count = [0; 2];
+    stream.read_exact(&mut count)?;
+    let mut checksums = vec![[0; 16]; u16::from_le_bytes(count).into()];
+    stream.read_exact(checksums.as_flattened_mut())?;
+    Ok(checksums.into_iter().map(u128::from_le_bytes).collect())
+}
