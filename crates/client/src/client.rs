@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use crate::budget::Budget;
 use crate::route::{Request, Route};
+use crate::script::Form;
 use crate::{Command, Credentials, Error, Map, Outcome, Reply, Token, Transaction};
 
 /// How long a client keeps trying a request that is being refused: several failovers' worth, yet short
@@ -107,9 +108,8 @@ impl Client {
 
     /// Runs a command that changes nothing, and so may be sent twice without a token.
     pub async fn read(&self, command: Command) -> Result<Reply, Error> {
-        let mut encoded = Vec::new();
-        command.encode(&mut encoded);
-        match self.request(encoded, false, self.shards_of(command.footprint.slots)).await {
+        let shards = self.shards_of(command.footprint.slots.iter().copied());
+        match self.request(|form, output| command.encode(form, output), false, shards).await {
             error @ Reply::Error(_) => Err(Error::of(error)),
             reply => Ok(reply),
         }
@@ -135,17 +135,15 @@ impl Client {
 
     /// Runs `transaction` unless `token` has been used, in which case it gives the first use's outcome.
     pub async fn commit_as(&self, transaction: &Transaction, token: &Token) -> Result<Outcome, Error> {
-        let mut encoded = Vec::new();
-        transaction.encode(token, &mut encoded);
+        let encode = |form, output: &mut _| transaction.encode(token, form, output);
         let slots = transaction.footprint.slots.iter().copied().chain([slot_of(token.name())]);
-        Outcome::of(self.request(encoded, true, self.shards_of(slots)).await)
+        Outcome::of(self.request(encode, true, self.shards_of(slots)).await)
     }
 
     /// Whether the transaction under `token` committed. If it has not, it now never will.
     pub async fn settle(&self, token: &Token) -> Result<bool, Error> {
-        let mut encoded = Vec::new();
-        token.encode(b"OUTCOME", &mut encoded);
-        match self.request(encoded, false, self.shards_of([slot_of(token.name())])).await {
+        let encode = |_, output: &mut _| token.encode(b"OUTCOME", output);
+        match self.request(encode, false, self.shards_of([slot_of(token.name())])).await {
             Reply::Status(status) if status == "COMMITTED" => Ok(true),
             Reply::Status(status) if status == "ABORTED" => Ok(false),
             other => Err(Error::of(other)),
@@ -171,8 +169,18 @@ impl Client {
     }
 
     /// Sends a request by way of `shards[0]` until it is answered, or may truthfully be called refused.
-    async fn request(&self, encoded: Vec<u8>, writes: bool, shards: SmallVec<[ShardId; 8]>) -> Reply {
-        let encoded = Bytes::from(encoded);
+    async fn request(
+        &self,
+        encode: impl Fn(Form, &mut Vec<u8>),
+        writes: bool,
+        shards: SmallVec<[ShardId; 8]>,
+    ) -> Reply {
+        let encode = |form| {
+            let mut output = Vec::new();
+            encode(form, &mut output);
+            Bytes::from(output)
+        };
+        let (mut form, mut encoded) = (Form::Digest, encode(Form::Digest));
         let spawn =
             || Route::spawn(self.map().replicas(shards[0]).clone(), self.map().credentials().cloned());
         let route = self.shard(shards[0]).route.get_or_init(spawn);
@@ -182,12 +190,16 @@ impl Client {
         let mut backoff = FIRST_BACKOFF;
         loop {
             let response = route.send(Request { encoded: encoded.clone(), writes, deadline }).await;
+            // Once a copy has been lost track of, only the token can say what happened: keep asking.
+            in_doubt |= writes && response.resent;
+            if form == Form::Digest && response.reply.is_no_script() {
+                (form, encoded) = (Form::Source, encode(Form::Source));
+                continue;
+            }
             if !response.reply.is_refusal() {
                 budgets().for_each(Budget::earn);
                 return response.reply;
             }
-            // Once a copy has been lost track of, only the token can say what happened: keep asking.
-            in_doubt |= writes && response.resent;
             let pause = backoff.mul_f32(0.5 + fastrand::f32() / 2.0);
             if !(in_doubt || Instant::now() + pause < deadline && Budget::spend(budgets())) {
                 return response.reply;

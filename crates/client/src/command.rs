@@ -4,6 +4,8 @@ use bytes::BufMut;
 use skein_data::slot_of;
 use smallvec::SmallVec;
 
+use crate::script::{Form, Script};
+
 /// One command. The client knows no command's grammar: you tell it which arguments are keys.
 ///
 /// ```
@@ -12,15 +14,24 @@ use smallvec::SmallVec;
 /// ```
 #[derive(Clone, Debug)]
 pub struct Command {
-    words: usize,
-    encoded: Vec<u8>,
+    pub(crate) words: usize,
+    /// The script that it calls, which stands for its first two words.
+    pub(crate) script: Option<Script>,
+    /// The other words.
+    pub(crate) encoded: Vec<u8>,
     pub(crate) footprint: Footprint,
 }
 
 impl Command {
     /// Starts the command `name`.
     pub fn new(name: &str) -> Self {
-        Self { words: 0, encoded: Vec::with_capacity(128), footprint: Footprint::default() }.arg(name)
+        let encoded = Vec::with_capacity(128);
+        Self { words: 0, script: None, encoded, footprint: Footprint::default() }.arg(name)
+    }
+
+    pub(crate) fn calling(script: Script) -> Self {
+        let encoded = Vec::with_capacity(512);
+        Self { words: 2, script: Some(script), encoded, footprint: Footprint::default() }
     }
 
     /// Appends a key. The command goes to the leader of its first key.
@@ -44,9 +55,21 @@ impl Command {
         self.arg(itoa::Buffer::new().format(integer))
     }
 
-    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
-        output.reserve(self.encoded.len() + 16);
+    /// The same command with its script, if it calls one, in full. [`Connection::call`](crate::Connection::call) leaves
+    /// it to you to send this after a `NOSCRIPT`.
+    #[must_use]
+    pub fn with_source(mut self) -> Self {
+        if let Some(script) = self.script.take() {
+            self.encoded = [script.head(Form::Source), &self.encoded].concat();
+        }
+        self
+    }
+
+    pub(crate) fn encode(&self, form: Form, output: &mut Vec<u8>) {
+        let head = self.script.as_ref().map_or(&[][..], |script| script.head(form));
+        output.reserve(head.len() + self.encoded.len() + 16);
         put_length(output, b'*', self.words);
+        output.put_slice(head);
         output.put_slice(&self.encoded);
     }
 }
@@ -93,13 +116,13 @@ pub(crate) fn put_command(output: &mut impl BufMut, words: &[&[u8]]) {
     words.iter().for_each(|word| put_word(output, word));
 }
 
-fn put_word(output: &mut impl BufMut, word: &[u8]) {
+pub(crate) fn put_word(output: &mut impl BufMut, word: &[u8]) {
     put_length(output, b'$', word.len());
     output.put_slice(word);
     output.put_slice(b"\r\n");
 }
 
-fn put_length(output: &mut impl BufMut, kind: u8, length: usize) {
+pub(crate) fn put_length(output: &mut impl BufMut, kind: u8, length: usize) {
     // Nearly every length has one or two digits, and a copy of fixed size needs no call to memcpy.
     let digit = |value: usize| b'0' + value as u8;
     match length {

@@ -32,6 +32,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the node lacked a script. Only a [`Connection`](crate::Connection) leaves that to its caller.
+    pub fn is_no_script(&self) -> bool {
+        matches!(self, Self::Rejected(text) if text.starts_with("NOSCRIPT"))
+    }
+
     /// The meaning of a reply that is not the hoped-for one.
     pub(crate) fn of(reply: Reply) -> Self {
         match reply {

@@ -21,6 +21,7 @@
 //!     Outcome::Committed(_) => println!("booked"),
 //!     Outcome::Declined { step: 0 } => println!("the seat is taken"),
 //!     Outcome::Declined { .. } => println!("not enough money"),
+//!     Outcome::DeclinedInScript { .. } => unreachable!("there is no script"),
 //!     Outcome::Conflict => println!("somebody closed the token"),
 //! }
 //!
@@ -31,6 +32,8 @@
 //! let visits = client.write(Command::new("INCRBY").key("visits").integer(1)).await?;
 //! # Ok(()) }
 //! ```
+//!
+//! A [`Script`] reads and decides at the node, which saves the round trip of a read before the transaction.
 //!
 //! For a locked cluster, use [`Client::connect_as`] with a user's [`Credentials`].
 //!
@@ -51,6 +54,7 @@ mod link;
 mod map;
 mod reply;
 mod route;
+mod script;
 mod search;
 #[cfg(any(test, feature = "stand-in"))]
 pub mod stand_in;
@@ -64,5 +68,6 @@ pub use connection::Connection;
 pub use error::Error;
 pub use map::Map;
 pub use reply::Reply;
+pub use script::Script;
 pub use skein_trust::Credentials;
 pub use transaction::{Outcome, Token, Transaction};

@@ -49,6 +49,10 @@ impl Reply {
         matches!(self, Self::Error(text) if text.starts_with("TRYAGAIN"))
     }
 
+    pub(crate) fn is_no_script(&self) -> bool {
+        matches!(self, Self::Error(text) if text.starts_with("NOSCRIPT"))
+    }
+
     /// Takes one reply off the front of `input`, if all of it has arrived.
     pub(crate) fn take(input: &mut BytesMut) -> io::Result<Option<Self>> {
         if input.is_empty() {

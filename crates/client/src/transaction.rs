@@ -4,20 +4,25 @@ use std::time::SystemTime;
 
 use smallvec::SmallVec;
 
-use crate::command::{Footprint, put_command};
+use crate::command::{Footprint, put_command, put_length};
+use crate::script::{Form, Script};
 use crate::{Command, Error, Reply};
 
 /// Steps that take effect together or not at all, on any shards. It goes to the leader of its first key.
 #[derive(Clone, Debug)]
 pub struct Transaction {
     steps: usize,
+    /// The steps, without the first two words of each call of a script.
     encoded: Vec<u8>,
+    /// The scripts, each with the place in `encoded` where those words belong.
+    scripts: SmallVec<[(usize, Script); 1]>,
     pub(crate) footprint: Footprint,
 }
 
 impl Default for Transaction {
     fn default() -> Self {
-        Self { steps: 0, encoded: Vec::with_capacity(768), footprint: Footprint::default() }
+        let encoded = Vec::with_capacity(768);
+        Self { steps: 0, encoded, scripts: SmallVec::new(), footprint: Footprint::default() }
     }
 }
 
@@ -75,13 +80,23 @@ impl Transaction {
         self.step(&[b"ADD", key.as_ref(), itoa::Buffer::new().format(amount).as_bytes()])
     }
 
-    /// Any other command, as one step.
+    /// Any other command, or a call of a [`Script`], as one step.
     #[must_use]
     pub fn command(mut self, command: Command) -> Self {
         self.steps += 1;
         self.footprint.absorb(&command.footprint);
-        command.encode(&mut self.encoded);
+        put_length(&mut self.encoded, b'*', command.words);
+        self.scripts.extend(command.script.map(|script| (self.encoded.len(), script)));
+        self.encoded.extend_from_slice(&command.encoded);
         self
+    }
+
+    /// The same transaction with its scripts in full.
+    #[must_use]
+    pub fn with_sources(self) -> Self {
+        let mut encoded = Vec::new();
+        self.encode_steps(Form::Source, &mut encoded);
+        Self { encoded, scripts: SmallVec::new(), ..self }
     }
 
     /// Adds a command whose second word is its only key.
@@ -97,12 +112,22 @@ impl Transaction {
         self.steps + 3
     }
 
-    pub(crate) fn encode(&self, token: &Token, output: &mut Vec<u8>) {
-        output.reserve(self.encoded.len() + token.name.len() + 96);
+    pub(crate) fn encode(&self, token: &Token, form: Form, output: &mut Vec<u8>) {
+        output.reserve(self.encoded.len() + token.name.len() + 96 + 64 * self.scripts.len());
         put_command(output, &[b"MULTI"]);
         token.encode(b"ONCE", output);
-        output.extend_from_slice(&self.encoded);
+        self.encode_steps(form, output);
         put_command(output, &[b"EXEC"]);
+    }
+
+    fn encode_steps(&self, form: Form, output: &mut Vec<u8>) {
+        let mut copied = 0;
+        for &(place, ref script) in &self.scripts {
+            output.extend_from_slice(&self.encoded[copied..place]);
+            output.extend_from_slice(script.head(form));
+            copied = place;
+        }
+        output.extend_from_slice(&self.encoded[copied..]);
     }
 }
 
@@ -156,6 +181,13 @@ pub enum Outcome {
         /// The first false one's place among all the steps, from 0.
         step: usize,
     },
+    /// The first false requirement was one that a script made.
+    DeclinedInScript {
+        /// The script's place among all the steps, from 0.
+        step: usize,
+        /// The requirement's place among the script's calls of `redis.call` and `redis.pcall`, from 0.
+        call: usize,
+    },
     /// A watched key changed, or [`Client::settle`](crate::Client::settle) had closed the token.
     Conflict,
 }
@@ -170,11 +202,19 @@ impl Outcome {
             }
             Reply::Nil => Ok(Self::Conflict),
             Reply::Error(ref text) if text.starts_with("DECLINED ") => {
-                let position = text.split(' ').nth(1).and_then(|word| word.parse::<usize>().ok());
-                let step = position.and_then(|position| position.checked_sub(1));
-                step.map(|step| Self::Declined { step }).ok_or(Error::Unexpected(reply))
+                Self::of_decline(text).ok_or(Error::Unexpected(reply))
             }
             other => Err(Error::of(other)),
         }
+    }
+
+    /// Reads the `DECLINED` error of a block that begins with `ONCE`.
+    pub fn of_decline(error: &str) -> Option<Self> {
+        let (position, reason) = error.strip_prefix("DECLINED ")?.split_once(' ')?;
+        let step = position.parse::<usize>().ok()?.checked_sub(1)?;
+        Some(match reason.strip_prefix("the requirement in call ") {
+            Some(rest) => Self::DeclinedInScript { step, call: rest.split(' ').next()?.parse().ok()? },
+            None => Self::Declined { step },
+        })
     }
 }
