@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use skein_data::ShardId;
 
 use super::Source;
-use super::history::seats;
+use super::history::{possible_fares, seats};
 use crate::Error;
 use crate::record::{Attempt, End, Findings, TrainRecord, Violation};
 use crate::threads::batches;
@@ -43,8 +43,8 @@ impl Accounts {
     pub fn of(railway: &Railway, trains: &[Cow<'_, TrainRecord>]) -> Self {
         let mut riders = vec![Account::default(); railway.rider_count() as usize];
         let mut booked = 0;
-        let attempts = trains.iter().flat_map(|train| &train.attempts);
-        for attempt in attempts.filter(|attempt| !attempt.end.starts_again()) {
+        let attempts = trains.iter().flat_map(|train| train.attempts.iter().map(|it| (it, &train.fares)));
+        for (attempt, fares) in attempts.filter(|(attempt, _)| !attempt.end.starts_again()) {
             let fare = if attempt.end == End::Booked { u32::from(attempt.fare) } else { 0 };
             booked += i64::from(attempt.end == End::Booked);
             let earner = &mut riders[attempt.booking.points as usize];
@@ -52,7 +52,10 @@ impl Accounts {
             let payer = &mut riders[attempt.booking.wallet as usize];
             (payer.wallet_named, payer.paid) = (true, payer.paid + fare);
             if attempt.end == End::WalletShort {
-                payer.short_of = Some(payer.short_of.map_or(attempt.fare, |least| least.min(attempt.fare)));
+                // A declined script does not tell its fare. The decline is true if it is true of any that it may have read.
+                let highest = railway.plan.style.is_script().then(|| possible_fares(attempt, fares).max());
+                let fare = highest.flatten().unwrap_or(attempt.fare);
+                payer.short_of = Some(payer.short_of.map_or(fare, |least| least.min(fare)));
             }
         }
         Self { riders, booked }

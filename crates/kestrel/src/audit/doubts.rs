@@ -21,6 +21,9 @@ const IN_FLIGHT: usize = 32;
 /// A train, and a place among its attempts.
 pub(super) type Place = (usize, usize);
 
+/// An unanswered booking that committed, and its fare.
+pub(super) type Sale = (Place, u8);
+
 fn unanswered(train: &TrainRecord) -> impl Iterator<Item = (Place, &Attempt)> {
     let all = train.attempts.iter().enumerate().map(|(at, attempt)| ((train.train, at), attempt));
     all.filter(|(_, attempt)| attempt.end == End::Unknown)
@@ -32,13 +35,18 @@ pub(super) async fn committed(
     record: &Record,
     source: &impl Source,
     shard: ShardId,
-) -> Result<Vec<Place>, Error> {
+) -> Result<Vec<Sale>, Error> {
     let unanswered = record.trains[railway.trains_of(shard)].iter().flat_map(unanswered);
     let sent = unanswered.filter(|(_, attempt)| attempt.read_us != NEVER);
     let settle = async |(place, attempt): (Place, &Attempt)| {
         let (keys, tag, id) = (&railway.keys, railway.trains[place.0].tag, attempt.booking.id);
-        let committed = source.committed(keys.token(tag, id, attempt.round), keys.booking(tag, id)).await?;
-        Ok::<_, Error>(committed.then_some(place))
+        let committed = source.committed(keys.token(tag, id, attempt.round)).await?;
+        // A token that has been forgotten looks aborted, so the record counts too.
+        let receipt = source.value(keys.booking(tag, id)).await?;
+        // Only the record tells what a script charged. That fare is then checked like one that a rider was told.
+        let charged =
+            receipt.as_deref().and_then(Railway::fare_on).filter(|_| railway.plan.style.is_script());
+        Ok::<_, Error>((committed || receipt.is_some()).then_some((place, charged.unwrap_or(attempt.fare))))
     };
     stream::iter(sent).map(settle).buffer_unordered(IN_FLIGHT).try_filter_map(future::ok).try_collect().await
 }
@@ -48,7 +56,7 @@ pub(super) async fn committed(
 pub(super) fn settled<'a>(
     railway: &Railway,
     record: &'a Record,
-    committed: Vec<Place>,
+    committed: Vec<Sale>,
     findings: &mut Findings,
 ) -> Vec<Cow<'a, TrainRecord>> {
     let mut trains: Vec<_> = record.trains.iter().map(Cow::Borrowed).collect();
@@ -57,8 +65,9 @@ pub(super) fn settled<'a>(
         findings.add(Violation::UnknownOutcome, || format!("{key} was never answered: {attempt:?}"));
         trains[train].to_mut().attempts[at].end = End::Refused;
     }
-    for (train, at) in committed {
-        trains[train].to_mut().attempts[at].end = End::Booked;
+    for ((train, at), fare) in committed {
+        let attempt = &mut trains[train].to_mut().attempts[at];
+        (attempt.end, attempt.fare) = (End::Booked, fare);
     }
     trains
 }

@@ -28,7 +28,10 @@ pub(super) fn check(railway: &Railway, train: &TrainRecord, by_seat: &[&Attempt]
     for rivals in seats(by_seat) {
         let winner = rivals.iter().find(|attempt| attempt.end == End::Booked).copied();
         for attempt in rivals {
-            let faults = [seat_fault(attempt, winner), fare_fault(attempt, &train.fares)];
+            let faults = match railway.plan.style.is_script() {
+                true => [script_seat_fault(attempt, winner), script_fare_fault(attempt, &train.fares)],
+                false => [seat_fault(attempt, winner), fare_fault(attempt, &train.fares)],
+            };
             for (violation, what) in faults.into_iter().flatten() {
                 let key = railway.keys.booking(tag, attempt.booking.id);
                 findings.add(violation, || format!("{key} {what}: {attempt:?}"));
@@ -40,9 +43,18 @@ pub(super) fn check(railway: &Railway, train: &TrainRecord, by_seat: &[&Attempt]
 type Fault = Option<(Violation, &'static str)>;
 
 fn seat_fault(attempt: &Attempt, winner: Option<&Attempt>) -> Fault {
+    let read_as_free = attempt.read_us != NEVER && !matches!(attempt.end, End::SeatHeldBy(_));
+    sale_fault(attempt, winner, read_as_free)
+}
+
+/// A script requires the seat before the money, so a decline over the wallet says that the seat was free.
+fn script_seat_fault(attempt: &Attempt, winner: Option<&Attempt>) -> Fault {
+    sale_fault(attempt, winner, attempt.end == End::WalletShort)
+}
+
+fn sale_fault(attempt: &Attempt, winner: Option<&Attempt>, read_as_free: bool) -> Fault {
     let rival = winner.filter(|winner| !std::ptr::eq(*winner, attempt));
     let sent_by = |moment: Micros| rival.filter(|rival| rival.read_us <= moment);
-    let read_as_free = attempt.read_us != NEVER && !matches!(attempt.end, End::SeatHeldBy(_));
     match attempt.end {
         End::Booked if rival.is_some() => Some((Violation::SeatSoldTwice, "got a seat that another got too")),
         End::SeatHeldBy(holder)
@@ -77,6 +89,17 @@ fn fare_fault(attempt: &Attempt, fares: &[FareChange]) -> Fault {
     }
 }
 
+fn script_fare_fault(attempt: &Attempt, fares: &[FareChange]) -> Fault {
+    let is_current = || possible_fares(attempt, fares).any(|fare| fare == attempt.fare);
+    (attempt.end == End::Booked && !is_current())
+        .then_some((Violation::StaleRead, "was booked at a fare that was not current"))
+}
+
+/// The fares that an attempt's script may have read.
+pub(super) fn possible_fares(attempt: &Attempt, fares: &[FareChange]) -> impl Iterator<Item = u8> {
+    current_between(fares, attempt.read_us, attempt.ended_us).iter().map(|change| change.fare)
+}
+
 /// The fares that may have been current at some moment between `from_us` and `to_us`: from the last one
 /// surely in force at the start, to the last one sent by the end.
 fn current_between(fares: &[FareChange], from_us: Micros, to_us: Micros) -> &[FareChange] {
@@ -94,13 +117,45 @@ mod tests {
         Attempt { booking, round: 0, fare, began_us, read_us, ended_us, end }
     }
 
+    const FARES: [FareChange; 2] = [
+        FareChange { fare: 20, sent_us: 0, acknowledged_us: 0 },
+        FareChange { fare: 30, sent_us: 100, acknowledged_us: 110 },
+    ];
+
+    #[test]
+    fn a_script_may_charge_exactly_the_fares_that_may_have_been_current() {
+        for (fare, sent_us, ended_us, is_stale) in [
+            (20, 110, 120, false),
+            (30, 90, 100, false),
+            (20, 111, 120, true),
+            (30, 90, 99, true),
+            (0, 90, NEVER, true),
+        ] {
+            let fault =
+                script_fare_fault(&attempt(0, fare, [sent_us, sent_us, ended_us], End::Booked), &FARES);
+            assert_eq!(fault.is_some(), is_stale, "{fare} {sent_us} {ended_us}");
+        }
+    }
+
+    #[test]
+    fn a_script_is_declined_over_the_seat_exactly_if_it_may_have_been_sold() {
+        let winner = attempt(7, 20, [100, 100, 110], End::Booked);
+        for (sent_us, ended_us, end, expected) in [
+            (111, 120, End::SeatTaken, None),
+            (111, 120, End::Refused, None),
+            (90, 100, End::SeatTaken, None),
+            (110, 120, End::WalletShort, None),
+            (90, 99, End::SeatTaken, Some(Violation::FalseDecline)),
+            (111, 120, End::WalletShort, Some(Violation::StaleRead)),
+            (111, 120, End::Booked, Some(Violation::SeatSoldTwice)),
+        ] {
+            let fault = script_seat_fault(&attempt(8, 0, [sent_us, sent_us, ended_us], end), Some(&winner));
+            assert_eq!(fault.map(|(violation, _)| violation), expected, "{sent_us} {ended_us} {end:?}");
+        }
+    }
+
     #[test]
     fn a_fare_may_be_seen_exactly_while_it_may_be_current() {
-        let fares = [(20, 0, 0), (30, 100, 110)].map(|(fare, sent_us, acknowledged_us)| FareChange {
-            fare,
-            sent_us,
-            acknowledged_us,
-        });
         for (fare, times, end, expected) in [
             (20, [105, 106, 120], End::Booked, None),
             (30, [90, 100, 101], End::Booked, None),
@@ -110,7 +165,7 @@ mod tests {
             (20, [90, 111, 120], End::Booked, Some(Violation::StaleRead)),
             (20, [90, 95, 99], End::FareChanged, Some(Violation::FalseDecline)),
         ] {
-            let fault = fare_fault(&attempt(0, fare, times, end), &fares);
+            let fault = fare_fault(&attempt(0, fare, times, end), &FARES);
             assert_eq!(fault.map(|(violation, _)| violation), expected, "{fare} {times:?} {end:?}");
         }
     }

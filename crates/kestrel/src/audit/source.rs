@@ -19,8 +19,11 @@ pub(super) trait Source {
     async fn values(&self, keys: impl Iterator<Item = impl AsRef<[u8]>>)
     -> Result<Vec<Option<Bytes>>, Error>;
 
-    /// Whether the booking with this token and this record committed. The answer is final.
-    async fn committed(&self, token: Name, record: Name) -> Result<bool, Error>;
+    /// One value, from a database that may be overloaded still.
+    async fn value(&self, key: Name) -> Result<Option<Bytes>, Error>;
+
+    /// Whether this token is known to have committed. If not, it now never will.
+    async fn committed(&self, token: Name) -> Result<bool, Error>;
 }
 
 impl Source for Client {
@@ -31,10 +34,13 @@ impl Source for Client {
         Ok(self.mget(keys).await?)
     }
 
-    /// A token that has been forgotten looks aborted, so the record counts too.
-    async fn committed(&self, token: Name, record: Name) -> Result<bool, Error> {
+    async fn value(&self, key: Name) -> Result<Option<Bytes>, Error> {
+        Ok(insist(|| self.get(&key)).await?)
+    }
+
+    async fn committed(&self, token: Name) -> Result<bool, Error> {
         let token = Token::new(token);
-        Ok(insist(|| self.settle(&token)).await? || insist(|| self.get(&record)).await?.is_some())
+        Ok(insist(|| self.settle(&token)).await?)
     }
 }
 
@@ -62,7 +68,12 @@ impl Source for Dump {
         Ok(keys.map(|key| self.get(key.as_ref()).cloned()).collect())
     }
 
-    async fn committed(&self, _: Name, record: Name) -> Result<bool, Error> {
-        Ok(self.contains_key(record.as_ref()))
+    async fn value(&self, key: Name) -> Result<Option<Bytes>, Error> {
+        Ok(self.get(key.as_ref()).cloned())
+    }
+
+    /// A copy has no tokens.
+    async fn committed(&self, _: Name) -> Result<bool, Error> {
+        Ok(false)
     }
 }

@@ -13,7 +13,7 @@ use crate::workload::{BOUND, Booking, Name, SEATS_PER_DEPARTURE, parse};
 use crate::{Style, Traffic};
 
 /// How long a plain connection may stay silent before the rider gives it up and settles the token.
-const PLAIN_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const PLAIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// A rider who has had to start again this often gives up, and counts as refused.
 const MAX_ROUNDS: u8 = 100;
 
@@ -69,7 +69,7 @@ impl<'a, C: Database> Rider<'a, C> {
         Self { lane, train, tag: lane.railway.trains[train].tag, place, attempt }
     }
 
-    fn save(&self) {
+    pub fn save(&self) {
         self.lane.with_train(self.train, |record| record.attempts[self.place] = self.attempt);
     }
 
@@ -87,7 +87,10 @@ impl Rider<'_> {
             Box::pin(self.lane.browse(self.train)).await?;
             self.attempt.began_us = self.lane.clock.now();
         }
-        if plan.style != Style::Skein {
+        if plan.style.is_script() {
+            return self.by_script().await;
+        }
+        if plan.style.is_plain() {
             return Box::pin(self.over_plain_connection(plan.style == Style::Watch)).await;
         }
         let values = self.lane.client.read(self.naming_keys("MGET", false)).await?.into_values()?;
@@ -126,7 +129,7 @@ impl Rider<'_> {
     }
 
     /// After a lost connection: learns the outcome, and on the way who leads now.
-    async fn settle(&self, token: &Token) -> Result<End, Error> {
+    pub async fn settle(&self, token: &Token) -> Result<End, Error> {
         let transaction_sent = self.attempt.read_us != NEVER;
         loop {
             match self.lane.client.settle(token).await {
@@ -157,7 +160,7 @@ impl Rider<'_> {
         Ok(wallet.iter().any(short).then_some(End::WalletShort))
     }
 
-    fn token(&self) -> Token {
+    pub fn token(&self) -> Token {
         Token::new(self.lane.railway.keys.token(self.tag, self.attempt.booking.id, self.attempt.round))
     }
 
@@ -196,11 +199,14 @@ impl Rider<'_> {
             (Outcome::Declined { step: 0 }, false) => End::FareChanged,
             (Outcome::Declined { step: 1 }, false) => End::SeatTaken,
             (Outcome::Declined { step: 2 }, false) => End::WalletShort,
-            (other, _) => {
-                let key = self.lane.railway.keys.booking(self.tag, self.attempt.booking.id);
-                self.lane.report(Violation::FalseDecline, || format!("{key} ended as {other:?}"));
-                End::Refused
-            }
+            (other, _) => self.impossible(&other),
         }
+    }
+
+    /// Reports an outcome that this booking can have had no reason for.
+    pub fn impossible(&self, outcome: &Outcome) -> End {
+        let key = self.lane.railway.keys.booking(self.tag, self.attempt.booking.id);
+        self.lane.report(Violation::FalseDecline, || format!("{key} ended as {outcome:?}"));
+        End::Refused
     }
 }

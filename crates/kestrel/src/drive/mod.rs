@@ -7,6 +7,7 @@
 mod booking;
 mod peer;
 mod pool;
+mod script;
 mod side;
 
 use std::cell::{Cell, RefCell};
@@ -29,7 +30,7 @@ use crate::record::{End, FareChange, Record, TrainRecord, Violation};
 use crate::threads::{cores, on_threads, runtime};
 use crate::words::count;
 use crate::workload::{Arrivals, Name, Railway, TRAINS_PER_SHARD};
-use crate::{Error, Style, Traffic, Worker};
+use crate::{Error, Traffic, Worker};
 use booking::Rider;
 pub(crate) use peer::drive_peer;
 use pool::Pool;
@@ -101,7 +102,7 @@ fn lane_count(railway: &Railway, worker: Worker) -> usize {
         _ => 2,
     };
     // Without ASYNC every request has packets of its own.
-    let weight = if plan.style == Style::Skein { 1 } else { 3 };
+    let weight = if plan.style.is_plain() { 3 } else { 1 };
     (plan.rate as usize * requests * weight).div_ceil(worker.count * LANE_REQUESTS_PER_S).min(cores())
 }
 
@@ -215,7 +216,7 @@ impl Lane {
         let fare = |train: usize| self.railway.keys.fare(self.railway.trains[train].tag);
         let warm_up = async |train: usize| {
             let _ = self.client.get(fare(train)).await;
-            if self.railway.plan.style != Style::Skein {
+            if self.railway.plan.style.is_plain() {
                 let shard = self.railway.trains[train].shard;
                 let own = train..self.railway.trains_of(shard).end.min(self.trains.end);
                 let per_s = f64::from(self.railway.plan.rate) * self.railway.share_of(own);

@@ -14,17 +14,17 @@ use crate::workload::Booking;
 /// The wait of a request that got no definite answer, and the time of something that never happened.
 pub(crate) const NEVER: Micros = Micros::MAX;
 
-/// One go at a booking, under one token: a read, and perhaps a transaction.
+/// One go at a booking, under one token: a read, and perhaps a transaction; or a script, which is both.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     pub booking: Booking,
     /// How many attempts came before it.
     pub round: u8,
-    /// The fare that was read; 0 if the read was not answered.
+    /// The fare that was read; 0 if the read was not answered. A script tells it only if it books.
     pub fare: u8,
     /// When the read was sent.
     pub began_us: Micros,
-    /// When the read was answered, which is also when the transaction, if any, was sent.
+    /// When the read was answered, which is also when the transaction, if any, was sent. For a script, when it was sent.
     pub read_us: Micros,
     pub ended_us: Micros,
     pub end: End,
@@ -38,7 +38,7 @@ pub(crate) enum End {
     Booked,
     /// The read found this booking in the seat.
     SeatHeldBy(u32),
-    /// The read found the seat free, and the transaction did not.
+    /// The read found the seat free, and the transaction did not; or a script found it taken.
     SeatTaken,
     WalletShort,
     /// The rider starts again.

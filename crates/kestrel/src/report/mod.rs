@@ -36,7 +36,8 @@ impl Report {
             (false, true) => "did not hold",
             (false, false) => "failed its audit",
         };
-        format!("{} bookings a second for {} s: {held}", count(self.rate.into()), self.duration_s)
+        let bookings = if self.client.is_script() { "bookings as scripts" } else { "bookings" };
+        format!("{} {bookings} a second for {} s: {held}", count(self.rate.into()), self.duration_s)
     }
 
     /// What was measured, as labels and sentences.

@@ -32,6 +32,8 @@ pub struct Workload {
     pub guard: Guard,
     /// After this many conflicts, each followed by a fresh read, one of those takes the conflict for its answer.
     pub rounds: u8,
+    /// Whether each request is one Lua script. An optimistic transfer then reads at the node, and needs no guard.
+    pub scripts: bool,
     /// Where a request is sent first.
     pub route: Route,
     /// When the clients send again, and when they give up.
@@ -85,6 +87,7 @@ impl Workload {
             optimistic: 0.0,
             guard: Guard::Watch,
             rounds: 1,
+            scripts: false,
             route: Route::Any,
             patience: Patience { timeout, backoff, give_up: None },
         }
@@ -115,6 +118,7 @@ impl Workload {
             },
             // Three rounds take about 50 ms on an idle cluster.
             rounds: pick(rng, &[1, 1, 2]),
+            scripts: false,
         }
     }
 
@@ -142,7 +146,22 @@ impl Workload {
 /// The options of `skein bench` that give this member.
 impl fmt::Display for Workload {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { accounts, skew, balance, width, reads, optimistic, guard, rounds, route, patience } = self;
+        let Self {
+            accounts,
+            skew,
+            balance,
+            width,
+            reads,
+            optimistic,
+            guard,
+            rounds,
+            scripts,
+            route,
+            patience,
+        } = self;
+        if *scripts {
+            f.write_str("--client script ")?;
+        }
         let [guard, route] = [name_of(guard), name_of(route)];
         write!(
             f,

@@ -70,6 +70,21 @@ pub enum Style {
     Plain,
     /// As an application written for Redis would: WATCH, reads and plain writes
     Watch,
+    /// Skein's client, with each booking as one Lua script that reads the fare at the train's leader
+    Script,
+    /// The same script, with one booking in flight on each connection
+    PlainScript,
+}
+
+impl Style {
+    /// Whether each request in flight has a connection to itself.
+    pub(crate) fn is_plain(self) -> bool {
+        matches!(self, Self::Plain | Self::Watch | Self::PlainScript)
+    }
+
+    pub(crate) fn is_script(self) -> bool {
+        matches!(self, Self::Script | Self::PlainScript)
+    }
 }
 
 /// What goes wrong. All but the last three strike the busiest shard.

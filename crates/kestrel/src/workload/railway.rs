@@ -178,13 +178,28 @@ impl Railway {
         if self.random(Purpose::Wallet, rider.into()).u32(..100) == 0 { 0 } else { FULL_WALLET }
     }
 
-    /// A booking's record: its particulars, padded with bytes that do not compress.
+    /// A booking's record: the fare, and as much of the [`particulars`](Self::particulars) as then fits.
     pub fn receipt(&self, train: usize, booking: &Booking, fare: u8) -> [u8; RECEIPT_BYTES] {
+        let (mut receipt, fare) = (self.particulars(train, booking), Name::of(fare));
+        let digits = fare.as_ref().len();
+        receipt.copy_within(..RECEIPT_BYTES - digits, digits);
+        receipt[..digits].copy_from_slice(fare.as_ref());
+        receipt
+    }
+
+    /// The fare in a [`receipt`](Self::receipt).
+    pub fn fare_on(receipt: &[u8]) -> Option<u8> {
+        str::from_utf8(receipt.split(|&byte| byte == b' ').next()?).ok()?.parse().ok()
+    }
+
+    /// What is known of a booking before its fare, padded with bytes that do not compress.
+    pub fn particulars(&self, train: usize, booking: &Booking) -> [u8; RECEIPT_BYTES] {
         let mut receipt = [0; RECEIPT_BYTES];
         self.random(Purpose::Receipt, (train as u64) << 32 | u64::from(booking.id)).fill(&mut receipt);
-        let particulars = [booking.seat, booking.wallet, booking.points, fare.into()];
-        let header =
-            particulars.into_iter().fold(Name::default(), |name, field| name.number(field).text(" "));
+        let particulars = [booking.seat, booking.wallet, booking.points];
+        let header = particulars
+            .into_iter()
+            .fold(Name::default().text(" "), |name, field| name.number(field).text(" "));
         receipt[..header.as_ref().len()].copy_from_slice(header.as_ref());
         receipt
     }

@@ -33,7 +33,7 @@ pub struct Args {
     /// What the riders do
     #[arg(long, value_name = "KIND", value_enum, default_value_t)]
     traffic: Traffic,
-    /// How they talk to the cluster
+    /// How they talk to the cluster. A --workload always has plain connections, and with script sends scripts on them
     #[arg(long, value_name = "KIND", value_enum, default_value_t)]
     client: Style,
     /// What goes wrong, a third into the run. It strikes the busiest shard, and is mended afterwards. A --workload has

@@ -4,14 +4,14 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::ValueEnum;
 use humantime::parse_duration;
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use skein_cluster::{LocalCluster, Target};
-use skein_kestrel::Tell;
 use skein_kestrel::transfers::{self, Fault, FaultKind, Guard, Plan, Report, Route, Workload};
+use skein_kestrel::{Style, Tell};
 
 use super::{Args, FIND_PATIENCE, NO_FAULT, require_clean, show, sweep, write};
 use crate::options::parse_range;
@@ -37,7 +37,7 @@ pub enum Member {
 // Each option overrides what the workload would have had. A doc comment here would show in `--help`.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Transfer workloads")]
-#[group(requires = "workload", conflicts_with_all = ["traffic", "client", "riders", "archive", "archive_reads", "worker", "report"])]
+#[group(requires = "workload", conflicts_with_all = ["traffic", "riders", "archive", "archive_reads", "worker", "report"])]
 pub struct Options {
     /// Run transfers between accounts instead of bookings. The options below change the workload
     #[arg(long, value_name = "NAME", value_enum)]
@@ -136,7 +136,14 @@ pub fn run_seed(args: &Args, seed: u64, target: &Target, tell: Tell) -> anyhow::
     let fault = options.fault(args.fault.as_deref(), seed, target.remote().config.shards.len() as u16)?;
     let until_after = |fault: Fault| fault.at.saturating_add(fault.length).saturating_add(AFTER_FAULT);
     let duration = args.duration.unwrap_or(fault.map_or(FAULT_FREE_RUN, until_after));
-    let mut plan = Plan::new(options.workload(seed), args.rate.unwrap_or(RECIPE_RATE), duration);
+    let scripts = match args.client {
+        Style::Script | Style::PlainScript => true,
+        Style::Skein | Style::Plain => false,
+        Style::Watch => {
+            bail!("with --workload, give --optimistic and --guard watch instead of --client watch")
+        }
+    };
+    let mut plan = Plan::new(options.workload(seed, scripts), args.rate.unwrap_or(RECIPE_RATE), duration);
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).saturating_sub(SPARE_FILES) as usize;
     plan.connections = options.connections.unwrap_or(plan.connections.min(files));
     // Linux stops every thread that opens a socket for tens of milliseconds each time that it doubles a process's table
@@ -160,7 +167,7 @@ impl Options {
         self.server.iter().fold(cluster, LocalCluster::with_program)
     }
 
-    fn workload(&self, seed: u64) -> Workload {
+    fn workload(&self, seed: u64, scripts: bool) -> Workload {
         let Workload {
             accounts,
             skew,
@@ -172,6 +179,7 @@ impl Options {
             rounds,
             route,
             mut patience,
+            ..
         } = match self.workload {
             Some(Member::TightAccounts) => Workload::tight_accounts(),
             Some(Member::CrossShardReads) => Workload::cross_shard_reads(),
@@ -189,6 +197,7 @@ impl Options {
             optimistic: self.optimistic.unwrap_or(optimistic),
             guard: self.guard.unwrap_or(guard),
             rounds: self.rounds.unwrap_or(rounds),
+            scripts,
             route: self.route.unwrap_or(route),
             patience,
         }

@@ -2,6 +2,7 @@
 
 mod pool;
 mod request;
+mod scripts;
 
 use std::cell::{Cell, RefCell};
 use std::sync::atomic::AtomicU64;

@@ -83,11 +83,15 @@ impl Lease<'_> {
     /// Sends `commands` on the connection, which is closed if it breaks or if this future is dropped.
     pub async fn call(&mut self, commands: &[Command], watches: bool) -> Result<Reply, Error> {
         let mut connection = self.link.take().expect("the lease is connected").connection;
-        let reply = if std::mem::take(&mut self.must_unwatch) {
+        let mut reply = if std::mem::take(&mut self.must_unwatch) {
             connection.call(&[&[Command::new("UNWATCH")], commands].concat()).await
         } else {
             connection.call(commands).await
         };
+        if reply.as_ref().is_err_and(Error::is_no_script) {
+            let in_full: Vec<_> = commands.iter().cloned().map(Command::with_source).collect();
+            reply = connection.call(&in_full).await;
+        }
         match reply {
             Err(Error::Connection { .. }) => self.pool.discard_idle(self.node),
             _ => self.link = Some(Link { connection, is_watching: watches }),

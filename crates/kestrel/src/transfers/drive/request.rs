@@ -3,11 +3,11 @@
 use std::io::ErrorKind;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_client::{Command, Error, Reply};
+use skein_client::{Command, Error, Outcome as Ending, Reply};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Lane;
 use super::pool::Lease;
+use super::{Lane, scripts};
 use crate::clock::Micros;
 use crate::record::{NEVER, Violation};
 use crate::transfers::record::{Cause, End, Node, Outcome, Read, Request, Setback, Write};
@@ -32,8 +32,8 @@ pub(super) async fn perform(lane: &Lane<'_>, due_us: Micros, operation: Operatio
         Client { lane, operation, deadline, node, first_node: None, lease: None, is_resend: false };
     let end = match operation.kind {
         Kind::Read => client.read(false).await.map(|_| End::Read),
-        Kind::Transfer => client.transfer().await,
-        Kind::Optimistic => client.read_and_overwrite().await,
+        Kind::Optimistic if !plan.workload.scripts => client.read_and_overwrite().await,
+        Kind::Transfer | Kind::Optimistic => client.transfer().await,
     };
     lane.tally.answered.fetch_add(end.is_ok().into(), Relaxed);
     let (node, end) = (client.first_node.unwrap_or(node), end.unwrap_or_else(|given_up| given_up));
@@ -63,8 +63,11 @@ impl Client<'_> {
         let require =
             |(account, least)| Command::new("REQUIRE").arg(accounts.key(account)).arg("GE").integer(least);
         let add = |(account, change)| Command::new("ADD").arg(accounts.key(account)).integer(change);
-        let steps = operation.debits().map(require).chain(operation.changes().map(add));
-        Ok(match self.write(steps, NEVER).await? {
+        let steps = match self.lane.plan.workload.scripts {
+            true => vec![scripts::transfer(&operation, accounts)],
+            false => operation.debits().map(require).chain(operation.changes().map(add)).collect(),
+        };
+        Ok(match self.write(steps.into_iter(), NEVER).await? {
             Outcome::Committed => End::Committed,
             _ => End::Declined,
         })
@@ -95,15 +98,18 @@ impl Client<'_> {
     }
 
     fn watches(&self) -> bool {
-        self.operation.kind == Kind::Optimistic && self.lane.plan.workload.guard == Guard::Watch
+        let workload = &self.lane.plan.workload;
+        self.operation.kind == Kind::Optimistic && workload.guard == Guard::Watch && !workload.scripts
     }
 
     async fn read(&mut self, watches: bool) -> Persisted<Read> {
         let (lane, operation) = (self.lane, self.operation);
         let keys = || operation.accounts().iter().map(|&account| lane.accounts.key(account));
         let names = if watches { &["WATCH", "MGET"][..] } else { &["MGET"] };
-        let commands: Vec<_> =
-            names.iter().map(|name| keys().fold(Command::new(name), Command::arg)).collect();
+        let commands = match lane.plan.workload.scripts {
+            true => vec![scripts::read(&operation, lane.accounts)],
+            false => names.iter().map(|name| keys().fold(Command::new(name), Command::arg)).collect(),
+        };
         let (sent_us, reply) = self.persist(&commands, watches).await?;
         let values = reply.clone().into_values().unwrap_or_default();
         let values: Vec<i64> = values.iter().filter_map(|value| parse(value.as_ref())).collect();
@@ -173,13 +179,16 @@ impl Client<'_> {
             }
             Reply::Nil if self.watches() => Some(Outcome::Conflict),
             Reply::Error(text) if !self.watches() => {
-                // `ONCE` is at position 0, and the requirements follow.
-                let position: u8 = text.strip_prefix("DECLINED ")?.split(' ').next()?.parse().ok()?;
-                let payer = position.checked_sub(1)?;
-                match self.operation.kind {
-                    Kind::Optimistic => Some(Outcome::Conflict),
-                    _ => self.operation.debits().nth(payer.into()).map(|_| Outcome::Declined(payer)),
-                }
+                let (kind, is_script) = (self.operation.kind, self.lane.plan.workload.scripts);
+                let payer = match Ending::of_decline(text)? {
+                    Ending::DeclinedInScript { step: 0, call } if is_script => scripts::payer_of(kind, call)?,
+                    Ending::Declined { .. } if !is_script && kind == Kind::Optimistic => {
+                        return Some(Outcome::Conflict);
+                    }
+                    Ending::Declined { step } if !is_script => step,
+                    _ => return None,
+                };
+                self.operation.debits().nth(payer).map(|_| Outcome::Declined(payer as u8))
             }
             _ => None,
         }

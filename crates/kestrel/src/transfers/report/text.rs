@@ -66,6 +66,9 @@ impl Report {
         let rate = count(self.plan.rate.into());
         let mut line = format!("{rate:>7}/s  {fault:<23}  p99 {:>7}", wait(self.before.p99_ms));
         let mut add = |figure: String| _ = write!(line, "  {figure}");
+        if self.plan.workload.scripts {
+            add("as scripts".into());
+        }
         if let Some(recovery) = &self.recovery {
             add(format!("back {:>5}", after(recovery.p99_back_after_ms)));
         }
