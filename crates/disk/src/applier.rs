@@ -2,11 +2,11 @@
 
 use std::cell::Cell;
 use std::sync::atomic::Ordering::{Relaxed, Release};
-use std::sync::mpsc;
-use std::thread;
 use std::time::Duration;
 
 use skein_data::{Key, Op, Part, Record, Space, View};
+use skein_env::mpsc;
+use skein_env::thread;
 use skein_protocol::{Checkpoint, Delivery, Index};
 use skein_storage::{Error, Skipped, Staged, Writer};
 

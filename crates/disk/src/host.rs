@@ -3,10 +3,10 @@
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::thread;
 use std::time::Duration;
 
 use skein_data::{Due, Walked};
+use skein_env::thread;
 use skein_protocol::{
     Checkpoint, Index, Message, NodeId, Origin, Prepared, Receipt, Refusal, Replica, Status, Ticket, TxnId,
 };

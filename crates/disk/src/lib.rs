@@ -18,11 +18,13 @@ mod space;
 mod walker;
 mod warmer;
 
+use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Acquire};
-use std::sync::{Arc, mpsc};
-use std::{io, thread};
 
 use skein_data::{Key, Record, View};
+use skein_env::mpsc;
+use skein_env::thread;
 use skein_protocol::{Delivery, Effect, Index, NodeId, Origin, Save};
 use skein_storage::{DataDir, Log, Reader, Reserve, Skipped, Writer};
 

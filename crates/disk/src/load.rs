@@ -1,9 +1,9 @@
 //! Opening the log and the store when a node starts.
 
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
 
+use skein_env::thread;
 use skein_storage::{DataDir, Error, Loaded};
 
 use crate::{Event, Host};

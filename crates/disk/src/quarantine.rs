@@ -5,9 +5,9 @@
 
 use std::io;
 use std::sync::Arc;
-use std::thread::sleep;
 use std::time::Duration;
 
+use skein_env::thread::sleep;
 use skein_protocol::{Index, Origin, Role};
 use skein_storage::{DataDir, Error, Reader};
 

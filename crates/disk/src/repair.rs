@@ -7,10 +7,10 @@ use std::io::{self, Read, Write};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use skein_env::sync::Mutex;
+use skein_env::thread::{self, Thread};
+use skein_env::time::{Duration, Instant};
 use skein_protocol::{NodeId, Origin};
 use skein_storage::{Error, MAX_PATCH_BYTES, Reader};
 

@@ -1,10 +1,11 @@
 //! The thread that writes the log.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
-use std::thread;
 use std::time::Duration;
 
+use skein_env::mpsc;
+use skein_env::thread;
 use skein_protocol::Save;
 use skein_storage::{Error, Log};
 
@@ -25,7 +26,7 @@ pub(super) fn run(
     space_watcher: &thread::Thread,
 ) {
     let (mut base, mut written_bytes, mut reviewed_bytes) = (0, 0, 0);
-    for save in saves {
+    for save in saves.iter() {
         let began_us = node.now_us();
         save_when_there_is_room(node, &mut log, &save);
         let took_us = node.now_us() - began_us;

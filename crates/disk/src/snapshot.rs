@@ -2,11 +2,12 @@
 
 use std::collections::HashSet;
 use std::io::{self, Read, Write};
-use std::sync::{Arc, mpsc};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
+use skein_env::mpsc;
+use skein_env::sync::Mutex;
+use skein_env::thread;
+use skein_env::time::{Duration, Instant};
 use skein_protocol::{Index, NodeId, Origin};
 use skein_storage::{Error, Reader, Staged};
 

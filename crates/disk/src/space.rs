@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::thread::park_timeout;
-use std::time::{Duration, Instant};
 
+use skein_env::thread::park_timeout;
+use skein_env::time::{Duration, Instant};
 use skein_storage::{Reader, Reserve};
 
 use crate::{Event, Host};

@@ -1,8 +1,7 @@
 //! The thread that reads the store in order: legs of walks, and the timetable.
 
-use std::sync::mpsc;
-
 use skein_data::{Key, View};
+use skein_env::mpsc;
 use skein_protocol::Leg;
 
 use super::{Store, patiently};
@@ -18,7 +17,7 @@ pub(super) enum Scan {
 
 pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
     let Store { node, reader, .. } = store;
-    for scan in scans {
+    for scan in scans.iter() {
         node.post(match scan {
             Scan::FindDue { now_ms, most } => {
                 let due = patiently(node, || reader.due(now_ms, most));

@@ -5,13 +5,15 @@
 //! have threads of their own, so that they hold up neither the caller nor that pool. So have those that wait for a repair.
 
 use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
-use std::{io, thread};
 
-use parking_lot::Mutex;
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, RECORD_COST_BYTES};
 use skein_data::{Cost, Key, Op, Record, Step};
+use skein_env::mpsc;
+use skein_env::sync::Mutex;
+use skein_env::thread;
 use skein_protocol::{Message, NodeId, Prepared, Refusal, Request, Share, Ticket};
 use skein_storage::Skipped;
 

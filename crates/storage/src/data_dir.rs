@@ -20,10 +20,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use skein_env::fs::{self, File, TryLockError};
 use skein_protocol::{Checkpoint, Stored};
 
 use crate::error::{At, Error};
-use crate::fs::{self, File, TryLockError};
 use crate::{Log, Quarantine, Reader, Writer, files, store};
 
 /// The version of everything in the folder, and of snapshots.
@@ -78,7 +78,11 @@ impl DataDir {
         match fs::read(path.join(IDENTITY)) {
             Ok(text) => check_identity(&String::from_utf8_lossy(&text), cluster, node).map_err(refused)?,
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error).at(path),
-            Err(_) if [LOG, STORE, QUARANTINE, RESTORE].iter().any(|name| path.join(name).exists()) => {
+            Err(_)
+                if [LOG, STORE, QUARANTINE, RESTORE]
+                    .iter()
+                    .any(|name| fs::metadata(path.join(name)).is_ok()) =>
+            {
                 return Err(refused(format!("it has data but no `{IDENTITY}` file; {START_AFRESH}")));
             }
             Err(_) => dir.claim(cluster, node)?,

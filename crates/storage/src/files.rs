@@ -1,17 +1,17 @@
 //! Small files that are replaced atomically, and large ones that are handled gently.
 
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::thread;
-use std::time::Instant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use skein_env::fs::{self, File};
+use skein_env::thread;
+use skein_env::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{At, Error};
-use crate::fs::{self, File};
 
 /// The most that background work writes before it waits for the disk. The log's next save may queue
 /// behind that much, and no more.
@@ -94,8 +94,7 @@ pub(crate) fn read_sealed<T: DeserializeOwned>(path: &Path) -> Result<T, Error> 
 /// Opens a file of which no more should be read than is asked for.
 pub(crate) fn open_for_random_reads(path: &Path) -> Result<File, Error> {
     let file = File::open(path).at(path)?;
-    #[cfg(target_os = "linux")]
-    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random).map_err(io::Error::from).at(path)?;
+    file.expect_random_reads().at(path)?;
     Ok(file)
 }
 
@@ -127,31 +126,6 @@ pub(crate) fn read_pages<'a>(
     Ok(&pages[..bytes])
 }
 
-/// Fills `bytes` if the system has them in memory, and says whether it had. `None` if it cannot tell.
-#[cfg(target_os = "linux")]
-pub(crate) fn read_if_cached(file: &File, bytes: &mut [u8], offset: u64) -> Option<bool> {
-    use rustix::io::{Errno, ReadWriteFlags, preadv2};
-    let wanted = bytes.len();
-    match preadv2(file, &mut [io::IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT) {
-        Ok(read) => Some(read == wanted),
-        Err(error) => (error == Errno::AGAIN).then_some(false),
-    }
-}
-
-/// Only Linux can tell whether a read would wait.
-#[cfg(not(target_os = "linux"))]
-pub(crate) fn read_if_cached(_file: &File, _bytes: &mut [u8], _offset: u64) -> Option<bool> {
-    None
-}
-
-/// Has the system start reading these bytes into its cache, if it will.
-pub(crate) fn read_ahead(file: &File, bytes: usize, offset: u64) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fadvise(file, offset, (bytes as u64).try_into().ok(), rustix::fs::Advice::WillNeed);
-    #[cfg(not(target_os = "linux"))]
-    let _ = (file, bytes, offset);
-}
-
 /// The path of a numbered file.
 pub(crate) fn numbered(folder: &Path, number: u64, extension: &str) -> PathBuf {
     folder.join(format!("{number:08}.{extension}"))
@@ -166,8 +140,7 @@ pub(crate) fn numbers(folder: &Path) -> Result<Vec<u64>, Error> {
 
 /// The room that is left on the disk that holds `folder`.
 pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
-    let disk = rustix::fs::statvfs(folder)?;
-    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    Ok(fs::space(folder)?.free_bytes)
 }
 
 /// Removes a file that nothing refers to. A failure only wastes space until the next start.
@@ -185,7 +158,7 @@ pub(crate) fn remove_tree(folder: &Path) -> Result<(), Error> {
     if fs::symlink_metadata(folder).at(folder)?.is_dir() {
         for entry in fs::read_dir(folder).at(folder)? {
             let entry = entry.at(folder)?;
-            match entry.file_type().at(folder)? {
+            match entry.metadata().at(folder)? {
                 kind if kind.is_dir() => remove_tree(&entry.path())?,
                 kind if kind.is_file() => remove(&entry.path()),
                 _ => {}

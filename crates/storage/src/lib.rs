@@ -34,14 +34,8 @@ mod quarantine;
 mod reserve;
 mod store;
 
-/// All that the log and the store do to files goes through this, so that tests can put a faulty disk under them.
-#[cfg(not(test))]
-use std::fs;
-
 pub use data_dir::{DataDir, Loaded};
 pub use error::Error;
-#[cfg(test)]
-use faults::fs;
 pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};
 pub use reserve::Reserve;

@@ -13,9 +13,10 @@
 use std::io::ErrorKind::NotFound;
 use std::path::{Path, PathBuf};
 
+use skein_env::fs;
+
 use crate::error::{At, Error};
 use crate::files;
-use crate::fs;
 
 const KEEP: &str = "keep";
 const PARTIAL: &str = "partial";

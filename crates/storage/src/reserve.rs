@@ -14,11 +14,11 @@
 //! This knows nothing of the store but how much it wants. The file has blocks and no length, so copies of the folder
 //! do not grow by it.
 
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+
+use skein_env::fs::{self, File};
+use skein_env::time::{Duration, Instant};
 
 use crate::error::{At, Error};
 
@@ -50,7 +50,7 @@ impl Reserve {
     /// Gives up what an earlier process has left, for starting may take space too.
     pub(crate) fn new(folder: &Path, memory_bytes: u64) -> Self {
         crate::files::remove(&folder.join(FILE));
-        let disk = rustix::fs::statvfs(folder).map(|disk| disk.f_blocks.saturating_mul(disk.f_frsize));
+        let disk = fs::space(folder).map(|disk| disk.total_bytes);
         let [least, most] = MARGIN_BYTES;
         Self {
             folder: folder.to_owned(),
@@ -74,7 +74,7 @@ impl Reserve {
     pub fn review(&mut self, store_bytes: u64, write_failed: bool) -> Result<bool, Error> {
         let (path, margin_bytes) = (self.folder.join(FILE), self.margin_bytes);
         let wanted_bytes = margin_bytes + store_bytes;
-        let held_bytes = fs::metadata(&path).map_or(0, |file| file.blocks() * 512);
+        let held_bytes = fs::metadata(&path).map_or(0, |file| file.used_bytes());
         let free_bytes = crate::files::free_bytes(&self.folder).at(&self.folder)?;
         self.free_bytes = free_bytes;
         let spare_bytes = if self.is_full { 2 * margin_bytes } else { margin_bytes };
@@ -115,14 +115,6 @@ fn remove(path: &Path) -> Result<(), Error> {
     }
 }
 
-#[cfg(target_os = "linux")]
 fn allocate(path: &Path, bytes: u64) -> io::Result<()> {
-    let file = File::options().create(true).append(true).open(path)?;
-    let allocate = || rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, bytes);
-    Ok(rustix::io::retry_on_intr(allocate)?)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn allocate(path: &Path, _bytes: u64) -> io::Result<()> {
-    File::create(path).and(Err(io::ErrorKind::Unsupported.into()))
+    File::options().write(true).create(true).open(path)?.allocate(bytes)
 }

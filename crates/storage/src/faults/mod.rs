@@ -1,7 +1,7 @@
 //! The real log and store on a faulty disk.
 //!
-//! [`fs`] stands in for `std::fs`, and shows every call under a [`disk`]'s folder to that disk, which injects the faults
-//! and keeps an [`image`] of what a power cut would leave. A [`replica`] runs on it, and is held to a model.
+//! A [`replica`] runs on a simulated [`Disk`](skein_env::sim::Disk), which injects the faults and knows what a power cut
+//! would leave. It is held to a model.
 //!
 //! ```sh
 //! SEEDS=0..100000 cargo test --release -p skein-storage --lib faults -- --nocapture
@@ -10,20 +10,14 @@
 //! A seed fixes the workload and the chances of each fault. The store's own threads take their turns as they come, so a
 //! seed that fails may have to be run several times.
 
-mod disk;
-pub(crate) mod fs;
-mod image;
 mod replica;
 mod workload;
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
 use parking_lot::Mutex;
-
-/// How often each thing has happened.
-type Tally = BTreeMap<&'static str, u64>;
+use skein_env::sim::Tally;
 
 /// A run in which one of these never happened has not tested what it should.
 const EXPECTED: [&str; 14] = [

@@ -8,10 +8,9 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
+use skein_env::sim::{Chances, Disk, Tally};
 use skein_protocol::{Ballot, Block, HardState, Save, Stored};
 
-use super::Tally;
-use super::disk::{Chances, Disk};
 use super::workload::{History, checkpoint, position, writes_in};
 use crate::{DataDir, Error, Loaded, Log, Reader, Writer};
 
@@ -95,11 +94,15 @@ pub fn run(seed: u64) -> Tally {
         stray_in_tables: chance(0.01, is_deceitful) * chance(2.0, true),
         stray_elsewhere: chance(0.03, is_deceitful) * chance(1.0, true),
         read_error: chance(0.001, is_deceitful),
+        uncached: 0.0,
     };
     let rot = chance(0.1, is_deceitful) + chance(0.1, is_deceitful);
-    let sound_disk = Disk::new(seed, Chances::default());
+    let [disk, sound_disk] = ["/faulty", "/sound"].map(|root| Disk::new(root, seed));
+    disk.set_chances(chances);
+    disk.mount();
+    sound_disk.mount();
     let mut replica = Replica {
-        disk: Disk::new(seed, chances),
+        disk,
         history: History::new(BLOCKS, &mut rng),
         peer: Process::start(&open(&sound_disk).unwrap(), 1 << 20).unwrap().0,
         memory_bytes: rng.choice([0, 1 << 20]).unwrap(),
@@ -113,7 +116,7 @@ pub fn run(seed: u64) -> Tally {
     };
     for start in 0.. {
         if start == FAULTY_STARTS {
-            replica.disk.calm();
+            replica.disk.set_chances(Chances::default());
             replica.rot = 0.0;
         }
         let outcome = replica.live();
@@ -133,12 +136,12 @@ pub fn run(seed: u64) -> Tally {
         }
         assert!(is_deceitful || !replica.must_rebuild, "an honest disk is taken for a damaged one: {error}");
     }
-    replica.disk.state().tally.clone()
+    replica.disk.take_tally()
 }
 
 impl Replica {
     fn count(&self, what: &'static str, times: u64) {
-        self.disk.state().count(what, times);
+        self.disk.count(what, times);
     }
 
     fn stored(&self) -> &Stored {
@@ -168,13 +171,11 @@ impl Replica {
         if Some(&stored) != self.unacknowledged.take().as_ref() && stored != *self.stored() {
             // No log can tell that from an earlier crash. It is why a replica asks its peers before it takes part.
             let (found, saved) = (stored.hard.clock, self.stored().hard.clock);
-            let state = self.disk.state();
             assert!(
-                state.has_betrayed_log,
+                self.disk.has_betrayed_log(),
                 "the log ends with save {found}, not {saved}, after {:?}",
-                state.tally
+                self.disk.take_tally()
             );
-            drop(state);
             assert!(self.acknowledged.contains(&stored), "the log is as it never was");
             self.count("last saves dropped by the disk, unnoticed", 1);
         }
@@ -278,9 +279,7 @@ impl Replica {
 
     fn rot_a_file(&mut self) {
         let part = if self.rng.u8(..12) == 0 { "data/log" } else { "data/store" };
-        let entries = std::fs::read_dir(self.disk.root().join(part)).unwrap().flatten();
-        let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
-        paths.sort();
+        let paths = self.disk.files_in(&self.disk.root().join(part));
         self.rng.choice(paths).and_then(|path| self.disk.rot(&path));
     }
 

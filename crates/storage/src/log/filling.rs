@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use parking_lot::{Condvar, Mutex};
+use skein_env::sync::{Condvar, Mutex};
 
 use super::segment::Segment;
 use crate::Error;
@@ -27,7 +27,7 @@ impl Filling {
         let mut paid_bytes = paid_bytes.lock();
         *paid_bytes = paid_bytes.saturating_add(saved_bytes.saturating_mul(ZEROS_PER_SAVED_BYTE));
         if *paid_bytes >= STEP_BYTES {
-            changed.notify_one();
+            changed.notify_all();
         }
     }
 

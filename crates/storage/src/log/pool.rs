@@ -5,12 +5,12 @@
 //! segment that is missing, or shorter than it was made, is damage.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use skein_env::fs;
+use skein_env::thread::{self, JoinHandle};
+use skein_env::time::{Duration, Instant};
 
 use super::filling::Filling;
 use super::segment::Segment;
@@ -54,7 +54,7 @@ impl Pool {
     pub fn create(folder: &Path) -> Result<(u64, Segment), Error> {
         let mut segment = Segment::create(folder, 0)?;
         segment.write(0, Pages::default().get(FIRST_SEGMENT_BYTES as usize))?;
-        let list = List { salt: RandomState::new().hash_one(folder), sizes: [(0, segment.bytes())].into() };
+        let list = List { salt: skein_env::random_u64(), sizes: [(0, segment.bytes())].into() };
         list.save(folder)?;
         Ok((list.salt, segment))
     }
@@ -85,7 +85,10 @@ impl Pool {
     pub fn strays(&self) -> Result<Vec<PathBuf>, Error> {
         let numbers = files::numbers(&self.folder)?.into_iter();
         let strays = numbers.filter(|number| !self.list.sizes.contains_key(number));
-        Ok(strays.map(|number| Segment::path(&self.folder, number)).filter(|path| path.exists()).collect())
+        Ok(strays
+            .map(|number| Segment::path(&self.folder, number))
+            .filter(|path| fs::metadata(path).is_ok())
+            .collect())
     }
 
     pub fn salt(&self) -> u64 {

@@ -12,13 +12,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 
+use skein_env::fs;
 use skein_protocol::Stored;
 
 use super::frame::{self, Body, Flaw, Frame, Header};
 use super::segment::Segment;
 use crate::error::{At, Error};
 use crate::files::PAGE_BYTES;
-use crate::fs;
 
 /// The state of a log that has been read.
 pub(super) struct Recovered {

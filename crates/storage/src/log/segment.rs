@@ -1,12 +1,13 @@
 //! One file of the log, written past the page cache.
 
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+
+use skein_env::fs::File;
 
 use crate::error::{At, Error};
 use crate::files;
-use crate::fs::File;
 
 #[cfg(target_os = "linux")]
 const DIRECT: Option<i32> = Some(rustix::fs::OFlags::DIRECT.union(rustix::fs::OFlags::DSYNC).bits() as i32);

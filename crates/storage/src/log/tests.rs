@@ -1,12 +1,12 @@
 use std::os::unix::fs::FileExt;
 
 use proptest::prelude::*;
+use skein_env::fs::{self, File};
 use skein_protocol::{Ballot, HardState, Position};
 use tempfile::TempDir;
 
 use super::*;
 use crate::files::PAGE_BYTES;
-use crate::fs::{self, File};
 
 /// A log beside a model of what it should hold.
 struct Rig {

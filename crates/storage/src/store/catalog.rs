@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex, RwLock};
 use skein_data::Space;
+use skein_env::sync::{Condvar, Mutex, RwLock};
 use skein_protocol::Checkpoint;
 
 use super::layout::{Layout, SPACES};
@@ -125,7 +125,7 @@ impl Catalog {
                 return Task::Flush(pending.clone());
             } else if work.reclaiming && may_purge {
                 return Task::Purge;
-            } else if self.changed.wait_for(&mut work, patience).timed_out() {
+            } else if !self.changed.wait_for(&mut work, patience) {
                 return Task::Rest;
             }
         }

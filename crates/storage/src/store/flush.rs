@@ -5,10 +5,10 @@ use std::hint::black_box;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
 
 use skein_data::Space;
+use skein_env::thread::{self, JoinHandle};
+use skein_env::time::{Duration, Instant};
 
 use super::catalog::{Pending, Task};
 use super::encoding::{self, Place};

@@ -1,7 +1,6 @@
 //! The layout: which tables make up the store, and which checkpoint they stand for.
 
 use std::collections::HashSet;
-use std::hash::{BuildHasher, RandomState};
 use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -71,7 +70,7 @@ struct ListedRun {
 
 impl Layout {
     pub fn empty() -> Self {
-        Self { seed: RandomState::new().hash_one(()), ..Self::default() }
+        Self { seed: skein_env::random_u64(), ..Self::default() }
     }
 
     /// Reads the saved layout, opens its tables, and has all others removed. Nothing is removed from a damaged store.

@@ -12,8 +12,10 @@ use std::sync::atomic::{
     Ordering::{Acquire, Release},
 };
 
-use parking_lot::Mutex;
+use foldhash::SharedSeed;
+use foldhash::quality::SeedableRandomState;
 use skein_data::{Blob, Key, Record, Space};
+use skein_env::sync::Mutex;
 
 use super::encoding::{self, ABSENT};
 use super::rows::{Hashed, Row, Rows};
@@ -27,7 +29,7 @@ pub(super) type Frozen = Vec<Arc<Rows>>;
 pub(super) struct Memory {
     stripes: Box<[Stripe]>,
     /// Seeded at random, because clients choose the keys.
-    hasher: foldhash::quality::RandomState,
+    hasher: SeedableRandomState,
     generation_bytes: usize,
     /// The [sequence number](super::repair) of the last write that is complete, and of the last `FLUSHALL` that has begun.
     sequence: Apart,
@@ -110,9 +112,14 @@ impl WrittenRows<'_> {
 
 impl Memory {
     pub fn new(cache_bytes: u64, sequence: u64) -> Self {
+        let shared_seed = if skein_env::sim::is_active() {
+            SharedSeed::global_fixed()
+        } else {
+            SharedSeed::global_random()
+        };
         Self {
             stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
-            hasher: foldhash::quality::RandomState::default(),
+            hasher: SeedableRandomState::with_seed(skein_env::random_u64(), shared_seed),
             generation_bytes: cache_bytes as usize / STRIPES / 2,
             sequence: Apart(sequence.into()),
             emptied_at: 0.into(),

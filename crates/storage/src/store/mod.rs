@@ -41,10 +41,10 @@ mod tests;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
-use std::thread::{self, JoinHandle};
-use std::time::Instant;
 
 use skein_data::{Due, Key, Record, Space, Write};
+use skein_env::thread::{self, JoinHandle};
+use skein_env::time::Instant;
 use skein_protocol::Checkpoint;
 use smallvec::SmallVec;
 

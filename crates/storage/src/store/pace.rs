@@ -5,9 +5,8 @@
 //! commit on it stalls. So background work goes only a few times as fast as data arrives, which spreads it
 //! over the time that there is, and goes at full speed only when it has fallen behind.
 
-use std::time::{Duration, Instant};
-
-use parking_lot::{Condvar, Mutex};
+use skein_env::sync::{Condvar, Mutex};
+use skein_env::time::{Duration, Instant};
 
 /// How much background work there is reason to do, however little is being written.
 #[derive(Clone, Copy)]
@@ -73,7 +72,7 @@ impl Pace {
             if due <= Instant::now() {
                 return;
             }
-            self.changed.wait_until(&mut limit, due);
+            self.changed.wait_for(&mut limit, due.duration_since(Instant::now()));
         }
     }
 

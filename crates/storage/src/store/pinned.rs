@@ -1,11 +1,11 @@
 //! A checkpoint that is held still, for copying out of a store that goes on.
 
-use std::fs;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 
 use skein_data::{Due, Key, Record, Space, slot_of};
+use skein_env::fs;
 use skein_protocol::Checkpoint;
 
 use super::cursors::Cursors;

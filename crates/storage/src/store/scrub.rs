@@ -1,7 +1,7 @@
 //! Finding damage before a client does, by reading every table from the disk now and then.
 
-use std::thread;
-use std::time::{Duration, Instant};
+use skein_env::thread;
+use skein_env::time::{Duration, Instant};
 
 use super::Reader;
 

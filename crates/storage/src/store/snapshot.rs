@@ -15,9 +15,10 @@
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::thread;
-use std::time::{Duration, Instant};
 
+use skein_env::fs::File;
+use skein_env::thread;
+use skein_env::time::{Duration, Instant};
 use skein_protocol::Checkpoint;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -27,7 +28,6 @@ use super::table::{Facts, Shelf, Table};
 use crate::data_dir::FORMAT;
 use crate::error::{At, Error};
 use crate::files::{self, BURST_BYTES};
-use crate::fs::File;
 
 const MAGIC: [u8; 8] = *b"skeinsnp";
 const MAX_LISTING_BYTES: u64 = 1 << 30;
@@ -98,7 +98,7 @@ impl Reader {
                 continue;
             }
             let send = |chunk: &[u8]| {
-                thread::sleep(due.saturating_duration_since(Instant::now()));
+                thread::sleep(due.duration_since(Instant::now()));
                 due =
                     Instant::now() + Duration::from_secs_f64(chunk.len() as f64 / bytes_per_s.max(1) as f64);
                 sink.write_all(chunk).map_err(Error::Transfer)

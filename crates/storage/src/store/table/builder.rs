@@ -1,18 +1,17 @@
 //! Writes one table.
 
-use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
 
+use skein_env::fs::File;
+use skein_env::time::Instant;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::{ENDS_COPIES, Facts, Table, TableFile, block_checksum, locator};
 use crate::compression;
 use crate::error::{At, Error};
 use crate::files::BURST_BYTES;
-use crate::fs::File;
 use crate::store::encoding::{self, Place, SortKey};
 
 /// A block ends with the row that takes it past this size, or to this many rows: a lookup copies and checks all of it.
@@ -65,7 +64,7 @@ impl Builder {
                 .truncate(false)
                 .open(&file.path)
                 .at(&file.path)?,
-            salt: RandomState::new().hash_one(file.number),
+            salt: skein_env::random_u64(),
             file,
             run_bytes,
             buffer: Vec::new(),

@@ -5,16 +5,16 @@
 
 use std::ops::Bound::{Excluded, Included};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
-use parking_lot::Mutex;
 use skein_data::Space;
+use skein_env::fs::File;
+use skein_env::sync::Mutex;
+use skein_env::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Table;
 use crate::Error;
 use crate::files::{self, BURST_BYTES, Pages};
-use crate::fs::File;
 use crate::store::encoding::Bounds;
 use crate::store::repair::Patch;
 
@@ -70,7 +70,7 @@ impl Table {
         if let Some(diagnosis) = self.diagnosis() {
             return diagnosis;
         }
-        files::read_ahead(&self.handle, self.bytes() as usize, 0);
+        self.handle.read_ahead(self.bytes() as usize, 0);
         let (mut sound, mut holes) = (Vec::new(), Vec::new());
         let (mut start, mut is_in_hole) = (Included(self.facts.first.clone()), false);
         let hole = |bounds| Hole { bounds, patch: Mutex::default() };

@@ -24,6 +24,7 @@ use std::sync::{Arc, OnceLock};
 use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 use skein_data::limits::CHEAP_COST_BYTES;
+use skein_env::fs::File;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub(super) use self::builder::Builder;
@@ -39,7 +40,6 @@ use super::encoding::{self, SortKey};
 use crate::compression::{self, Buffer};
 use crate::error::{At, Error};
 use crate::files::{self, BURST_BYTES};
-use crate::fs::File;
 
 /// Without the list of its blocks none of a table can be read, so it is stored more than once.
 const ENDS_COPIES: usize = 2;
@@ -241,10 +241,10 @@ impl Table {
 
     fn read(&self, bytes: &mut [u8], offset: u64, patience: Patience) -> Result<(), Unanswered> {
         if matches!(patience, Patience::GiveUp | Patience::ReadAhead)
-            && let Some(was_cached) = files::read_if_cached(&self.handle, bytes, offset)
+            && let Some(was_cached) = self.handle.read_if_cached(bytes, offset)
         {
             if !was_cached && patience == Patience::ReadAhead {
-                files::read_ahead(&self.handle, bytes.len(), offset);
+                self.handle.read_ahead(bytes.len(), offset);
             }
             return if was_cached { Ok(()) } else { Err(Unanswered::Skipped(Skipped::Uncached)) };
         }

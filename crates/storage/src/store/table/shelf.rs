@@ -5,9 +5,12 @@
 //! been merged away. A dead file is removed, or joins the [`Spares`].
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
-use std::thread::{self, JoinHandle};
+
+use skein_env::mpsc;
+use skein_env::sync::ProcessCounter;
+use skein_env::thread::{self, JoinHandle};
 
 use super::spares::{Dead, Spares};
 use crate::error::{At, Error};
@@ -15,11 +18,11 @@ use crate::store::pace::Pace;
 
 /// Shared by all stores in the process, so that a handle that outlives its store cannot remove a file of
 /// the store that is opened after it.
-static NEXT_NUMBER: AtomicU64 = AtomicU64::new(1);
+static NEXT_NUMBER: ProcessCounter = ProcessCounter::new(1);
 
 /// A number that no table or run has had since the store was opened.
 pub(in crate::store) fn fresh_number() -> u64 {
-    NEXT_NUMBER.fetch_add(1, Relaxed)
+    NEXT_NUMBER.next()
 }
 
 /// The folder of tables, and the memory and the disk time that they share.
@@ -88,7 +91,7 @@ impl Shelf {
 
     /// A file that the saved layout lists.
     pub fn listed_file(self: &Arc<Self>, number: u64) -> TableFile {
-        NEXT_NUMBER.fetch_max(number + 1, Relaxed);
+        NEXT_NUMBER.skip(number);
         self.file(number, true)
     }
 

@@ -5,13 +5,12 @@
 //!
 //! A spare keeps its name, and is one only in memory. After a crash it is a stray like any other, and is removed.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use skein_env::fs;
+use skein_env::mpsc::{Receiver, RecvTimeoutError};
+use skein_env::sync::Mutex;
+use skein_env::time::{Duration, Instant};
 
 use crate::files;
 

@@ -3,6 +3,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use proptest::prelude::*;
