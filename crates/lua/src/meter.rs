@@ -1,0 +1,143 @@
+//! Counts a run's steps, and ends the run when they or its CPU time are used up.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::Failure;
+
+/// How many bytes can be copied, scanned or allocated in one step.
+const BYTES_PER_STEP: usize = 8;
+/// How often the CPU time limit is checked.
+const STEPS_PER_CLOCK_CHECK: u64 = 512;
+const CPU_TIME_PER_RUN: Duration = Duration::from_millis(10);
+const CPU_NANOS_PER_STEP: u64 = 20;
+/// A run this short never reads the CPU clock, which takes a system call.
+const UNTIMED: Duration = Duration::from_micros(500);
+
+pub fn steps_for_bytes(bytes: usize) -> u64 {
+    (bytes / BYTES_PER_STEP) as u64
+}
+
+/// Why a run must end. Once set it stays set, so a script cannot catch it.
+#[derive(Clone, Copy, Debug)]
+pub enum Abort {
+    OutOfSteps,
+    OutOfMemory,
+    Stopped,
+}
+
+impl From<Abort> for Failure {
+    fn from(abort: Abort) -> Self {
+        match abort {
+            Abort::OutOfSteps => Self::OutOfSteps,
+            Abort::OutOfMemory => Self::OutOfMemory,
+            Abort::Stopped => Self::Stopped,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+enum Clock {
+    #[default]
+    Unread,
+    Started(Instant),
+    /// The limit is the thread's CPU time `cpu_deadline`, which cannot be reached before `next_read`.
+    Timed {
+        next_read: Instant,
+        cpu_deadline: Duration,
+    },
+}
+
+#[derive(Default)]
+pub struct Meter {
+    granted: Cell<u64>,
+    left: Cell<u64>,
+    /// The clock is checked when `left` falls below this.
+    next_check: Cell<u64>,
+    clock: Cell<Clock>,
+    abort: Cell<Option<Abort>>,
+}
+
+impl Meter {
+    pub fn start(&self, steps: u64) {
+        self.granted.set(steps);
+        self.left.set(steps);
+        self.next_check.set(steps.saturating_sub(STEPS_PER_CLOCK_CHECK));
+        self.clock.set(Clock::Unread);
+        self.abort.set(None);
+    }
+
+    pub fn granted(&self) -> u64 {
+        self.granted.get()
+    }
+
+    pub fn left(&self) -> u64 {
+        self.left.get()
+    }
+
+    /// Fails if the run must end.
+    #[inline]
+    pub fn status(&self) -> Result<(), Abort> {
+        self.abort.get().map_or(Ok(()), Err)
+    }
+
+    /// Ends the run. The first reason given stands.
+    #[cold]
+    pub fn abort(&self, reason: Abort) -> Abort {
+        let reason = self.abort.get().unwrap_or(reason);
+        self.abort.set(Some(reason));
+        reason
+    }
+
+    #[inline]
+    pub fn charge(&self, steps: u64) -> Result<(), Abort> {
+        let Some(left) = self.left.get().checked_sub(steps) else {
+            self.left.set(0);
+            return Err(self.abort(Abort::OutOfSteps));
+        };
+        self.left.set(left);
+        if left < self.next_check.get() {
+            self.check_clock();
+        }
+        self.status()
+    }
+
+    /// Ends the run if its CPU time is used up. Time during which the thread did not run does not count.
+    #[cold]
+    pub fn check_clock(&self) {
+        self.next_check.set(self.left().saturating_sub(STEPS_PER_CLOCK_CHECK));
+        let now = Instant::now();
+        match self.clock.get() {
+            Clock::Unread => self.clock.set(Clock::Started(now)),
+            Clock::Started(start) if now - start > UNTIMED => {
+                let limit = CPU_TIME_PER_RUN
+                    + Duration::from_nanos(self.granted().saturating_mul(CPU_NANOS_PER_STEP));
+                self.clock.set(Clock::Timed { next_read: now + limit, cpu_deadline: cpu_time() + limit });
+            }
+            Clock::Timed { next_read, cpu_deadline } if now >= next_read => {
+                match cpu_deadline.checked_sub(cpu_time()) {
+                    Some(rest) => self.clock.set(Clock::Timed { next_read: now + rest, cpu_deadline }),
+                    None => _ = self.abort(Abort::OutOfSteps),
+                }
+            }
+            Clock::Started(_) | Clock::Timed { .. } => {}
+        }
+    }
+
+    /// Runs the host's `work`, whose time does not count against the script.
+    #[inline]
+    pub fn untimed<T>(&self, work: impl FnOnce() -> T) -> T {
+        let Clock::Timed { next_read, cpu_deadline } = self.clock.get() else { return work() };
+        let start = Instant::now();
+        let result = work();
+        let spent = start.elapsed();
+        self.clock.set(Clock::Timed { next_read: next_read + spent, cpu_deadline: cpu_deadline + spent });
+        result
+    }
+}
+
+fn cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}

@@ -1,0 +1,168 @@
+//! A thread's interpreter, and its cache of compiled scripts.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use foldhash::HashMap;
+
+use crate::library::{self, Buffers, Session};
+use crate::resp::{self, error_text};
+use crate::vm::{Function, Raise, Result, Slot, Snapshot, Stack, Value, Vm};
+use crate::{Budget, Failure, Host, Invocation, source};
+
+/// The limit on a thread's snapshots, which is room for about 500 small scripts.
+const CACHE_BYTES: usize = 16 << 20;
+
+/// What a compiled script's snapshot has on its stack.
+const GLOBALS: Slot = 1;
+const ERROR_HANDLER: Slot = 2;
+const SCRIPT: Slot = 3;
+
+thread_local! {
+    static SANDBOX: Cell<Option<Box<Sandbox>>> = const { Cell::new(None) };
+}
+
+/// Calls `body` with this thread's sandbox, or with a new one if that is in use or was lost in a panic.
+pub fn with<T>(body: impl FnOnce(&mut Sandbox) -> T) -> T {
+    let mut sandbox = SANDBOX.take().unwrap_or_else(|| Box::new(Sandbox::new()));
+    let result = body(&mut sandbox);
+    SANDBOX.set(Some(sandbox));
+    result
+}
+
+struct Script {
+    snapshot: Snapshot,
+    compile_steps: u64,
+}
+
+pub struct Sandbox {
+    vm: Vm,
+    /// The interpreter with its libraries and no script.
+    base: Snapshot,
+    scripts: HashMap<[u8; 20], Rc<Script>>,
+    /// The cached scripts, oldest first.
+    order: VecDeque<[u8; 20]>,
+    cached_bytes: usize,
+    buffers: Buffers,
+}
+
+impl Sandbox {
+    fn new() -> Self {
+        let mut vm = Vm::new();
+        let mut unlimited = Budget { steps: u64::MAX, memory_bytes: usize::MAX };
+        let base = vm.prepare(None, &mut unlimited, |stack| {
+            library::install(stack)?;
+            stack.push_function("", "", &Function::Native(note_error_line));
+            Ok::<_, Raise>(())
+        });
+        Self {
+            vm,
+            base: base.expect("the libraries fit an unlimited budget"),
+            scripts: HashMap::default(),
+            order: VecDeque::new(),
+            cached_bytes: 0,
+            buffers: Buffers::default(),
+        }
+    }
+
+    pub fn check(&mut self, sha1: &[u8; 20], text: &[u8], budget: &mut Budget) -> Result<(), Failure> {
+        self.load(sha1, text, budget).map(drop)
+    }
+
+    pub fn run<W: AsRef<[u8]>>(
+        &mut self,
+        invocation: &Invocation<W>,
+        host: &mut dyn Host,
+        budget: &mut Budget,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), Failure> {
+        let script = self.load(invocation.sha1, invocation.source, budget)?;
+        let session = Session::new(host, &mut self.buffers, invocation.random_seed);
+        let result = self.vm.run(&script.snapshot, budget, session, |stack| {
+            let mut steps = || {
+                set_words(stack, "KEYS", invocation.keys)?;
+                set_words(stack, "ARGV", invocation.args)?;
+                stack.call(SCRIPT, Some(1), Some(ERROR_HANDLER))?;
+                resp::write_value(stack, SCRIPT, reply)
+            };
+            steps().map_err(|error| Failure::Error(describe(stack, error, invocation.sha1)))
+        });
+        self.buffers.shrink();
+        result
+    }
+
+    /// Compiles a script or finds it in the cache. Both cost the same steps.
+    fn load(&mut self, sha1: &[u8; 20], text: &[u8], budget: &mut Budget) -> Result<Rc<Script>, Failure> {
+        if let Some(script) = self.scripts.get(sha1) {
+            let left = budget.steps.checked_sub(script.compile_steps);
+            budget.steps = left.unwrap_or(0);
+            return left.map(|_| script.clone()).ok_or(Failure::OutOfSteps);
+        }
+        let body = source::parse(text)?.body;
+        let steps_before = budget.steps;
+        let snapshot = self.vm.prepare(Some(&self.base), budget, |stack| {
+            stack.meter().charge(source::compile_steps(body))?;
+            if stack.compile(body, c"@user_script") {
+                return Ok(());
+            }
+            let message = if let Value::String(message) = stack.get(SCRIPT) { message } else { b"" };
+            Err(Failure::Error(error_text(
+                &[b"ERR Error compiling script (new function): ", message].concat(),
+            )))
+        })?;
+        let script = Rc::new(Script { snapshot, compile_steps: steps_before - budget.steps });
+        self.cached_bytes += script.snapshot.size();
+        while self.cached_bytes > CACHE_BYTES
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.cached_bytes -= self.scripts.remove(&oldest).map_or(0, |script| script.snapshot.size());
+        }
+        self.order.push_back(*sha1);
+        self.scripts.insert(*sha1, script.clone());
+        Ok(script)
+    }
+}
+
+fn set_words<W: AsRef<[u8]>>(stack: &mut Stack, name: &str, words: &[W]) -> Result<()> {
+    stack.push_bytes(name.as_bytes())?;
+    let table = stack.push_table(words.len(), 0)?;
+    for (position, word) in (1..).zip(words) {
+        stack.push_bytes(word.as_ref())?;
+        stack.set_item(table, position);
+    }
+    stack.set(GLOBALS)
+}
+
+/// Called where an error that no `pcall` will catch is raised, while the script's frames still exist.
+fn note_error_line(stack: &mut Stack) -> Result<usize> {
+    stack.session().error_line = (1..=3).find_map(|level| stack.frame(level)?.line);
+    Ok(1)
+}
+
+/// The text of the error reply for a script that failed.
+#[cold]
+fn describe(stack: &mut Stack, error: Raise, sha1: &[u8; 20]) -> Vec<u8> {
+    let mut text = match error {
+        Raise::Top => describe_value(stack).unwrap_or_default(),
+        Raise::Message(message) | Raise::Argument(_, message) => format!("ERR {message}").into_bytes(),
+        Raise::Abort => Vec::new(),
+    };
+    if let Some(line) = stack.session().error_line {
+        text.extend(format!(" script: {}, on @user_script:{line}.", library::hex(sha1)).bytes());
+    }
+    text
+}
+
+fn describe_value(stack: &mut Stack) -> Result<Vec<u8>> {
+    let error = stack.top();
+    if stack.get(error) == Value::Table {
+        return Ok(match stack.push_field(error, "err")? {
+            Value::String(text) => error_text(text),
+            _ => b"ERR unknown error".to_vec(),
+        });
+    }
+    library::push_text(stack, error)?;
+    let text = if let Value::String(text) = stack.get(stack.top()) { text } else { b"" };
+    Ok([b"ERR ", &error_text(text)[..]].concat())
+}
