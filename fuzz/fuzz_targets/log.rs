@@ -43,7 +43,7 @@ enum Harm {
 
 libfuzzer_sys::fuzz_target!(|script: Script| {
     let folder = tempfile::tempdir().unwrap();
-    let (dir, logs) = (DataDir::open(folder.path(), "c", "n").unwrap(), folder.path().join("log"));
+    let (dir, logs) = (DataDir::open(folder.path(), "c", 0, "n").unwrap(), folder.path().join("log"));
     let (mut log, mut history, mut before) = (start(&dir), vec![Stored::default()], Files::new());
     let changes: Vec<_> = script.saves.iter().flatten().collect();
     for (at, change) in changes.iter().enumerate() {

@@ -10,7 +10,7 @@ use crate::{Event, Host};
 
 const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
 
-/// Opens the log and the store. If they are damaged the node quarantines them and starts empty, and its peers fill it.
+/// Opens the log and the store. If they are damaged or foreign the node quarantines them and starts empty, and its peers fill it.
 ///
 /// Blocks for as long as the disk is full.
 pub fn load(node: &Arc<dyn Host>, dir: &DataDir, memory_bytes: u64) -> Result<Loaded, Error> {
@@ -22,9 +22,10 @@ pub fn load(node: &Arc<dyn Host>, dir: &DataDir, memory_bytes: u64) -> Result<Lo
         })
     };
     match when_there_is_room(load) {
-        Err(error @ Error::Corrupt { .. }) => {
+        Err(error @ (Error::Corrupt { .. } | Error::Foreign { .. })) => {
             tracing::error!("{error}");
-            when_there_is_room(|| dir.mark_damaged())?;
+            let is_foreign = matches!(error, Error::Foreign { .. });
+            when_there_is_room(|| if is_foreign { dir.mark_foreign() } else { dir.mark_damaged() })?;
             when_there_is_room(load)
         }
         result => result,

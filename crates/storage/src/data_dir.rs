@@ -8,6 +8,7 @@
 //! *.note      whatever else the node wants to remember, and can do without
 //! quarantine/ earlier logs and stores
 //! rebuild     if present, the next start swaps the log and the store for empty ones
+//! foreign     the same, and the old ones are kept for the operator, because some of their files are another node's
 //! force-apply transactions to apply in spite of a verdict mismatch; an operator's doing
 //! restore/    if present, the next start swaps them for the ones in here; an operator's doing
 //! ```
@@ -20,14 +21,16 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use skein_data::ShardId;
 use skein_env::fs::{self, File, TryLockError};
 use skein_protocol::{Checkpoint, Stored};
 
 use crate::error::{At, Error};
+use crate::label::{Label, Owner};
 use crate::{Log, Quarantine, Reader, Writer, files, store};
 
 /// The version of everything in the folder, and of snapshots.
-pub(crate) const FORMAT: u32 = 5;
+pub(crate) const FORMAT: u32 = 6;
 
 const IDENTITY: &str = "identity";
 const LOG: &str = "log";
@@ -35,6 +38,7 @@ const STORE: &str = "store";
 const PARTS: [&str; 2] = [LOG, STORE];
 const QUARANTINE: &str = "quarantine";
 const REBUILD: &str = "rebuild";
+const FOREIGN: &str = "foreign";
 const RESTORE: &str = "restore";
 /// Where an empty log and store are made.
 const DRAFT: &str = "draft";
@@ -44,6 +48,7 @@ const INCOMING: &str = "incoming";
 #[derive(Clone, Debug)]
 pub struct DataDir {
     path: PathBuf,
+    owner: Owner,
     _lock: Arc<File>,
 }
 
@@ -62,8 +67,8 @@ pub struct Loaded {
 }
 
 impl DataDir {
-    /// Opens and locks the folder of the node `node` of `cluster`, making it if need be.
-    pub fn open(path: &Path, cluster: &str, node: &str) -> Result<Self, Error> {
+    /// Opens and locks the folder of the node `node` of `shard` in `cluster`, making it if need be.
+    pub fn open(path: &Path, cluster: &str, shard: ShardId, node: &str) -> Result<Self, Error> {
         fs::create_dir_all(path).at(path)?;
         let lock = File::open(path).at(path)?;
         let refused = |why: String| Error::Refused { path: path.to_owned(), why };
@@ -74,9 +79,10 @@ impl DataDir {
             }
             Err(TryLockError::Error(error)) => return Err(error).at(path),
         }
-        let dir = Self { path: path.to_owned(), _lock: Arc::new(lock) };
+        let owner = Owner { cluster: cluster.to_owned(), shard, node: node.to_owned() };
+        let dir = Self { path: path.to_owned(), owner, _lock: Arc::new(lock) };
         match fs::read(path.join(IDENTITY)) {
-            Ok(text) => check_identity(&String::from_utf8_lossy(&text), cluster, node).map_err(refused)?,
+            Ok(text) => check_identity(&String::from_utf8_lossy(&text), &dir.owner).map_err(refused)?,
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error).at(path),
             Err(_)
                 if [LOG, STORE, QUARANTINE, RESTORE]
@@ -85,7 +91,7 @@ impl DataDir {
             {
                 return Err(refused(format!("it has data but no `{IDENTITY}` file; {START_AFRESH}")));
             }
-            Err(_) => dir.claim(cluster, node)?,
+            Err(_) => dir.claim()?,
         }
         Ok(dir)
     }
@@ -103,17 +109,29 @@ impl DataDir {
         on_checkpoint: impl Fn(Result<u64, Error>) + Send + Sync + 'static,
     ) -> Result<Loaded, Error> {
         self.swap_if_asked()?;
-        let (log, stored) = Log::open(&self.path.join(LOG))?;
+        // First, so that another node's store is not deleted along with a damaged log.
+        store::check_owner(&self.path.join(STORE), &self.owner)?;
+        let (log, stored) = Log::open(&self.path.join(LOG), &self.owner)?;
         let (reader, writer, checkpoint) =
-            store::open(&self.path.join(STORE), stored.base.index, memory_bytes, Box::new(on_checkpoint))?;
+            store::open(&self.path.join(STORE), log.label(), &stored, memory_bytes, Box::new(on_checkpoint))?;
         Ok(Loaded { log, stored, reader, writer, checkpoint })
     }
 
     /// Has the next [`load`](Self::load) quarantine the log and the store, and start with empty ones. May be called
     /// while they are open.
     pub fn mark_damaged(&self) -> Result<(), Error> {
+        self.mark(REBUILD)
+    }
+
+    /// As [`mark_damaged`](Self::mark_damaged), after [`Error::Foreign`]. That copy is never deleted, for the node that it
+    /// was taken from may have no other.
+    pub fn mark_foreign(&self) -> Result<(), Error> {
+        self.mark(FOREIGN)
+    }
+
+    fn mark(&self, name: &str) -> Result<(), Error> {
         // An empty file, so that there is room for it on a full disk.
-        let marker = self.path.join(REBUILD);
+        let marker = self.path.join(name);
         File::create(&marker).and_then(|file| file.sync_all()).at(&marker)?;
         files::sync_folder(&self.path)
     }
@@ -130,19 +148,25 @@ impl DataDir {
 
     /// Saves a text under `name`, durably. It outlasts the log and the store.
     pub fn keep_note(&self, name: &str, text: &str) -> Result<(), Error> {
-        files::replace(&self.path, &format!("{name}.note"), &files::seal(&text))
+        files::replace(&self.path, &format!("{name}.note"), &files::seal(&(&self.owner, text)))
     }
 
-    /// The text last kept under `name`, unless that is missing or damaged.
+    /// The text last kept under `name`, unless that is missing, damaged or another node's.
     pub fn note(&self, name: &str) -> Option<String> {
-        files::read_sealed(&self.path.join(format!("{name}.note"))).ok()
+        let path = self.path.join(format!("{name}.note"));
+        let (owner, text): (Owner, String) = files::read_sealed(&path).ok()?;
+        if owner != self.owner {
+            tracing::warn!("ignores {}, which was written by {owner}", path.display());
+        }
+        (owner == self.owner).then_some(text)
     }
 
-    fn claim(&self, cluster: &str, node: &str) -> Result<(), Error> {
+    fn claim(&self) -> Result<(), Error> {
         // First, for a start that finds the identity takes the folder to be durable.
         files::sync_folder(&self.path.join(".."))?;
         self.mark_damaged()?;
-        let identity = format!("format {FORMAT}\ncluster {cluster}\nnode {node}\n");
+        let Owner { cluster, shard, node } = &self.owner;
+        let identity = format!("format {FORMAT}\ncluster {cluster}\nshard {shard}\nnode {node}\n");
         files::replace(&self.path, IDENTITY, identity.as_bytes())
     }
 
@@ -154,15 +178,16 @@ impl DataDir {
             files::sync_folder(&quarantine.folder)?;
         }
         self.finish_swap()?;
+        let is_foreign = files::exists(&self.path.join(FOREIGN))?;
         let replacement = if files::exists(&restore)? {
             check_restorable(&restore)?;
-            quarantine.admit(&self.path, &PARTS)?;
+            quarantine.admit(&self.path, &PARTS, is_foreign)?;
             // What comes back is no copy from the peers, so it replaces none of the others.
             quarantine.keep_all()?;
             tracing::warn!("putting back the log and the store in `{RESTORE}`");
             restore
-        } else if files::exists(&self.path.join(REBUILD))? {
-            quarantine.admit(&self.path, &PARTS)?;
+        } else if is_foreign || files::exists(&self.path.join(REBUILD))? {
+            quarantine.admit(&self.path, &PARTS, is_foreign)?;
             self.draft_empty_parts()?
         } else {
             return Ok(());
@@ -177,18 +202,21 @@ impl DataDir {
             files::remove_tree(&draft)?;
         }
         PARTS.iter().try_for_each(|part| fs::create_dir_all(draft.join(part)).at(&draft))?;
-        Log::create(&draft.join(LOG))?;
-        store::create(&draft.join(STORE))?;
+        let label = Label::new(self.owner.clone());
+        Log::create(&draft.join(LOG), &label)?;
+        store::create(&draft.join(STORE), label)?;
         files::sync_folder(&draft).map(|()| draft)
     }
 
     fn finish_swap(&self) -> Result<(), Error> {
-        let (incoming, marker) = (self.path.join(INCOMING), self.path.join(REBUILD));
+        let incoming = self.path.join(INCOMING);
         if !files::exists(&incoming)? {
             return Ok(());
         }
-        if files::exists(&marker)? {
-            fs::remove_file(&marker).at(&marker)?;
+        for marker in [REBUILD, FOREIGN].map(|name| self.path.join(name)) {
+            if files::exists(&marker)? {
+                fs::remove_file(&marker).at(&marker)?;
+            }
         }
         files::sync_folder(&self.path)?;
         for part in PARTS {
@@ -214,7 +242,7 @@ fn check_restorable(folder: &Path) -> Result<(), Error> {
     Ok(())
 }
 
-fn check_identity(text: &str, cluster: &str, node: &str) -> Result<(), String> {
+fn check_identity(text: &str, owner: &Owner) -> Result<(), String> {
     let field = |name: &str| {
         let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
         value.ok_or_else(|| format!("its `{IDENTITY}` file names no {name}; {START_AFRESH}"))
@@ -226,7 +254,9 @@ fn check_identity(text: &str, cluster: &str, node: &str) -> Result<(), String> {
              run the version that wrote it, or move it aside to rebuild the node from its peers"
         ));
     }
-    for (name, ours) in [("cluster", cluster), ("node", node)] {
+    for (name, ours) in
+        [("cluster", &owner.cluster), ("node", &owner.node), ("shard", &owner.shard.to_string())]
+    {
         let theirs = field(name)?;
         if theirs != ours {
             return Err(format!("it belongs to {name} {theirs}, not {ours}; {START_AFRESH}"));

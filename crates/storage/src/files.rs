@@ -86,6 +86,19 @@ pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     (xxh3_64(body) == u64::from_le_bytes(*checksum)).then(|| postcard::from_bytes(body).ok())?
 }
 
+/// As [`seal`], followed by its length, so that it can be found at the end of other bytes.
+pub(crate) fn seal_with_length(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = seal(value);
+    bytes.extend((bytes.len() as u32).to_le_bytes());
+    bytes
+}
+
+/// Undoes a [`seal_with_length`] that `bytes` end with.
+pub(crate) fn unseal_end<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (rest, length) = bytes.split_last_chunk()?;
+    unseal(&rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..])
+}
+
 /// Reads a file that holds one sealed value.
 pub(crate) fn read_sealed<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     unseal(&fs::read(path).at(path)?).ok_or_else(|| Error::corrupt(path, "its checksum is wrong"))

@@ -10,7 +10,8 @@
 //!
 //! Both live in a [`DataDir`]. Everything that is read from it is checked against a checksum, and nothing
 //! is ever repaired by guessing. After [`Error::Damaged`] a peer sends the keys that are missing. After [`Error::Corrupt`]
-//! the node moves both to its [`Quarantine`], and its peers send it a snapshot.
+//! the node moves both to its [`Quarantine`], and its peers send it a snapshot. It does the same after [`Error::Foreign`], for
+//! every file says which cluster, shard and origin it belongs to.
 //!
 //! This is the store's interface. Tables, runs and merges do not show in it.
 //!
@@ -29,6 +30,7 @@ mod error;
 #[cfg(test)]
 mod faults;
 mod files;
+mod label;
 mod log;
 mod quarantine;
 mod reserve;

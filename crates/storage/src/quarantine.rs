@@ -3,6 +3,7 @@
 //! ```text
 //! 1/        a log and a store, as they were; numbers rise, so a later copy never overwrites an earlier one
 //! 2.keep/   one that only an operator may delete
+//! 3.foreign/ the same, because it holds files that are not this node's
 //! partial/  one that is being moved in
 //! trash/    one that is being deleted
 //! ```
@@ -19,6 +20,7 @@ use crate::error::{At, Error};
 use crate::files;
 
 const KEEP: &str = "keep";
+const FOREIGN: &str = "foreign";
 const PARTIAL: &str = "partial";
 const TRASH: &str = "trash";
 
@@ -36,6 +38,13 @@ pub struct Quarantined {
     pub path: PathBuf,
     /// Whether it stays until an operator deletes it.
     pub is_kept: bool,
+}
+
+impl Quarantined {
+    /// Whether it holds files that are not this node's.
+    pub fn is_foreign(&self) -> bool {
+        self.path.extension().is_some_and(|extension| extension == FOREIGN)
+    }
 }
 
 impl Quarantine {
@@ -77,7 +86,7 @@ impl Quarantine {
     }
 
     /// Moves whichever of `parts` exist in `from` into a new copy. After a failure or a crash, the same call finishes the job.
-    pub(crate) fn admit(&self, from: &Path, parts: &[&str]) -> Result<(), Error> {
+    pub(crate) fn admit(&self, from: &Path, parts: &[&str], is_foreign: bool) -> Result<(), Error> {
         let partial = self.folder.join(PARTIAL);
         for part in parts {
             if files::exists(&from.join(part))? {
@@ -89,7 +98,8 @@ impl Quarantine {
         }
         if files::exists(&partial)? {
             let number = self.copies()?.last().map_or(1, |last| last.number + 1);
-            let path = self.folder.join(number.to_string());
+            let path =
+                self.folder.join(number.to_string()).with_extension(if is_foreign { FOREIGN } else { "" });
             files::rename(&partial, &path)?;
             tracing::warn!(copy = %path.display(), "moved its log and its store to quarantine");
         }

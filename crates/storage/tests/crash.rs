@@ -42,7 +42,7 @@ fn apply(index: u64, reader: &Reader, writer: &mut Writer) -> Result<(), Error> 
 
 fn be_the_victim(path: &Path) -> Result<(), Error> {
     let (report, reports) = mpsc::channel();
-    let dir = DataDir::open(path, "c", "n")?;
+    let dir = DataDir::open(path, "c", 0, "n")?;
     let Loaded { mut log, stored, reader, mut writer, checkpoint } =
         dir.load(1 << 20, move |outcome| drop(report.send(outcome)))?;
     let (logged, mut base) = (stored.base.index + stored.blocks.len() as u64, stored.base.index);
@@ -95,7 +95,7 @@ fn a_kill_loses_nothing_and_repeats_nothing() {
         child.wait().unwrap();
         acknowledged = saves.last().unwrap_or(acknowledged);
 
-        let dir = DataDir::open(folder.path(), "c", "n").unwrap();
+        let dir = DataDir::open(folder.path(), "c", 0, "n").unwrap();
         let Loaded { stored, reader, checkpoint, .. } = dir.load(1 << 20, drop).unwrap();
         assert!(stored.hard.clock >= acknowledged);
         assert_eq!(stored.blocks, (stored.base.index + 1..=stored.hard.clock).map(block).collect::<Vec<_>>());

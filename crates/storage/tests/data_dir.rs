@@ -10,7 +10,7 @@ use skein_storage::{DataDir, Error, Loaded};
 use tempfile::TempDir;
 
 fn open(path: &Path) -> DataDir {
-    DataDir::open(path, "c1", "s0a").expect("the folder is this node's")
+    DataDir::open(path, "c1", 0, "s0a").expect("the folder is this node's")
 }
 
 fn load(dir: &DataDir) -> Result<Loaded, Error> {
@@ -18,7 +18,7 @@ fn load(dir: &DataDir) -> Result<Loaded, Error> {
 }
 
 fn refusal(path: &Path, cluster: &str, node: &str) -> String {
-    match DataDir::open(path, cluster, node) {
+    match DataDir::open(path, cluster, 0, node) {
         Err(Error::Refused { why, .. }) => why,
         other => panic!("not refused: {other:?}"),
     }

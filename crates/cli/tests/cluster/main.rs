@@ -8,6 +8,7 @@ mod bench;
 mod commands;
 mod disks;
 mod failover;
+mod foreign;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod genuine;

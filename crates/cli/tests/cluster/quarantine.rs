@@ -91,10 +91,9 @@ impl Damage {
 
 /// A table ends with two copies of the list of its blocks. Without either, no start gets far enough for a repair.
 fn both_lists(table: &[u8], _value: usize) -> Vec<usize> {
-    let end = table.len();
-    let length =
-        (4..end / 2).step_by(4).find(|length| table[end - length..] == table[end - 2 * length..end - length]);
-    vec![end - 1, end - 1 - length.unwrap()]
+    let (last, tail) = (table.len() - 1, &table[table.len() - 16..]);
+    let first = table[..last].windows(tail.len()).rposition(|window| window == tail).unwrap();
+    vec![last, first + tail.len() - 1]
 }
 
 /// The shard answers nothing, and every way of looking at it says why.

@@ -206,7 +206,9 @@ fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
     }
     if !findings.quarantined.is_empty() {
         let paths: Vec<_> = findings.quarantined.iter().map(|copy| copy.path.to_string_lossy()).collect();
-        let fate = if findings.quarantined.iter().any(|copy| copy.is_kept) {
+        let fate = if findings.quarantined.iter().any(Quarantined::is_foreign) {
+            "what ends in `.foreign` holds files that are not this node's (its log says whose), and stays until you delete it"
+        } else if findings.quarantined.iter().any(|copy| copy.is_kept) {
             "what ends in `.keep` may hold commits that the shard lacks, and stays until you delete it"
         } else {
             "it goes once the node has a verified copy from its peers"

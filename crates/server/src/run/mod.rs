@@ -37,7 +37,7 @@ pub fn run(config: Config, id: &str, data: &Path, security: Security) -> Result<
 async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Result<(), Error> {
     let (place, own) = config.find(id)?;
     let keys = security.keys(place, own)?;
-    let dir = DataDir::open(data, &config.cluster.to_string(), id)?;
+    let dir = DataDir::open(data, &config.cluster.to_string(), place.shard, id)?;
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
     stopping::ignore_other_signals()?;

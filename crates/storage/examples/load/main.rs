@@ -147,7 +147,7 @@ fn rebuild(args: &Args, path: &Path) -> Outcome<()> {
 }
 
 fn load(args: &Args, path: &Path) -> Outcome<Loaded> {
-    Ok(DataDir::open(path, "load", "node")?.load(args.memory_mib << 20, |saved| assert!(saved.is_ok()))?)
+    Ok(DataDir::open(path, "load", 0, "node")?.load(args.memory_mib << 20, |saved| assert!(saved.is_ok()))?)
 }
 
 fn book(args: &Args, shard: &mut Shard, end: Instant) -> Outcome<Times> {

@@ -48,7 +48,7 @@ struct Replica {
 }
 
 fn open(disk: &Disk) -> Result<DataDir, Error> {
-    DataDir::open(&disk.root().join("data"), "cluster", "node")
+    DataDir::open(&disk.root().join("data"), "cluster", 0, "node")
 }
 
 impl Process {

@@ -30,6 +30,7 @@ use self::frame::{Body, Header};
 use self::pool::Pool;
 use self::segment::Segment;
 use crate::files::Pages;
+use crate::label::{Label, OwnLabel, Owner};
 use crate::{Error, files};
 
 /// A replica's log on disk.
@@ -61,17 +62,18 @@ enum Health {
 
 impl Log {
     /// Makes an empty log in an empty folder.
-    pub(crate) fn create(folder: &Path) -> Result<(), Error> {
-        let (salt, mut segment) = Pool::create(folder)?;
+    pub(crate) fn create(folder: &Path, label: &Label) -> Result<(), Error> {
+        let (salt, mut segment) = Pool::create(folder, label)?;
         let Stored { hard, base, .. } = Stored::default();
         let body = Body { hard, base, after_index: 0, blocks: Vec::<Block>::new() };
         segment.write(0, frame::encode(&mut Pages::default(), salt, Header::default(), &body))
     }
 
     /// Reads the log in `folder`.
-    pub(crate) fn open(folder: &Path) -> Result<(Self, Stored), Error> {
-        let (pool, mut segments) = Pool::open(folder)?;
-        let found = recover::recover(folder, pool.salt(), &mut segments)?;
+    pub(crate) fn open(folder: &Path, owner: &Owner) -> Result<(Self, Stored), Error> {
+        let (pool, mut segments) = Pool::open(folder, owner)?;
+        let found = recover::recover(folder, &pool.label.get(), pool.salt(), &mut segments)?;
+        pool.label.set_origin(found.stored.hard.origin);
         let strays = pool.strays()?;
         strays.iter().try_for_each(|stray| recover::check_stray(stray, pool.salt(), found.newest))?;
         strays.iter().for_each(|stray| files::remove(stray));
@@ -126,8 +128,14 @@ impl Log {
             Err(_) => Health::Poisoned,
         };
         written?;
+        self.pool.label.set_origin(save.hard.origin);
         self.advance(header, frame_bytes);
         Ok(())
+    }
+
+    /// What the store that goes with this log puts on its files.
+    pub(crate) fn label(&self) -> OwnLabel {
+        self.pool.label.clone()
     }
 
     /// Starts removing all spare segments but one, for the disk is full.

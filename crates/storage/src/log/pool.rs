@@ -15,6 +15,7 @@ use skein_env::time::{Duration, Instant};
 use super::filling::Filling;
 use super::segment::Segment;
 use crate::files::Pages;
+use crate::label::{Label, OwnLabel, Owner};
 use crate::{Error, files};
 
 const LIST: &str = "segments";
@@ -26,6 +27,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct List {
+    label: Label,
     salt: u64,
     /// The number of each segment, and the size that it was made with.
     sizes: BTreeMap<u64, u64>,
@@ -41,6 +43,7 @@ impl List {
 pub(super) struct Pool {
     folder: PathBuf,
     list: List,
+    pub label: OwnLabel,
     next_number: u64,
     spares: Vec<Segment>,
     /// The one change to the list that is under way. It yields the segment that it made, if any.
@@ -51,17 +54,22 @@ pub(super) struct Pool {
 
 impl Pool {
     /// Starts a pool in an empty folder. Returns the log's salt and its first segment.
-    pub fn create(folder: &Path) -> Result<(u64, Segment), Error> {
-        let mut segment = Segment::create(folder, 0)?;
+    pub fn create(folder: &Path, label: &Label) -> Result<(u64, Segment), Error> {
+        let mut segment = Segment::create(folder, 0, label)?;
         segment.write(0, Pages::default().get(FIRST_SEGMENT_BYTES as usize))?;
-        let list = List { salt: skein_env::random_u64(), sizes: [(0, segment.bytes())].into() };
+        let list = List {
+            label: label.clone(),
+            salt: skein_env::random_u64(),
+            sizes: [(0, segment.bytes())].into(),
+        };
         list.save(folder)?;
         Ok((list.salt, segment))
     }
 
     /// Opens the pool, with all its segments handed out.
-    pub fn open(folder: &Path) -> Result<(Self, Vec<Segment>), Error> {
+    pub fn open(folder: &Path, owner: &Owner) -> Result<(Self, Vec<Segment>), Error> {
         let list: List = files::read_sealed(&folder.join(LIST))?;
+        list.label.check_owner(&folder.join(LIST), owner)?;
         // The list that we read may be newer than the one that a power cut would leave.
         files::sync_folder(folder)?;
         let open = |(&number, &bytes)| match Segment::open(folder, number)? {
@@ -72,6 +80,7 @@ impl Pool {
         let pool = Self {
             folder: folder.to_owned(),
             next_number: list.sizes.keys().max().map_or(0, |number| number + 1),
+            label: OwnLabel::new(list.label.clone()),
             list,
             spares: Vec::new(),
             chore: None,
@@ -144,15 +153,19 @@ impl Pool {
         }
     }
 
+    fn list_to_save(&self) -> List {
+        List { label: self.label.get(), ..self.list.clone() }
+    }
+
     fn grow(&mut self) {
-        let (number, mut list) = (self.next_number, self.list.clone());
+        let (number, mut list) = (self.next_number, self.list_to_save());
         let bytes = (FIRST_SEGMENT_BYTES << list.sizes.len().min(16)).min(MAX_SEGMENT_BYTES);
         self.next_number += 1;
         self.filling = Filling::default();
         let filling = self.filling.clone();
         self.start_chore(move |folder| {
             list.sizes.insert(number, bytes);
-            let made = Segment::create(folder, number).and_then(|mut segment| {
+            let made = Segment::create(folder, number, &list.label).and_then(|mut segment| {
                 filling.fill(&mut segment, bytes)?;
                 files::sync_folder(folder)?;
                 list.save(folder).map(|()| Some(segment))
@@ -168,7 +181,7 @@ impl Pool {
     fn shrink(&mut self, count: usize) {
         let numbers: Vec<_> = self.spares.drain(..count).map(|spare| spare.number()).collect();
         self.list.sizes.retain(|listed, _| !numbers.contains(listed));
-        let list = self.list.clone();
+        let list = self.list_to_save();
         self.start_chore(move |folder| {
             list.save(folder)?;
             numbers.into_iter().for_each(|number| files::remove(&Segment::path(folder, number)));

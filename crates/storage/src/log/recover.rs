@@ -12,13 +12,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 
-use skein_env::fs;
 use skein_protocol::Stored;
 
 use super::frame::{self, Body, Flaw, Frame, Header};
 use super::segment::Segment;
-use crate::error::{At, Error};
+use crate::Error;
 use crate::files::PAGE_BYTES;
+use crate::label::Label;
 
 /// The state of a log that has been read.
 pub(super) struct Recovered {
@@ -57,11 +57,16 @@ struct Survey {
 }
 
 /// Reads the log, and tells each segment which edits it holds.
-pub(super) fn recover(folder: &Path, salt: u64, segments: &mut [Segment]) -> Result<Recovered, Error> {
+pub(super) fn recover(
+    folder: &Path,
+    label: &Label,
+    salt: u64,
+    segments: &mut [Segment],
+) -> Result<Recovered, Error> {
     let mut survey = Survey::default();
     for (at, segment) in segments.iter_mut().enumerate() {
         let path = Segment::path(folder, segment.number());
-        let bytes = fs::read(&path).at(&path)?;
+        let bytes = segment.read(label)?;
         segment.end_edit = survey.scan(&bytes, salt, at).map_err(|what| Error::corrupt(&path, what))?;
     }
     survey.replay().map_err(|what| Error::corrupt(folder, what))
@@ -70,7 +75,7 @@ pub(super) fn recover(folder: &Path, salt: u64, segments: &mut [Segment]) -> Res
 /// Fails if a segment that the pool does not list holds a frame after the log's end. Then the list is an old one.
 pub(super) fn check_stray(path: &Path, salt: u64, newest: Header) -> Result<(), Error> {
     let mut survey = Survey::default();
-    survey.scan(&fs::read(path).at(path)?, salt, 0).map_err(|what| Error::corrupt(path, what))?;
+    survey.scan(&Segment::read_file(path)?.1, salt, 0).map_err(|what| Error::corrupt(path, what))?;
     if survey.highest_number > newest.number {
         return Err(Error::corrupt(path, "it is in use, and not on the list of segments"));
     }

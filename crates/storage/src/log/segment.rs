@@ -1,18 +1,26 @@
 //! One file of the log, written past the page cache.
+//!
+//! Its first page says whose it is, and is written once. Frames follow, and all sizes and offsets leave that page out.
 
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use skein_env::fs::File;
+use skein_env::fs::{self, File};
 
 use crate::error::{At, Error};
-use crate::files;
+use crate::files::{self, PAGE_BYTES, Pages};
+use crate::label::Label;
+
+pub(super) const HEADER_BYTES: usize = PAGE_BYTES;
 
 #[cfg(target_os = "linux")]
 const DIRECT: Option<i32> = Some(rustix::fs::OFlags::DIRECT.union(rustix::fs::OFlags::DSYNC).bits() as i32);
 #[cfg(not(target_os = "linux"))]
 const DIRECT: Option<i32> = None;
+
+/// The log that a segment belongs to, and its number there.
+type Header = (Label, u64);
 
 /// An open segment.
 pub(super) struct Segment {
@@ -32,10 +40,33 @@ impl Segment {
     }
 
     /// Makes an empty segment.
-    pub fn create(folder: &Path, number: u64) -> Result<Self, Error> {
+    pub fn create(folder: &Path, number: u64, label: &Label) -> Result<Self, Error> {
         let path = Self::path(folder, number);
         File::create(&path).at(&path)?;
-        Self::open(folder, number)
+        let segment = Self::open(folder, number)?;
+        let (header, mut page) = (files::seal_with_length(&(label, number)), Pages::default());
+        let page = page.get(HEADER_BYTES);
+        let start = HEADER_BYTES.checked_sub(header.len()).expect("a label is shorter than a page");
+        page[start..].copy_from_slice(&header);
+        segment.write_durably(0, page).map(|()| segment)
+    }
+
+    /// Reads the frames of a segment of the log that has the label `own`.
+    pub fn read(&self, own: &Label) -> Result<Vec<u8>, Error> {
+        let (header, frames) = Self::read_file(&self.path)?;
+        let (label, number) = header.ok_or_else(|| Error::corrupt(&self.path, "its header is damaged"))?;
+        label.check_copy(&self.path, own)?;
+        if number != self.number {
+            return Err(Error::corrupt(&self.path, format!("it is segment {number} under another name")));
+        }
+        Ok(frames)
+    }
+
+    /// A file's header, if that is sound, and its frames.
+    pub fn read_file(path: &Path) -> Result<(Option<Header>, Vec<u8>), Error> {
+        let mut bytes = fs::read(path).at(path)?;
+        let header: Vec<_> = bytes.drain(..HEADER_BYTES.min(bytes.len())).collect();
+        Ok((files::unseal_end(&header), bytes))
     }
 
     pub fn open(folder: &Path, number: u64) -> Result<Self, Error> {
@@ -48,7 +79,7 @@ impl Segment {
         };
         // A killed process may have left a frame that can be read but is not durable yet.
         file.sync_all().at(&path)?;
-        let bytes = file.metadata().at(&path)?.len();
+        let bytes = file.metadata().at(&path)?.len().saturating_sub(HEADER_BYTES as u64);
         Ok(Self { number, path, file, direct, bytes, end_edit: 0 })
     }
 
@@ -68,11 +99,16 @@ impl Segment {
 
     /// Writes whole pages durably, growing the file if it must.
     pub fn write(&mut self, offset: u64, pages: &[u8]) -> Result<(), Error> {
+        self.write_durably(HEADER_BYTES as u64 + offset, pages)?;
+        self.bytes = self.bytes.max(offset + pages.len() as u64);
+        Ok(())
+    }
+
+    fn write_durably(&self, offset: u64, pages: &[u8]) -> Result<(), Error> {
         self.file.write_all_at(pages, offset).at(&self.path)?;
         if !self.direct {
             self.file.sync_data().at(&self.path)?;
         }
-        self.bytes = self.bytes.max(offset + pages.len() as u64);
         Ok(())
     }
 }

@@ -22,8 +22,8 @@ fn position(index: u64) -> Position {
 impl Rig {
     fn new() -> Self {
         let folder = TempDir::new().unwrap();
-        Log::create(folder.path()).unwrap();
-        let (log, model) = Log::open(folder.path()).unwrap();
+        Log::create(folder.path(), &Label::default()).unwrap();
+        let (log, model) = Log::open(folder.path(), &Owner::default()).unwrap();
         assert_eq!(model, Stored::default());
         Self { log, model, folder }
     }
@@ -57,7 +57,7 @@ impl Rig {
     fn reopen(self, harm: impl FnOnce(&Path)) -> Result<Self, Error> {
         drop(self.log);
         harm(self.folder.path());
-        let (log, stored) = Log::open(self.folder.path())?;
+        let (log, stored) = Log::open(self.folder.path(), &Owner::default())?;
         assert_eq!(stored, self.model);
         Ok(Self { log, ..self })
     }
@@ -70,7 +70,7 @@ impl Rig {
 
 fn overwrite(folder: &Path, segment: u64, offset: usize, bytes: &[u8]) {
     let file = File::options().write(true).open(Segment::path(folder, segment)).unwrap();
-    file.write_all_at(bytes, offset as u64).unwrap();
+    file.write_all_at(bytes, (segment::HEADER_BYTES + offset) as u64).unwrap();
 }
 
 fn is_corrupt(opened: Result<Rig, Error>) -> bool {
@@ -200,7 +200,7 @@ fn a_flipped_bit_in_the_last_save_is_not_taken_for_a_torn_write() {
             [earlier_bytes, 2 * PAGE_BYTES + 100].into_iter().for_each(|bytes| rig.append(&[bytes]));
             assert_eq!(rig.log.current.number(), segment);
             let flip = |folder: &Path| {
-                let byte = fs::read(Segment::path(folder, segment)).unwrap()[start + offset];
+                let byte = Segment::read_file(&Segment::path(folder, segment)).unwrap().1[start + offset];
                 overwrite(folder, segment, start + offset, &[byte ^ 1]);
             };
             assert!(is_corrupt(rig.reopen(flip)), "byte {offset} of segment {segment}");
@@ -228,7 +228,7 @@ fn an_old_list_of_segments_is_noticed_and_no_segment_is_removed() {
     drop(rig.log);
     fs::write(list, old).unwrap();
     let before = segments(rig.folder.path());
-    assert!(matches!(Log::open(rig.folder.path()), Err(Error::Corrupt { .. })));
+    assert!(matches!(Log::open(rig.folder.path(), &Owner::default()), Err(Error::Corrupt { .. })));
     assert!(segments(rig.folder.path()) == before);
 }
 
@@ -307,7 +307,7 @@ fn two_torn_saves_do_not_add_up_to_the_first() {
     let path = Segment::path(rig.folder.path(), 0);
     // The same blocks are saved twice. Only the first page arrives, and then all but that.
     for (clock, lost) in [(1, 2 * PAGE_BYTES..4 * PAGE_BYTES), (2, PAGE_BYTES..2 * PAGE_BYTES)] {
-        let before = fs::read(&path).unwrap();
+        let before = Segment::read_file(&path).unwrap().1;
         let hard = HardState { clock, ..model.hard };
         rig.log.save(&Save::new(hard, model.base, model.base, blocks.clone(), false)).unwrap();
         rig = rig.reopen(|folder| overwrite(folder, 0, lost.start, &before[lost])).unwrap();

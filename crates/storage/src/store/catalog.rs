@@ -21,6 +21,7 @@ use super::memory::{Frozen, Memory};
 use super::policy;
 use super::run::Run;
 use crate::Error;
+use crate::label::OwnLabel;
 
 const MAX_PENDING_CHECKPOINTS: usize = 2;
 
@@ -37,6 +38,7 @@ pub(super) struct Pending {
 
 pub(super) struct Catalog {
     folder: PathBuf,
+    label: OwnLabel,
     listener: Listener,
     editing: Mutex<()>,
     work: Mutex<Work>,
@@ -64,9 +66,10 @@ pub(super) enum Task {
 }
 
 impl Catalog {
-    pub fn new(folder: &Path, layout: Layout, listener: Listener) -> Self {
+    pub fn new(folder: &Path, label: OwnLabel, layout: Layout, listener: Listener) -> Self {
         Self {
             folder: folder.to_owned(),
+            label,
             listener,
             editing: Mutex::default(),
             work: Mutex::default(),
@@ -209,7 +212,7 @@ impl Catalog {
 
     /// Saves `layout`, and then shows it to readers.
     fn publish(&self, layout: Layout) -> Result<(), Error> {
-        let saved = layout.save(&self.folder);
+        let saved = layout.save(&self.folder, self.label.get());
         match saved {
             Ok(()) => self.layout().tables().for_each(|table| table.file.set_listed(false)),
             Err(Error::DiskFull { .. }) => return saved,

@@ -7,13 +7,14 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use skein_data::{Key, Record, Space};
-use skein_protocol::Checkpoint;
+use skein_protocol::{Checkpoint, Stored};
 use smallvec::SmallVec;
 
 use super::encoding::{self, ABSENT, Place};
 use super::filter::{Group, Member};
 use super::run::Run;
 use super::table::{Facts, Patience, Shelf, Table, Unanswered};
+use crate::label::{Label, Owner};
 use crate::{Error, files};
 
 const FILE: &str = "layout";
@@ -52,6 +53,7 @@ struct Horizons {
 /// A layout as it is saved, and sent at the head of a snapshot.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Listing {
+    pub label: Label,
     checkpoint: Checkpoint,
     sequence: u64,
     horizons: [Horizons; SPACES.len()],
@@ -68,15 +70,23 @@ struct ListedRun {
     tables: Vec<(u64, Facts)>,
 }
 
+/// Fails if the store in `folder` can be seen to be another node's. Damage is left for [`Layout::load`] to find.
+pub(crate) fn check_owner(folder: &Path, owner: &Owner) -> Result<(), Error> {
+    let path = folder.join(FILE);
+    files::read_sealed(&path).map_or(Ok(()), |listing: Listing| listing.label.check_owner(&path, owner))
+}
+
 impl Layout {
     pub fn empty() -> Self {
         Self { seed: skein_env::random_u64(), ..Self::default() }
     }
 
     /// Reads the saved layout, opens its tables, and has all others removed. Nothing is removed from a damaged store.
-    pub fn load(shelf: &Arc<Shelf>, log_base: u64) -> Result<Self, Error> {
-        let listing: Listing = files::read_sealed(&shelf.folder().join(FILE))?;
-        let saved = listing.checkpoint.position.index;
+    pub fn load(shelf: &Arc<Shelf>, log: &Stored) -> Result<Self, Error> {
+        let path = shelf.folder().join(FILE);
+        let listing: Listing = files::read_sealed(&path)?;
+        listing.label.check_store(&path, listing.checkpoint.position, &shelf.label.get(), log)?;
+        let (saved, log_base) = (listing.checkpoint.position.index, log.base.index);
         if log_base > saved {
             let what = format!("it ends at block {saved}, but the log begins after block {log_base}");
             return Err(Error::corrupt(shelf.folder(), what));
@@ -94,13 +104,13 @@ impl Layout {
         Ok(layout)
     }
 
-    pub fn save(&self, folder: &Path) -> Result<(), Error> {
+    pub fn save(&self, folder: &Path, label: Label) -> Result<(), Error> {
         // The tables' names must be durable before anything lists them.
         files::sync_folder(folder)?;
-        files::replace(folder, FILE, &files::seal(&self.listing()))
+        files::replace(folder, FILE, &files::seal(&self.listing(label)))
     }
 
-    pub fn listing(&self) -> Listing {
+    pub fn listing(&self, label: Label) -> Listing {
         let list = |run: &Run| ListedRun {
             first: run.first,
             since: run.since,
@@ -110,7 +120,7 @@ impl Layout {
         };
         let runs = self.runs.each_ref().map(|runs| runs.iter().map(list).collect());
         let Self { sequence, horizons, seed, .. } = *self;
-        Listing { checkpoint: self.checkpoint.clone(), sequence, horizons, seed, runs }
+        Listing { label, checkpoint: self.checkpoint.clone(), sequence, horizons, seed, runs }
     }
 
     /// Gets each listed table from `open`, in the order of [`tables`](Self::tables). The filters rule nothing out
@@ -120,7 +130,7 @@ impl Layout {
         shelf: &Shelf,
         mut open: impl FnMut(u64, Facts) -> Result<Arc<Table>, Error>,
     ) -> Result<Self, Error> {
-        let Listing { checkpoint, sequence, horizons, seed, runs } = listing;
+        let Listing { checkpoint, sequence, horizons, seed, runs, .. } = listing;
         let mut layout = Self { checkpoint, sequence, horizons, seed, ..Self::default() };
         for (runs, listed) in layout.runs.iter_mut().zip(runs) {
             let with_filter = Vec::from_iter((0..listed.len()).filter(|&at| listed[at].has_filter));

@@ -45,11 +45,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use skein_data::{Due, Key, Record, Space, Write};
 use skein_env::thread::{self, JoinHandle};
 use skein_env::time::Instant;
-use skein_protocol::Checkpoint;
+use skein_protocol::{Checkpoint, Stored};
 use smallvec::SmallVec;
 
 use self::catalog::{Catalog, Listener};
 use self::layout::Layout;
+pub(crate) use self::layout::check_owner;
 use self::memory::{Memory, Spot};
 pub use self::pinned::Pinned;
 pub use self::repair::{MAX_PATCH_BYTES, Repairs};
@@ -57,6 +58,7 @@ pub use self::snapshot::{Staged, Stock};
 pub use self::table::Direction;
 use self::table::{Patience, Shelf, Unanswered};
 use crate::error::{At, Error};
+use crate::label::{Label, OwnLabel};
 
 /// The parts of the memory budget, as divisors, that go to cached rows and to filters. The rest is for the
 /// tables' locators. Their blocks are cached by the operating system.
@@ -95,25 +97,27 @@ impl Store {
 }
 
 /// Makes an empty store in an empty folder.
-pub(crate) fn create(folder: &Path) -> Result<(), Error> {
-    Layout::empty().save(folder)
+pub(crate) fn create(folder: &Path, label: Label) -> Result<(), Error> {
+    Layout::empty().save(folder, label)
 }
 
-/// Opens the store in `folder` at its last checkpoint, which must not be before `log_base`.
+/// Opens the store in `folder` at its last checkpoint, which must go with the log that has this label and contents.
 pub(crate) fn open(
     folder: &Path,
-    log_base: u64,
+    label: OwnLabel,
+    log: &Stored,
     memory_bytes: u64,
     listener: Listener,
 ) -> Result<(Reader, Writer, Checkpoint), Error> {
     let row_cache_bytes = MAX_ROW_CACHE_BYTES.min(memory_bytes / ROW_CACHE_SHARE);
     let filters_bytes = memory_bytes / FILTER_SHARE;
     let locators_bytes = memory_bytes - row_cache_bytes - filters_bytes;
-    let shelf = Shelf::new(folder, locators_bytes, filters_bytes / (policy::FILTERS as u64 + 1))?;
-    let layout = Layout::load(&shelf, log_base)?;
+    let shelf =
+        Shelf::new(folder, label.clone(), locators_bytes, filters_bytes / (policy::FILTERS as u64 + 1))?;
+    let layout = Layout::load(&shelf, log)?;
     let checkpoint = layout.checkpoint.clone();
     let memory = Memory::new(row_cache_bytes, layout.sequence);
-    let catalog = Catalog::new(folder, layout, listener);
+    let catalog = Catalog::new(folder, label, layout, listener);
     let store = Arc::new(Store { memory, catalog, shelf, earliest_ms: 0.into(), dirty_bytes: 0.into() });
     let opened = store.catalog.layout();
     let flusher = thread::Builder::new().name("store-flush".into());
@@ -227,7 +231,7 @@ impl Reader {
         self.store.catalog.layout().checkpoint.position.index
     }
 
-    /// The size of the store's tables.
+    /// The size of the store's tables, but for their trailers, which add a page and under 2% to each.
     pub fn disk_bytes(&self) -> u64 {
         self.store.catalog.layout().tables().map(|table| table.bytes()).sum()
     }

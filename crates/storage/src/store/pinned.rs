@@ -40,7 +40,7 @@ impl Pinned {
             let link = folder.join(path.file_name().expect("a table has a name"));
             fs::hard_link(path, &link).at(&link)?;
         }
-        self.layout.save(folder)
+        self.layout.save(folder, self.store.shelf.label.get())
     }
 
     /// Shows `visit` all that belongs to these slots, until it breaks: keys, tokens, pages, elements and deadlines. Keys come

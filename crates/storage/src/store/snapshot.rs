@@ -4,7 +4,7 @@
 //! magic | format | the listing's length | the listing, with its checksum | for each table: 0, or 1 and its file
 //! ```
 //!
-//! The listing has each file's size and checksum. Both ends check them: the sender learns that its disk is
+//! The listing says which cluster, shard and origin it is of, and only a replica of the same takes it. It has each file's size and checksum. Both ends check them: the sender learns that its disk is
 //! damaged, and the receiver that the transfer was. Received files go straight into the store's folder, where
 //! they are strays until one replacement of the layout makes them the store.
 //!
@@ -23,7 +23,7 @@ use skein_protocol::Checkpoint;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Reader;
-use super::layout::Layout;
+use super::layout::{Layout, Listing};
 use super::table::{Facts, Shelf, Table};
 use crate::data_dir::FORMAT;
 use crate::error::{At, Error};
@@ -82,7 +82,7 @@ impl Reader {
         bytes_per_s: u64,
     ) -> Result<Checkpoint, Error> {
         let layout = self.store.catalog.layout();
-        let listing = files::seal(&layout.listing());
+        let listing = files::seal(&layout.listing(self.store.shelf.label.get()));
         let head = [&MAGIC[..], &FORMAT.to_le_bytes(), &(listing.len() as u64).to_le_bytes(), &listing];
         sink.write_all(&head.concat()).map_err(Error::Transfer)?;
 
@@ -114,8 +114,15 @@ impl Reader {
     pub fn stage(&self, mut source: impl Read, mut stock: Stock) -> Result<Staged, Error> {
         let shelf = self.store.shelf.clone();
         let listing = read_listing(&mut source).map_err(Error::Transfer)?;
-        let listing =
+        let listing: Listing =
             files::unseal(&listing).ok_or_else(|| Error::Transfer(garbled("its listing is garbled")))?;
+        let own = shelf.label.get();
+        if !listing.label.is_peer_of(&own) {
+            return Err(Error::Transfer(garbled(&format!(
+                "it comes from {}, and this is {own}",
+                listing.label
+            ))));
+        }
         let missing = || Error::Transfer(garbled("a table is missing"));
         let layout = Layout::from_listing(listing, &shelf, |_, facts| {
             match read_array(&mut source).map_err(Error::Transfer)? {

@@ -20,7 +20,7 @@ fn node(folder: &std::path::Path, delay: &str) -> Arc<Node> {
     std::fs::write(&path, format!("cluster = '9f2c41d07be35a68'\ndelay = '{delay}'\n[[shards]]\n{nodes}"))
         .unwrap();
     let config = Config::load(&path).unwrap();
-    let dir = DataDir::open(&folder.join("data"), "c", "a").unwrap();
+    let dir = DataDir::open(&folder.join("data"), "c", 0, "a").unwrap();
     let (place, mailbox) = (config.find("a").unwrap().0, Poller::new().unwrap().mailbox().0);
     Arc::new(Node::new(config, place, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0))
 }

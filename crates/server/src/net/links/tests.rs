@@ -26,7 +26,7 @@ fn links(folder: &std::path::Path, delay: &str, poll: &mio::Poll) -> Links {
     )
     .unwrap();
     let (config, dir) =
-        (Config::load(&path).unwrap(), DataDir::open(&folder.join("data"), "c", "a").unwrap());
+        (Config::load(&path).unwrap(), DataDir::open(&folder.join("data"), "c", 0, "a").unwrap());
     let (me, mailbox) = (config.find("a").unwrap().0, Poller::new().unwrap().mailbox().0);
     let mut node = Node::new(config, me, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0);
     node.machine.has_spare_cores = true;

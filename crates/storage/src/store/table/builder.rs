@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use skein_env::fs::File;
 use skein_env::time::Instant;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{ENDS_COPIES, Facts, Table, TableFile, block_checksum, locator};
+use super::{Facts, Table, TableFile, block_checksum, locator, trailer};
 use crate::compression;
 use crate::error::{At, Error};
 use crate::files::BURST_BYTES;
@@ -121,8 +121,8 @@ impl Builder {
             self.buffer.extend_from_slice(&bucket.0);
             self.write_if_due()?;
         }
-        let ends: Vec<_> = self.ends.iter().flat_map(|end| end.to_le_bytes()).collect();
-        self.buffer.extend_from_slice(&ends.repeat(ENDS_COPIES));
+        let label = self.file.shelf.label.get();
+        let trailer = trailer::append(&mut self.buffer, self.written_bytes, &self.ends, &label, self.salt);
         // The file may have held a longer table. The last write syncs its size too.
         self.handle.set_len((self.written_bytes + self.buffer.len()) as u64).at(&self.file.path)?;
         self.write()?;
@@ -135,7 +135,7 @@ impl Builder {
             is_in_large_run: self.run_bytes >= LARGE_RUN_BYTES,
             blocks: self.ends.len() as u32,
             buckets: buckets.len() as u32,
-            ends_checksum: xxh3_64(&ends),
+            trailer,
             salt: self.salt,
         };
         Table::open(self.file, facts).inspect(|table| table.load_locator())

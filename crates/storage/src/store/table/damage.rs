@@ -70,7 +70,7 @@ impl Table {
         if let Some(diagnosis) = self.diagnosis() {
             return diagnosis;
         }
-        self.handle.read_ahead(self.bytes() as usize, 0);
+        self.handle.read_ahead(self.facts.bytes as usize, 0);
         let (mut sound, mut holes) = (Vec::new(), Vec::new());
         let (mut start, mut is_in_hole) = (Included(self.facts.first.clone()), false);
         let hole = |bounds| Hole { bounds, patch: Mutex::default() };
@@ -106,8 +106,8 @@ impl Table {
         let file = files::open_for_direct_reads(&self.file.path);
         let (mut pages, mut hasher) = (Pages::default(), Xxh3Default::new());
         let mut hash = |file: &File| {
-            for offset in (0..self.bytes()).step_by(BURST_BYTES) {
-                let bytes = (self.bytes() - offset).min(BURST_BYTES as u64) as usize;
+            for offset in (0..self.facts.bytes).step_by(BURST_BYTES) {
+                let bytes = (self.facts.bytes - offset).min(BURST_BYTES as u64) as usize;
                 hasher.update(files::read_pages(file, &mut pages, bytes, offset)?);
                 pause(bytes);
             }
@@ -131,8 +131,8 @@ impl Table {
     /// Shows `visit` the file, a chunk at a time, and then checks it.
     pub fn read_file(&self, mut visit: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
         let (mut chunk, mut hasher) = (Vec::new(), Xxh3Default::new());
-        for offset in (0..self.bytes()).step_by(BURST_BYTES) {
-            chunk.resize((self.bytes() - offset).min(BURST_BYTES as u64) as usize, 0);
+        for offset in (0..self.facts.bytes).step_by(BURST_BYTES) {
+            chunk.resize((self.facts.bytes - offset).min(BURST_BYTES as u64) as usize, 0);
             self.read_at(&mut chunk, offset)?;
             hasher.update(&chunk);
             visit(&chunk)?;

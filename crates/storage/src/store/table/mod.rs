@@ -1,7 +1,8 @@
 //! Tables: immutable files of rows, made to be asked for one key at a time.
 //!
 //! ```text
-//! block | block | ... | the locator's buckets | where each block ends | the same again
+//! block | block | ... | the locator's buckets | trailer | zeros to a whole page | trailer
+//! trailer = where each block ends | who wrote the table, and its salt
 //! block = rows in the order of their places, compressed if that pays | checksum
 //! ```
 //!
@@ -16,6 +17,7 @@ mod locator;
 mod scan;
 mod shelf;
 mod spares;
+mod trailer;
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -37,12 +39,9 @@ pub(super) use self::scan::OwnedRow;
 pub(super) use self::shelf::{Shelf, TableFile, fresh_number};
 use super::Skipped;
 use super::encoding::{self, SortKey};
+use crate::Error;
 use crate::compression::{self, Buffer};
-use crate::error::{At, Error};
 use crate::files::{self, BURST_BYTES};
-
-/// Without the list of its blocks none of a table can be read, so it is stored more than once.
-const ENDS_COPIES: usize = 2;
 
 /// What the layout records about a table.
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,7 +56,7 @@ pub(super) struct Facts {
     is_in_large_run: bool,
     blocks: u32,
     buckets: u32,
-    ends_checksum: u64,
+    trailer: trailer::Location,
     /// Goes into the checksums of blocks and buckets, so that those of a table that had the file before fail.
     salt: u64,
 }
@@ -120,23 +119,13 @@ impl Table {
     pub fn open(mut file: TableFile, facts: Facts) -> Result<Arc<Self>, Error> {
         let path = &file.path;
         let handle = files::open_for_random_reads(path)?;
-        if handle.metadata().at(path)?.len() != facts.bytes {
-            return Err(Error::corrupt(path, "its size is wrong"));
-        }
-        let mut ends = vec![0; facts.blocks as usize * 4];
-        let is_sound = |copy: usize| {
-            let offset = facts.bytes.saturating_sub((copy * ends.len()) as u64);
-            handle.read_exact_at(&mut ends, offset).is_ok() && xxh3_64(&ends) == facts.ends_checksum
-        };
-        if !(1..=ENDS_COPIES).any(is_sound) {
-            return Err(Error::corrupt(path, "its list of blocks cannot be read, or fails its checksum"));
-        }
+        let ends = trailer::read_ends(&handle, &file, &facts)?;
         Ok(Arc::new(Self {
             buckets: OnceLock::new(),
             has_room_for_locator: file
                 .reserve(u64::from(facts.buckets) * BUCKET_BYTES as u64, facts.is_in_large_run),
             health: Health::new(),
-            ends: ends.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect(),
+            ends,
             facts,
             handle,
             file,
@@ -157,8 +146,9 @@ impl Table {
         self.buckets.get().map_or(&[], |buckets| buckets)
     }
 
+    /// The size of its blocks and its locator. The padded trailer would make small tables look like garbage to merges.
     pub fn bytes(&self) -> u64 {
-        self.facts.bytes
+        self.facts.trailer.start()
     }
 
     /// Has the processor start on the cache line at which a lookup of `hash` will begin, and on the next. One lookup in

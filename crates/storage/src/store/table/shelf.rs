@@ -14,6 +14,7 @@ use skein_env::thread::{self, JoinHandle};
 
 use super::spares::{Dead, Spares};
 use crate::error::{At, Error};
+use crate::label::OwnLabel;
 use crate::store::pace::Pace;
 
 /// Shared by all stores in the process, so that a handle that outlives its store cannot remove a file of
@@ -28,6 +29,7 @@ pub(in crate::store) fn fresh_number() -> u64 {
 /// The folder of tables, and the memory and the disk time that they share.
 pub(in crate::store) struct Shelf {
     folder: PathBuf,
+    pub label: OwnLabel,
     pub pace: Pace,
     /// The most that one filter may take.
     pub filter_bytes: u64,
@@ -52,7 +54,12 @@ impl Drop for Reaper {
 }
 
 impl Shelf {
-    pub fn new(folder: &Path, memory_bytes: u64, filter_bytes: u64) -> Result<Arc<Self>, Error> {
+    pub fn new(
+        folder: &Path,
+        label: OwnLabel,
+        memory_bytes: u64,
+        filter_bytes: u64,
+    ) -> Result<Arc<Self>, Error> {
         let (doomed, arrivals) = mpsc::channel();
         let spares = Arc::new(Spares::new(folder));
         let reap = {
@@ -62,6 +69,7 @@ impl Shelf {
         let reaper = thread::Builder::new().name("store-reap".into()).spawn(reap).at(folder)?;
         Ok(Arc::new(Self {
             folder: folder.to_owned(),
+            label,
             pace: Pace::new(),
             filter_bytes,
             reserved_bytes: 0.into(),

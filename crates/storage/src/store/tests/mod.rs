@@ -55,7 +55,7 @@ fn record(stamp: u64, size: usize) -> Record {
 impl Rig {
     fn new(memory_bytes: u64) -> Self {
         let folder = TempDir::new().unwrap();
-        create(folder.path()).unwrap();
+        create(folder.path(), Label::default()).unwrap();
         Self::open(folder, memory_bytes, vec![Default::default()]).unwrap()
     }
 
@@ -66,7 +66,8 @@ impl Rig {
     ) -> Result<Self, Error> {
         let (report, reports) = mpsc::channel();
         let listener = Box::new(move |outcome| drop(report.send(outcome)));
-        let (reader, writer, checkpoint) = open(folder.path(), 0, memory_bytes, listener)?;
+        let (reader, writer, checkpoint) =
+            open(folder.path(), OwnLabel::default(), &Stored::default(), memory_bytes, listener)?;
         let durable = checkpoint.position.index;
         history.truncate(durable as usize + 1);
         let (asked, model) = history[durable as usize].clone();

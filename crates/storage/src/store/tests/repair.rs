@@ -62,6 +62,30 @@ fn a_patch_from_after_the_checkpoint_serves_reads_and_stays_off_the_disk() {
 }
 
 #[test]
+fn any_one_bad_sector_of_a_table_is_repaired() {
+    let peer = replica();
+    let files = |rig: &Rig| -> Vec<_> {
+        rig.reader.store.catalog.layout().tables().map(|table| table.file.path.clone()).collect()
+    };
+    for (table, path) in files(&peer).iter().enumerate() {
+        for sector in 0..path.metadata().unwrap().len().div_ceil(4096) as usize {
+            let rig = replica();
+            let path = files(&rig).swap_remove(table);
+            let spoil = |_: &Path| {
+                let mut bytes = fs::read(&path).unwrap();
+                bytes.iter_mut().skip(sector * 4096).take(4096).for_each(|byte| *byte = !*byte);
+                fs::write(&path, bytes).unwrap();
+            };
+            let mut rig = rig.reopen(spoil).expect("one copy of the list of blocks is left");
+            rig.write(key(0), None);
+            while rig.reader.scrub(u64::MAX).is_some() {}
+            rig.repair_from(&peer);
+            rig.check();
+        }
+    }
+}
+
+#[test]
 fn a_hole_in_a_small_run_is_filled_without_the_older_keys_in_its_range() {
     let (rig, peer) = (replica(), replica());
     rig.damage_newest();

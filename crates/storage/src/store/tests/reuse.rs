@@ -25,7 +25,10 @@ fn files_are_reused_and_none_is_left_over() {
     until_reused(&mut rig);
     let only_listed = |folder: &Path| {
         let before = paths(folder);
-        drop(Layout::load(&Shelf::new(folder, 0, 0).unwrap(), 0).unwrap());
+        drop(
+            Layout::load(&Shelf::new(folder, OwnLabel::default(), 0, 0).unwrap(), &Stored::default())
+                .unwrap(),
+        );
         assert_eq!(paths(folder), before);
     };
     rig.reopen(only_listed).unwrap().check();
@@ -48,7 +51,7 @@ fn a_file_with_a_second_link_is_never_written_over() {
 #[test]
 fn a_spare_that_gains_a_link_is_passed_over() {
     let folder = TempDir::new().unwrap();
-    let shelf = Shelf::new(folder.path(), 0, 0).unwrap();
+    let shelf = Shelf::new(folder.path(), OwnLabel::default(), 0, 0).unwrap();
     let (file, link) = (shelf.new_file(), folder.path().join("backup"));
     let path = file.path.clone();
     fs::write(&path, "rows").unwrap();

@@ -1,0 +1,129 @@
+//! Whose a file is.
+//!
+//! A checksum shows that a file is as it was written, and not that it was written here. So every file that a node
+//! trusts carries a [`Label`], under its checksum.
+//!
+//! | File | Is accepted if |
+//! | --- | --- |
+//! | The log's list of segments | it names this cluster, shard and node |
+//! | A segment | it names the same copy as that list, and its own number |
+//! | The store's layout | it names the same copy as the log, and [the same history](Label::check_store) |
+//! | A table | it has the random salt that the layout lists for it. It may have been written by a peer |
+//! | A snapshot | it names this cluster and shard, and the origin that the log has saved |
+//! | A note | it names this cluster, shard and node |
+//!
+//! The log's own origin is in each of its frames, and the protocol compares that with the peers'.
+
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skein_data::ShardId;
+use skein_env::sync::Mutex;
+use skein_protocol::{Origin, Position, Stored};
+
+use crate::Error;
+
+/// The node that a folder belongs to.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    pub cluster: String,
+    pub shard: ShardId,
+    pub node: String,
+}
+
+impl fmt::Display for Owner {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "node {} of shard {} in cluster {}", self.node, self.shard, self.cluster)
+    }
+}
+
+/// What a file says about who wrote it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub owner: Owner,
+    /// Drawn at random when an empty log and store are made, which ties the two together.
+    copy: u64,
+    /// The origin that the log had saved when the file was written.
+    origin: Option<Origin>,
+}
+
+impl fmt::Display for Label {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}, copy {:016x}, ", self.owner, self.copy)?;
+        match self.origin {
+            Some(origin) => write!(f, "origin {origin:016x}"),
+            None => f.write_str("no origin"),
+        }
+    }
+}
+
+impl Label {
+    /// The label of a new log and store.
+    pub fn new(owner: Owner) -> Self {
+        Self { owner, copy: skein_env::random_u64(), origin: None }
+    }
+
+    /// The error for a file at `path` that has this label, where `expected` was wanted.
+    pub fn foreign(&self, path: &Path, expected: impl fmt::Display) -> Error {
+        Error::Foreign { path: path.to_owned(), what: format!("it was written by {self}, not by {expected}") }
+    }
+
+    pub fn check_owner(&self, path: &Path, owner: &Owner) -> Result<(), Error> {
+        if self.owner == *owner { Ok(()) } else { Err(self.foreign(path, owner)) }
+    }
+
+    pub fn check_copy(&self, path: &Path, own: &Self) -> Result<(), Error> {
+        if (&self.owner, self.copy) == (&own.owner, own.copy) { Ok(()) } else { Err(self.foreign(path, own)) }
+    }
+
+    /// Fails unless a store with this label, at `checkpoint`, goes with the log that has the label `own`.
+    ///
+    /// An unsafe recovery gives the log a new origin, and the store takes that on only with its next save. Until then
+    /// the log either still names the former origin, or contains the checkpoint.
+    pub fn check_store(
+        &self,
+        path: &Path,
+        checkpoint: Position,
+        own: &Self,
+        log: &Stored,
+    ) -> Result<(), Error> {
+        self.check_copy(path, own)?;
+        let ballot = match checkpoint.index.checked_sub(log.base.index) {
+            Some(0) => Some(log.base.ballot),
+            Some(ahead) => log.blocks.get(ahead as usize - 1).map(|block| block.ballot),
+            None => None,
+        };
+        let is_former = self.origin.is_some() && self.origin == log.hard.former_origin;
+        if self.origin == own.origin || is_former || ballot == Some(checkpoint.ballot) {
+            Ok(())
+        } else {
+            Err(self.foreign(path, own))
+        }
+    }
+
+    /// Whether both are of replicas of one shard, in the same history.
+    pub fn is_peer_of(&self, other: &Self) -> bool {
+        (&self.owner.cluster, self.owner.shard, self.origin)
+            == (&other.owner.cluster, other.owner.shard, other.origin)
+    }
+}
+
+/// The label that an open log and its store put on what they write. The log keeps its origin up to date.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct OwnLabel(Arc<Mutex<Label>>);
+
+impl OwnLabel {
+    pub fn new(label: Label) -> Self {
+        Self(Arc::new(Mutex::new(label)))
+    }
+
+    pub fn get(&self) -> Label {
+        self.0.lock().clone()
+    }
+
+    pub fn set_origin(&self, origin: Option<Origin>) {
+        self.0.lock().origin = origin;
+    }
+}
