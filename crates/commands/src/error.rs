@@ -85,6 +85,11 @@ pub(crate) enum Error {
     TokenMisused,
     #[error("EXPIRED the token is too old to tell whether it was used; read the data to find out")]
     TokenExpired,
+    #[error(
+        "ERR SENT is more than a week in the future; give a Unix time in milliseconds, and check the clocks of \
+         client and server"
+    )]
+    SentInFuture,
 }
 
 /// Input after which requests and replies can no longer be matched, so that the connection must end.

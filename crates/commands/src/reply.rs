@@ -70,6 +70,7 @@ impl Form {
             Ok(Answer::Rejected(rejection)) => self.write_rejection(*rejection, out),
             Ok(Answer::TokenMisused) => _ = out.error(&Error::TokenMisused),
             Ok(Answer::TokenExpired) => _ = out.error(&Error::TokenExpired),
+            Ok(Answer::SentInFuture) => _ = out.error(&Error::SentInFuture),
             Ok(Answer::Postponed(_)) => unreachable!("the delegate tries a postponed transaction again"),
             Err(refusal) => _ = out.error(refusal),
         }

@@ -101,6 +101,8 @@ pub enum Answer {
     TokenExpired,
     /// It changed nothing, not even its token. The delegate removes the hitch and tries again; no client sees this.
     Postponed(Box<Hitch>),
+    /// Its token is not known, and has a `SENT` far in the future. The token is not saved.
+    SentInFuture,
 }
 
 /// Why an attempt could not be judged.

@@ -50,6 +50,8 @@ pub struct TokenWindow {
     pub floor_ms: u64,
     /// A token that was sent before this is too old by the leader's wall clock. It goes back if that clock does.
     pub wall_floor_ms: u64,
+    /// The token's `SENT` is far ahead of the leader's wall clock.
+    pub is_sent_in_future: bool,
 }
 
 impl Token {
@@ -66,6 +68,7 @@ impl Token {
             _ if self.sent_ms.is_some_and(|sent| sent < window.floor_ms.max(window.wall_floor_ms)) => {
                 Answer::TokenExpired
             }
+            _ if window.is_sent_in_future => Answer::SentInFuture,
             (_, TokenUse::Outcome) => return Some(Verdict::No(Rejection::Conflict)),
             (_, TokenUse::Once { .. }) => return None,
         };

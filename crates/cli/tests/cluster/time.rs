@@ -168,3 +168,48 @@ fn a_shard_that_began_a_day_behind_forgets_its_tokens_in_time_and_runs_no_resend
     crash_all(&cluster);
     assert_eq!(once(&cluster, &dated), None);
 }
+
+#[test]
+fn a_token_outlives_a_transaction_that_was_in_doubt_for_longer_than_tokens_are_kept() {
+    const KEEP: Duration = Duration::from_secs(5);
+    let cluster = Cluster::start_like(Spec { keep_tokens: Some(KEEP), ..Spec::default() }, 2);
+    // On a slow machine an attempt may be refused before the votes, or its token may rightly be gone by the resend.
+    let is_conclusive = |attempt| {
+        let ([leader, ..], [_, followers @ ..]) = (cluster.replicas(0), cluster.replicas(1));
+        let [token, here, there] = [(0, "token"), (0, "here"), (1, "there")]
+            .map(|(shard, name)| cluster.key(shard, &format!("{name}{attempt}")));
+        let block =
+            ["MULTI", &format!("ONCE {token}"), &format!("INCR {here}"), &format!("INCR {there}"), "EXEC"];
+        assert_eq!(cluster.ask(&leader, &[format!("MSET {here} 0 {there} 0")]), ok());
+
+        // Shard 1's leader still proposes and votes, but gets no acks.
+        let mut connection = cluster.connect(&leader);
+        followers.iter().for_each(|id| cluster.fault(Fault::Pause, id));
+        connection.send(&block).unwrap();
+        sleep(KEEP * 3 / 2);
+        let resumed = Instant::now();
+        followers.iter().for_each(|id| cluster.fault(Fault::Resume, id));
+        let first = block.map(|_| connection.receive().unwrap()).into_iter().last().unwrap();
+        let second = cluster.ask(&leader, &block);
+        let is_conclusive = !first.is_error("TRYAGAIN") && resumed.elapsed() < KEEP;
+        assert!(!is_conclusive || first == second, "{first:?}, and then {second:?}");
+        is_conclusive
+    };
+    assert!((0..10).any(is_conclusive), "no transaction was left in doubt");
+}
+
+#[test]
+fn a_sent_far_in_the_future_is_an_error_and_saves_no_token() {
+    let cluster = start_with_wrong_clocks(Duration::from_secs(3_600), 0);
+    let in_microseconds = format!("t SENT {}", unix_ms() * 1_000);
+    let once_then = format!("ONCE {in_microseconds}");
+    for commands in [&["MULTI", &once_then, "INCR n", "EXEC"][..], &[&format!("OUTCOME {in_microseconds}")]] {
+        let reply = cluster.ask("s0b", commands);
+        assert!(matches!(&reply, Reply::Error(text) if text.starts_with("ERR SENT")), "{reply:?}");
+    }
+    let dated = format!("t SENT {}", unix_ms());
+    assert_eq!(once(&cluster, &dated), Some(1));
+    // No clock can turn the saved answer into an error.
+    set_clocks(cluster.scratch.path(), -365 * DAY_S);
+    assert_eq!(once(&cluster, &dated), Some(1));
+}

@@ -42,8 +42,13 @@ impl Runner for Stage {
             "up" => _ = self.memory.down.remove(&number()?.try_into()?),
             "clock" => {
                 let (now_ms, floor_ms) = (number()?, number()?);
-                self.memory.window =
-                    TokenWindow { now_ms, token_clock_ms: now_ms, floor_ms, wall_floor_ms: floor_ms }
+                self.memory.window = TokenWindow {
+                    now_ms,
+                    token_clock_ms: now_ms,
+                    floor_ms,
+                    wall_floor_ms: floor_ms,
+                    ..TokenWindow::default()
+                }
             }
             "lock" => self.locked = true,
             "trace" => self.tracing = true,

@@ -107,7 +107,11 @@ impl Applying {
         }
         if let Some(time) = self.ledger.time().filter(|&time| self.time.replace(time) != Some(time)) {
             cx.shard_clock.hear(Some(time), cx.monotonic_us);
-            self.ledger.token_history.record(self.ledger.window, cx.settings.keep_tokens_ms);
+            // The entry may have been logged long before it committed, so the sample gets the present time.
+            let now = cx.shard_clock.read(cx.monotonic_us).unwrap_or(time);
+            let Ledger { token_history, window, .. } = &mut self.ledger;
+            let now_ms = window.now_ms.max(now.time_us / 1_000);
+            token_history.record(now_ms, window.token_clock_ms, cx.settings.keep_tokens_ms);
         }
         let index = self.ledger.position.index;
         self.unsaved_bytes += cost_bytes;

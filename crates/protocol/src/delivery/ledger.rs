@@ -23,9 +23,17 @@ const ENTRY_BYTES: usize = 64;
 pub enum Entry {
     /// The shard bids a stamp for a transaction.
     Propose(TxnId, Proposed),
-    /// The transaction takes effect here, after all that were delivered before it. Applying it reads and writes this
-    /// many bytes.
-    Deliver(TxnId, Arc<Decision>, u64),
+    /// The transaction takes effect here, after all that were delivered before it.
+    Deliver {
+        /// The transaction.
+        id: TxnId,
+        /// What was decided.
+        decision: Arc<Decision>,
+        /// Applying it reads and writes this much.
+        cost_bytes: u64,
+        /// If it has a token, how far the token clock has gone on since the proposal. The token is dated by that.
+        token_delay_ms: u64,
+    },
     /// The transaction is refused.
     Abandon(TxnId),
     /// Some ended transactions need no longer be remembered; see `forgetting`.
@@ -80,7 +88,7 @@ impl Proposed {
 pub struct Delivery {
     /// The transaction.
     pub id: TxnId,
-    /// What was proposed for it here.
+    /// What was proposed for it here, but with the token clock of its delivery.
     pub proposed: Proposed,
     /// What was decided.
     pub decision: Arc<Decision>,
@@ -178,7 +186,7 @@ impl Ledger {
         let mut latest = None;
         for entry in entries {
             let is_delivered =
-                |(id, _): &mut (TxnId, _)| matches!(&entry, Entry::Deliver(other, ..) if other == id);
+                |(id, _): &mut (TxnId, _)| matches!(&entry, Entry::Deliver { id: other, .. } if other == id);
             let delivered = latest.take_if(is_delivered).map(|(_, proposed)| proposed);
             self.open.extend(latest.take());
             match entry {
@@ -188,9 +196,12 @@ impl Ledger {
                     assert!(!self.open.contains_key(&id), "{id:?} was proposed twice");
                     latest = Some((id, proposed));
                 }
-                Entry::Deliver(id, decision, cost_bytes) => {
+                Entry::Deliver { id, decision, cost_bytes, token_delay_ms } => {
                     let proposed = delivered.or_else(|| self.open.remove(&id));
-                    let proposed = proposed.expect("only what was proposed is delivered");
+                    let mut proposed = proposed.expect("only what was proposed is delivered");
+                    proposed.window.token_clock_ms += token_delay_ms;
+                    self.window.token_clock_ms =
+                        self.window.token_clock_ms.max(proposed.window.token_clock_ms);
                     self.highest = self.highest.max(decision.stamp.counter);
                     let others =
                         proposed.destinations.iter().copied().filter(|&other| other != shard).collect();

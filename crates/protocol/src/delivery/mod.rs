@@ -231,6 +231,7 @@ impl Scheduler {
             }
         }
         self.throttle.on_applied(applied);
+        self.timekeeper.on_committed(absorbed);
         self.answer_confirmed_reads(env);
         self.start_legs(applied, env);
     }

@@ -144,10 +144,7 @@ impl Scheduler {
             }
         }
         let stamp = self.next_stamp(env);
-        if let Some(sent_ms) = part.token.as_ref().and_then(|token| token.sent_ms) {
-            self.timekeeper.witness(sent_ms, env.cx);
-        }
-        let window = self.timekeeper.window(env.cx);
+        let window = self.timekeeper.window_for(part.token.as_ref().and_then(|token| token.sent_ms), env.cx);
         // A client's Unix time means what this leader's wall clock says it does.
         let shift_ms = self.timekeeper.offset_ms(env.cx);
         let (part, unshifted) = match (shift_ms != 0).then(|| part.shifted(shift_ms)).flatten() {

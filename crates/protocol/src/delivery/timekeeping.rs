@@ -1,12 +1,14 @@
 //! The times that a leader fixes for each transaction: the [shard's time](crate::shard_clock), and which tokens are kept.
 //!
-//! Two things must hold of a token, whatever the clocks say. It is kept for `keep_tokens_ms` of elapsed time. And once it is
+//! Two things must hold of a token, whatever the clocks say. It is kept for `keep_tokens_ms` of elapsed time after the
+//! entry that saves it has committed, however long its transaction was in doubt. And once it is
 //! forgotten, a resend with its `SENT` is told so for good, which needs a **floor** under `SENT` that never goes back.
 //! If that floor followed a wall clock, one that was a day ahead would shut out every new token for a day.
 //!
 //! So tokens are dated by the **token clock**. It rises to a `SENT` as far as the leader's wall clock agrees, and otherwise
-//! only by a tick now and then. A token's date is the token clock or its own `SENT`, whichever is later. The floor is what the
-//! token clock was `keep_tokens_ms` ago in the shard's time, and tokens dated below it are forgotten.
+//! only by a tick now and then. A token's date is the token clock at its delivery or its own `SENT`, whichever is later.
+//! The floor is a sample of the token clock that is `keep_tokens_ms` old in the shard's time, and tokens dated below it are
+//! forgotten. A sample is never above the date of a token that has yet to commit.
 
 use std::collections::VecDeque;
 
@@ -15,11 +17,16 @@ use skein_data::TokenWindow;
 use skein_data::planted::{Bug, planted};
 
 use super::Ledger;
+use crate::Index;
 use crate::context::Context;
 use crate::shard_clock::DRIFT;
 
 /// How often the token clock is sampled while a token is kept. A token may stay for one such interval longer.
 const SAMPLES: u64 = 16;
+
+/// A `SENT` that is further than this ahead of the leader's wall clock is refused, for its token would be kept until then.
+/// It is far more than a wrong time zone or date makes.
+const MAX_SENT_AHEAD_MS: u64 = 7 * 24 * 3_600_000;
 
 /// The leader's offset from Unix time changes only by this much or more, so that equal Unix times give equal deadlines.
 const OFFSET_STEP_US: u64 = 2_000;
@@ -34,11 +41,11 @@ impl TokenHistory {
     }
 
     /// Takes a sample if one is due. Returns the token clock as it was at least `keep_ms` ago.
-    pub fn record(&mut self, window: TokenWindow, keep_ms: u64) -> u64 {
-        if self.is_due(window.now_ms, keep_ms) {
-            self.0.push_back((window.now_ms, window.token_clock_ms));
+    pub fn record(&mut self, now_ms: u64, token_clock_ms: u64, keep_ms: u64) -> u64 {
+        if self.is_due(now_ms, keep_ms) {
+            self.0.push_back((now_ms, token_clock_ms));
         }
-        let is_old = |&(at_ms, _): &(u64, u64)| at_ms + keep_ms + keep_ms / DRIFT < window.now_ms;
+        let is_old = |&(at_ms, _): &(u64, u64)| at_ms + keep_ms + keep_ms / DRIFT < now_ms;
         while self.0.get(1).is_some_and(is_old) {
             self.0.pop_front();
         }
@@ -50,18 +57,21 @@ impl TokenHistory {
 pub(super) struct Timekeeper {
     window: TokenWindow,
     history: TokenHistory,
+    /// The blocks with tokens that have yet to commit, each with the earliest of their dates.
+    uncommitted: VecDeque<(Index, u64)>,
     /// The shard's time less the Unix time.
     offset_ms: i64,
 }
 
 impl Timekeeper {
     pub fn new(ledger: &Ledger) -> Self {
-        Self { window: ledger.window, history: ledger.token_history.clone(), offset_ms: 0 }
+        let window = TokenWindow { is_sent_in_future: false, ..ledger.window };
+        Self { window, history: ledger.token_history.clone(), uncommitted: VecDeque::new(), offset_ms: 0 }
     }
 
     /// The times for the next entry.
     pub fn window(&mut self, cx: &Context) -> TokenWindow {
-        let Self { window, history, .. } = self;
+        let Self { window, history, uncommitted, .. } = self;
         let (keep_ms, wall_ms) = (cx.settings.keep_tokens_ms, cx.wall_us / 1_000);
         window.now_ms = window.now_ms.max(time_us(cx) / 1_000);
         if planted(Bug::TimeFollowsJumps) {
@@ -72,14 +82,34 @@ impl Timekeeper {
         }
         window.token_clock_ms += u64::from(history.is_due(window.now_ms, keep_ms));
         let wall_floor_ms = wall_ms.saturating_sub(keep_ms);
-        window.floor_ms = window.floor_ms.max(history.record(*window, keep_ms).min(wall_floor_ms));
+        let sample_ms = uncommitted.front().map_or(window.token_clock_ms, |&(_, date_ms)| date_ms);
+        window.floor_ms =
+            window.floor_ms.max(history.record(window.now_ms, sample_ms, keep_ms).min(wall_floor_ms));
         window.wall_floor_ms = wall_floor_ms;
         *window
     }
 
-    /// Takes note of a token's `SENT`.
-    pub fn witness(&mut self, sent_ms: u64, cx: &Context) {
-        self.window.token_clock_ms = self.window.token_clock_ms.max(sent_ms.min(cx.wall_us / 1_000));
+    /// The times for a proposal, given its token's `SENT` if it has one.
+    pub fn window_for(&mut self, sent_ms: Option<u64>, cx: &Context) -> TokenWindow {
+        let (sent_ms, wall_ms) = (sent_ms.unwrap_or(0), cx.wall_us / 1_000);
+        self.window.token_clock_ms = self.window.token_clock_ms.max(sent_ms.min(wall_ms));
+        TokenWindow { is_sent_in_future: sent_ms > wall_ms + MAX_SENT_AHEAD_MS, ..self.window(cx) }
+    }
+
+    /// The date for a token that is saved now.
+    pub fn token_clock_ms(&self) -> u64 {
+        self.window.token_clock_ms
+    }
+
+    /// Takes note that a token with that date is in the block `index`.
+    pub fn on_token_logged(&mut self, index: Index) {
+        if self.uncommitted.back().is_none_or(|&(last, _)| last < index) {
+            self.uncommitted.push_back((index, self.window.token_clock_ms));
+        }
+    }
+
+    pub fn on_committed(&mut self, commit: Index) {
+        while self.uncommitted.pop_front_if(|(index, _)| *index <= commit).is_some() {}
     }
 
     /// What turns a Unix time into the shard's time, by this leader's wall clock.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Applied, Cost, Stamp, View, Write, replay, run_within};
+use skein_data::{Applied, Cost, Stamp, TokenWindow, View, Write, replay, run_within};
 use smallvec::smallvec;
 
 use super::{Ending, Entry, Env, Open, Proposed, Scheduler};
@@ -136,11 +136,14 @@ impl Scheduler {
             return;
         };
         let Open { proposed, part, .. } = &self.open[&id];
-        applied.settle(part, proposed.window, &decision.verdicts);
+        let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
+        let token_delay_ms =
+            part.token.as_ref().map(|_| window.token_clock_ms - proposed.window.token_clock_ms);
+        applied.settle(part, window, &decision.verdicts);
         self.throttle
             .charge(applied.cost.total_bytes().max(part.steps_bytes()) + decision.size_bytes(), env.cx);
         env.cx.trace(|| Event::Delivered(id, decision.stamp));
-        self.log_delivery(id, decision, Ending::Proven, applied.writes, applied.cost, env);
+        self.log_delivery(id, decision, Ending::Proven, (applied.writes, applied.cost), token_delay_ms, env);
         self.close(id);
     }
 
@@ -172,24 +175,34 @@ impl Scheduler {
             self.announce(id, Outcome::Decided(decision.clone()), env);
         }
         env.cx.trace(|| Event::RanAhead(id, stamp));
-        self.log_delivery(id, decision, Ending::IfHeld, writes, cost, env);
+        self.log_delivery(id, decision, Ending::IfHeld, (writes, cost), part.token.as_ref().map(|_| 0), env);
         env.reserve(stamp, &[]);
         true
     }
 
+    /// `token_delay_ms` is `None` for a part without a token.
     fn log_delivery(
         &mut self,
         id: TxnId,
         decision: Arc<Decision>,
         ending: fn(Outcome) -> Ending,
-        writes: Vec<Write>,
-        cost: Cost,
+        (writes, cost): (Vec<Write>, Cost),
+        token_delay_ms: Option<u64>,
         env: &mut Env,
     ) {
         let ending = ending(Outcome::Decided(decision.clone()));
         let is_tentative = matches!(ending, Ending::IfHeld(_));
         self.forgetting.ends += decision.weight() - 1;
-        let index = self.log_end(id, Entry::Deliver(id, decision, cost.bytes), ending, env);
+        let entry = Entry::Deliver {
+            id,
+            decision,
+            cost_bytes: cost.bytes,
+            token_delay_ms: token_delay_ms.unwrap_or(0),
+        };
+        let index = self.log_end(id, entry, ending, env);
+        if token_delay_ms.is_some() {
+            self.timekeeper.on_token_logged(index);
+        }
         self.throttle.on_delivered(index, cost);
         self.overlay.write(index, writes, is_tentative);
     }

@@ -40,7 +40,7 @@ pub(crate) struct Decided {
     /// When one of them first knew it, or ran it.
     pub instant: u64,
     pub stamp: Stamp,
-    /// Its token was too old for it to run.
+    /// Its `SENT` was too early or too late for it to run.
     pub expired: bool,
 }
 
@@ -115,7 +115,8 @@ impl History {
     pub fn on_decided(&mut self, id: TxnId, decision: &Decision) -> Verdict {
         let (now, answer) = (self.tick(), Answer::of(&decision.verdicts));
         let instant = self.ran_ahead.get(&(id, decision.stamp)).copied().unwrap_or(now);
-        let decided = Decided { instant, stamp: decision.stamp, expired: answer == Answer::TokenExpired };
+        let expired = matches!(answer, Answer::TokenExpired | Answer::SentInFuture);
+        let decided = Decided { instant, stamp: decision.stamp, expired };
         if let (Some(call), Answer::Committed(outputs)) = (self.expiring.remove(&id), &answer) {
             self.expiries.push(Call { answered: now, decided: Some(decided), ..call }.as_deletion(outputs));
             return Ok(());

@@ -92,7 +92,7 @@ impl<'a> Candidate<'a> {
         let answer = match &call.reply {
             _ if call.is_walk() => return None,
             // The one machine never forgets a token. That these expired in due time is another checker's matter.
-            Some(Err(_) | Ok(Answer::TokenExpired)) => return None,
+            Some(Err(_) | Ok(Answer::TokenExpired | Answer::SentInFuture)) => return None,
             Some(Ok(answer)) => Some(answer),
             None if call.writes() => None,
             None => return None,

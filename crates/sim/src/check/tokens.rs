@@ -1,10 +1,12 @@
-//! Every use of a token gets the same answer, until the token has been kept for as long as was promised.
+//! Every use of a token gets the same answer, until the token has been kept for as long as was promised. That counts from
+//! its outcome, and not from its proposal.
 //!
 //! That its transaction runs at most once follows from strict serializability, whose one machine never forgets a
 //! token.
 
+use skein_data::Verdict::Overruled;
 use skein_data::{Answer, Key, Map, Transaction};
-use skein_protocol::Ticket;
+use skein_protocol::{Delivery, Effect, Ticket};
 
 use super::{Invariant, Verdict, ensure};
 
@@ -13,15 +15,33 @@ pub(crate) struct Tokens {
     /// The most that any node's clock has been ahead. `SENT` is judged by such clocks.
     ahead_us: u64,
     answers: Map<Key, (Ticket, Answer)>,
+    /// When a replica first knew that each token's answer was committed.
+    committed_us: Map<Key, u64>,
 }
 
 impl Tokens {
     pub fn new(keep_ms: u64) -> Self {
-        Self { keep_ms, ahead_us: 0, answers: Map::default() }
+        Self { keep_ms, ahead_us: 0, answers: Map::default(), committed_us: Map::default() }
     }
 
     pub fn on_clock_set(&mut self, offset_us: i64) {
         self.ahead_us = self.ahead_us.max(offset_us.try_into().unwrap_or(0));
+    }
+
+    /// Takes the effects of a turn as it begins, for that is when the replica reads its clock.
+    pub fn on_effects(&mut self, effects: &[Effect], true_us: u64) {
+        for effect in effects {
+            let Effect::Apply { deliveries, .. } = effect else { continue };
+            let saves_answer = |delivery: &&Delivery| {
+                delivery.decision.verdicts.iter().all(|verdict| !matches!(verdict, Overruled(_)))
+                    && !matches!(Answer::of(&delivery.decision.verdicts), Answer::Postponed(_))
+            };
+            for token in
+                deliveries.iter().filter(saves_answer).filter_map(|one| one.proposed.part.unpack().token)
+            {
+                self.committed_us.entry(token.key).or_insert(true_us);
+            }
+        }
     }
 
     pub fn on_answer(
@@ -32,8 +52,12 @@ impl Tokens {
         now_us: u64,
     ) -> Verdict {
         let Some(token) = &asked.token else { return Ok(()) };
+        // No simulated clock is wrong by a day.
+        let is_in_future = token.sent_ms.is_some_and(|sent_ms| sent_ms > now_us / 1_000 + 86_400_000);
+        let is_told_so = *answer == Answer::SentInFuture;
+        ensure!(is_in_future == is_told_so, Invariant::Tokens, "#{ticket} gets {answer:?} for {token:?}");
         match answer {
-            Answer::TokenMisused => {}
+            Answer::TokenMisused | Answer::SentInFuture => {}
             Answer::TokenExpired => {
                 let now_ms = (now_us + self.ahead_us) / 1_000;
                 let is_old = token.sent_ms.is_some_and(|sent_ms| sent_ms + self.keep_ms <= now_ms);
@@ -41,6 +65,14 @@ impl Tokens {
                     is_old,
                     Invariant::Tokens,
                     "#{ticket} is told too early that {:?} expired",
+                    token.key
+                );
+                // A shard's time is in whole milliseconds.
+                let kept_ms = self.committed_us.get(&token.key).map(|at_us| (now_us - at_us) / 1_000 + 1);
+                ensure!(
+                    kept_ms.is_none_or(|kept_ms| kept_ms >= self.keep_ms),
+                    Invariant::Tokens,
+                    "#{ticket} finds {:?} forgotten within {kept_ms:?} ms of its outcome",
                     token.key
                 );
             }

@@ -178,7 +178,8 @@ impl Workload {
             let dated = world.settings.keep_tokens_ms < KEEP_TOKENS_LONG_MS || dice.percent(30);
             request.token = Some(Token {
                 key: Key::token(format!("t{}{}", calls.len(), self.shards[shard].tag)),
-                sent_ms: dated.then(|| world.true_wall_us() / 1_000),
+                // Now and then in microseconds, by mistake.
+                sent_ms: dated.then(|| world.true_wall_us() / if dice.percent(2) { 1 } else { 1_000 }),
                 purpose: TokenUse::Once { fingerprint: 0 },
             });
         }

@@ -172,7 +172,7 @@ fn blocks(blocks: &[Block]) -> String {
     let entries = |block| {
         list(Entry::all_in(block), |entry| match entry {
             Entry::Propose(id, proposed) => format!("propose {id:?} at {:?}", proposed.stamp),
-            Entry::Deliver(id, ..) => format!("deliver {id:?}"),
+            Entry::Deliver { id, .. } => format!("deliver {id:?}"),
             Entry::Abandon(id) => format!("abandon {id:?}"),
             _ => "forget".into(),
         })

@@ -126,6 +126,7 @@ impl World {
         let effects: Vec<_> = std::iter::from_fn(|| replica.poll_effect()).collect();
         effects.iter().filter(|effect| !is_report(effect)).for_each(|effect| work.add_effect(effect));
         self.take_marks(node);
+        self.checkers.tokens.on_effects(&effects, self.true_wall_us());
 
         let took_us = cpu.duration_us(&work);
         self.meter.add(Turn { node, began_us: self.now_us, took_us, work });

@@ -178,3 +178,25 @@ fn a_forgotten_token_stays_expired_when_the_clocks_go_back() -> Outcome {
     assert_eq!(shard.once("first", Some(sent_ms))?, None);
     Ok(())
 }
+
+/// The leader runs the transaction at once and logs later times after it, but no follower gets any of that for long.
+#[test]
+fn a_token_is_kept_from_when_its_entry_commits() -> Outcome {
+    let mut shard = Shard::new()?;
+    shard.run(1_000)?;
+    let (leader, cut_ms) = (shard.leader()?, 3 * KEEP_MS / 2);
+    let followers: Vec<_> = shard.0.world.nodes().filter(|&node| node != leader).collect();
+    followers.iter().for_each(|&node| shard.0.world.crash(node, 0));
+    let sent_ms = shard.now_ms();
+    for (token, sent_ms) in [("first", None), ("later", Some(sent_ms))] {
+        assert!(shard.once(token, sent_ms).is_err(), "it is answered without a majority");
+    }
+    shard.run(sent_ms + cut_ms - shard.now_ms())?;
+    followers.iter().for_each(|&node| shard.0.world.start(node));
+    shard.run(KEEP_MS - 500)?;
+    assert_eq!(shard.once("other", None)?, Some(3), "the first two have not committed");
+    assert_eq!(shard.once("first", None)?, Some(1));
+    shard.run(KEEP_MS)?;
+    assert_eq!(shard.once("later", Some(sent_ms))?, None, "it is never forgotten");
+    Ok(())
+}
