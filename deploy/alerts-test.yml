@@ -30,6 +30,7 @@ tests:
       - { series: 'up{job="skein"}', values: 0x40 }
       - { series: 'skein_recovering{job="skein"}', values: 1x40 }
       - { series: 'skein_stalled{job="skein"}', values: 1x40 }
+      - { series: 'skein_disk_stalled{job="skein"}', values: 1x40 }
       - { series: 'skein_oldest_stuck_seconds{job="skein"}', values: 0+60x40 }
       - { series: 'skein_requests_refused_total{job="skein"}', values: 0+20x40 }
       - { series: 'skein_requests_answered_total{job="skein"}', values: 0+1000x40 }
@@ -49,4 +50,4 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
-        exp_samples: [{ labels: "{}", value: 14 }]
+        exp_samples: [{ labels: "{}", value: 15 }]

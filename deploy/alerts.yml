@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: The event loop of {{ $labels.node }} stands still.
 
+      - alert: SkeinDiskStalled
+        expr: skein_disk_stalled == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} cannot save or apply its log."
+
       - alert: SkeinTransactionsStuck
         expr: max by (job, shard) (skein_oldest_stuck_seconds) > 10
         for: 1m

@@ -14,7 +14,7 @@ use skein_storage::Error;
 
 use crate::{DiskSpace, Repairing};
 
-/// A [`Stream`] that stands still for this long fails. A snapshot is then begun again, with whichever peer leads by then.
+/// A [`Stream`] that stands still for this long fails. A snapshot is then begun again, with another peer.
 pub const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The node that the disk threads work for. The server implements it with sockets, and the simulator with events.

@@ -19,25 +19,22 @@ pub(super) const BYTES_PER_S: u64 = 200 << 20;
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 
-/// After this many failures in a row the cause is a lasting one, such as damage that the peer cannot repair.
+/// After this many failures in a row the cause is a lasting one, such as damage that no peer can repair.
 const QUICK_RETRIES: u32 = 8;
 const LONG_PAUSE: Duration = Duration::from_secs(3);
 const FORGET_FAILURES_AFTER: Duration = Duration::from_secs(30);
 
-/// The peer that was last asked for a snapshot, when that ended, and how many transfers from it have failed in a row.
+/// When the last transfer ended, and how many have failed in a row.
 #[derive(Default)]
-pub(super) struct Failures(Mutex<Option<(NodeId, Instant, u32)>>);
+pub(super) struct Failures(Mutex<Option<(Instant, u32)>>);
 
 impl Failures {
-    fn of(&self, peer: NodeId) -> u32 {
-        match *self.0.lock() {
-            Some((last, at, count)) if last == peer && at.elapsed() < FORGET_FAILURES_AFTER => count,
-            _ => 0,
-        }
+    fn count(&self) -> u32 {
+        self.0.lock().filter(|(at, _)| at.elapsed() < FORGET_FAILURES_AFTER).map_or(0, |(_, count)| count)
     }
 
-    fn set(&self, peer: NodeId, count: u32) {
-        *self.0.lock() = Some((peer, Instant::now(), count));
+    fn set(&self, count: u32) {
+        *self.0.lock() = Some((Instant::now(), count));
     }
 }
 
@@ -51,14 +48,14 @@ pub(super) fn fetch(
 ) {
     let node = store.node.clone();
     let peer = node.name_of(from);
-    let attempt = failures.of(from).saturating_add(1);
+    let attempt = failures.count().saturating_add(1);
     // Of a long series of failures, ever fewer are logged.
     let is_logged = attempt.is_power_of_two();
     if is_logged {
         tracing::info!(peer, attempt, "too far behind for the log; copying a snapshot");
     }
     let staged = stage(&store, from, origin);
-    failures.set(from, if staged.is_ok() { 0 } else { attempt });
+    failures.set(if staged.is_ok() { 0 } else { attempt });
     match staged {
         Ok(staged) if staged.checkpoint().position.index > beyond => {
             tracing::info!(peer, index = staged.checkpoint().position.index, "copied a snapshot");
@@ -72,7 +69,7 @@ pub(super) fn fetch(
         }
         Err(error) => return node.end(error),
     }
-    thread::sleep(if failures.of(from) < QUICK_RETRIES { PAUSE_AFTER_FAILURE } else { LONG_PAUSE });
+    thread::sleep(if failures.count() < QUICK_RETRIES { PAUSE_AFTER_FAILURE } else { LONG_PAUSE });
     node.post(Event::Snapshot(None));
 }
 

@@ -29,6 +29,8 @@ pub struct Lag {
     pub blocks: Option<Index>,
     /// For how long it has said nothing.
     pub silent_us: u64,
+    /// It acks, but could not take over.
+    pub is_unfit: bool,
 }
 
 /// A transaction that has waited for long.

@@ -65,12 +65,12 @@ use inspection::Pending;
 pub use inspection::{Hindrance, Inspection, Lag, Stuck};
 pub use mark::Mark;
 pub use message::{
-    Ack, Append, Complaint, Contention, Decision, Destinations, Evidence, GroupHeader, GroupMessage, Held,
-    Horizon, Message, Outcome, Promise, Proposal, Request, Standing, Vote,
+    Ack, Append, Complaint, Contention, Decision, Destinations, Evidence, Fitness, GroupHeader, GroupMessage,
+    Held, Horizon, Message, Outcome, Promise, Proposal, Request, Standing, Vote,
 };
 pub use prepared::{Packed, Prepared, Share};
 pub use replica::Replica;
 pub use settings::{Limits, MAX_REPLICAS, Order, Settings, Timing};
 pub use shard_clock::Reading;
-pub use status::{Role, Status, Waiting};
+pub use status::{Role, Stall, Status, Waiting};
 pub use time::Now;

@@ -93,7 +93,7 @@ pub struct Timing {
     pub noise_half_life_us: u64,
     /// The longest that a follower waits for a leader that gives no sign of life, before it looks for a new one.
     pub election_us: u64,
-    /// A leader or candidate that no majority answers for this long gives up. So does one whose disk hangs.
+    /// A leader or candidate that no majority answers for this long gives up. See also `group/health.rs`.
     pub quorum_us: u64,
     /// A replica that does not answer its leader for this long is excluded, so that its peers can restart without it.
     pub exclusion_us: u64,

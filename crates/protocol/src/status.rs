@@ -13,6 +13,8 @@ pub struct Status {
     pub role: Role,
     /// What it is waiting for, exactly when it is recovering.
     pub waiting: Option<Waiting>,
+    /// The disk work that has long made no progress, if any.
+    pub stall: Option<Stall>,
     /// The ballot that it has promised.
     pub ballot: Ballot,
     /// The history of the shard that its disk belongs to, if any.
@@ -74,6 +76,26 @@ impl Role {
 impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(self.name())
+    }
+}
+
+/// Disk work that has long made no progress.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stall {
+    /// A save of the log. The replica is in no quorum meanwhile.
+    Log,
+    /// Applying the log, or a checkpoint that is urgent. The replica acks until its log is too far ahead.
+    Store,
+}
+
+impl fmt::Display for Stall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Log => "cannot save: its log has stalled; check whether its disk is full or hung",
+            Self::Store => {
+                "cannot apply or checkpoint: its store has stalled; check whether its disk is full, hung or damaged"
+            }
+        })
     }
 }
 

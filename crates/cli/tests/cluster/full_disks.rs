@@ -208,3 +208,40 @@ fn keys_can_be_deleted_after_another_program_has_filled_the_disks() {
     (0..2).for_each(fill);
     shard.delete_and_refill(shard.write_until_full(1_200));
 }
+
+/// Fills the leader's disk after `values` large writes, and restarts a healthy follower.
+fn a_full_replica_does_not_keep_the_lead(values: usize, complaint: &str) {
+    let Some(shard) = Shard::start(3, 128) else { return };
+    let cluster = &shard.cluster;
+    for number in 0..values {
+        assert_eq!(cluster.ask("s0a", &[format!("SET old:{number} {}", value(number))]), ok());
+    }
+    cluster.make_leader("s0a");
+    shard.disks[0].fill();
+    eventually("the node to notice", || cluster.log("s0a").contains("has a full disk"));
+    // The other program takes the reserve too.
+    shard.disks[0].fill();
+    for number in 0..60 {
+        assert_eq!(cluster.ask("s0b", &[format!("SET key:{number} {number}")]), ok());
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    cluster.fault(Fault::Restart, "s0c");
+    cluster.wait_until(|status| status.leader(0).is_some_and(|leader| leader.id != "s0a"));
+    assert_eq!(cluster.ask("s0b", &["GETSET key:59 new"]), text(59));
+    cluster.wait_until_stalled("s0a", complaint);
+
+    fs::remove_file(shard.disks[0].0.join("ballast")).unwrap();
+    cluster.make_leader("s0a");
+    assert_eq!(cluster.ask("s0a", &["GET key:59"]), text("new"));
+}
+
+#[test]
+fn a_replica_that_has_no_room_to_save_does_not_keep_the_lead() {
+    a_full_replica_does_not_keep_the_lead(0, "its log has stalled");
+}
+
+#[test]
+fn a_replica_that_has_no_room_to_apply_does_not_keep_the_lead() {
+    // The log has grown files by then that it can write over.
+    a_full_replica_does_not_keep_the_lead(600, "its store has stalled");
+}

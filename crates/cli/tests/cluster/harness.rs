@@ -1,5 +1,7 @@
 //! A cluster that lives for one test.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Command, Output};
 use std::thread::sleep;
@@ -155,6 +157,22 @@ impl Cluster {
         samples.filter(|(labels, _)| filter(labels)).map(|(_, value)| value.parse::<u64>().unwrap()).sum()
     }
 
+    /// Waits until node `id` says in every way that it has stalled, with `words` among the reasons.
+    #[track_caller]
+    pub fn wait_until_stalled(&self, id: &str, words: &str) {
+        eventually("the metric", || self.metric(id, "skein_disk_stalled", |_| true) == 1);
+        eventually("a line in the log", || self.log(id).contains(words));
+        eventually("a line in the status", || {
+            succeeds(&mut skein(self.local.dir(), "status")).contains(words)
+        });
+        assert!(!self.local.status().unwrap().is_whole());
+        let (mut http, mut health) =
+            (TcpStream::connect(self.node(id).http.to_string()).unwrap(), String::new());
+        http.write_all(b"GET /health HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
+        http.read_to_string(&mut health).unwrap();
+        assert!(health.starts_with("HTTP/1.1 503") && health.contains(words), "{health}");
+    }
+
     pub fn log(&self, id: &str) -> String {
         std::fs::read_to_string(self.local.log_path(id)).unwrap()
     }
@@ -200,6 +218,23 @@ pub fn skein(dir: &Path, words: &str) -> Command {
     let mut command = Command::new(SKEIN);
     command.args(words.split(' ')).arg("--dir").arg(dir);
     command
+}
+
+/// Makes a program in `scratch` that runs `skein` with the C file `source` preloaded, and `variable` set to `path`.
+#[cfg(target_os = "linux")]
+pub fn preloading(source: &str, variable: &str, path: &Path, scratch: &Path) -> std::path::PathBuf {
+    use std::fs;
+    use std::os::unix::fs::PermissionsExt;
+
+    let [library, program] = ["preloaded.so", "skein"].map(|name| scratch.join(name));
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster").join(source);
+    succeeds(Command::new("cc").args(["-shared", "-fPIC"]).arg(source).arg("-o").arg(&library));
+    let script = format!("#!/bin/sh\n{variable}={path:?} LD_PRELOAD={library:?} exec {SKEIN:?} \"$@\"\n");
+    // Copied by another process: a file that this one has had open for writing may be inherited, and then cannot be run.
+    fs::write(scratch.join("script"), script).unwrap();
+    succeeds(Command::new("cp").arg(scratch.join("script")).arg(&program));
+    fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
+    program
 }
 
 pub fn printed(output: &Output) -> String {

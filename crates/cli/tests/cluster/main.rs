@@ -21,6 +21,8 @@ mod origins;
 mod quarantine;
 mod repair;
 mod slot_map;
+#[cfg(target_os = "linux")]
+mod stalls;
 mod strangers;
 #[cfg(target_os = "linux")]
 mod time;

@@ -21,7 +21,10 @@ fn tables(copy: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 /// A shard whose stores are at rest, and hold no dead tables.
 pub fn archive() -> Cluster {
-    let cluster = Cluster::start(1);
+    archive_on(Cluster::start(1))
+}
+
+pub fn archive_on(cluster: Cluster) -> Cluster {
     fill_archive(&cluster);
     for id in cluster.ids() {
         wait_for_merges(&cluster, id);

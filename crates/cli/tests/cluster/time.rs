@@ -1,16 +1,15 @@
 //! Lifetimes and tokens through restarts of idle shards, crashes and wrong clocks.
 
-use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
-use crate::harness::{Cluster, SKEIN, eventually, ok, succeeds};
+use crate::harness::{Cluster, eventually, ok, preloading};
 
 const DAY_S: i64 = 86_400;
 const LIFETIME_MS: u64 = 600_000;
@@ -100,17 +99,8 @@ fn set_clocks(scratch: &Path, offset_s: i64) {
 /// One shard, whose nodes' wall clocks are all wrong from their first start.
 fn start_with_wrong_clocks(keep_tokens: Duration, offset_s: i64) -> Cluster {
     Cluster::start_after(Spec { keep_tokens: Some(keep_tokens), ..Spec::default() }, 1, |local, scratch| {
-        let [library, program, offset] = ["clock.so", "skein", "offset"].map(|name| scratch.join(name));
-        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/wrong_clock.c");
-        succeeds(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
-        let script =
-            format!("#!/bin/sh\nCLOCK_OFFSET_FILE={offset:?} LD_PRELOAD={library:?} exec {SKEIN:?} \"$@\"\n");
-        // Copied by another process: a file that this one has had open for writing may be inherited, and then cannot be run.
-        fs::write(scratch.join("script"), script).unwrap();
-        succeeds(Command::new("cp").arg(scratch.join("script")).arg(&program));
-        fs::set_permissions(&program, fs::Permissions::from_mode(0o755)).unwrap();
         set_clocks(scratch, offset_s);
-        local.with_program(program)
+        local.with_program(preloading("wrong_clock.c", "CLOCK_OFFSET_FILE", &scratch.join("offset"), scratch))
     })
 }
 

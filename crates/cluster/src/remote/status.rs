@@ -49,7 +49,7 @@ pub struct NodeReport {
     /// Its name.
     pub id: String,
     /// `None` if it did not answer. A leader that has been deposed, and does not know it, is a follower here, and
-    /// a follower that its leader has yet to readmit is recovering.
+    /// a follower that has stalled, or that its leader has yet to readmit, is recovering.
     #[serde(serialize_with = "role_or_down")]
     pub role: Option<Role>,
     /// Where it speaks RESP.
@@ -130,7 +130,9 @@ impl ClusterStatus {
 
     /// Whether every shard serves, with all of its replicas taking part.
     pub fn is_whole(&self) -> bool {
-        self.is_serving() && self.nodes().all(NodeReport::takes_part)
+        let has_stalled =
+            |node: &NodeReport| node.status.as_ref().is_some_and(|status| status.stall.is_some());
+        self.is_serving() && self.nodes().all(|node| node.takes_part() && !has_stalled(node))
     }
 
     /// The first thing that keeps the cluster from being whole.
@@ -184,6 +186,7 @@ impl NodeReport {
             false => Err(NoStatus::Stranger { id: status.id, cluster: status.cluster }),
         });
         let problem = match &answer {
+            Ok(NodeStatus { stall: Some(stall), .. }) => Some(stall.clone()),
             Ok(status) if status.role == Role::Recovering => {
                 Some(status.waiting.clone().unwrap_or_else(|| "recovering".to_owned()))
             }
@@ -194,7 +197,10 @@ impl NodeReport {
         let status = answer.ok();
         Self {
             id: node.id.clone(),
-            role: status.as_ref().map(|status| status.role),
+            role: status.as_ref().map(|status| match status.role {
+                Role::Follower if status.stall.is_some() => Role::Recovering,
+                role => role,
+            }),
             client: node.client.clone(),
             http: node.http.clone(),
             pid: None,

@@ -75,6 +75,12 @@ impl Applying {
         self.unapplied.iter().map(|(_, bytes)| bytes).sum()
     }
 
+    /// Tells the group how the store gets on.
+    pub fn report_progress(&self, group: &mut Group, cx: &Context) {
+        let is_checkpointing = self.checkpoint > group.checkpointed();
+        group.watch_store(self.applied(), self.applied < self.handed, is_checkpointing, cx);
+    }
+
     pub fn want_checkpoint(&mut self) {
         self.checkpoint_wanted = true;
     }
@@ -118,6 +124,7 @@ impl Applying {
         let due = self.checkpoint_wanted
             || self.unsaved_bytes >= 3 * limits.checkpoint_bytes
             || log.bytes_between(self.checkpoint, index) >= limits.checkpoint_bytes
+            || group.owes_checkpoint(self.checkpoint, index)
             || cx.full_disks.need_checkpoint(self.checkpoint, index, group, cx);
         if !deliveries.is_empty() {
             (self.applied, self.handed) = (applied, index);

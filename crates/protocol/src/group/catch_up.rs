@@ -1,7 +1,8 @@
 //! Bringing a replica that lags up to date, and deciding how much log to keep for it.
 //!
 //! The one that lags pulls, a message at a time, so it sets its own pace. If the blocks that it needs are
-//! gone, its host copies a snapshot of a peer's store, and the pulling goes on from there.
+//! gone, its host copies a snapshot of a peer's store, and the pulling goes on from there. Any peer's snapshot will do, for
+//! it holds only what is committed. The one whose log is pulled is asked first, and after a failure the next in turn.
 
 use super::{Group, Log, Phase};
 use crate::context::Context;
@@ -26,12 +27,14 @@ impl Group {
                 let blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
                 GroupMessage::Blocks { nonce, after, blocks, tail: self.log.tail(), commit: self.commit }
             }
-            (None, _) if after[1].index < self.log.base().index => GroupMessage::TooFarBehind,
+            (None, _) if after[1].index < self.log.base().index => {
+                GroupMessage::TooFarBehind { base: self.log.base().index }
+            }
             (None, _) => return,
         };
         // The loan lasts until the peer has caught up. The log that gathers during a long copy takes a while to fetch,
         // and were it dropped meanwhile, the peer would need another snapshot, and then another.
-        if self.is_lending(cx) || matches!(answer, GroupMessage::TooFarBehind) {
+        if self.is_lending(cx) || matches!(answer, GroupMessage::TooFarBehind { .. }) {
             self.lending_until_us = cx.now_us + 4 * cx.timing.quorum_us;
         }
         cx.send(from, answer);
@@ -43,7 +46,7 @@ impl Group {
             return None;
         }
         let spliced = self.log.splice(after, blocks)?;
-        self.hard.former_origin = None;
+        (self.hard.former_origin, self.snapshot_source) = (None, None);
         if let Some(index) = spliced.cut_to {
             assert!(index >= self.commit, "block {} was committed, and is being overwritten", index + 1);
             self.saving.cut_to(index);
@@ -52,11 +55,22 @@ impl Group {
         Some(spliced.matched)
     }
 
-    pub(super) fn on_too_far_behind(&mut self, from: NodeId, cx: &mut Context) {
+    /// The log of `from` begins after `base`.
+    pub(super) fn on_too_far_behind(&mut self, from: NodeId, base: Index, cx: &mut Context) {
         if !self.awaiting_snapshot && !self.aspires() {
             self.awaiting_snapshot = true;
-            cx.emit(Effect::FetchSnapshot { from, origin: self.hard.origin, beyond: self.commit });
+            let source = *self.snapshot_source.get_or_insert(from);
+            // Another peer's last checkpoint may be older than that, and on an idle shard would stay so.
+            if source != from {
+                cx.send(source, GroupMessage::NeedCheckpoint(base));
+            }
+            cx.emit(Effect::FetchSnapshot { from: source, origin: self.hard.origin, beyond: self.commit });
         }
+    }
+
+    /// Whether a store that was last asked for a checkpoint at `last` owes a peer one at `index`.
+    pub fn owes_checkpoint(&self, last: Index, index: Index) -> bool {
+        last < self.checkpoint_needed && self.checkpoint_needed <= index
     }
 
     /// Whether the store may be replaced at any moment, so that nothing must be applied to it.
@@ -75,6 +89,8 @@ impl Group {
             self.adopt_checkpoint(position);
             self.hard.former_origin = None;
             cx.mark(Mark::SnapshotInstalled);
+        } else if let Some(failed) = self.snapshot_source {
+            self.snapshot_source = cx.peers().find(|&peer| peer > failed).or(cx.peers().next());
         }
     }
 
@@ -88,7 +104,7 @@ impl Group {
         self.on_checkpointed(position.index);
     }
 
-    pub fn on_checkpointed(&mut self, index: Index) {
+    pub(super) fn on_checkpointed(&mut self, index: Index) {
         if index > self.checkpointed {
             self.checkpointed = index;
             self.checkpoints.push_back(index);

@@ -13,7 +13,7 @@ use skein_data::planted::{Bug, planted};
 use super::promises::Promises;
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Ballot, GroupMessage, Mark, NodeId, Position, Promise, Replicas};
+use crate::{Ballot, Fitness, GroupMessage, Mark, NodeId, Position, Promise, Replicas};
 
 #[derive(Clone, Debug)]
 pub(super) struct Candidate {
@@ -45,22 +45,31 @@ impl Group {
     }
 
     pub(super) fn is_fit_to_lead(&self, cx: &Context) -> bool {
-        let is_voter = !self.non_voters().contains(cx.me.replica);
-        is_voter && !self.awaiting_snapshot && !self.saving.hangs(cx) && !cx.leaving
+        self.fitness(cx) > Fitness::Unfit
+    }
+
+    /// One that is unfit lets the others go first. But it may have the only log that can win, and once it has been elected
+    /// it brings a follower up to date and hands over.
+    fn should_stand(&self, cx: &Context) -> bool {
+        let Phase::Follower(follower) = &self.phase else { return false };
+        let has_waited = |since_us| cx.now_us - since_us > cx.timing.quorum_us;
+        self.is_fit_to_lead(cx)
+            || (self.can_campaign(cx) && follower.leaderless_since_us.is_some_and(has_waited))
     }
 
     pub(super) fn tick_follower(&mut self, cx: &mut Context) {
         self.check_silent_leader(cx);
-        let fit = self.is_fit_to_lead(cx);
+        let stands = self.should_stand(cx);
         let Phase::Follower(follower) = &mut self.phase else { return };
         if cx.now_us < follower.canvass_us {
             return;
         }
         follower.canvass_us = cx.now_us + cx.timing.probe_us;
         follower.supporters = Some(0);
-        if fit && (is_majority(0, cx) || planted(Bug::CampaignWithoutCanvass)) {
+        follower.leaderless_since_us.get_or_insert(cx.now_us);
+        if stands && (is_majority(0, cx) || planted(Bug::CampaignWithoutCanvass)) {
             self.campaign(cx);
-        } else if fit {
+        } else if stands {
             cx.peers().for_each(|peer| cx.send(peer, GroupMessage::Canvass { tail: self.log.tail() }));
         }
     }
@@ -87,14 +96,14 @@ impl Group {
         let Phase::Follower(follower) = &mut self.phase else { return };
         let Some(supporters) = &mut follower.supporters else { return };
         *supporters |= 1 << from.replica;
-        if is_majority(*supporters, cx) && self.is_fit_to_lead(cx) {
+        if is_majority(*supporters, cx) && self.should_stand(cx) {
             self.hard.promised = self.hard.promised.max(promised);
             self.campaign(cx);
         }
     }
 
     pub(super) fn on_take_over(&mut self, ballot: Ballot, cx: &mut Context) {
-        if ballot == self.hard.promised && self.is_fit_to_lead(cx) {
+        if ballot == self.hard.promised && self.can_campaign(cx) {
             self.took_over_us = Some(cx.now_us);
             self.campaign(cx);
         }

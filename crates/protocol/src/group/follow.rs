@@ -6,7 +6,7 @@ use super::detector::Watch;
 use super::lead::add_listeners;
 use super::{Group, Log, Phase};
 use crate::context::Context;
-use crate::{Ack, Append, Ballot, GroupMessage, HardState, Index, Mark, Message, NodeId};
+use crate::{Ack, Append, Ballot, Fitness, GroupMessage, HardState, Index, Mark, Message, NodeId};
 
 /// All of this is relative to the promised ballot, and starts afresh when that changes.
 #[derive(Clone, Debug)]
@@ -25,6 +25,8 @@ pub(super) struct Follower {
     pub loyal_until_us: u64,
     /// The peers that support its canvass, one bit each, while it canvasses.
     pub supporters: Option<u8>,
+    /// Since when it has missed a leader.
+    pub leaderless_since_us: Option<u64>,
     /// From the leader's last word until it is known whether its process lives.
     pub watch: Option<Watch>,
 }
@@ -40,6 +42,7 @@ impl Follower {
             canvass_us,
             loyal_until_us: 0,
             supporters: None,
+            leaderless_since_us: None,
             watch: None,
         }
     }
@@ -67,7 +70,7 @@ impl Follower {
         self.canvass_us = cx.now_us.max(cx.bulk_until_us) + wait_us + 2 * cx.stalls.debt_us;
         // A little sooner, so that the first follower to canvass does not find the others still loyal.
         self.loyal_until_us = self.canvass_us - wait_us / 8;
-        self.supporters = None;
+        (self.supporters, self.leaderless_since_us) = (None, None);
     }
 
     fn may_ack(&self, ballot: Ballot, log: &Log, cx: &Context) -> bool {
@@ -81,7 +84,7 @@ impl Follower {
         &mut self,
         hard: HardState,
         log: &Log,
-        save_us: u64,
+        (fitness, save_us): (Fitness, u64),
         cx: &Context,
         out: &mut Vec<(NodeId, Message)>,
     ) {
@@ -94,7 +97,7 @@ impl Follower {
             index: self.matched,
             clock: hard.clock,
             round: self.round,
-            can_lead: cx.stalls.is_brisk() && !cx.leaving && !cx.store_lags && !cx.is_shunned(),
+            fitness,
             save_us,
         };
         out.extend(

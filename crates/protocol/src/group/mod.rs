@@ -11,7 +11,7 @@
 //! - A replica does not trust its disk after a start. It **recovers** from its peers first.
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
-//! The [`detector`] says when a leader has failed.
+//! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has.
 //! [`origin`] starts a shard, [`membership`] does without a dead replica, and [`succession`] replaces a server.
 //! [`homing`] keeps leaders where the config wants them, [`complaints`] where
 //! other shards can reach them, and [`save_time`] off machines that are slow.
@@ -21,6 +21,7 @@ mod complaints;
 mod detector;
 mod election;
 mod follow;
+mod health;
 mod homing;
 mod lead;
 mod log;
@@ -38,6 +39,7 @@ use self::complaints::Complaints;
 use self::detector::Noise;
 use self::election::Candidate;
 use self::follow::Follower;
+use self::health::StoreProgress;
 use self::homing::Homing;
 use self::lead::Leader;
 pub(crate) use self::log::Log;
@@ -57,6 +59,7 @@ pub(crate) struct Group {
     log: Log,
     phase: Phase,
     saving: Saving,
+    store: StoreProgress,
     /// A majority holds the log up to here.
     commit: Index,
     /// Every replica does up to here, as far as the leader has said.
@@ -65,8 +68,12 @@ pub(crate) struct Group {
     checkpointed: Index,
     /// The checkpoints that the kept log spans, the oldest first.
     checkpoints: VecDeque<Index>,
+    /// A peer needs a snapshot that reaches this far.
+    checkpoint_needed: Index,
     /// The log is frozen, and the replica stands for no election, until its host is done with a snapshot.
     awaiting_snapshot: bool,
+    /// The peer to ask for the next snapshot. Each failure passes the turn on, until the log fits a peer's again.
+    snapshot_source: Option<NodeId>,
     /// Until then a peer is thought to be copying a snapshot, and will need the log that follows it.
     lending_until_us: u64,
     life: Life,
@@ -103,13 +110,16 @@ impl Group {
         let mut group = Self {
             hard: HardState { generations, ..stored.hard },
             saving: Saving::new(&log, stored.hard),
+            store: StoreProgress::default(),
             log,
             phase: Phase::Recovering(Box::new(Recovery::new(nonce))),
             commit: 0,
             everyone_holds: 0,
             checkpointed: 0,
             checkpoints: VecDeque::new(),
+            checkpoint_needed: 0,
             awaiting_snapshot: false,
+            snapshot_source: None,
             lending_until_us: 0,
             life: nonce,
             incarnation: None,
@@ -183,7 +193,8 @@ impl Group {
             GroupMessage::Blocks { nonce, after, blocks, tail, commit } => {
                 self.on_blocks((from, nonce), after, blocks, tail, commit, cx);
             }
-            GroupMessage::TooFarBehind => self.on_too_far_behind(from, cx),
+            GroupMessage::TooFarBehind { base } => self.on_too_far_behind(from, base, cx),
+            GroupMessage::NeedCheckpoint(index) => self.checkpoint_needed = self.checkpoint_needed.max(index),
             GroupMessage::Append(append) => self.on_append(from, append, cx),
             _ if matches!(self.phase, Phase::Recovering(_)) => {}
             GroupMessage::Present(ballot) => self.on_present(from, ballot, cx),
@@ -233,7 +244,7 @@ impl Group {
             return;
         }
         // A fence is no rival: it only says that a peer restarted. Whoever meant to lead still does.
-        let resumes = self.aspires() && ballot.owner.is_none();
+        let resumes = self.aspires() && ballot.owner.is_none() && !self.log_hangs(cx);
         match &mut self.phase {
             Phase::Recovering(_) => {}
             Phase::Follower(follower) if ballot.owner.is_none() => follower.start_over(cx),

@@ -20,6 +20,10 @@
 //! A peer that restarts may in turn do without this replica's answer, and so forget what it has just been told.
 //! So every round must be answered in the same [lives](crate::Life), and the fence is asked for twice: as in an
 //! election's [second call](super::promises), that shows that those who answer have held it all at once.
+//!
+//! A peer whose log hangs, or has no room, answers from memory, which has all that its disk has. Should it crash, it recovers
+//! like one whose disk is old. But the fence must outlast a power cut, so such an answer counts only once a majority
+//! has saved it.
 
 use skein_data::planted::{Bug, planted};
 
@@ -334,14 +338,21 @@ impl Group {
     pub(super) fn on_recover(&mut self, from: NodeId, nonce: u64, fence: Option<Ballot>, cx: &mut Context) {
         self.observe(fence.filter(|_| !planted(Bug::RestartWithoutFence)).unwrap_or_default(), cx);
         let recovered = !matches!(self.phase, Phase::Recovering(_));
-        let standing = Standing { hard: self.hard, tail: self.log.tail(), life: self.life, recovered };
-        self.saving.send_after(from, GroupMessage::Standing { nonce, standing: Box::new(standing) });
+        let (saved, on_disk) = (!self.log_hangs(cx), self.saving.saved());
+        let is_whole_on_disk = on_disk.whole && on_disk.origin == self.hard.origin;
+        let hard = HardState { whole: self.hard.whole && (saved || is_whole_on_disk), ..self.hard };
+        let standing = Standing { hard, tail: self.log.tail(), life: self.life, recovered, saved };
+        let answer = GroupMessage::Standing { nonce, standing: Box::new(standing) };
+        if saved { self.saving.send_after(from, answer) } else { cx.send(from, answer) }
     }
 
     pub(super) fn on_standing(&mut self, from: NodeId, nonce: u64, standing: Standing, cx: &Context) {
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let at = usize::from(from.replica);
+        // This replica saves the fence too, before it finishes.
+        let savers = 1 + recovery.kin(&self.hard).filter(|(_, peer)| peer.saved).count();
         if recovery.nonce != nonce
+            || (!standing.saved && savers < cx.settings.majority())
             || recovery.answers[at].is_some_and(|first| first.recovered >= standing.recovered)
         {
             return;

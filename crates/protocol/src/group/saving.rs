@@ -2,6 +2,9 @@
 //!
 //! One save is under way at a time, and the next takes all that has gathered meanwhile. So the slower the
 //! disk, the larger the batches.
+//!
+//! A replica with nothing to save **probes** its disk now and then, by saving the same state again. If the disk hangs, its
+//! acks then stop as they would under writes, and its shard comes to exclude it.
 
 use skein_data::planted::{Bug, planted};
 
@@ -20,6 +23,8 @@ pub(super) struct Saving {
     /// What the disk was given is of no more use.
     reset: bool,
     busy_since_us: Option<u64>,
+    /// When the last save ended.
+    idle_since_us: u64,
     /// To be sent once the present state is saved.
     deferred: Vec<(NodeId, Message)>,
 }
@@ -27,7 +32,15 @@ pub(super) struct Saving {
 impl Saving {
     pub fn new(log: &Log, hard: HardState) -> Self {
         let handed = log.tail().index;
-        Self { hard, saved: hard, handed, reset: false, busy_since_us: None, deferred: Vec::new() }
+        Self {
+            hard,
+            saved: hard,
+            handed,
+            reset: false,
+            busy_since_us: None,
+            idle_since_us: 0,
+            deferred: Vec::new(),
+        }
     }
 
     pub fn saved(&self) -> &HardState {
@@ -57,9 +70,9 @@ impl Saving {
         self.deferred.push((to, message.into()));
     }
 
-    /// Whether the disk has been at one save for so long that the replica should not lead.
-    pub fn hangs(&self, cx: &Context) -> bool {
-        self.busy_since_us.is_some_and(|since_us| cx.now_us - since_us > cx.timing.quorum_us)
+    /// How long the save that is under way has taken.
+    pub fn wait_us(&self, cx: &Context) -> u64 {
+        self.busy_since_us.map_or(0, |since_us| cx.now_us - since_us)
     }
 }
 
@@ -70,10 +83,9 @@ impl Group {
             return;
         }
         let mut messages = std::mem::take(&mut self.saving.deferred);
+        let health = (self.fitness(cx), self.save_time.save_us(cx));
         match &mut self.phase {
-            Phase::Follower(follower) => {
-                follower.ack(self.hard, &self.log, self.save_time.save_us(cx), cx, &mut messages)
-            }
+            Phase::Follower(follower) => follower.ack(self.hard, &self.log, health, cx, &mut messages),
             Phase::Leader(leader) => leader.ack(self.hard, cx.me, &mut messages),
             Phase::Recovering(_) | Phase::Candidate(_) => {}
         }
@@ -82,7 +94,9 @@ impl Group {
         if !changed || planted(Bug::AckBeforeSave) {
             messages.drain(..).for_each(|(to, message)| cx.send(to, message));
         }
-        if changed {
+        // A full disk is known to be in trouble, and needs what room it has for deletes.
+        let needs_probe = cx.now_us - saving.idle_since_us >= cx.timing.quorum_us && !cx.full_disks.own;
+        if changed || needs_probe {
             cx.emit(Effect::Save(Save {
                 hard: self.hard,
                 base: self.log.base(),
@@ -100,7 +114,7 @@ impl Group {
         let took_us = cx.now_us - self.saving.busy_since_us.take().expect("a receipt comes only for a save");
         cx.measure_sync(took_us);
         self.save_time.on_saved(took_us, self.start().is_some(), cx);
-        self.saving.saved = self.saving.hard;
+        (self.saving.saved, self.saving.idle_since_us) = (self.saving.hard, cx.now_us);
         receipt.0.into_iter().for_each(|(to, message)| cx.send(to, message));
     }
 

@@ -44,7 +44,12 @@ pub enum GroupMessage {
         commit: Index,
     },
     /// The blocks asked for are gone: only a snapshot can help.
-    TooFarBehind,
+    TooFarBehind {
+        /// The snapshot must reach this far.
+        base: Index,
+    },
+    /// The sender is about to ask for a snapshot, which must reach this index.
+    NeedCheckpoint(Index),
     /// "Would you elect me?" It changes nothing, so a replica that was cut off unseats nobody.
     Canvass {
         /// The end of the sender's log.
@@ -126,6 +131,8 @@ pub struct Standing {
     pub life: Life,
     /// It is not recovering itself, so it has forgotten nothing that counts, whatever disk it started from.
     pub recovered: bool,
+    /// All this is on its disk. One whose log hangs answers from memory.
+    pub saved: bool,
 }
 
 /// The Paxos accept, which is also the heartbeat.
@@ -164,8 +171,20 @@ pub struct Ack {
     pub clock: u64,
     /// The latest round that it has seen.
     pub round: u64,
-    /// It could well take over: its process has not been stalled lately, and its store keeps up.
-    pub can_lead: bool,
+    /// Whether it could take over.
+    pub fitness: Fitness,
     /// How long its saves take, by which its leader judges whether it would lead better.
     pub save_us: u64,
+}
+
+/// How good a leader a follower would make. See `group/health.rs`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Fitness {
+    /// Its log or its store makes no progress, or it is about to stop.
+    #[default]
+    Unfit,
+    /// It would do for a leader that cannot go on, but is no better than one that can.
+    Able,
+    /// Its process has not been held up lately, its store keeps up, and its disk has room.
+    Ready,
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
 pub use self::evidence::{Decision, Destinations, Evidence, Held, Outcome, Proposal, Vote};
-pub use self::group::{Ack, Append, Complaint, GroupMessage, Promise, Standing};
+pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, Promise, Standing};
 pub use self::request::{Contention, Horizon, Request};
 use crate::{Ballot, Generations, LeaderMap, Origin, Position, Reading, TxnId};
 

@@ -145,7 +145,7 @@ impl Replica {
 
     /// The [`Effect::Checkpoint`] at `index` is durable.
     pub fn handle_checkpointed(&mut self, index: Index) {
-        self.group.on_checkpointed(index);
+        self.group.on_store_saved(index, &self.cx);
     }
 
     /// An [`Effect::FetchSnapshot`] is over: the store is now durably at this checkpoint, or else unchanged.
@@ -220,6 +220,7 @@ impl Replica {
         self.scheduler.iter_mut().for_each(|scheduler| scheduler.begin_turn(&self.cx));
         let unapplied_bytes = self.group.log().bytes_between(self.applying.applied(), self.group.commit());
         self.cx.store_lags = unapplied_bytes > self.cx.settings.limits.backlog_bytes / 32;
+        self.applying.report_progress(&mut self.group, &self.cx);
         while let Some(input) = self.inbox.pop_front() {
             self.take_in(input);
         }
@@ -310,6 +311,7 @@ impl Replica {
         Status {
             role,
             waiting,
+            stall: self.group.stall(&self.cx),
             ballot: self.group.promised(),
             origin: self.group.saved().origin,
             former_origin: self.group.saved().former_origin,

@@ -108,18 +108,23 @@ fn gauges(
     peers: &PeerTraffic,
 ) -> Vec<Sample> {
     let role = status.role;
-    let acking = findings.followers.iter().filter(|follower| follower.is_acking()).count() as u64;
+    let acking = findings.followers.iter().filter(|it| it.is_acking() && !it.is_unfit).count() as u64;
     vec![
         ("skein_leader", "Whether this node leads its shard.", (role == Role::Leader).into()),
         ("skein_recovering", "Whether this node is still catching up.", (role == Role::Recovering).into()),
         ("skein_stalled", "Whether the event loop stands still.", findings.stalled.into()),
+        (
+            "skein_disk_stalled",
+            "Whether the log or the store makes no progress.",
+            status.stall.is_some().into(),
+        ),
         (
             "skein_watched",
             "Whether it asks all nodes how they are, for a dashboard.",
             node.insight.overview.is_watched().into(),
         ),
         ("skein_replicas", "How many replicas each shard should have.", node.config.replicas() as u64),
-        ("skein_followers_acking", "The followers that ack to this leader.", acking),
+        ("skein_followers_acking", "The followers that ack to this leader, and could take over.", acking),
         ("skein_log_index", "The last block of the log.", status.log_index),
         ("skein_applied_index", "The last block applied to the store.", status.applied_index),
         ("skein_log_bytes", "The size of the log that is kept.", status.log_bytes),

@@ -13,6 +13,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
+use skein_protocol::Status;
 use tokio::net::TcpListener;
 
 use crate::insight::{status, stuck};
@@ -36,12 +37,16 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
 }
 
 async fn health(State(node): Shared) -> impl IntoResponse {
-    match node.insight.readings.lock().status.as_ref().map(|status| &status.waiting) {
-        _ if node.stopping.load(Relaxed) => (StatusCode::SERVICE_UNAVAILABLE, "stopping\n".to_owned()),
-        None => (StatusCode::SERVICE_UNAVAILABLE, "starting\n".to_owned()),
-        Some(Some(waiting)) => (StatusCode::SERVICE_UNAVAILABLE, node.explain(waiting) + "\n"),
-        Some(None) => (StatusCode::OK, "ok\n".to_owned()),
-    }
+    let stands_still = node.insight.findings.lock().stays_stalled;
+    let problem = match &node.insight.readings.lock().status {
+        _ if node.stopping.load(Relaxed) => "stopping".to_owned(),
+        _ if stands_still => "its event loop stands still".to_owned(),
+        None => "starting".to_owned(),
+        Some(Status { stall: Some(stall), .. }) => stall.to_string(),
+        Some(Status { waiting: Some(waiting), .. }) => node.explain(waiting),
+        Some(_) => return (StatusCode::OK, "ok\n".to_owned()),
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, problem + "\n")
 }
 
 async fn hot_keys(State(node): Shared) -> impl IntoResponse {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use skein_protocol::Inspection;
+use skein_protocol::{Inspection, Stall};
 use skein_storage::{Quarantine, Quarantined, Reader};
 use tokio::time::{sleep, timeout};
 
@@ -39,6 +39,8 @@ pub(crate) struct Findings {
     pub has_leader: bool,
     /// The event loop has not answered for a whole round. What only it knows is then out of date.
     pub stalled: bool,
+    /// That has lasted, so it is more than a long turn.
+    pub stays_stalled: bool,
     pub stuck_count: u64,
     pub oldest_stuck_us: u64,
     pub store_bytes: u64,
@@ -83,12 +85,14 @@ impl Monitor {
             id: self.node.config_of(lag.node).id,
             lag_blocks: lag.blocks,
             silent_us: lag.silent_us,
+            is_unfit: lag.is_unfit,
         };
         let mut findings = Findings {
             followers: inspection.followers.iter().map(follower).collect(),
             recent: self.recent(),
             has_leader: inspection.has_leader,
             stalled,
+            stays_stalled: false,
             stuck_count: inspection.stuck_count as u64,
             oldest_stuck_us: inspection.stuck.first().map_or(0, |oldest| oldest.age_us),
             store_bytes: self.reader.disk_bytes(),
@@ -106,6 +110,7 @@ impl Monitor {
                 Remark::Over(concern) => tracing::info!(concern, "that is over"),
             }
         }
+        findings.stays_stalled = lasting.iter().any(|concern| concern.kind == "stalled");
         findings.concerns = lasting.into_iter().map(|concern| concern.text).collect();
         *self.node.insight.findings.lock() = findings;
     }
@@ -171,6 +176,9 @@ fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
     let mut note = |kind, text| concerns.push(Concern { kind, text });
     if findings.stalled {
         note("stalled", "its event loop stands still; check the machine's disk, memory and load".into());
+    }
+    if let Some(stall) = node.insight.readings.lock().status.as_ref().and_then(|status| status.stall) {
+        note(if stall == Stall::Log { "log_stalled" } else { "store_stalled" }, stall.to_string());
     }
     // An idle node's last saves may be long past.
     let save_us = node.disk.save_us.load(Relaxed);

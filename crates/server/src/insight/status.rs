@@ -27,6 +27,8 @@ pub struct NodeStatus {
     pub ballot: u64,
     /// Why it is still recovering, in words for an operator.
     pub waiting: Option<String>,
+    /// Which of its disk work has long made no progress, in words for an operator.
+    pub stall: Option<String>,
     /// The history of the shard that its disk belongs to. An empty disk has none.
     pub origin: Option<Origin>,
     /// The one that it had before an operator vouched, if its log has not changed since.
@@ -106,6 +108,8 @@ pub struct Follower {
     pub lag_blocks: Option<u64>,
     /// For how long it has said nothing.
     pub silent_us: u64,
+    /// It acks, but could not take over: its store makes no progress, or it is stopping.
+    pub is_unfit: bool,
 }
 
 impl Follower {
@@ -138,6 +142,7 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
     NodeStatus {
         role: replica.role,
         waiting: replica.waiting.as_ref().map(|waiting| node.explain(waiting)),
+        stall: replica.stall.map(|stall| stall.to_string()),
         ballot: replica.ballot.number(),
         origin: replica.origin.map(Origin),
         former_origin: replica.former_origin.map(Origin),

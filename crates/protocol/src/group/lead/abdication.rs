@@ -1,50 +1,51 @@
 //! When a leader gives up the lead of its own accord.
 //!
 //! Followers replace a leader that is silent. One that is cut off, or is alive but no good, only it can notice: no
-//! majority answers, or its disk hangs, or its store or its whole process falls behind where a follower's does not, or its
-//! machine is steadily slower than a follower's.
+//! majority answers, or its disk work makes no [progress](crate::group::health), or its whole process falls behind where a
+//! follower's does not, or its machine is steadily slower than a follower's.
 
 use skein_data::planted::{Bug, planted};
 
 use super::{Leader, Progress};
 use crate::context::Context;
 use crate::group::{Group, Phase};
-use crate::{GroupMessage, Index, Mark, NodeId};
+use crate::{Fitness, GroupMessage, Index, Mark, NodeId};
 
 /// A follower that lacks no more than this merely acks a little later than another.
 const BLOCKS_ON_THEIR_WAY: u64 = 16;
 
 impl Leader {
-    /// The follower that would best take over: one that is alive and well, and furthest along.
-    fn heir(&self, commit: Index, cx: &Context) -> Option<NodeId> {
-        cx.peers().filter(|&peer| self.is_alive(peer, cx)).max_by_key(|&peer| {
-            let Progress { matched, can_lead, .. } = self.progress(peer);
-            (can_lead && matched >= commit, matched)
+    /// The followers that are alive, at least this fit, and keep up.
+    fn heirs(&self, least: Fitness, commit: Index, cx: &Context) -> impl Iterator<Item = NodeId> {
+        cx.peers().filter(move |&peer| {
+            let Progress { matched, fitness, .. } = self.progress(peer);
+            self.is_alive(peer, cx) && fitness >= least && matched + BLOCKS_ON_THEIR_WAY >= commit
         })
     }
 
-    /// Of the followers that are alive and well and keep up, the one whose saves are quickest.
+    /// The one that would best take over: the fittest, and then the furthest along.
+    fn heir(&self, commit: Index, cx: &Context) -> Option<NodeId> {
+        self.heirs(Fitness::Able, commit, cx).max_by_key(|&peer| {
+            let Progress { matched, fitness, .. } = self.progress(peer);
+            (fitness == Fitness::Ready && matched >= commit, matched)
+        })
+    }
+
+    /// Of those that are ready, the one whose saves are quickest.
     fn quickest(&self, commit: Index, cx: &Context) -> Option<NodeId> {
-        let sound = cx.peers().filter(|&peer| {
-            let Progress { matched, can_lead, .. } = self.progress(peer);
-            self.is_alive(peer, cx) && can_lead && matched + BLOCKS_ON_THEIR_WAY >= commit
-        });
-        sound.min_by_key(|&peer| self.progress(peer).save_us)
+        self.heirs(Fitness::Ready, commit, cx).min_by_key(|&peer| self.progress(peer).save_us)
     }
 }
 
 impl Group {
     pub(in crate::group) fn tick_leader(&mut self, cx: &mut Context) {
-        self.leader().hear(cx.me, cx);
-        let heard_us = cx.majority_of(self.leader().replicas.map(|replica| replica.heard_us));
-        if cx.now_us - heard_us > cx.timing.quorum_us {
+        let mut heard_us = self.leader().replicas.map(|replica| replica.heard_us);
+        // A follower answers only through its disk, and the leader counts itself by the same rule.
+        heard_us[usize::from(cx.me.replica)] = cx.now_us - self.saving.wait_us(cx);
+        if cx.now_us - cx.majority_of(heard_us) > cx.timing.quorum_us {
             cx.mark(Mark::QuorumLost);
             self.step_down(cx);
-        } else if self.saving.hangs(cx) {
-            if !self.hand_over(cx) {
-                self.step_down(cx);
-            }
-        } else if cx.leaving || self.is_the_bottleneck(cx) || self.is_outpaced(cx) {
+        } else if self.must_give_way(cx) || self.is_outpaced(cx) {
             self.hand_over(cx);
         } else if self.is_lending(cx) && !planted(Bug::LenderHandsOver) {
             // Only this replica keeps the log that follows its snapshot. A new leader would have to lend another.
@@ -60,24 +61,15 @@ impl Group {
     fn consider_homing(&mut self, cx: &mut Context) {
         let (first, commit) = (NodeId { replica: 0, ..cx.me }, self.commit);
         let Phase::Leader(leader) = &mut self.phase else { return };
-        let Progress { matched, can_lead, save_us, .. } = leader.progress(first);
-        let is_well = can_lead && leader.is_alive(first, cx) && self.save_time.is_matched_by(save_us, cx);
+        let Progress { matched, fitness, save_us, .. } = leader.progress(first);
+        let is_well = fitness == Fitness::Ready
+            && leader.is_alive(first, cx)
+            && self.save_time.is_matched_by(save_us, cx);
         let served_us = leader.probation.served_us(is_well, matched, commit, cx);
         if self.homing.fire(served_us, cx) {
             cx.mark(Mark::ReturnedLead);
             self.hand_over_to(first, cx);
         }
-    }
-
-    /// Whether it leads, and has long been too congested to take work although its followers still take blocks.
-    fn is_the_bottleneck(&mut self, cx: &Context) -> bool {
-        let congested = self.is_congested(cx);
-        let Phase::Leader(leader) = &mut self.phase else { return false };
-        leader.congested_since =
-            leader.congested_since.or(Some((cx.now_us, leader.sent))).filter(|_| congested);
-        leader
-            .congested_since
-            .is_some_and(|(since_us, tail)| cx.now_us - since_us > cx.timing.quorum_us && self.commit > tail)
     }
 
     /// Whether it keeps stalling, though never for long enough to be replaced, while a follower does not. On a machine
@@ -89,7 +81,9 @@ impl Group {
             && self
                 .took_over_us
                 .is_none_or(|took_over_us| cx.now_us - took_over_us > 60 * cx.timing.quorum_us)
-            && leader.heir(self.commit, cx).is_some_and(|heir| leader.progress(heir).can_lead)
+            && leader
+                .heir(self.commit, cx)
+                .is_some_and(|heir| leader.progress(heir).fitness == Fitness::Ready)
     }
 
     /// The follower to give way to, if one has been far quicker for a while.
@@ -103,7 +97,7 @@ impl Group {
         heir.filter(|_| has_lasted)
     }
 
-    /// Stops leading in favour of the follower that is furthest along. False if there is none to be had.
+    /// Stops leading in favour of a follower that is fit. False if there is none to be had.
     pub fn hand_over(&mut self, cx: &mut Context) -> bool {
         let Phase::Leader(leader) = &self.phase else { return false };
         leader.heir(self.commit, cx).inspect(|&heir| self.hand_over_to(heir, cx)).is_some()

@@ -15,7 +15,7 @@ use self::rounds::FULL_ROUND;
 use super::homing::Probation;
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Ack, Block, Event, HardState, Held, Index, MAX_REPLICAS, Mark, Message};
+use crate::{Ack, Block, Event, Fitness, HardState, Held, Index, MAX_REPLICAS, Mark, Message};
 use crate::{Lag, NodeId};
 
 #[derive(Clone, Debug)]
@@ -46,8 +46,6 @@ pub(super) struct Leader {
     /// Who is owed this replica's own ack, if one is due.
     ack_due: Option<Vec<NodeId>>,
     replicas: [Progress; MAX_REPLICAS],
-    /// Since when its own disk or store has kept it from taking work, and the end of the log at the time.
-    congested_since: Option<(u64, Index)>,
     /// Since when a follower has been far quicker.
     starved_since_us: Option<u64>,
     probation: Probation,
@@ -59,7 +57,7 @@ struct Progress {
     matched: Index,
     round: u64,
     heard_us: u64,
-    can_lead: bool,
+    fitness: Fitness,
     save_us: u64,
     /// The last round that it was sent, when, and the end of the log at the time.
     sent_round: u64,
@@ -92,7 +90,7 @@ impl Leader {
             index: self.sent,
             clock: hard.clock,
             round: self.round,
-            can_lead: false,
+            fitness: Fitness::Unfit,
             save_us: 0,
         };
         if let Some(listeners) = self.ack_due.take() {
@@ -121,7 +119,6 @@ impl Group {
             urgent_round: 0,
             ack_due: None,
             replicas: [Progress { heard_us: cx.now_us, sent, ..Progress::default() }; MAX_REPLICAS],
-            congested_since: None,
             polls: Polls::default(),
             starved_since_us: None,
             probation: Probation::new(self.commit, cx),
@@ -199,7 +196,7 @@ impl Group {
         let progress = &mut leader.replicas[usize::from(from.replica)];
         progress.matched = progress.matched.max(ack.index);
         progress.round = progress.round.max(ack.round);
-        (progress.can_lead, progress.save_us) = (ack.can_lead, ack.save_us);
+        (progress.fitness, progress.save_us) = (ack.fitness, ack.save_us);
         let matched = leader.replicas.map(|replica| replica.matched);
         self.commit = self.commit.max(cx.majority_of(matched));
         if self.commit >= leader.start {
@@ -212,9 +209,14 @@ impl Group {
     pub fn lags(&self, cx: &Context) -> Vec<Lag> {
         let Phase::Leader(leader) = &self.phase else { return Vec::new() };
         let lag = |node| {
-            let Progress { matched, heard_us, .. } = leader.progress(node);
+            let Progress { matched, heard_us, fitness, .. } = leader.progress(node);
             let blocks = (matched > 0).then(|| self.commit.saturating_sub(matched));
-            Lag { node, blocks, silent_us: cx.now_us - heard_us }
+            Lag {
+                node,
+                blocks,
+                silent_us: cx.now_us - heard_us,
+                is_unfit: matched > 0 && fitness == Fitness::Unfit,
+            }
         };
         cx.peers().map(lag).collect()
     }

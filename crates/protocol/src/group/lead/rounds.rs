@@ -132,8 +132,7 @@ impl Group {
         }
         // A lone client's rounds follow each other at once: a rest would gather nobody else.
         leader.rest_until_us = if waiting > 1 { cx.now_us + rest_us } else { 0 };
-        let own = &mut leader.replicas[usize::from(cx.me.replica)];
-        (own.round, own.heard_us) = (leader.round, cx.now_us);
+        leader.replicas[usize::from(cx.me.replica)].round = leader.round;
         leader.sent = tail;
         let (listeners, clock) = (std::mem::take(&mut leader.listeners), leader.clock);
         let own_listeners = leader.ack_due.get_or_insert_default();

@@ -31,6 +31,7 @@ function interpret({ nodes, waits }, id) {
   for (const node of nodes) {
     const deposed = node.status?.role === "leader" && node.status.ballot < highest;
     node.role = deposed ? "follower" : (node.status?.role ?? "down");
+    if (node.role === "follower" && node.status.stall) node.role = "recovering";
   }
   const leader = nodes.find(({ role }) => role === "leader");
   const followers = leader?.status.followers ?? [];

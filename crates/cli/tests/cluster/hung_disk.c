@@ -1,0 +1,37 @@
+/* Preloaded into a node: while the folder HUNG_DISKS has a file named after its pid, its writes and syncs wait.
+ * If that file is not empty, only those of the thread that it names do. */
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static void wait_for_disk(void) {
+    char path[4096], own[17] = "", hung[17] = "";
+    snprintf(path, sizeof path, "%s/%d", getenv("HUNG_DISKS"), getpid());
+    int file = open(path, O_RDONLY | O_CLOEXEC);
+    if (file < 0) return;
+    ssize_t length = read(file, hung, sizeof hung - 1);
+    close(file);
+    prctl(PR_GET_NAME, own);
+    if (length > 0 && strcmp(own, hung) != 0) return;
+    while (access(path, F_OK) == 0) usleep(10000);
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
+    wait_for_disk();
+    return syscall(SYS_pwrite64, file, bytes, length, offset);
+}
+
+int fsync(int file) {
+    wait_for_disk();
+    return syscall(SYS_fsync, file);
+}
+
+int fdatasync(int file) {
+    wait_for_disk();
+    return syscall(SYS_fdatasync, file);
+}

@@ -1,0 +1,82 @@
+//! A replica that runs, but cannot save or apply, says so and does not hold up its shard.
+
+use std::fs;
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::Duration;
+
+use skein_cluster::{ClusterStatus, Fault, Spec};
+
+use crate::disks::check_archive;
+use crate::harness::{Cluster, eventually, ok, preloading, text};
+use crate::quarantine::{Damage, archive_on};
+
+/// One shard whose disks can be made to hang.
+fn start() -> Cluster {
+    Cluster::start_after(Spec::default(), 1, |local, scratch| {
+        local.with_program(preloading("hung_disk.c", "HUNG_DISKS", scratch, scratch))
+    })
+}
+
+/// Until this is dropped, a node's writes and syncs wait.
+struct Hang(PathBuf);
+
+impl Hang {
+    /// Those of one thread, or of all if its name is empty.
+    fn new(cluster: &Cluster, id: &str, thread: &str) -> Self {
+        let path = cluster.scratch.path().join(cluster.local.pid(id).unwrap().to_string());
+        fs::write(path.with_extension("new"), thread).unwrap();
+        fs::rename(path.with_extension("new"), &path).unwrap();
+        Self(path)
+    }
+}
+
+impl Drop for Hang {
+    fn drop(&mut self) {
+        drop(fs::remove_file(&self.0));
+    }
+}
+
+#[test]
+fn a_hung_disk_is_noticed_on_a_shard_that_is_only_read() {
+    let cluster = start();
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    cluster.make_leader("s0a");
+    // Until the write has been forgotten, there is still something to log.
+    sleep(Duration::from_secs(4));
+    let hang = Hang::new(&cluster, "s0a", "");
+    cluster.wait_until(|status| status.leader(0).is_some_and(|leader| leader.id != "s0a"));
+    cluster.wait_until_stalled("s0a", "its log has stalled");
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
+    drop(hang);
+    cluster.wait_until(ClusterStatus::is_whole);
+}
+
+#[test]
+fn a_healthy_replica_can_restart_as_soon_as_a_peers_disk_hangs() {
+    let cluster = start();
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let [leader, hung, healthy] = cluster.replicas(0);
+    let hang = Hang::new(&cluster, &hung, "");
+    cluster.fault(Fault::Restart, &healthy);
+    assert_eq!(cluster.ask(&leader, &["GET seat"]), text("ada"));
+    let load = cluster.load();
+    drop(hang);
+    cluster.audit(load);
+}
+
+#[test]
+fn a_snapshot_is_taken_from_whichever_peer_is_sound() {
+    let cluster = archive_on(start());
+    // One of the two is the peer whose log is copied.
+    for damaged in ["s0b", "s0c"] {
+        let hang = Hang::new(&cluster, damaged, "repair");
+        Damage::new(&cluster, damaged, 1, |_, value| vec![value]);
+        [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0a"));
+        cluster.wait_until(|status| status.shards[0].nodes[0].takes_part());
+        drop(hang);
+        eventually("the repair", || cluster.metric(damaged, "skein_tables_repaired_total", |_| true) > 0);
+    }
+    cluster.make_leader("s0a");
+    check_archive(&cluster, "s0a");
+}

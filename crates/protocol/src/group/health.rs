@@ -1,0 +1,104 @@
+//! Whether a replica's disk work makes progress, and what follows for the lead.
+//!
+//! A replica whose disk is full, hung or damaged goes on sending messages, so those say nothing of its health. What does is
+//! how long it has waited for its host:
+//!
+//! - for a save of the **log**. An idle replica makes one anyway, to [probe](super::saving) its disk.
+//! - for the **store** to apply the next blocks, or to finish a checkpoint without which the log cannot go on.
+//!
+//! All decisions about the lead follow from that wait, through the replica's [`Fitness`]:
+//!
+//! | It has waited | It is | So it |
+//! | --- | --- | --- |
+//! | Less than `quorum_us` | `Ready` or `Able` | May be handed the lead |
+//! | Longer | `Unfit` | Is not handed the lead, and stands for election only if nobody else has won. A leader that cannot commit gives way |
+//! | Three times as long | `Unfit`, and [stalled](Stall) | Tells the operator. Any leader gives way |
+//!
+//! A leader whose store is late serves from memory meanwhile, which is why it gets more time: on a disk that is only slow,
+//! an election would not help. And a leader gives way only to a follower that is fit. So when all are stalled the lead
+//! stays where it is, and the shard serves what it can.
+
+use super::Group;
+use crate::context::Context;
+use crate::{Fitness, Index, Stall};
+
+/// After this many `quorum_us` without progress, disk work has stalled.
+const STALL_QUORUMS: u64 = 3;
+
+/// The progress of the store.
+#[derive(Clone, Debug, Default)]
+pub(super) struct StoreProgress {
+    applied: Index,
+    /// Since when blocks have waited to be applied, and none was.
+    applying_since_us: Option<u64>,
+    /// Since when the log has needed a checkpoint to go on.
+    blocked_since_us: Option<u64>,
+}
+
+impl Group {
+    /// Takes note that the store has come to `applied`, and what it has been given and has yet to finish.
+    pub fn watch_store(&mut self, applied: Index, is_applying: bool, is_checkpointing: bool, cx: &Context) {
+        // Otherwise checkpoints are paced, and may rightly take minutes.
+        let needs_checkpoint = is_checkpointing && (cx.full_disks.own || self.is_paused(cx));
+        let is_blocked = needs_checkpoint || self.is_congested(cx);
+        let store = &mut self.store;
+        let has_advanced = std::mem::replace(&mut store.applied, applied) != applied;
+        let since = |since_us: Option<u64>, waits: bool| waits.then_some(since_us.unwrap_or(cx.now_us));
+        store.applying_since_us = since(store.applying_since_us.filter(|_| !has_advanced), is_applying);
+        store.blocked_since_us = since(store.blocked_since_us, is_blocked);
+    }
+
+    /// A checkpoint is progress, unless the log is still too far ahead.
+    pub fn on_store_saved(&mut self, index: Index, cx: &Context) {
+        self.on_checkpointed(index);
+        if !self.is_congested(cx) {
+            self.store.blocked_since_us = None;
+        }
+    }
+
+    fn is_paused(&self, cx: &Context) -> bool {
+        self.start().is_some() && cx.full_disks.pause_log(self, cx)
+    }
+
+    fn store_wait_us(&self, cx: &Context) -> u64 {
+        let since_us =
+            [self.store.applying_since_us, self.store.blocked_since_us].into_iter().flatten().min();
+        since_us.map_or(0, |since_us| cx.now_us - since_us)
+    }
+
+    /// Whether it has waited so long for a save that it is of no use to a quorum.
+    pub(super) fn log_hangs(&self, cx: &Context) -> bool {
+        self.saving.wait_us(cx) > cx.timing.quorum_us
+    }
+
+    pub fn stall(&self, cx: &Context) -> Option<Stall> {
+        let waits = [(self.saving.wait_us(cx), Stall::Log), (self.store_wait_us(cx), Stall::Store)];
+        waits
+            .into_iter()
+            .find(|&(wait_us, _)| wait_us > STALL_QUORUMS * cx.timing.quorum_us)
+            .map(|(_, stall)| stall)
+    }
+
+    /// Whether it could win an election at all.
+    pub(super) fn can_campaign(&self, cx: &Context) -> bool {
+        let is_voter = !self.non_voters().contains(cx.me.replica);
+        is_voter && !self.awaiting_snapshot && !self.log_hangs(cx) && !cx.leaving
+    }
+
+    pub(super) fn fitness(&self, cx: &Context) -> Fitness {
+        if !self.can_campaign(cx) || self.is_congested(cx) || self.store_wait_us(cx) > cx.timing.quorum_us {
+            Fitness::Unfit
+        } else if !cx.stalls.is_brisk() || cx.store_lags || cx.full_disks.own || cx.is_shunned() {
+            Fitness::Able
+        } else {
+            Fitness::Ready
+        }
+    }
+
+    /// Whether a leader should give way to any follower that is fit.
+    pub(super) fn must_give_way(&self, cx: &Context) -> bool {
+        let serves = self.start().is_some_and(|start| self.store.applied >= start) && !self.is_congested(cx);
+        let patience_us = if serves { STALL_QUORUMS * cx.timing.quorum_us } else { cx.timing.quorum_us };
+        cx.leaving || self.log_hangs(cx) || self.store_wait_us(cx) > patience_us
+    }
+}
