@@ -9,7 +9,7 @@ use crate::record::{counter, string};
 use crate::{
     Blob, Budget, Cost, Due, Fault, Key, LifetimeOp, Op, Output, Part, Record, Rejection, Stamp, Step,
 };
-use crate::{Value, Version, View, Write};
+use crate::{ShardTime, Value, Version, View, Write};
 
 /// A record larger than this is read from the view, and paid for, only once.
 const REREAD_BYTES: u64 = 512;
@@ -17,7 +17,7 @@ const REREAD_BYTES: u64 = 512;
 pub(crate) struct Draft<'a, V> {
     view: &'a V,
     pub stamp: Stamp,
-    pub now_ms: u64,
+    pub time: ShardTime,
     pub written: Written,
     /// The costlier keys that were looked up, found or not. Clients choose the keys, so this is no hash table.
     read: BTreeMap<Key, Option<Record>>,
@@ -85,11 +85,11 @@ pub(crate) fn look(view: &impl View, key: &Key, allowance_bytes: u64) -> Option<
 }
 
 impl<'a, V: View> Draft<'a, V> {
-    pub fn new(view: &'a V, stamp: Stamp, now_ms: u64, budget: Budget) -> Self {
+    pub fn new(view: &'a V, stamp: Stamp, time: ShardTime, budget: Budget) -> Self {
         Self {
             view,
             stamp,
-            now_ms,
+            time,
             written: Written::default(),
             read: BTreeMap::new(),
             spent: Cost::default(),
@@ -245,7 +245,7 @@ impl<'a, V: View> Draft<'a, V> {
     #[inline]
     fn note_if_due(&mut self, key: &Key, record: &mut Option<Record>) {
         if let Some(Record { deadline_ms: Some(deadline_ms), .. }) = *record
-            && deadline_ms <= self.now_ms
+            && deadline_ms <= self.time.now_ms
         {
             if planted(Bug::DueKeyLooksAbsent) {
                 *record = None;

@@ -131,7 +131,7 @@ pub fn replay(
     let mut applied = execute(budget, Some(outputs), part, window, stamp, view)?;
     if applied.verdict != *voted {
         let mut draft =
-            Draft::new(view, stamp, window.now_ms, Budget { allowance_bytes: u64::MAX, ..budget });
+            Draft::new(view, stamp, window.time(), Budget { allowance_bytes: u64::MAX, ..budget });
         draft.voted = Some(outputs);
         applied.writes = draft.run(part).map(|_| draft.written.writes).unwrap_or_default();
     }
@@ -160,7 +160,7 @@ fn execute(
             return Some(Applied { verdict, writes: Vec::new(), cost: token_cost });
         }
     }
-    let mut draft = Draft::new(view, stamp, window.now_ms, budget);
+    let mut draft = Draft::new(view, stamp, window.time(), budget);
     draft.voted = voted;
     let ran = match part.steps.iter().filter_map(|step| unmet_condition(step, &mut draft)).min() {
         Some(failure @ Rejection::Failed { .. }) if !draft.is_exhausted => {

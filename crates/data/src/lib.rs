@@ -39,7 +39,7 @@ pub use guess::Guess;
 pub use hash::{Fields, Hash, HashOp, Page};
 pub use joint::JointOp;
 pub use key::{Key, SLOTS, ShardId, SlotMap, Space, slot_of};
-pub use lifetime::{Deadline, Due, LifetimeOp, Only};
+pub use lifetime::{Deadline, Due, LifetimeOp, Only, ShardTime};
 pub use map::{MapStore, Records};
 pub use op::{Condition, Op};
 pub use record::{Kind, Record, Stamp, Value, Version, parse_integer};

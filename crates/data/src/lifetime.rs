@@ -13,7 +13,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
 use crate::planted::{Bug, planted};
-use crate::{Blob, Condition, Fault, Key, Op, Output, Part, Space, Step, Transaction, Value, View};
+use crate::{Blob, Condition, Fault, Key, Op, Output, Space, Step, Transaction, Value, View};
+
+/// A shard's time, as one transaction sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShardTime {
+    /// In milliseconds.
+    pub now_ms: u64,
+    /// What turns a client's Unix time into the shard's time, by its leader's wall clock.
+    pub offset_ms: i64,
+}
 
 /// When a key is to end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -98,29 +107,6 @@ impl Due {
     }
 }
 
-impl Part {
-    /// The part with its Unix times moved by `shift_ms`, if it has any.
-    pub fn shifted(&self, shift_ms: i64) -> Option<Self> {
-        self.steps.iter().find(|step| matches!(&step.op, Op::Lifetime(op) if op.has_unix_time()))?;
-        let mut part = self.clone();
-        for step in &mut part.steps {
-            if let Op::Lifetime(op) = &mut step.op
-                && let LifetimeOp::Set { deadline: Some(Deadline::At(at_ms)), .. }
-                | LifetimeOp::Limit(Deadline::At(at_ms), _) = &mut **op
-            {
-                *at_ms = at_ms.saturating_add_signed(shift_ms);
-            }
-        }
-        Some(part)
-    }
-}
-
-impl LifetimeOp {
-    fn has_unix_time(&self) -> bool {
-        matches!(self, Self::Set { deadline: Some(Deadline::At(_)), .. } | Self::Limit(Deadline::At(_), _))
-    }
-}
-
 impl Only {
     fn allows(self, old_ms: Option<u64>, new_ms: u64) -> bool {
         let old_or_never = old_ms.unwrap_or(u64::MAX);
@@ -137,7 +123,7 @@ impl<V: View> Draft<'_, V> {
         let done = match *op {
             LifetimeOp::Left => {
                 let old = self.get(key)?;
-                let left = |deadline_ms: u64| deadline_ms.saturating_sub(self.now_ms) as i64;
+                let left = |deadline_ms: u64| deadline_ms.saturating_sub(self.time.now_ms) as i64;
                 return Ok(Output::Integer(old.map_or(-2, |old| old.deadline_ms.map_or(-1, left))));
             }
             LifetimeOp::Set { ref value, ref condition, deadline } => {
@@ -161,22 +147,24 @@ impl<V: View> Draft<'_, V> {
                 let old = self.get(key)?.filter(|old| old.deadline_ms.is_some());
                 old.map(|old| self.limit(key, old.value, old.deadline_ms, None)).is_some()
             }
-            LifetimeOp::Expire(deadline_ms) => deadline_ms <= self.now_ms && self.expire(key, deadline_ms)?,
+            LifetimeOp::Expire(deadline_ms) => {
+                deadline_ms <= self.time.now_ms && self.expire(key, deadline_ms)?
+            }
         };
         Ok(Output::Integer(done.into()))
     }
 
     fn time_of(&self, deadline: Deadline) -> u64 {
         let time_ms = match deadline {
-            Deadline::In(lifetime_ms) => self.now_ms.saturating_add(lifetime_ms),
-            Deadline::At(time_ms) => time_ms,
+            Deadline::In(lifetime_ms) => self.time.now_ms.saturating_add(lifetime_ms),
+            Deadline::At(unix_ms) => unix_ms.saturating_add_signed(self.time.offset_ms),
         };
         time_ms.min(i64::MAX as u64)
     }
 
     /// Writes the key with a new deadline, or deletes it if that has passed.
     fn limit(&mut self, key: &Key, value: Value, old_ms: Option<u64>, new_ms: Option<u64>) {
-        if new_ms.is_some_and(|new_ms| new_ms <= self.now_ms) {
+        if new_ms.is_some_and(|new_ms| new_ms <= self.time.now_ms) {
             self.written.insert(key, None);
             self.reschedule(key, old_ms, None);
         } else {

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Key, Record, Rejection, Value, Verdict, Version};
+use crate::{Answer, Key, Record, Rejection, ShardTime, Value, Verdict, Version};
 
 /// A token, as it travels in a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,6 +44,8 @@ pub struct TokenRecord {
 pub struct TokenWindow {
     /// The shard's time, in milliseconds.
     pub now_ms: u64,
+    /// See [`ShardTime::offset_ms`].
+    pub offset_ms: i64,
     /// The earliest date that a token saved now gets. It never goes back.
     pub token_clock_ms: u64,
     /// Tokens dated before this count as forgotten, whether or not the store has dropped them yet. It never goes back.
@@ -52,6 +54,13 @@ pub struct TokenWindow {
     pub wall_floor_ms: u64,
     /// The token's `SENT` is far ahead of the leader's wall clock.
     pub is_sent_in_future: bool,
+}
+
+impl TokenWindow {
+    /// The time that steps see.
+    pub fn time(self) -> ShardTime {
+        ShardTime { now_ms: self.now_ms, offset_ms: self.offset_ms }
+    }
 }
 
 impl Token {

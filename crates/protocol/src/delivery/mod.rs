@@ -111,8 +111,6 @@ enum Ending {
 struct Open {
     proposed: Proposed,
     part: Arc<Share>,
-    /// The part as its delegate sent it, if its Unix times have been moved since.
-    unshifted: Option<Arc<Share>>,
     /// A prefix of the log that contains the proposal.
     index: Index,
     /// The clock that the replicas were told to save for it.
@@ -168,8 +166,7 @@ impl Scheduler {
     /// The parts that it has proposed past `index`, as their delegates sent them.
     pub fn parts_after(self, index: Index) -> impl Iterator<Item = (NodeId, Request)> {
         self.open.into_iter().filter(move |(_, open)| open.index > index).map(|(id, open)| {
-            let part = open.unshifted.unwrap_or(open.part);
-            (id.delegate, Request::Part { id, destinations: open.proposed.destinations, part })
+            (id.delegate, Request::Part { id, destinations: open.proposed.destinations, part: open.part })
         })
     }
 

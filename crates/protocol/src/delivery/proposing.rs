@@ -76,7 +76,6 @@ impl Open {
         Self {
             proposed,
             part,
-            unshifted: None,
             index,
             reserved: 0,
             withholds_summary: false,
@@ -145,12 +144,6 @@ impl Scheduler {
         }
         let stamp = self.next_stamp(env);
         let window = self.timekeeper.window_for(part.token.as_ref().and_then(|token| token.sent_ms), env.cx);
-        // A client's Unix time means what this leader's wall clock says it does.
-        let shift_ms = self.timekeeper.offset_ms(env.cx);
-        let (part, unshifted) = match (shift_ms != 0).then(|| part.shifted(shift_ms)).flatten() {
-            Some(shifted) => (Arc::new(shifted.into()), Some(part)),
-            None => (part, None),
-        };
         let proposed = Proposed { stamp, destinations, part: part.packed().clone(), window };
         let index = env.log(Entry::Propose(id, proposed.clone()));
         let is_solitary = proposed.destinations.len() == 1 && id.delegate == env.cx.me;
@@ -162,7 +155,7 @@ impl Scheduler {
         }
         let place = self.take_place(id, &part, &proposed);
         self.overlay.keep_fetched(&part, store);
-        self.propose(id, Open { unshifted, ..Open::new(proposed, part, index, place, env.cx) }, env);
+        self.propose(id, Open::new(proposed, part, index, place, env.cx), env);
     }
 
     /// Whether a part that has come may still be proposed. If it has been, its delegate is told how it stands.

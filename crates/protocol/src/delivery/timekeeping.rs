@@ -59,21 +59,23 @@ pub(super) struct Timekeeper {
     history: TokenHistory,
     /// The blocks with tokens that have yet to commit, each with the earliest of their dates.
     uncommitted: VecDeque<(Index, u64)>,
-    /// The shard's time less the Unix time.
-    offset_ms: i64,
 }
 
 impl Timekeeper {
     pub fn new(ledger: &Ledger) -> Self {
-        let window = TokenWindow { is_sent_in_future: false, ..ledger.window };
-        Self { window, history: ledger.token_history.clone(), uncommitted: VecDeque::new(), offset_ms: 0 }
+        let window = TokenWindow { is_sent_in_future: false, offset_ms: 0, ..ledger.window };
+        Self { window, history: ledger.token_history.clone(), uncommitted: VecDeque::new() }
     }
 
     /// The times for the next entry.
     pub fn window(&mut self, cx: &Context) -> TokenWindow {
-        let Self { window, history, uncommitted, .. } = self;
+        let Self { window, history, uncommitted } = self;
         let (keep_ms, wall_ms) = (cx.settings.keep_tokens_ms, cx.wall_us / 1_000);
         window.now_ms = window.now_ms.max(time_us(cx) / 1_000);
+        let offset_us = time_us(cx) as i64 - cx.wall_us as i64;
+        if offset_us.abs_diff(window.offset_ms * 1_000) >= OFFSET_STEP_US {
+            window.offset_ms = (offset_us + 500).div_euclid(1_000);
+        }
         if planted(Bug::TimeFollowsJumps) {
             window.now_ms = window.now_ms.max(wall_ms);
         }
@@ -110,15 +112,6 @@ impl Timekeeper {
 
     pub fn on_committed(&mut self, commit: Index) {
         while self.uncommitted.pop_front_if(|(index, _)| *index <= commit).is_some() {}
-    }
-
-    /// What turns a Unix time into the shard's time, by this leader's wall clock.
-    pub fn offset_ms(&mut self, cx: &Context) -> i64 {
-        let offset_us = time_us(cx) as i64 - cx.wall_us as i64;
-        if offset_us.abs_diff(self.offset_ms * 1_000) >= OFFSET_STEP_US {
-            self.offset_ms = (offset_us + 500).div_euclid(1_000);
-        }
-        self.offset_ms
     }
 }
 
