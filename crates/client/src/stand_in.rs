@@ -9,6 +9,7 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
+use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, Session};
 use skein_data::{
     Answer, Key, MapStore, Part, Record, ShardId, SlotMap, Stamp, TokenWindow, Transaction, apply, certify,
@@ -99,7 +100,10 @@ impl StandIn {
         let (health, mut watcher) = watch::channel(nodes.map(at_first).collect());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         for (number, listener) in listeners.into_iter().enumerate() {
-            runtime.spawn(Node { number, shared: shared.clone(), health: watcher.clone() }.listen(listener));
+            runtime.spawn(
+                Node { number, shared: shared.clone(), health: watcher.clone(), scripts: Arc::default() }
+                    .listen(listener),
+            );
         }
         std::thread::spawn(move || runtime.block_on(async { while watcher.changed().await.is_ok() {} }));
         Ok(Self { shared, health })
@@ -126,6 +130,7 @@ struct Node {
     number: usize,
     shared: Arc<Shared>,
     health: watch::Receiver<Vec<Health>>,
+    scripts: Arc<ScriptCache>,
 }
 
 impl Node {
@@ -166,9 +171,17 @@ impl Node {
     /// Runs all that can be run, and says whether there is anything to write.
     fn work(&self, session: &mut Session) -> io::Result<bool> {
         while let Some((ticket, request)) = session.poll_request(self) {
-            let Request::Run(transaction) = request else {
-                session.leaders_found(ticket, self);
-                continue;
+            let transaction = match request {
+                Request::Run(Attempt { transaction, .. }) => transaction,
+                Request::RunSlow(mut script) => {
+                    script.run(self);
+                    session.slow_script_ran(ticket, *script);
+                    continue;
+                }
+                Request::FindLeaders => {
+                    session.leaders_found(ticket, self);
+                    continue;
+                }
             };
             let (store, hook) = &mut *self.shared.state.lock().expect("the hook has not panicked");
             match hook(self.number, store, transaction) {
@@ -179,6 +192,16 @@ impl Node {
             }
         }
         Ok(!session.output().is_empty())
+    }
+}
+
+impl ScriptHost for Node {
+    fn slot_map(&self) -> SlotMap {
+        SlotMap::even((self.shared.ports.len() / REPLICAS) as u16)
+    }
+
+    fn unix_us(&self) -> u64 {
+        0
     }
 }
 
@@ -199,8 +222,8 @@ impl NodeInfo for Node {
         String::new()
     }
 
-    fn slot_map(&self) -> SlotMap {
-        SlotMap::even((self.shared.ports.len() / REPLICAS) as u16)
+    fn scripts(&self) -> &ScriptCache {
+        &self.scripts
     }
 
     fn members(&self, shard: ShardId) -> Vec<Member> {

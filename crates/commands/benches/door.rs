@@ -1,8 +1,10 @@
 //! What the door costs: `cargo bench -p skein-commands`. Answers are canned, so no shard's work is counted.
 
 use std::hint::black_box;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, Session};
 use skein_data::{Answer, Op, Output, ShardId, SlotMap};
 
@@ -15,6 +17,18 @@ const BOOKINGS_PER_READ: usize = 20;
 const PACKET_BYTES: usize = 1_460;
 
 struct Nobody;
+
+static SCRIPTS: LazyLock<ScriptCache> = LazyLock::new(ScriptCache::default);
+
+impl ScriptHost for Nobody {
+    fn slot_map(&self) -> SlotMap {
+        SlotMap::even(1)
+    }
+
+    fn unix_us(&self) -> u64 {
+        0
+    }
+}
 
 impl NodeInfo for Nobody {
     fn id(&self) -> &str {
@@ -33,8 +47,8 @@ impl NodeInfo for Nobody {
         String::new()
     }
 
-    fn slot_map(&self) -> SlotMap {
-        SlotMap::even(1)
+    fn scripts(&self) -> &ScriptCache {
+        &SCRIPTS
     }
 
     fn members(&self, _: ShardId) -> Vec<Member> {
@@ -76,7 +90,7 @@ fn booking() -> Vec<u8> {
 fn serve(session: &mut Session, input: &[u8]) -> usize {
     session.receive(input);
     let mut requests = 0;
-    while let Some((id, Request::Run(transaction))) = session.poll_request(&Nobody) {
+    while let Some((id, Request::Run(Attempt { transaction, .. }))) = session.poll_request(&Nobody) {
         let reads = transaction.steps.iter().filter(|step| step.op == Op::Get);
         let outputs = reads.map(|step| (step.position, Output::String("120".into())));
         session.complete(id, Ok::<_, &str>(Answer::Committed(outputs.collect())));

@@ -5,11 +5,12 @@
 
 use skein_data::TokenUse;
 use skein_data::limits::MAX_STEPS;
+use skein_data::script::Eval;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Args;
 use crate::error::Error;
-use crate::family::conditions;
+use crate::family::{conditions, scripts};
 use crate::plan::Plan;
 use crate::reply::{Form, Queued, Shape};
 
@@ -41,6 +42,22 @@ impl Block {
         }
         // Before planning, so that `ONCE` and its `SENT` stay out of the fingerprint.
         self.fingerprint(name, args);
+        self.plan_next(plan);
+    }
+
+    /// Queues a script. It has the same fingerprint whether it is sent in full or by its SHA-1.
+    pub fn queue_script(&mut self, eval: Result<Eval, Error>, args: Args) {
+        if self.doom.is_some() {
+            return;
+        }
+        if let Ok(eval) = &eval {
+            self.fingerprint("script", &[&eval.sha1]);
+            self.fingerprint("eval", &args[1..]);
+        }
+        self.plan_next(|plan| scripts::plan(plan, eval?));
+    }
+
+    fn plan_next(&mut self, plan: impl FnOnce(&mut Plan) -> Result<Shape, Error>) {
         let planned = if self.queued.len() < MAX_STEPS {
             plan(&mut self.plan)
         } else {

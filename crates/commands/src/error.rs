@@ -3,9 +3,11 @@
 use skein_data::limits::{
     MAX_COST_BYTES, MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
 };
+use skein_data::script::Recorder;
 use skein_data::{Fault, Rights};
 
 use crate::limits::{MAX_CLIENT_NAME_BYTES, MAX_REQUEST_BYTES, MAX_WORDS};
+use crate::limits::{MAX_SCRIPT_BYTES, MAX_SCRIPT_MEMORY_BYTES, MAX_SCRIPT_STEPS};
 
 /// An error reply. Its first word is its code.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,6 +72,35 @@ pub(crate) enum Error {
          on one shard; split it"
     )]
     TooExpensive,
+    #[error("ERR too many of the hash's field names collide; use another name")]
+    FieldsCollide,
+
+    #[error("NOSCRIPT No matching script. Please use EVAL.")]
+    NoSuchScript,
+    /// An error in a script's own words, with its code.
+    #[error("{0}")]
+    Script(String),
+    #[error("ERR script is too large: the limit is {MAX_SCRIPT_BYTES} bytes")]
+    SourceTooLarge,
+    #[error("ERR script ran for too long: the limit is {MAX_SCRIPT_STEPS} steps; nothing was applied")]
+    ScriptTooLong,
+    #[error(
+        "ERR script used too much memory: the limit is {MAX_SCRIPT_MEMORY_BYTES} bytes; nothing was applied"
+    )]
+    ScriptTooLarge,
+    #[error(
+        "ERR script is too expensive: the limit is {} bytes of keys and values read and written; split it",
+        Recorder::MAX_COST_BYTES
+    )]
+    ScriptTooExpensive,
+    #[error(
+        "ERR script reads too much from other shards, or in too many rounds; declare its keys, or split it"
+    )]
+    ScriptReadsTooMuch,
+    #[error("ERR call {call} of the script failed: {}", cause.to_string().trim_start_matches("ERR "))]
+    InCall { call: u32, cause: Box<Error> },
+    #[error("DECLINED {index} the requirement in call {call} of the script is not met; nothing was applied")]
+    DeclinedInCall { index: usize, call: u32 },
 
     #[error("EXECABORT Transaction discarded because of previous errors.")]
     AbortedEarlier,
@@ -144,9 +175,8 @@ impl From<Fault> for Error {
             Fault::ValueTooLarge => Self::ValueTooLarge,
             Fault::OutputTooLarge => Self::OutputTooLarge,
             Fault::TooExpensive => Self::TooExpensive,
-            Fault::FieldsCollide => {
-                Self::Invalid("too many of the hash's field names collide; use another name")
-            }
+            Fault::FieldsCollide => Self::FieldsCollide,
+            Fault::PageUnknown => Self::ScriptReadsTooMuch,
         }
     }
 }

@@ -10,7 +10,7 @@ use skein_data::{TokenUse, parse_integer};
 use crate::block::Block;
 use crate::error::{Error, ProtocolError};
 use crate::family::cluster::Chart;
-use crate::family::{Client, Context, conditions};
+use crate::family::{Client, Context, conditions, scripts};
 use crate::limits::MAX_COMMANDS_BEFORE_LOGIN;
 use crate::login::Login;
 use crate::plan::{Plan, is};
@@ -157,10 +157,19 @@ impl Interpreter {
                 let shape = planner(&mut plan, args)?;
                 Work::Run(plan, Form::Command(shape))
             }
+            (Action::Script(call), Some(block)) => {
+                block.queue_script(call.parse(args, self.client.login.rights(), node.scripts()), args);
+                Work::Say(QUEUED)
+            }
+            (Action::Script(call), None) => {
+                let mut plan = Plan::default();
+                let shape =
+                    scripts::plan(&mut plan, call.parse(args, self.client.login.rights(), node.scripts())?)?;
+                Work::Run(plan, Form::Command(shape))
+            }
             (Action::Local(local), Some(block)) => {
                 block.queue(command.name, args, |plan| {
-                    let reply = answer(local, &mut self.client, args, node)?;
-                    self.written_bytes += reply.len();
+                    let reply = answer(local, &mut self.client, args, node, &mut self.written_bytes)?;
                     plan.make_room(0, reply.len())?;
                     Ok(Shape::Written(reply.into()))
                 });
@@ -169,8 +178,7 @@ impl Interpreter {
             (Action::Local(local), None) => match Chart::asked_by(command.name, args) {
                 Some(chart) => Work::Draw(chart),
                 None => {
-                    let reply = answer(local, &mut self.client, args, node)?;
-                    self.written_bytes += reply.len();
+                    let reply = answer(local, &mut self.client, args, node, &mut self.written_bytes)?;
                     Work::Say(reply.into())
                 }
             },
@@ -262,10 +270,17 @@ impl Interpreter {
     }
 }
 
-fn answer(local: Local, client: &mut Client, args: Args, node: &dyn NodeInfo) -> Result<Vec<u8>, Error> {
+fn answer(
+    local: Local,
+    client: &mut Client,
+    args: Args,
+    node: &dyn NodeInfo,
+    work_bytes: &mut usize,
+) -> Result<Vec<u8>, Error> {
     let mut reply = Vec::new();
     let out = Writer { bytes: &mut reply, protocol: client.protocol };
-    local(&mut Context { client, node, out }, args)?;
+    local(&mut Context { client, node, out, work_bytes }, args)?;
+    *work_bytes += reply.len();
     Ok(reply)
 }
 

@@ -9,6 +9,8 @@
 //! 4. its `family`, which answers it on the spot or turns it into a `plan`: steps, and the shape of a reply;
 //! 5. `session`, which decides when it may run, and has `reply` pour its answer into that shape.
 //!
+//! A request with `EVAL` in it then goes through [`script`], which runs it until it is a transaction that commits.
+//!
 //! A new data command is one row in `table` and one function in `family`. Everything else (transactions,
 //! tokens, pipelining, limits, `COMMAND`) follows from those two.
 
@@ -24,11 +26,12 @@ mod node;
 mod plan;
 mod reply;
 mod resp;
+pub mod script;
 mod session;
 mod table;
 
 pub use node::{Member, NodeInfo};
-pub use session::{Request, RequestId, Session};
+pub use session::{Request, RequestId, Session, SlowScript};
 
 /// A command's arguments, borrowed from the input. The name is not among them.
 type Args<'a> = &'a [&'a [u8]];

@@ -32,3 +32,20 @@ pub const MAX_MERGED_COMMANDS: usize = 256;
 pub const PAUSE_OUTPUT_BYTES: usize = 32 << 20;
 /// The connection is dropped when the replies to units already running take its unread output past this.
 pub const MAX_UNREAD_OUTPUT_BYTES: usize = 128 << 20;
+
+/// The longest script.
+pub const MAX_SCRIPT_BYTES: usize = 256 << 10;
+/// The most steps of one run of a transaction's scripts. A step is about one instruction, and this is about half a second.
+pub const MAX_SCRIPT_STEPS: u64 = 100_000_000;
+/// The most memory of a script.
+pub const MAX_SCRIPT_MEMORY_BYTES: usize = 32 << 20;
+/// The most runs of one request. A script is run again for each round of keys that it must fetch from other shards.
+pub const MAX_SCRIPT_RUNS: u32 = 1_024;
+/// The most that it may fetch in all those rounds.
+pub const MAX_SCRIPT_FETCH_BYTES: usize = 64 << 20;
+/// A script that has lost conflicts for this long is refused.
+pub const SCRIPT_RETRY_US: u64 = 1_000_000;
+/// The most pipelined scripts that are merged into one transaction.
+pub const MAX_MERGED_SCRIPTS: usize = 64;
+/// A node forgets its oldest scripts once they take more than this.
+pub const MAX_CACHED_SCRIPT_BYTES: usize = 16 << 20;

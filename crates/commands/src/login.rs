@@ -30,6 +30,15 @@ impl Login {
         }
     }
 
+    /// What a connection that has logged in may do.
+    pub fn rights(self) -> Rights {
+        match self {
+            Self::Unneeded => Rights::Admin,
+            Self::Awaited => Rights::Monitor,
+            Self::Done(rights) => rights,
+        }
+    }
+
     /// Tries a password. As in Redis, a wrong one leaves the connection as it was.
     pub fn attempt(&mut self, node: &dyn NodeInfo, user: &[u8], password: &[u8]) -> Result<(), Error> {
         match self {

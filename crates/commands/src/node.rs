@@ -1,6 +1,8 @@
 //! What the door must know of the node behind it, for `AUTH`, `INFO` and `CLUSTER`.
 
-use skein_data::{Rights, ShardId, SlotMap};
+use skein_data::{Rights, ShardId};
+
+use crate::script::{ScriptCache, ScriptHost};
 
 /// One node, as clients reach it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -14,7 +16,7 @@ pub struct Member {
 }
 
 /// The node that a session belongs to. None of this is asked for on behalf of a data command.
-pub trait NodeInfo {
+pub trait NodeInfo: ScriptHost {
     /// This node's name in the cluster's configuration.
     fn id(&self) -> &str;
     /// `leader`, `follower` or `recovering`.
@@ -23,8 +25,8 @@ pub trait NodeInfo {
     fn ballot(&self) -> u64;
     /// This node's HTTP address, as `host:port`.
     fn http_address(&self) -> String;
-    /// Which shard owns which slots.
-    fn slot_map(&self) -> SlotMap;
+    /// The scripts that it knows.
+    fn scripts(&self) -> &ScriptCache;
     /// A shard's nodes, with the one believed to lead first.
     fn members(&self, shard: ShardId) -> Vec<Member>;
     /// What the user with this password may do, if there is one. Only a locked session asks.

@@ -13,12 +13,25 @@ pub(crate) struct Plan {
     /// It is a `MULTI` block's, so no command may have the whole transaction rejected in order to say no.
     pub is_block: bool,
     payload_bytes: usize,
+    /// Its commands' numbers begin here.
+    first_number: u32,
 }
 
 impl Plan {
     pub fn for_block(steps: usize) -> Self {
         let transaction = Transaction { steps: Vec::with_capacity(steps), token: None };
-        Self { transaction, is_block: true, payload_bytes: 0 }
+        Self { transaction, is_block: true, payload_bytes: 0, first_number: 0 }
+    }
+
+    /// Empties it for a script's next call, which comes after this many steps of its transaction.
+    pub fn start_call(&mut self, earlier_steps: usize) {
+        self.transaction.steps.clear();
+        (self.payload_bytes, self.first_number) = (0, (MAX_STEPS + earlier_steps) as u32);
+    }
+
+    /// A number for the next command, that no other in its transaction has.
+    pub fn command_number(&self) -> u32 {
+        self.first_number + self.steps().len() as u32
     }
 
     pub fn steps(&self) -> &[Step] {
@@ -59,6 +72,11 @@ impl Plan {
         let first = self.steps().len() as u32;
         let moved = other.steps().iter().map(|step| Step { position: first + step.position, ..step.clone() });
         self.transaction.steps.extend(moved);
+        for step in &mut self.transaction.steps[first as usize..] {
+            if let Op::Eval(eval) = &mut step.op {
+                eval.is_merged = true;
+            }
+        }
         Ok(())
     }
 

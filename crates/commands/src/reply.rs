@@ -4,6 +4,7 @@
 //! answer be told again by another node, in another version of the protocol: the resent commands supply the
 //! shapes once more.
 
+use skein_data::script::{Cause, ScriptFailure};
 use skein_data::{Answer, Blob, Key, Kind, Output, Rejection, SLOTS, cursor_at};
 
 use crate::error::Error;
@@ -40,6 +41,8 @@ pub(crate) enum Shape {
     Outcome,
     /// A reply that needs no shard, and was written when its command was queued.
     Written(Box<[u8]>),
+    /// The first output is a script's reply, in RESP3.
+    Script,
 }
 
 /// What to tell of each field.
@@ -71,14 +74,13 @@ impl Form {
             Ok(Answer::TokenMisused) => _ = out.error(&Error::TokenMisused),
             Ok(Answer::TokenExpired) => _ = out.error(&Error::TokenExpired),
             Ok(Answer::SentInFuture) => _ = out.error(&Error::SentInFuture),
-            Ok(Answer::Postponed(_)) => unreachable!("the delegate tries a postponed transaction again"),
+            Ok(Answer::ScriptFailed(failure)) => self.write_script_failure(failure, out),
+            Ok(Answer::Postponed(_) | Answer::Stale(_)) => unreachable!("such a transaction is tried again"),
             Err(refusal) => _ = out.error(refusal),
         }
     }
 
     fn write_rejection(&self, rejection: Rejection, out: &mut Writer) {
-        let command_at =
-            |queued: &[Queued], position| queued.partition_point(|command| command.end <= position);
         match (self, rejection) {
             (Self::Command(Shape::Outcome), _) => out.status("ABORTED"),
             (Self::Command(_), Rejection::Failed { fault, .. }) => out.error(&fault.into()),
@@ -90,6 +92,29 @@ impl Form {
             }
             (Self::Block(queued), Rejection::Failed { position, fault }) => {
                 out.error(&Error::from(fault).in_command(command_at(queued, position)).aborts())
+            }
+        };
+    }
+
+    fn write_script_failure(&self, ScriptFailure { position, cause }: &ScriptFailure, out: &mut Writer) {
+        let index = if let Self::Block(queued) = self { Some(command_at(queued, *position)) } else { None };
+        let aborting = |error: Error| match index {
+            Some(index) => error.in_command(index).aborts(),
+            None => error,
+        };
+        match (self, cause) {
+            (Self::Command(Shape::Outcome), _) => out.status("ABORTED"),
+            // Clients look for these two codes, so they stand in front even in a block.
+            (_, Cause::NoSuchScript) => out.error(&Error::NoSuchScript),
+            (_, &Cause::Rejected(Rejection::Declined { position: call })) => {
+                out.error(&Error::DeclinedInCall { index: index.unwrap_or(0), call })
+            }
+            (_, &Cause::Rejected(Rejection::Failed { position: call, fault })) => {
+                out.error(&aborting(Error::InCall { call, cause: Box::new(fault.into()) }))
+            }
+            (_, Cause::Rejected(Rejection::Conflict)) => out.null_array(),
+            (_, Cause::Error(text)) => {
+                out.error(&aborting(Error::Script(String::from_utf8_lossy(text).into())))
             }
         };
     }
@@ -117,6 +142,10 @@ impl Form {
     }
 }
 
+fn command_at(queued: &[Queued], position: u32) -> usize {
+    queued.partition_point(|command| command.end <= position)
+}
+
 /// Splits off the outputs of the steps before position `end`.
 pub(crate) fn take_before<'a>(outputs: &mut Outputs<'a>, end: u32) -> Outputs<'a> {
     let (taken, rest) = outputs.split_at(outputs.partition_point(|(position, _)| *position < end));
@@ -127,7 +156,7 @@ pub(crate) fn take_before<'a>(outputs: &mut Outputs<'a>, end: u32) -> Outputs<'a
 impl Shape {
     /// Writes one well-formed reply whatever the outputs are. Fingerprints can be made to collide, so a
     /// saved answer may have come from other commands.
-    fn write(&self, outputs: Outputs, out: &mut Writer) {
+    pub fn write(&self, outputs: Outputs, out: &mut Writer) {
         let first = outputs.first().map_or(&Output::Nil, |(_, output)| output);
         let yes = |output: &Output| matches!(output, Output::Integer(1));
         match self {
@@ -149,6 +178,7 @@ impl Shape {
             Self::AllOrNone => out.integer(1),
             Self::Outcome => out.status("COMMITTED"),
             Self::Written(reply) => out.raw(reply),
+            Self::Script => out.translated(if let Output::String(reply) = first { reply } else { &[] }),
         };
     }
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES};
+use crate::script::{Cause, ScriptFailure, Snapshot};
 use crate::{Blob, Due, Fields, Guess, Kind, Version, Walked};
 
 /// What a step found.
@@ -67,6 +68,8 @@ pub enum Fault {
     TooExpensive,
     /// A hash has too many fields whose names were chosen to hash alike.
     FieldsCollide,
+    /// A script's node does not have a page of a hash. No shard says this.
+    PageUnknown,
 }
 
 /// Why a transaction changed nothing. Of several reasons the client is told the least, in this order.
@@ -103,6 +106,10 @@ pub enum Answer {
     Postponed(Box<Hitch>),
     /// Its token is not known, and has a `SENT` far in the future. The token is not saved.
     SentInFuture,
+    /// It changed nothing, because one of its scripts failed.
+    ScriptFailed(Box<ScriptFailure>),
+    /// It changed nothing, not even its token. Its scripts are to run again, on these records; no client sees this.
+    Stale(Vec<Snapshot>),
 }
 
 /// Why an attempt could not be judged.
@@ -131,6 +138,10 @@ pub enum Verdict {
     Bulky(Box<[(u32, u32)]>),
     /// The part has found guesses to be wrong, and these are better.
     Mistaken(Box<[Guess]>),
+    /// A script saw other results than the steps have now.
+    Stale(Box<Snapshot>),
+    /// The part could commit, but a script has raised an error.
+    ScriptFailed(Box<ScriptFailure>),
 }
 
 impl Verdict {
@@ -138,10 +149,9 @@ impl Verdict {
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Yes(outputs) => Output::size_bytes_of(outputs),
-            Self::Overruled(answer) => match &**answer {
-                Answer::Committed(outputs) => Output::size_bytes_of(outputs),
-                _ => 0,
-            },
+            Self::Overruled(answer) => answer.size_bytes(),
+            Self::Stale(snapshot) => snapshot.size_bytes(),
+            Self::ScriptFailed(failure) => failure.size_bytes(),
             Self::Due(keys) => keys.iter().map(|due| OUTPUT_BYTES + due.name.len()).sum(),
             Self::Bulky(sizes) => OUTPUT_BYTES * sizes.len(),
             Self::Mistaken(guesses) => OUTPUT_BYTES * guesses.len(),
@@ -165,11 +175,32 @@ impl Verdict {
     }
 }
 
+impl ScriptFailure {
+    fn size_bytes(&self) -> usize {
+        if let Cause::Error(text) = &self.cause { text.len() } else { 0 }
+    }
+}
+
 impl Answer {
+    /// About what it takes under a token.
+    pub(crate) fn size_bytes(&self) -> usize {
+        match self {
+            Self::Committed(outputs) => Output::size_bytes_of(outputs),
+            Self::ScriptFailed(failure) => failure.size_bytes(),
+            _ => 0,
+        }
+    }
+
+    /// Whether it ends the request, and so is saved under its token.
+    pub fn is_final(&self) -> bool {
+        !matches!(self, Self::Postponed(_) | Self::Stale(_))
+    }
+
     /// Combines the verdicts of all of a transaction's shards.
     pub fn of(verdicts: &[Verdict]) -> Self {
         let (mut outputs, mut due, mut is_bulky) = (Vec::new(), Vec::new(), false);
         let (mut rejection, mut guesses) = (None, Vec::new());
+        let (mut snapshots, mut failure) = (Vec::new(), None);
         for verdict in verdicts {
             match verdict {
                 Verdict::Overruled(answer) => return (**answer).clone(),
@@ -180,6 +211,8 @@ impl Answer {
                 Verdict::Due(keys) => due.extend_from_slice(keys),
                 Verdict::Bulky(_) => is_bulky = true,
                 Verdict::Mistaken(better) => guesses.extend_from_slice(better),
+                Verdict::Stale(snapshot) => snapshots.push((**snapshot).clone()),
+                Verdict::ScriptFailed(failed) => failure = Some(failed.clone()),
             }
         }
         // A part without a verdict might have had a lesser rejection than the others have.
@@ -191,8 +224,12 @@ impl Answer {
             guesses.dedup_by_key(|guess| guess.command);
             return Self::Postponed(Box::new(Hitch::Guesses(guesses)));
         }
-        if let Some(rejection) = rejection {
-            return Self::Rejected(rejection);
+        // Whatever else a stale run did or failed to do, it might not have on fresh data.
+        if !snapshots.is_empty() {
+            return Self::Stale(snapshots);
+        }
+        if let Some(refusal) = rejection.map(Self::Rejected).or(failure.map(Self::ScriptFailed)) {
+            return refusal;
         }
         let Some(spare_bytes) =
             MAX_OUTPUT_BYTES.checked_sub(verdicts.iter().map(Verdict::output_bytes).sum())

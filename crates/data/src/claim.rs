@@ -67,7 +67,8 @@ impl Part {
     /// The same, under whatever short names the caller has for the keys. Keys that it gives no name are left out.
     pub fn claims_by<N: Ord>(&self, mut name: impl FnMut(&Key) -> Option<N>) -> Vec<(N, Claim)> {
         let mut claims = Vec::with_capacity(self.steps.len() + 1);
-        claims.extend(self.steps.iter().filter_map(|step| Some((name(&step.key)?, Claim::of(&step.op)))));
+        let steps = self.steps.iter().filter(|step| step.op.uses_key());
+        claims.extend(steps.filter_map(|step| Some((name(&step.key)?, Claim::of(&step.op)))));
         claims.extend(self.token.iter().filter_map(|token| Some((name(&token.key)?, Claim::Write))));
         claims.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         claims.dedup_by(|(key, claim), (kept_key, kept)| {

@@ -9,7 +9,7 @@
 use std::ops::{Add, AddAssign};
 
 use crate::limits::{MAX_COST_BYTES, RECORD_COST_BYTES};
-use crate::{Answer, Key, Output, Record, Value};
+use crate::{Key, Record, Value};
 
 /// The length of the longest 64-bit integer in decimal.
 pub(crate) const MAX_INTEGER_BYTES: usize = 20;
@@ -71,10 +71,7 @@ impl Record {
     pub fn size_bytes(&self) -> usize {
         match &self.value {
             Value::String(value) => value.len().saturating_sub(MAX_INTEGER_BYTES),
-            Value::Token(token) => match &token.answer {
-                Answer::Committed(outputs) => Output::size_bytes_of(outputs),
-                _ => 0,
-            },
+            Value::Token(token) => token.answer.size_bytes(),
             Value::Hash(hash) => hash.inline_bytes(),
             Value::Page(page) => page.size_bytes(),
             Value::LargeField(field) => field.0.len() + field.1.len(),

@@ -1,6 +1,6 @@
 //! A part's steps, run one after another on a view with their own writes laid over it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::guess::Findings;
 use crate::limits::{CHEAP_COST_BYTES, MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
@@ -33,6 +33,8 @@ pub(crate) struct Draft<'a, V> {
     /// The keys that were found past their deadlines. If there are any, nothing else that was found counts.
     pub due: Vec<Due>,
     pub findings: Findings,
+    /// The keys on which a script saw other results.
+    pub stale: BTreeSet<Key>,
     pub output_bytes: usize,
     /// The outputs that the shard has voted, if this is a replay.
     pub voted: Option<&'a [(u32, Output)]>,
@@ -99,6 +101,7 @@ impl<'a, V: View> Draft<'a, V> {
             flushed: false,
             due: Vec::new(),
             findings: Findings::default(),
+            stale: BTreeSet::new(),
             output_bytes: 0,
             voted: None,
         }
@@ -117,10 +120,19 @@ impl<'a, V: View> Draft<'a, V> {
         if self.is_exhausted { Err(Fault::TooExpensive) } else { Ok(()) }
     }
 
-    pub fn run(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
+    #[inline]
+    pub fn prepare(&mut self, part: &Part) {
         let writing = part.steps.iter().filter(|step| step.op.writes()).count();
         self.written.writes.reserve_exact(writing + usize::from(part.token.is_some()));
         self.findings.is_whole = part.ration_bytes.is_none();
+    }
+
+    /// Runs the steps other than conditions, as far as the first that fails.
+    pub fn run(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
+        if part.has_expectations() {
+            return self.validate(part);
+        }
+        self.prepare(part);
         let mut outputs = Vec::new();
         for Step { position, key, op } in &part.steps {
             let failed = |fault| Rejection::Failed { position: *position, fault };
@@ -130,14 +142,25 @@ impl<'a, V: View> Draft<'a, V> {
             };
             self.afford(0).map_err(failed)?;
             if let Some(output) = output {
-                self.output_bytes += output.payload_bytes();
-                if self.output_bytes > MAX_OUTPUT_BYTES {
-                    return Err(failed(Fault::OutputTooLarge));
-                }
-                outputs.push((*position, output));
+                self.keep(*position, output, &mut outputs).map_err(failed)?;
             }
         }
         Ok(outputs)
+    }
+
+    #[inline]
+    pub fn keep(
+        &mut self,
+        position: u32,
+        output: Output,
+        outputs: &mut Vec<(u32, Output)>,
+    ) -> Result<(), Fault> {
+        self.output_bytes += output.payload_bytes();
+        if self.output_bytes > MAX_OUTPUT_BYTES {
+            return Err(Fault::OutputTooLarge);
+        }
+        outputs.push((position, output));
+        Ok(())
     }
 
     /// A batch of large keys to expire must not fail as a whole, again and again. So it stops at half of the limit, and
@@ -151,9 +174,11 @@ impl<'a, V: View> Draft<'a, V> {
             }
     }
 
-    fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, Fault> {
+    pub fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, Fault> {
         Ok(Some(match op {
-            Op::Guard(_) | Op::Require(_) => return Ok(None),
+            Op::Guard(_) | Op::Require(_) | Op::Expect(_) | Op::Fail(_) => return Ok(None),
+            Op::Return(reply) => Output::String(reply.clone()),
+            Op::Eval(_) => unreachable!("a script is run before its transaction is sent"),
             Op::Get => string(self.get(key)?.as_ref())?.cloned().map_or(Output::Nil, Output::String),
             Op::GetIfString => match self.get(key)?.map(|record| record.value) {
                 Some(Value::String(value)) => Output::String(value),

@@ -2,12 +2,16 @@
 
 use crate::draft::{Draft, look};
 use crate::planted::{Bug, planted};
+use crate::script::{Cause, ScriptFailure, Snapshot};
 use crate::{
     Answer, Budget, Cost, Key, Op, Output, Part, Record, Rejection, Stamp, Step, TokenWindow, Verdict,
 };
 
 /// A shard's data at one point in its history.
 pub trait View {
+    /// Whether it may lack records that exist. Only a script's first guess at the data does.
+    const IS_PARTIAL: bool = false;
+
     /// What is stored under `key`.
     fn get(&self, key: &Key) -> Option<Record>;
 
@@ -15,6 +19,11 @@ pub trait View {
     /// [`CHEAP_COST_BYTES`](crate::limits::CHEAP_COST_BYTES).
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
         Some(self.get(key))
+    }
+
+    /// The same, except that it may also give up instead of waiting for a disk.
+    fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
+        self.get_if_small(key)
     }
 }
 
@@ -81,7 +90,7 @@ fn settle(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &
     if !committed {
         writes.clear();
     }
-    if matches!(answer, Answer::Postponed(_)) && !planted(Bug::PostponementSpendsToken) {
+    if !answer.is_final() && !planted(Bug::PostponementSpendsToken) {
         return Cost::default();
     }
     let Some(token) = part.token.as_ref().filter(|_| committed || !planted(Bug::TokenSavedOnlyOnCommit))
@@ -166,16 +175,30 @@ fn execute(
         Some(failure @ Rejection::Failed { .. }) if !draft.is_exhausted => {
             Err(draft.run(part).err().map_or(failure, |own| own.min(failure)))
         }
-        Some(rejection) => Err(rejection),
+        Some(rejection) => {
+            // A condition that a stale run has set says nothing.
+            _ = part.has_expectations().then(|| draft.run(part));
+            Err(rejection)
+        }
         None => draft.run(part),
     };
     let gave_up = draft.is_exhausted && allowance_bytes < limit_bytes;
-    (!gave_up).then(|| conclude(part, ran, draft.cost() + token_cost, draft))
+    if gave_up {
+        return None;
+    }
+    let mut cost = draft.cost() + token_cost;
+    let mut snapshot = None;
+    if !draft.stale.is_empty() {
+        let (records, more) = part.snapshot(&draft.stale, window.time(), budget, view)?;
+        (snapshot, cost) = (Some(Box::new(records)), cost + more);
+    }
+    Some(conclude(part, ran, snapshot, cost, draft))
 }
 
 fn conclude(
     part: &Part,
     ran: Result<Vec<(u32, Output)>, Rejection>,
+    snapshot: Option<Box<Snapshot>>,
     cost: Cost,
     draft: Draft<impl View>,
 ) -> Applied {
@@ -189,6 +212,13 @@ fn conclude(
     // Even a failure may be only the fault of a wrong guess.
     if let Some(guesses) = draft.findings.mistakes() {
         return without_effect(Verdict::Mistaken(guesses));
+    }
+    if let Some(snapshot) = snapshot {
+        return without_effect(Verdict::Stale(snapshot));
+    }
+    if let (Ok(_), Some(Step { position, op: Op::Fail(text), .. })) = (&ran, part.steps.last()) {
+        let failure = ScriptFailure { position: *position, cause: Cause::Error(text.clone()) };
+        return without_effect(Verdict::ScriptFailed(Box::new(failure)));
     }
     match ran {
         Err(rejection) => without_effect(Verdict::No(rejection)),

@@ -71,6 +71,11 @@ impl Key {
         rest.split_at(u32::from_be_bytes(*length) as usize)
     }
 
+    /// The name of the client's key that it belongs to, if it is that or one of its pages.
+    pub fn owner(&self) -> &[u8] {
+        if self.space == Space::Page { &self.name[..self.name.len() - size_of::<u32>()] } else { &self.name }
+    }
+
     /// The key of the steps that concern all keys.
     pub fn all() -> Self {
         Self { space: Space::All, name: Blob::default() }

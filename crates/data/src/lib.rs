@@ -25,6 +25,7 @@ mod op;
 pub mod planted;
 mod record;
 mod rights;
+pub mod script;
 mod step_encoding;
 mod token;
 mod transaction;

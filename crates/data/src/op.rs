@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::record::{counter, string};
+use crate::script::{Eval, Expected};
 use crate::{Blob, Fault, HashOp, JointOp, LifetimeOp, Record, Version, Walk};
 
 /// A test of one key.
@@ -82,6 +83,14 @@ pub enum Op {
     Walk(Box<Walk>),
     /// One step of a command that sets several keys if none of them exists.
     Joint(Box<JointOp>),
+    /// A [script](crate::script). A run of it replaces this step, which no shard is sent.
+    Eval(Box<Eval>),
+    /// Takes the result of the step before it, which has the same key. If that is another, the transaction is stale.
+    Expect(Expected),
+    /// Outputs a script's reply. Its key only says which shard does that.
+    Return(Blob),
+    /// Undoes the transaction with a script's error, unless it is stale or rejected. It comes last, and its key only says which shard does that.
+    Fail(Blob),
 }
 
 impl Op {
@@ -91,16 +100,22 @@ impl Op {
             Self::Guard(_) | Self::Require(_) | Self::Get | Self::GetIfString | Self::Exists => false,
             Self::Kind | Self::Length | Self::Version | Self::Walk(_) => false,
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
-            Self::Increment(_) | Self::Add(_) | Self::Flush => true,
+            Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) => true,
+            Self::Expect(_) | Self::Return(_) | Self::Fail(_) => false,
             Self::Lifetime(op) => **op != LifetimeOp::Left,
             Self::Hash(op) => op.writes(),
             Self::Joint(op) => op.value().is_some(),
         }
     }
 
-    /// Whether its output can hold values, and not just a number or the like.
+    /// Whether it reads or writes its key itself.
+    pub fn uses_key(&self) -> bool {
+        !matches!(self, Self::Expect(_) | Self::Return(_) | Self::Fail(_))
+    }
+
+    /// Whether it can put values in a verdict, and not just a number or the like.
     pub(crate) fn outputs_value(&self) -> bool {
-        matches!(self, Self::Get | Self::GetIfString | Self::Hash(_) | Self::Walk(_))
+        matches!(self, Self::Get | Self::GetIfString | Self::Hash(_) | Self::Walk(_)) || !self.uses_key()
     }
 
     /// Whether it neither stores nor outputs a value: it removes keys, or tells a few bytes about one. Changing a deadline
@@ -123,7 +138,8 @@ impl Op {
         match self {
             Self::Guard(condition) | Self::Require(condition) => compared(condition),
             Self::SetIf(condition, value) => compared(condition) + value.len(),
-            Self::Set(value) | Self::Append(value) => value.len(),
+            Self::Set(value) | Self::Append(value) | Self::Return(value) | Self::Fail(value) => value.len(),
+            Self::Eval(eval) => eval.size_bytes(),
             Self::Lifetime(op) => match &**op {
                 LifetimeOp::Set { value, condition, .. } => {
                     value.len() + condition.as_ref().map_or(0, compared)

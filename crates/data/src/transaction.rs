@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_PART_WHEN_FULL_BYTES};
+use crate::script::Eval;
 use crate::{Key, LifetimeOp, Op, ShardId, SlotMap, Space, Token};
 
 /// One operation on one key.
@@ -20,9 +21,10 @@ pub struct Step {
 }
 
 /// What a client asks for, to be done atomically.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Transaction {
     /// The steps, in the order in which they run.
+    #[serde(with = "crate::step_encoding")]
     pub steps: Vec<Step>,
     /// The token under which the answer is saved, or whose answer is asked for.
     pub token: Option<Token>,
@@ -52,7 +54,9 @@ impl From<Transaction> for Part {
 impl Part {
     /// The keys that running it looks up, each with its place for [`Part::key`]. An overwrite does not look.
     pub fn lookups(&self) -> impl Iterator<Item = (usize, &Key)> {
-        let looks = |(_, step): &(usize, &Step)| !matches!(step.op, Op::Set(_) | Op::Flush | Op::Walk(_));
+        let looks = |(_, step): &(usize, &Step)| {
+            step.op.uses_key() && !matches!(step.op, Op::Set(_) | Op::Flush | Op::Walk(_))
+        };
         let steps = self.steps.iter().enumerate().filter(looks).map(|(at, step)| (at, &step.key));
         steps.chain(self.token.iter().map(|token| (self.steps.len(), &token.key)))
     }
@@ -85,7 +89,7 @@ impl Part {
 }
 
 impl Step {
-    fn payload_bytes(&self) -> usize {
+    pub(crate) fn payload_bytes(&self) -> usize {
         self.key.name.len() + self.op.payload_bytes()
     }
 
@@ -103,6 +107,11 @@ impl Transaction {
     /// Whether the transaction can change anything.
     pub fn writes(&self) -> bool {
         self.token.is_some() || self.steps.iter().any(|step| step.op.writes())
+    }
+
+    /// Its scripts. If it has any, they must be run before it can be sent.
+    pub fn scripts(&self) -> impl Iterator<Item = &Eval> {
+        self.steps.iter().filter_map(|step| if let Op::Eval(eval) = &step.op { Some(&**eval) } else { None })
     }
 
     /// Roughly the memory that the transaction takes.

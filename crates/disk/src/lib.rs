@@ -96,6 +96,10 @@ impl View for Store {
             }
         }
     }
+
+    fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
+        Store::get_if_cached(self, key).ok()
+    }
 }
 
 impl View for Disk {
@@ -105,6 +109,10 @@ impl View for Disk {
 
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
         self.store.get_if_small(key)
+    }
+
+    fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
+        View::get_if_cached(&self.store, key)
     }
 }
 

@@ -46,6 +46,10 @@ marks! {
     RecoveredWithoutExcluded,
     /// A replica dropped blocks that a deposed leader had sent.
     LogTruncated,
+    /// A leader ran a stale script again.
+    ScriptRanAtLeader,
+    /// It did so after the script had been proposed and had waited.
+    ScriptAmended,
     /// A follower found a gap in its log.
     GapFetched,
     /// A recovering replica copied blocks from a peer.

@@ -39,6 +39,14 @@ impl Prepared {
         }
     }
 
+    /// Sends along the request whose scripts have left this transaction, which must have one shard. Its leader may then
+    /// replace the steps with those of a later run, so it counts as a write.
+    pub fn attach_program(&mut self, program: Arc<Transaction>) {
+        let [(_, share)] = &mut self.shares[..] else { panic!("only one shard can run a script again") };
+        (self.writes, self.bytes) = (true, self.bytes + program.size_bytes());
+        Arc::make_mut(share).program = Some(program);
+    }
+
     /// Encodes its shares, which is otherwise left to whoever first needs that. A command of kilobytes that repeats a long
     /// key can come to megabytes, so a host does this only for requests that it has not refused.
     pub fn encode(&self) {
@@ -91,8 +99,9 @@ pub struct Share {
     packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
     flushes: bool,
-    /// It is sent, but not logged.
+    /// These two are sent, but not logged.
     is_sparse: bool,
+    program: Option<Arc<Transaction>>,
     /// It means something only on this node, and is not sent.
     fetched: OnceLock<Fetched>,
 }
@@ -129,7 +138,24 @@ impl Share {
     }
 
     fn new(part: Part, packed: OnceLock<Packed>) -> Self {
-        Self { flushes: part.flushes(), part, packed, is_sparse: false, fetched: OnceLock::new() }
+        Self {
+            flushes: part.flushes(),
+            part,
+            packed,
+            is_sparse: false,
+            program: None,
+            fetched: OnceLock::new(),
+        }
+    }
+
+    /// The share that a later run of its scripts has left.
+    pub(crate) fn with_steps_of(&self, part: Part) -> Self {
+        Self { is_sparse: self.is_sparse, program: self.program.clone(), ..part.into() }
+    }
+
+    /// See [`Prepared::attach_program`].
+    pub fn program(&self) -> Option<&Arc<Transaction>> {
+        self.program.as_ref()
     }
 
     /// Whether its request is marked as [sparse](Prepared::mark_sparse).
@@ -188,15 +214,15 @@ impl Deref for Share {
 
 impl Serialize for Share {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.is_sparse, self.packed()).serialize(serializer)
+        (self.is_sparse, &self.program, self.packed()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Share {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (is_sparse, packed) = <(bool, Packed)>::deserialize(deserializer)?;
+        let (is_sparse, program, packed) = <(bool, _, Packed)>::deserialize(deserializer)?;
         let part = postcard::from_bytes(&packed.0).map_err(de::Error::custom)?;
-        Ok(Self { is_sparse, ..Self::new(part, packed.into()) })
+        Ok(Self { is_sparse, program, ..Self::new(part, packed.into()) })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES};
+use skein_data::script::RunScripts;
 use skein_data::{Budget, SlotMap};
 
 use crate::Generation;
@@ -41,6 +42,8 @@ pub struct Settings {
     pub reservation_us: u64,
     /// Whether to report the [`Event`](crate::Event)s of single transactions.
     pub trace: bool,
+    /// Lets a leader run a stale script of its own shard again. Without it, only delegates do.
+    pub run_scripts: Option<RunScripts>,
     /// The timers, as they would be if messages and syncs took no time. A replica adds what it measures.
     pub timing: Timing,
     /// The bounds on queues.
@@ -59,6 +62,7 @@ impl Settings {
             keep_tokens_ms: 3_600_000,
             reservation_us: 100 * MS,
             trace: false,
+            run_scripts: None,
             timing: Timing::default(),
             limits: Limits::default(),
         }

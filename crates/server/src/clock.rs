@@ -19,9 +19,12 @@ impl Clock {
     }
 
     pub fn now(&self) -> Now {
-        let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        Now { monotonic_us: self.monotonic_us(), wall_us: wall.as_micros() as u64 }
+        Now { monotonic_us: self.monotonic_us(), wall_us: unix_us() }
     }
+}
+
+pub(crate) fn unix_us() -> u64 {
+    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64
 }
 
 /// The processor time that this thread has used. Unlike the other clocks, this takes a system call.

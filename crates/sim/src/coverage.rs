@@ -47,7 +47,8 @@ impl Sight {
             Ok(Answer::Rejected(Rejection::Failed { fault: skein_data::Fault::TooExpensive, .. })) => {
                 Self::TooExpensive
             }
-            Ok(Answer::Rejected(Rejection::Failed { .. })) => Self::Failed,
+            Ok(Answer::Rejected(Rejection::Failed { .. }) | Answer::ScriptFailed(_)) => Self::Failed,
+            Ok(Answer::Stale(_)) => Self::Conflict,
             Ok(Answer::TokenMisused) => Self::TokenMisused,
             Ok(Answer::TokenExpired) => Self::TokenExpired,
             Ok(Answer::SentInFuture) => Self::SentInFuture,

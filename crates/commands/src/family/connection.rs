@@ -8,7 +8,7 @@ use crate::error::{Error, quote};
 use crate::limits::MAX_CLIENT_NAME_BYTES;
 use crate::login::{DEFAULT_USER, Login};
 use crate::plan::{integer, is};
-use crate::resp::Protocol;
+use crate::resp::{Protocol, Writer};
 
 const CLIENT: Subcommands = Subcommands {
     parent: "CLIENT",
@@ -22,7 +22,7 @@ const CLIENT: Subcommands = Subcommands {
 };
 
 /// `AUTH [user] password`
-pub fn auth(Context { client, node, out }: &mut Context, args: Args) -> Result<(), Error> {
+pub fn auth(Context { client, node, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
     let (user, password) = match *args {
         [_] if client.login == Login::Unneeded => {
             return Err(Error::Invalid(
@@ -58,7 +58,7 @@ pub fn hello(context: &mut Context, args: Args) -> Result<(), Error> {
             _ => return Err(Error::HelloOption(quote(option))),
         }
     }
-    let Context { client, out, node } = context;
+    let Context { client, out, node, .. } = context;
     match credentials {
         Some((user, password)) => client.login.attempt(*node, user, password)?,
         None => client.login.check_done()?,
@@ -104,9 +104,13 @@ fn client_name(word: &[u8]) -> Result<String, Error> {
 }
 
 pub fn ping(context: &mut Context, args: Args) -> Result<(), Error> {
+    write_pong(args, &mut context.out)
+}
+
+pub fn write_pong(args: Args, out: &mut Writer) -> Result<(), Error> {
     match args {
-        [] => context.out.status("PONG"),
-        [message] => context.out.bulk(message),
+        [] => out.status("PONG"),
+        [message] => out.bulk(message),
         _ => return Err(Error::Arity("ping")),
     };
     Ok(())
@@ -118,10 +122,15 @@ pub fn echo(context: &mut Context, args: Args) -> Result<(), Error> {
 }
 
 pub fn select(context: &mut Context, args: Args) -> Result<(), Error> {
-    if integer(args[0])? != 0 {
+    write_selected(args[0], &mut context.out)
+}
+
+pub fn write_selected(database: &[u8], out: &mut Writer) -> Result<(), Error> {
+    if integer(database)? != 0 {
         return Err(Error::Invalid("DB index is out of range"));
     }
-    accept(context, args)
+    out.ok();
+    Ok(())
 }
 
 /// Agrees to something that is so already.

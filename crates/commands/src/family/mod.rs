@@ -6,6 +6,7 @@ pub(crate) mod connection;
 pub(crate) mod hashes;
 pub(crate) mod keys;
 pub(crate) mod lifetimes;
+pub(crate) mod scripts;
 pub(crate) mod server;
 pub(crate) mod strings;
 pub(crate) mod walks;
@@ -37,6 +38,8 @@ pub(crate) struct Context<'a> {
     pub client: &'a mut Client,
     pub node: &'a dyn NodeInfo,
     pub out: Writer<'a>,
+    /// The work that it has done besides writing its reply, as so many bytes written.
+    pub work_bytes: &'a mut usize,
 }
 
 /// A command with subcommands, each written as its full name and its arguments: `("client|id", "")`.

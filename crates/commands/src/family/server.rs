@@ -7,6 +7,7 @@ use super::{Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
 use crate::glob::Glob;
 use crate::plan::is;
+use crate::resp::Writer;
 use crate::{Args, NodeInfo};
 
 const CONFIG: Subcommands = Subcommands { parent: "CONFIG", usages: &[("config|get", "<pattern> ...")] };
@@ -15,6 +16,16 @@ const CONFIG: Subcommands = Subcommands { parent: "CONFIG", usages: &[("config|g
 const MAX_PATTERNS: usize = 256;
 
 type Fields = Vec<(&'static str, String)>;
+
+pub fn time(context: &mut Context, _: Args) -> Result<(), Error> {
+    write_time(context.node.unix_us(), &mut context.out);
+    Ok(())
+}
+
+pub fn write_time(unix_us: u64, out: &mut Writer) {
+    let mut digits = itoa::Buffer::new();
+    out.array(2).bulk(digits.format(unix_us / 1_000_000)).bulk(digits.format(unix_us % 1_000_000));
+}
 
 pub fn info(context: &mut Context, args: Args) -> Result<(), Error> {
     let asked = |name| args.iter().any(|arg| is(arg, name));

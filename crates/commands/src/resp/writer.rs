@@ -1,6 +1,6 @@
 //! Writes replies. This is the only place that knows how RESP2 and RESP3 differ.
 
-use skein_data::Output;
+use skein_data::{Output, parse_integer};
 
 use crate::error::Error;
 
@@ -81,6 +81,52 @@ impl Writer<'_> {
 
     pub fn map(&mut self, pairs: usize) -> &mut Self {
         self.line(self.either(b'*', b'%'), self.either(2 * pairs, pairs))
+    }
+
+    /// One reply that is given in RESP3. If it is not that, it becomes null.
+    pub fn translated(&mut self, resp3: &[u8]) -> &mut Self {
+        let start = self.bytes.len();
+        if self.translate(resp3).is_none() {
+            self.bytes.truncate(start);
+            self.null();
+        }
+        self
+    }
+
+    fn translate(&mut self, mut rest: &[u8]) -> Option<()> {
+        let mut awaited: usize = 1;
+        while awaited > 0 {
+            let (&marker, after) = rest.split_first()?;
+            let (line, after) = after.split_at(after.iter().position(|byte| b"\r\n".contains(byte))?);
+            let count = || usize::try_from(parse_integer(line)?).ok();
+            (rest, awaited) = (after.strip_prefix(b"\r\n")?, awaited - 1);
+            let is_resp2 = self.protocol == Protocol::Resp2;
+            match marker {
+                b'_' => self.null(),
+                b'#' if is_resp2 => self.integer(u8::from(line == b"t")),
+                b',' | b'(' if is_resp2 => self.bulk(line),
+                b'+' | b'-' | b':' | b'#' | b',' | b'(' => self.raw(&[marker]).raw(line).raw(b"\r\n"),
+                b'$' | b'=' => {
+                    let (text, after) = rest.split_at_checked(count()?)?;
+                    rest = after.strip_prefix(b"\r\n")?;
+                    match marker {
+                        b'=' if is_resp2 => self.bulk(text.get("txt:".len()..)?),
+                        _ => self.line(marker, text.len()).raw(text).raw(b"\r\n"),
+                    }
+                }
+                b'*' | b'~' | b'%' => {
+                    let count = count().filter(|&count| count <= rest.len())?;
+                    awaited += if marker == b'%' { 2 * count } else { count };
+                    match marker {
+                        b'*' => self.array(count),
+                        b'~' => self.set(count),
+                        _ => self.map(count),
+                    }
+                }
+                _ => return None,
+            };
+        }
+        rest.is_empty().then_some(())
     }
 
     /// Opens the pair that answers `ASYNC id`. The reply follows.

@@ -1,13 +1,16 @@
 //! One client's connection: what to run next, and when to stop reading.
 
 mod ordered;
+mod scripts;
 mod watches;
 
 use std::fmt::Display;
 
-use skein_data::{Answer, Map, Transaction};
+use skein_data::{Answer, Map};
 
 use self::ordered::Ordered;
+pub use self::scripts::SlowScript;
+use self::scripts::{Need, Scripts};
 use crate::NodeInfo;
 use crate::error::{Error, ProtocolError};
 use crate::family::cluster::Chart;
@@ -19,6 +22,7 @@ use crate::limits::{
 use crate::login::Login;
 use crate::reply::Form;
 use crate::resp::{Buffer, Protocol, Reader, Writer};
+use crate::script::Attempt;
 
 /// Formatting a reply takes about as long as copying it this many times.
 const FORMATTING_FACTOR: usize = 4;
@@ -29,7 +33,7 @@ const HELD_OUTPUT_BYTES: usize = 1 << 10;
 /// Room for more `ASYNC` units than this is given back once it is mostly unused.
 const KEPT_FLIGHTS: usize = 256;
 
-/// Names a request within its session. None is used twice.
+/// Names a request within its session. A script uses one for each of its runs, in turn. No other is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
@@ -37,7 +41,10 @@ pub struct RequestId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// Run this transaction, which is never empty, and call [`Session::complete`].
-    Run(Transaction),
+    Run(Attempt),
+    /// Have a thread that can take its time [run](SlowScript::run) this, and call [`Session::slow_script_ran`]. Or else refuse
+    /// it with [`Session::complete`].
+    RunSlow(Box<SlowScript>),
     /// Take a moment to learn who leads each shard, and call [`Session::leaders_found`].
     FindLeaders,
 }
@@ -79,6 +86,7 @@ pub struct Session {
     ordered_request: Option<RequestId>,
     flights: Map<RequestId, Flight>,
     flight_bytes: usize,
+    scripts: Scripts,
     /// How many of the flights wait for the map.
     map_flights: usize,
     ids_issued: u64,
@@ -98,6 +106,7 @@ impl Session {
             ordered_request: None,
             flights: Map::default(),
             flight_bytes: 0,
+            scripts: Scripts::default(),
             map_flights: 0,
             ids_issued: 0,
             output: Buffer::default(),
@@ -201,6 +210,27 @@ impl Session {
         budget_bytes: &mut isize,
     ) -> Option<(RequestId, Request)> {
         loop {
+            match self.scripts.poll(node, budget_bytes) {
+                Some((id, Need::Request(request))) => return Some((id, request)),
+                Some((id, Need::Reply(answer))) => self.reply(id, &answer),
+                None => match self.next_request(node, budget_bytes)? {
+                    (id, Request::Run(Attempt { transaction, .. }))
+                        if transaction.scripts().next().is_some() =>
+                    {
+                        self.scripts.start(id, transaction, node);
+                    }
+                    other => return Some(other),
+                },
+            }
+        }
+    }
+
+    fn next_request(
+        &mut self,
+        node: &impl NodeInfo,
+        budget_bytes: &mut isize,
+    ) -> Option<(RequestId, Request)> {
+        loop {
             // Reading comes first, so that as much of a pipeline as possible can be merged.
             while let Some(unit) = self.next_unit(node, budget_bytes) {
                 if let Some(request) = self.accept(unit) {
@@ -215,7 +245,7 @@ impl Session {
             if let Some(request) = self.ordered.advance(&mut self.output) {
                 let id = self.issue_id();
                 self.ordered_request = Some(id);
-                if let Request::Run(transaction) = &request {
+                if let Request::Run(Attempt { transaction, .. }) = &request {
                     *budget_bytes -= transaction.size_bytes() as isize;
                 }
                 return Some((id, request));
@@ -229,10 +259,23 @@ impl Session {
     /// Takes the answer to a [`Request::Run`], or the reason why it was not and never will be applied.
     pub fn complete(&mut self, id: RequestId, answer: Result<Answer, impl Display>) {
         let answer = answer.map_err(|refusal| Error::TryAgain(refusal.to_string()));
+        if let Some(answer) = self.scripts.on_answer(id, answer) {
+            self.reply(id, &answer);
+        }
+    }
+
+    /// Takes back a [`Request::RunSlow`] that has been run.
+    pub fn slow_script_ran(&mut self, id: RequestId, script: SlowScript) {
+        if self.phase != Phase::Dropped {
+            self.scripts.on_slow_run(id, script);
+        }
+    }
+
+    fn reply(&mut self, id: RequestId, answer: &Result<Answer, Error>) {
         self.conclude(id, |flight, output, ordered| match flight {
-            None => ordered.complete(&answer, output),
+            None => ordered.complete(answer, output),
             Some(Flight { tag, protocol, awaited: Awaited::Answer(form), .. }) => {
-                form.write(&answer, Writer { bytes: output.tail(), protocol }.tag(tag));
+                form.write(answer, Writer { bytes: output.tail(), protocol }.tag(tag));
             }
             Some(_) => panic!("{id:?} is not for a transaction"),
         });
@@ -255,9 +298,7 @@ impl Session {
             return;
         }
         let flight = self.flights.remove(&id);
-        if self.flights.capacity() > KEPT_FLIGHTS.max(8 * self.flights.len()) {
-            self.flights.shrink_to(2 * self.flights.len());
-        }
+        shrink_if_sparse(&mut self.flights);
         match &flight {
             Some(flight) => {
                 self.flight_bytes -= flight.size_bytes;
@@ -277,7 +318,7 @@ impl Session {
     }
 
     fn pending_bytes(&self) -> usize {
-        self.flight_bytes + self.ordered.size_bytes()
+        self.flight_bytes + self.ordered.size_bytes() + self.scripts.fetched_bytes
     }
 
     fn has_room(&self) -> bool {
@@ -339,7 +380,7 @@ impl Session {
         let size_bytes = work.size_bytes();
         let (request, awaited) = match work {
             Work::Run(plan, form) if !plan.is_empty() => {
-                (Request::Run(plan.transaction), Awaited::Answer(form))
+                (Request::Run(plan.transaction.into()), Awaited::Answer(form))
             }
             Work::Draw(chart) => (Request::FindLeaders, Awaited::Leaders(chart)),
             local => {
@@ -359,5 +400,11 @@ impl Session {
         self.map_flights += usize::from(matches!(awaited, Awaited::Leaders(_)));
         self.flights.insert(id, Flight { tag, protocol, size_bytes, awaited });
         Some((id, request))
+    }
+}
+
+fn shrink_if_sparse<T>(requests: &mut Map<RequestId, T>) {
+    if requests.capacity() > KEPT_FLIGHTS.max(8 * requests.len()) {
+        requests.shrink_to(2 * requests.len());
     }
 }

@@ -14,7 +14,7 @@ use super::watches::Watches;
 use crate::NodeInfo;
 use crate::error::Error;
 use crate::interpreter::Work;
-use crate::limits::MAX_MERGED_COMMANDS;
+use crate::limits::{MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
 use crate::plan::Plan;
 use crate::reply::{Form, Outputs, Shape, take_before};
 use crate::resp::{Buffer, Protocol, Writer};
@@ -38,6 +38,10 @@ impl Entry {
             Work::Run(plan, Form::Command(_)) => Some(plan).filter(|plan| !plan.walks()),
             _ => None,
         }
+    }
+
+    fn is_script(&self) -> bool {
+        matches!(self.work, Work::Run(_, Form::Command(Shape::Script)))
     }
 
     fn steps(&self) -> u32 {
@@ -125,11 +129,11 @@ impl Ordered {
     fn start(&mut self) -> Request {
         if let Some((entries, merged)) = self.merge() {
             self.running = entries;
-            return Request::Run(merged.transaction);
+            return Request::Run(merged.transaction.into());
         }
         self.running = 1;
         match &mut self.queue[0].work {
-            Work::Run(plan, _) => Request::Run(std::mem::take(plan).transaction),
+            Work::Run(plan, _) => Request::Run(std::mem::take(plan).transaction.into()),
             _ => Request::FindLeaders,
         }
     }
@@ -140,8 +144,12 @@ impl Ordered {
             return None;
         }
         let (mut merged, mut entries, mut writes) = (Plan::default(), 0, false);
-        for (index, entry) in self.queue.iter().take(MAX_MERGED_COMMANDS).enumerate() {
+        let of_scripts = self.queue[0].is_script();
+        let most = if of_scripts { MAX_MERGED_SCRIPTS } else { MAX_MERGED_COMMANDS };
+        for (index, entry) in self.queue.iter().take(most).enumerate() {
             match entry.mergeable() {
+                // A plain command is never stale, and must not share a script's fate.
+                Some(_) if entry.is_script() != of_scripts => break,
                 // Versions are read from before the transaction, and would miss its own writes.
                 Some(_) if writes && matches!(entry.work, Work::Run(_, Form::Command(Shape::Watch(_)))) => {
                     break;

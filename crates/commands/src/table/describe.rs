@@ -1,10 +1,10 @@
 //! `COMMAND`, from which `redis-cli` builds its help and cluster clients learn where the keys are.
 
-use super::{Command, Keys, Place, all};
+use super::{Action, Command, Keys, Place, all};
 use crate::Args;
 use crate::error::Error;
 use crate::family::{Context, Subcommands};
-use crate::plan::is;
+use crate::plan::{integer, is};
 use crate::resp::Writer;
 
 const COMMAND: Subcommands = Subcommands {
@@ -61,16 +61,18 @@ pub fn command(Context { out, .. }: &mut Context, args: Args) -> Result<(), Erro
 }
 
 fn write_info(command: &Command, out: &mut Writer) {
+    let may_write = matches!(command.action, Action::Script(call) if !call.is_read_only);
     let flags = [
         ("write", command.writes),
-        ("readonly", !command.writes && command.keys != Keys::None),
+        ("readonly", !command.writes && !may_write && command.keys != Keys::None),
+        ("movablekeys", command.keys == Keys::Counted),
         ("no_multi", matches!(command.place, Place::OutsideBlock | Place::Alone)),
     ];
     let flags = flags.iter().filter(|(_, set)| *set);
     out.array(10).bulk(command.name).integer(command.arity).set(flags.clone().count());
     flags.for_each(|(flag, _)| _ = out.status(flag));
     let (first, last, step) = match command.keys {
-        Keys::None => (0, 0, 0),
+        Keys::None | Keys::Counted => (0, 0, 0),
         Keys::First => (1, 1, 1),
         Keys::All => (1, -1, 1),
         Keys::Pairs => (1, -1, 2),
@@ -80,15 +82,22 @@ fn write_info(command: &Command, out: &mut Writer) {
 }
 
 fn write_keys(command: &Command, args: Args, out: &mut Writer) -> Result<(), Error> {
-    let (count, step) = match command.keys {
-        Keys::None => return Err(Error::Invalid("The command has no key arguments")),
-        Keys::First => (1, 1),
-        Keys::All => (args.len(), 1),
-        Keys::Pairs => (args.len(), 2),
-    };
+    if command.keys == Keys::None {
+        return Err(Error::Invalid("The command has no key arguments"));
+    }
     let wrong_arity = Error::Invalid("Invalid number of arguments specified for command");
     command.check_arity(args.len() + 1).or(Err(wrong_arity))?;
-    let keys = args.iter().take(count).step_by(step);
+    let (keys, step) = match command.keys {
+        Keys::None | Keys::All => (args, 1),
+        Keys::First => (&args[..1], 1),
+        Keys::Pairs => (args, 2),
+        Keys::Counted => {
+            let count = integer(args[1]).ok().and_then(|count| usize::try_from(count).ok());
+            let keys = count.and_then(|count| args[2..].get(..count));
+            (keys.ok_or(Error::Invalid("Invalid arguments specified for command"))?, 1)
+        }
+    };
+    let keys = keys.iter().step_by(step);
     out.array(keys.len());
     keys.for_each(|key| _ = out.bulk(key));
     Ok(())

@@ -8,6 +8,7 @@ use skein_data::Rights;
 
 use crate::Args;
 use crate::error::Error;
+use crate::family::scripts::{self, Call};
 use crate::family::{
     Context, cluster, conditions, connection, hashes, keys, lifetimes, server, strings, walks,
 };
@@ -22,6 +23,7 @@ pub(crate) type Local = fn(&mut Context, Args) -> Result<(), Error>;
 #[derive(Clone, Copy)]
 pub(crate) enum Action {
     Data(Planner),
+    Script(Call),
     Local(Local),
     Control(Control),
 }
@@ -61,6 +63,8 @@ pub(crate) enum Keys {
     All,
     /// The first of each pair.
     Pairs,
+    /// As many as the second argument says, after it.
+    Counted,
 }
 
 pub(crate) struct Command {
@@ -96,6 +100,10 @@ impl Command {
         Self { keys, writes: true, needs: Some(Rights::ReadWrite), ..self }
     }
 
+    const fn for_readers(self) -> Self {
+        Self { needs: Some(Rights::ReadOnly), ..self }
+    }
+
     const fn for_admins(self) -> Self {
         Self { needs: Some(Rights::Admin), ..self }
     }
@@ -124,6 +132,11 @@ const fn data(name: &'static str, arity: i8, planner: Planner, summary: &'static
 
 const fn local(name: &'static str, arity: i8, local: Local, summary: &'static str) -> Command {
     Command::new(name, arity, Action::Local(local), summary)
+}
+
+const fn script(name: &'static str, by_sha1: bool, is_read_only: bool, summary: &'static str) -> Command {
+    // Each command that it calls is checked against its user's rights.
+    Command::new(name, -3, Action::Script(Call { by_sha1, is_read_only }), summary).reads(Keys::Counted)
 }
 
 const fn control(name: &'static str, arity: i8, control: Control, summary: &'static str) -> Command {
@@ -193,6 +206,13 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             control("once", -2, Once, "Makes a transaction safe to resend.").writes(First).only(InBlock),
             control("outcome", -2, Outcome, "Settles how a token ended.").writes(First).only(OutsideBlock),
         ]),
+        ("scripting", &[
+            script("eval", false, false, "Runs a Lua script as one transaction."),
+            script("evalsha", true, false, "Runs a script that this node knows by its SHA-1."),
+            script("eval_ro", false, true, "Runs a Lua script that may not write."),
+            script("evalsha_ro", true, true, "Runs a known script that may not write."),
+            local("script", -2, scripts::script, "Loads, finds or forgets this node's scripts.").for_readers(),
+        ]),
         ("connection", &[
             control("async", 2, Async, "Lets the next command or transaction be answered out of order."),
             control("reset", 1, Reset, "Makes the connection as new.").only(InOrder).for_anybody(),
@@ -209,6 +229,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("flushall", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
             data("flushdb", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
             local("info", -1, server::info, "Describes this node."),
+            local("time", 1, server::time, "Returns this node's wall clock."),
             local("config", -2, server::config, "Returns the settings that Redis's tools ask for."),
             local("command", -1, describe::command, "Describes commands."),
         ]),

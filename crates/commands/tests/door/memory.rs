@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, RequestId, Session};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
@@ -18,6 +19,7 @@ pub struct Memory {
     /// Transactions that touch these shards are refused.
     pub down: BTreeSet<ShardId>,
     pub transactions: u64,
+    pub scripts: ScriptCache,
 }
 
 impl Memory {
@@ -59,7 +61,11 @@ impl Memory {
 
     pub fn answer(&mut self, session: &mut Session, id: RequestId, request: Request) {
         match request {
-            Request::Run(transaction) => session.complete(id, self.run(transaction)),
+            Request::Run(Attempt { transaction, .. }) => session.complete(id, self.run(transaction)),
+            Request::RunSlow(mut script) => {
+                script.run(self);
+                session.slow_script_ran(id, *script);
+            }
             Request::FindLeaders => session.leaders_found(id, self),
         }
     }
@@ -77,6 +83,16 @@ fn assert_within_limits(Transaction { steps, token }: &Transaction) {
     assert!(steps.len() <= MAX_STEPS && steps.iter().all(|step| step.key.name.len() <= MAX_KEY_BYTES));
     let bytes: usize = steps.iter().map(|step| step.key.name.len() + step.op.payload_bytes()).sum();
     assert!(bytes <= MAX_TRANSACTION_BYTES);
+}
+
+impl ScriptHost for Memory {
+    fn slot_map(&self) -> SlotMap {
+        SlotMap::even(3)
+    }
+
+    fn unix_us(&self) -> u64 {
+        self.window.now_ms * 1_000
+    }
 }
 
 impl NodeInfo for Memory {
@@ -101,8 +117,8 @@ impl NodeInfo for Memory {
         Rights::ALL.into_iter().find(|rights| rights.name().as_bytes() == user && password == b"secret")
     }
 
-    fn slot_map(&self) -> SlotMap {
-        SlotMap::even(3)
+    fn scripts(&self) -> &ScriptCache {
+        &self.scripts
     }
 
     fn members(&self, shard: ShardId) -> Vec<Member> {

@@ -91,7 +91,11 @@ impl Stage {
 }
 
 fn describe(request: &Request) -> String {
-    let Request::Run(transaction) = request else { return "find the leaders".into() };
+    let transaction = match request {
+        Request::Run(attempt) => &attempt.transaction,
+        Request::RunSlow(_) => return "run a slow script".into(),
+        Request::FindLeaders => return "find the leaders".into(),
+    };
     let token = transaction.token.iter().map(|token| format!("{:?} {:?}", token.key, token.purpose));
     let steps = transaction.steps.iter().map(|step| format!("{:?} {:?}", step.key, step.op));
     token.chain(steps).collect::<Vec<_>>().join(", ")
@@ -114,6 +118,8 @@ transcripts!(
     transactions,
     watch,
     tokens,
+    scripts,
+    script_blocks,
     pipelining,
     out_of_order,
     connection,

@@ -157,7 +157,10 @@ fn parent(number: u32) -> u32 {
 
 impl<V: View> Opened<'_, '_, V> {
     fn load(&mut self, key: &Key) -> Result<Option<Value>, Fault> {
-        Ok(self.draft.stored(key)?.map(|record| record.value))
+        match self.draft.stored(key)? {
+            None if V::IS_PARTIAL => Err(Fault::PageUnknown),
+            record => Ok(record.map(|record| record.value)),
+        }
     }
 
     fn store(&mut self, key: &Key, value: Value) {

@@ -28,7 +28,7 @@ impl Open {
         (!self.inherited || planted(Bug::AbandonInherited))
             && (self.vote.is_none() || self.is_revocable() || planted(Bug::AbandonAfterVote))
             && self.outcome.is_none()
-            && !self.abandoned
+            && !self.is_ending
     }
 
     fn is_revocable(&self) -> bool {
@@ -82,7 +82,7 @@ impl Scheduler {
     /// The other shard either never saw the transaction, or has forgotten it. It forgets a decision only once
     /// this shard holds its end, so if a majority takes this abandon, there was no decision.
     pub(super) fn on_too_old(&mut self, id: TxnId, env: &mut Env) {
-        if self.open.get(&id).is_some_and(|open| open.outcome.is_none() && !open.abandoned) {
+        if self.open.get(&id).is_some_and(|open| open.outcome.is_none() && !open.is_ending) {
             self.abandon(id, Mark::AbandonedTooOld, env);
             if planted(Bug::TooOldIsAnOutcome) {
                 self.announce(id, Outcome::Refused, env);
@@ -115,7 +115,7 @@ impl Scheduler {
         self.log_end(id, Entry::Abandon(id), Ending::IfHeld(Outcome::Refused), env);
         env.group.hurry();
         if let Some(open) = self.open.get_mut(&id) {
-            open.abandoned = true;
+            open.is_ending = true;
             if planted(Bug::AbandonFreesKeysEarly) {
                 self.conflicts.settle(open.place, skein_data::Stamp { counter: u64::MAX, shard: 0 });
             }
@@ -136,7 +136,7 @@ impl Scheduler {
                 to_abandon.push(id);
             } else if open.is_final && self.conflicts.waits_for(open.place).is_some() {
                 // It needs nothing from the others until its turn comes.
-            } else if open.outcome.is_none() && !open.abandoned {
+            } else if open.outcome.is_none() && !open.is_ending {
                 // A shard in doubt is chased when its leader is found, or answers again.
                 let is_doubted = |shard| env.directory.doubted_us(shard, env.cx).is_some();
                 let can_ask = |_: &_| open.others().next().is_none() || !open.others().all(is_doubted);

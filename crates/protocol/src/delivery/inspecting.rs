@@ -17,7 +17,7 @@ impl Scheduler {
 
     fn hindrance(&self, open: &Open) -> Hindrance {
         match self.conflicts.waits_for(open.place).map(|place| self.conflicts.holder(place)) {
-            _ if open.abandoned => Hindrance::Acks,
+            _ if open.is_ending => Hindrance::Acks,
             Some(Holder::Transaction(other)) => Hindrance::Conflict(other),
             Some(Holder::Reads) => Hindrance::Reads,
             None if open.stamp.is_none() => Hindrance::Proposals,

@@ -45,6 +45,8 @@ pub enum Entry {
         /// The shard's time.
         window: TokenWindow,
     },
+    /// A script that has had no vote gets the steps of a later run; see `scripts`.
+    Amend(TxnId, Packed),
 }
 
 impl Entry {
@@ -207,6 +209,9 @@ impl Ledger {
                         proposed.destinations.iter().copied().filter(|&other| other != shard).collect();
                     self.end(id, &Outcome::Decided(decision.clone()), others);
                     deliveries.push(Delivery { id, proposed, decision, cost_bytes });
+                }
+                Entry::Amend(id, part) => {
+                    self.open.get_mut(&id).expect("only what is open is amended").part = part;
                 }
                 Entry::Abandon(id) => {
                     self.open.remove(&id);

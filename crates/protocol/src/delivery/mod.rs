@@ -9,6 +9,7 @@
 //! 3. With the outcome, it **delivers**: it logs the decision, and acts on it at once ([`overlay`]).
 //!
 //! A transaction of this shard alone, from the leader's own client and in nobody's way, takes all three at once.
+//! So does a script of this shard alone, from any client ([`scripts`]).
 //!
 //! Every replica then applies the deliveries in the order of the log ([`ledger`], [`applying`]). A transaction
 //! that makes no progress is chased or abandoned ([`abandoning`]), and no key's queue grows long ([`shedding`]); one that has ended is in time forgotten
@@ -32,6 +33,7 @@ mod line;
 mod overlay;
 mod proposing;
 mod reads;
+mod scripts;
 mod shedding;
 mod shelf;
 mod throttle;
@@ -47,7 +49,7 @@ pub(crate) use ledger::Ledger;
 pub use ledger::{Delivery, Entry, Proposed, VerdictMismatch};
 use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::planted::{Bug, planted};
-use skein_data::{Map, Stamp, View};
+use skein_data::{Map, Stamp, Transaction, View};
 
 use self::conflicts::{Conflicts, Holder, PlaceId};
 use self::forgetting::Forgetting;
@@ -111,6 +113,8 @@ enum Ending {
 struct Open {
     proposed: Proposed,
     part: Arc<Share>,
+    /// The request, if it is a script that this leader may run again.
+    program: Option<Arc<Transaction>>,
     /// A prefix of the log that contains the proposal.
     index: Index,
     /// The clock that the replicas were told to save for it.
@@ -125,8 +129,8 @@ struct Open {
     is_final: bool,
     vote: Option<Vote>,
     outcome: Option<Outcome>,
-    /// It is never voted on or delivered again, but keeps its place until a majority holds the abandon.
-    abandoned: bool,
+    /// Its end is logged, and counts once a majority holds that. Until then it only keeps its place.
+    is_ending: bool,
     opened_us: u64,
     /// When it was last voted on, or else opened.
     progress_us: u64,

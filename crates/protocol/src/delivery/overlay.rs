@@ -245,4 +245,8 @@ impl<V: View> View for Layered<'_, V> {
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
         self.shadowed(key).or_else(|| self.store.get_if_small(key))
     }
+
+    fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
+        self.shadowed(key).or_else(|| self.store.get_if_cached(key))
+    }
 }

@@ -11,6 +11,7 @@ use skein_data::{Claim, ShardId, Stamp, View};
 use smallvec::SmallVec;
 
 use super::overlay::RowId;
+use super::scripts::Refreshed;
 use super::{Ending, Entry, Env, Holder, Open, PlaceId, Proposed, Scheduler};
 use crate::context::Context;
 use crate::time::Backoff;
@@ -76,6 +77,7 @@ impl Open {
         Self {
             proposed,
             part,
+            program: None,
             index,
             reserved: 0,
             withholds_summary: false,
@@ -85,7 +87,7 @@ impl Open {
             is_final: false,
             vote: None,
             outcome: None,
-            abandoned: false,
+            is_ending: false,
             opened_us: cx.now_us,
             progress_us: cx.now_us,
             chase: Backoff::new(cx.now_us, cx.timing.retry_us),
@@ -121,19 +123,11 @@ impl Scheduler {
             return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
         }
         let (allowance, handling_bytes) = (self.allowance(env), part.handling_bytes());
-        let must_wait = handling_bytes > allowance || env.cx.full_disks.pause_log(env.group, env.cx);
-        if self.is_overloaded(env) || (must_wait && !self.throttle.has_room(env.cx)) {
+        if self.is_overloaded(env) {
             return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
         }
-        if must_wait {
-            // A flush holds up all the other shards meanwhile.
-            let goes_first = part.flushes();
-            return self.throttle.defer(
-                id,
-                Some(Request::Part { id, destinations, part }),
-                goes_first,
-                env.cx,
-            );
+        if handling_bytes > allowance || env.cx.full_disks.pause_log(env.group, env.cx) {
+            return self.defer_part(id, destinations, part, env);
         }
         self.throttle.charge(handling_bytes, env.cx);
         if let Some(obstacle) = self.obstacle(&part, store, env.cx) {
@@ -144,18 +138,39 @@ impl Scheduler {
         }
         let stamp = self.next_stamp(env);
         let window = self.timekeeper.window_for(part.token.as_ref().and_then(|token| token.sent_ms), env.cx);
+        let (mut part, mut ran) = (part, None);
+        let mut program = part.program().filter(|_| destinations.len() == 1).cloned();
+        match program.as_ref().map(|program| self.refresh(&part, program, (window, stamp), store, env)) {
+            None => {}
+            Some(Refreshed::Fresh(fresh, applied)) => (part, ran) = (fresh, Some(applied)),
+            Some(Refreshed::Stale(applied)) => (program, ran) = (None, Some(applied)),
+            Some(Refreshed::Throttled) => return self.defer_part(id, destinations, part, env),
+        }
         let proposed = Proposed { stamp, destinations, part: part.packed().clone(), window };
         let index = env.log(Entry::Propose(id, proposed.clone()));
-        let is_solitary = proposed.destinations.len() == 1 && id.delegate == env.cx.me;
-        if is_solitary
-            && self.has_free_way(id, &part, stamp, store, env.cx)
-            && self.run_at_once(id, &proposed, &part, allowance, store, env)
+        let is_script = program.is_some();
+        if (is_script || (proposed.destinations.len() == 1 && id.delegate == env.cx.me))
+            && self.has_free_way(id, &part, stamp, is_script, store, env.cx)
+            && let Some(applied) = ran.or_else(|| self.run_alone(&part, window, stamp, allowance, store, env))
         {
-            return;
+            return self.deliver_alone(id, &part, stamp, applied, 0, env);
         }
         let place = self.take_place(id, &part, &proposed);
+        if is_script {
+            self.conflicts.note_script(place);
+        }
         self.overlay.keep_fetched(&part, store);
-        self.propose(id, Open::new(proposed, part, index, place, env.cx), env);
+        self.propose(id, Open { program, ..Open::new(proposed, part, index, place, env.cx) }, env);
+    }
+
+    /// Has a part wait for the throttle, if there is room.
+    fn defer_part(&mut self, id: TxnId, destinations: Destinations, part: Arc<Share>, env: &mut Env) {
+        if !self.throttle.has_room(env.cx) {
+            return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
+        }
+        // A flush holds up all the other shards meanwhile.
+        let goes_first = part.flushes();
+        self.throttle.defer(id, Some(Request::Part { id, destinations, part }), goes_first, env.cx);
     }
 
     /// Whether a part that has come may still be proposed. If it has been, its delegate is told how it stands.
@@ -177,12 +192,16 @@ impl Scheduler {
         id: TxnId,
         part: &Share,
         stamp: Stamp,
+        is_script: bool,
         store: &impl View,
         cx: &mut Context,
     ) -> bool {
         let contested =
             part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_claimed(row)));
         let place = self.enter(id, part, contested, stamp);
+        if is_script {
+            self.conflicts.note_script(place);
+        }
         let passes = self.conflicts.may_pass(place, stamp, &self.overlay, store, cx);
         self.conflicts.leave(place, &mut self.overlay);
         passes

@@ -72,7 +72,7 @@ impl Open {
         // It may also wait for a shard that answers, and there for something that cannot be abandoned.
         let is_overdue = still_us > if self.is_final { env.cx.timing.failover_us() } else { patience_us };
         self.outcome.is_none()
-            && !self.abandoned
+            && !self.is_ending
             && self.proposed.destinations.len() > 1
             && (is_overdue || self.misses_a_shard(patience_us, env))
     }
@@ -172,7 +172,7 @@ impl Scheduler {
                 .is_some_and(|by| self.conflicts.holder(by) == Holder::Reads)
             {
                 // All that wait for reads go on together, however many they are.
-            } else if !open.abandoned && env.cx.now_us - open.opened_us > longest_us {
+            } else if !open.is_ending && env.cx.now_us - open.opened_us > longest_us {
                 slow.push((row, env.cx.now_us - open.opened_us));
             }
         }

@@ -62,7 +62,8 @@ impl Share {
     }
 
     fn memory_bytes(&self) -> u64 {
-        (self.packed().len() + size_of_val(&self.steps[..])) as u64
+        let program_bytes = self.program().map_or(0, |program| program.size_bytes());
+        (self.packed().len() + size_of_val(&self.steps[..]) + program_bytes) as u64
     }
 }
 

@@ -6,14 +6,14 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Applied, Cost, Stamp, TokenWindow, View, Write, replay, run_within};
 use smallvec::smallvec;
 
-use super::{Ending, Entry, Env, Open, Proposed, Scheduler};
+use super::{Ending, Entry, Env, Open, Scheduler};
 use crate::multicast::Learned;
 use crate::time::Backoff;
 use crate::{Decision, Event, Evidence, Held, Mark, Outcome, Share, TxnId, Vote};
 
 impl Scheduler {
     pub fn on_learned(&mut self, id: TxnId, learned: &Learned, env: &mut Env) {
-        let Some(open) = self.open.get_mut(&id).filter(|open| !open.abandoned && open.outcome.is_none())
+        let Some(open) = self.open.get_mut(&id).filter(|open| !open.is_ending && open.outcome.is_none())
         else {
             return;
         };
@@ -60,7 +60,7 @@ impl Scheduler {
     /// Votes on a transaction, delivers it or drops it, if its turn has come.
     pub(super) fn step(&mut self, id: TxnId, store: &impl View, env: &mut Env) {
         let open = &self.open[&id];
-        if open.abandoned {
+        if open.is_ending {
             return;
         }
         if open.outcome == Some(Outcome::Refused) {
@@ -81,6 +81,7 @@ impl Scheduler {
         match open.outcome.clone() {
             Some(Outcome::Decided(decision)) => self.deliver(id, decision, store, env),
             _ if had_turn || (open.vote.is_some() && planted(Bug::NoRevote)) => {}
+            _ if open.program.is_some() => self.run_in_turn(id, store, env),
             _ => self.vote(id, stamp, store, env),
         }
     }
@@ -147,27 +148,35 @@ impl Scheduler {
         self.close(id);
     }
 
-    /// Votes on a transaction and delivers it in the same breath as it is proposed, while all that it touches is still
-    /// in the processor's cache. No other shard can move its stamp, and it waits for nobody, so nothing can come before
-    /// it unless this leader is deposed. Whatever is proposed after it lies behind it in the log, and falls with it.
-    ///
-    /// Returns false, and has done nothing, if it would cost more than `allowance`.
-    pub(super) fn run_at_once(
+    /// Certifies a part that is a whole transaction, and works out its writes, unless that would cost more than `allowance`.
+    pub(super) fn run_alone(
         &mut self,
-        id: TxnId,
-        proposed: &Proposed,
         part: &Share,
+        window: TokenWindow,
+        stamp: Stamp,
         allowance: u64,
         store: &impl View,
-        env: &mut Env,
-    ) -> bool {
-        let &Proposed { stamp, window, .. } = proposed;
+        env: &Env,
+    ) -> Option<Applied> {
         let store = self.overlay.shortcut(part, store);
         let budget = env.cx.settings.limits.budget(allowance);
-        let Some(mut applied) = run_within(budget, part, window, stamp, &self.overlay.over(&store)) else {
-            return false;
-        };
+        let mut applied = run_within(budget, part, window, stamp, &self.overlay.over(&store))?;
         applied.settle_alone(part, window);
+        Some(applied)
+    }
+
+    /// Delivers a transaction without a vote, mostly in the same breath as it is proposed, while all that it touches is
+    /// still in the processor's cache. No other shard can move its stamp, and it waits for nobody, so nothing can come
+    /// before it unless this leader is deposed. Whatever is proposed after it lies behind it in the log, and falls with it.
+    pub(super) fn deliver_alone(
+        &mut self,
+        id: TxnId,
+        part: &Share,
+        stamp: Stamp,
+        applied: Applied,
+        token_delay_ms: u64,
+        env: &mut Env,
+    ) {
         let Applied { verdict, writes, cost } = applied;
         let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict] });
         self.throttle.charge(cost.total_bytes().max(part.steps_bytes()) + decision.size_bytes(), env.cx);
@@ -175,9 +184,9 @@ impl Scheduler {
             self.announce(id, Outcome::Decided(decision.clone()), env);
         }
         env.cx.trace(|| Event::RanAhead(id, stamp));
-        self.log_delivery(id, decision, Ending::IfHeld, (writes, cost), part.token.as_ref().map(|_| 0), env);
+        let token_delay_ms = part.token.as_ref().map(|_| token_delay_ms);
+        self.log_delivery(id, decision, Ending::IfHeld, (writes, cost), token_delay_ms, env);
         env.reserve(stamp, &[]);
-        true
     }
 
     /// `token_delay_ms` is `None` for a part without a token.

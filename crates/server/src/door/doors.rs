@@ -5,12 +5,14 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use parking_lot::Mutex;
+use skein_commands::SlowScript;
 use skein_disk::Warmer;
-use skein_protocol::Ticket;
+use skein_protocol::{Refusal, Ticket};
 use skein_trust::Channel;
 
 use super::balance::FLOOD_DOOR;
-use super::{ClientTraffic, Closing, Door, DoorMail, Reply};
+use super::slow_scripts::SlowScripts;
+use super::{ClientTraffic, Closing, Completion, Door, DoorMail, Reply};
 use crate::mailbox::Mailbox;
 use crate::node::Node;
 use crate::turns::Poller;
@@ -36,6 +38,7 @@ pub(crate) struct Doors {
     opening: Mutex<()>,
     /// Each connection holds a clone, so that it is counted even while it is between two doors.
     seats: Arc<()>,
+    slow_scripts: SlowScripts,
 }
 
 #[derive(Default)]
@@ -62,7 +65,12 @@ impl Default for Doors {
         let handles = (0..(FLOOD_DOOR + (cores / CORES_PER_DOOR).max(1)).min(MAX_DOORS))
             .map(|_| Handle::default())
             .collect();
-        Self { handles, opening: Mutex::default(), seats: Arc::default() }
+        Self {
+            handles,
+            opening: Mutex::default(),
+            seats: Arc::default(),
+            slow_scripts: SlowScripts::default(),
+        }
     }
 }
 
@@ -99,6 +107,17 @@ impl Doors {
             let others = replies.extract_if(.., |(ticket, _)| split_ticket(*ticket).0 != door).collect();
             self.post(door, DoorMail::Replies(std::mem::replace(&mut replies, others)));
         }
+    }
+
+    /// Has a slow script run on another thread, and given back to the door that it came through.
+    pub(super) fn run_slow(&self, ticket: Ticket, script: Box<SlowScript>, node: &Arc<Node>) {
+        let owner = node.clone();
+        let done = move |script: Option<_>| {
+            let completion =
+                script.map_or(Completion::Reply(Err(Refusal::Overloaded)), Completion::SlowScriptRan);
+            owner.doors.post(split_ticket(ticket).0, DoorMail::SlowScript(ticket, completion));
+        };
+        self.slow_scripts.run(script, node.clone(), Box::new(done));
     }
 
     /// The node's readings now show what the shards said about their leaders.

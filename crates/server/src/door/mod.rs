@@ -12,12 +12,15 @@ mod balance;
 mod clients;
 mod doors;
 mod eviction;
+mod slow_scripts;
 mod traffic;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_data::{Answer, Transaction};
+use skein_commands::SlowScript;
+use skein_commands::script::Attempt;
+use skein_data::Answer;
 use skein_disk::Warmer;
 use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
@@ -40,10 +43,18 @@ const FLOOD_MEMORY_US: u64 = 2_000_000;
 
 type Reply = Result<Answer, Refusal>;
 
+/// How a session's request has ended.
+enum Completion {
+    Reply(Reply),
+    SlowScriptRan(Box<SlowScript>),
+}
+
 /// News for a door.
 enum DoorMail {
     Accepted(Channel),
     Replies(Vec<(Ticket, Reply)>),
+    /// A slow script has run, or was refused.
+    SlowScript(Ticket, Completion),
     /// Connections from another door, and the replies that follow them.
     Moved(Vec<Mover>),
     Forwarded(Vec<Forwarded>),
@@ -158,6 +169,7 @@ impl Door {
             DoorMail::Replies(replies) => {
                 replies.into_iter().for_each(|(ticket, reply)| clients.reply(ticket, reply, now_us));
             }
+            DoorMail::SlowScript(ticket, completion) => clients.finish(ticket, completion, now_us),
             DoorMail::Moved(movers) => movers.into_iter().for_each(|mover| clients.take_in(mover, now_us)),
             DoorMail::Forwarded(replies) => replies.into_iter().for_each(|reply| clients.on_forwarded(reply)),
             DoorMail::Close(closing) => clients.close(closing),
@@ -165,13 +177,14 @@ impl Door {
         }
     }
 
-    fn pass_on(&mut self, requests: Vec<(Ticket, Transaction)>, now_us: u64) {
-        for (_, transaction) in requests.iter().filter(|_| self.sampler.picks()) {
+    fn pass_on(&mut self, requests: Vec<(Ticket, Attempt)>, now_us: u64) {
+        for (_, Attempt { transaction, .. }) in requests.iter().filter(|_| self.sampler.picks()) {
             self.node.insight.key_samples.note(transaction, self.node.config.slot_map(), now_us);
         }
         let slots = self.node.config.slot_map();
-        let prepare = |(ticket, transaction)| {
+        let prepare = |(ticket, Attempt { transaction, program })| {
             let mut prepared = Prepared::new(transaction, &slots);
+            program.into_iter().for_each(|program| prepared.attach_program(program));
             self.clients.classify(ticket, &mut prepared, now_us);
             self.clients.keep(ticket, prepared.clone());
             (ticket, prepared)

@@ -9,6 +9,8 @@ pub(crate) struct ClientTraffic {
     pub connections: usize,
     pub answered: u64,
     pub refused: u64,
+    /// Runs of scripts that had to be repeated, to fetch keys or after a conflict.
+    pub stale_scripts: u64,
     /// Connections that did not log in, stopped reading, or held too much.
     pub dropped: u64,
     /// Connections handed from one door to another.
@@ -23,6 +25,7 @@ impl std::iter::Sum for ClientTraffic {
             connections: sum.connections + more.connections,
             answered: sum.answered + more.answered,
             refused: sum.refused + more.refused,
+            stale_scripts: sum.stale_scripts + more.stale_scripts,
             dropped: sum.dropped + more.dropped,
             moved: sum.moved + more.moved,
             waits: [sum.waits, more.waits].into_iter().sum(),

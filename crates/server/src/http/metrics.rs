@@ -152,6 +152,11 @@ fn counters(node: &Node, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sa
     vec![
         ("skein_requests_answered", "Requests that got an answer.", clients.answered),
         ("skein_requests_refused", "Requests that got TRYAGAIN.", clients.refused),
+        (
+            "skein_script_retries",
+            "Scripts run again, to fetch keys or after a conflict.",
+            clients.stale_scripts,
+        ),
         ("skein_transactions_applied", "The shard's transactions, as this replica applies them.", applied),
         (
             "skein_scrubbed_bytes",

@@ -1,9 +1,27 @@
 //! What the commands that need no shard, such as `INFO` and `CLUSTER SLOTS`, are told of the node.
 
+use skein_commands::script::{ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo};
-use skein_data::{Rights, ShardId, SlotMap};
+use skein_data::{Key, Record, Rights, ShardId, SlotMap};
 
 use super::Node;
+use crate::clock::unix_us;
+
+impl ScriptHost for Node {
+    fn slot_map(&self) -> SlotMap {
+        self.config.slot_map()
+    }
+
+    fn unix_us(&self) -> u64 {
+        unix_us()
+    }
+
+    /// An error is left for the replica to find.
+    fn stored(&self, key: &Key) -> Option<Option<Record>> {
+        let store = self.store.get().filter(|_| self.slot_map().shard_of(&key.name) == self.me.shard)?;
+        store.get_if_cached(key).ok()?.ok()
+    }
+}
 
 impl NodeInfo for Node {
     fn id(&self) -> &str {
@@ -45,8 +63,8 @@ impl NodeInfo for Node {
         ]
     }
 
-    fn slot_map(&self) -> SlotMap {
-        self.config.slot_map()
+    fn scripts(&self) -> &ScriptCache {
+        &self.scripts
     }
 
     fn members(&self, shard: ShardId) -> Vec<Member> {

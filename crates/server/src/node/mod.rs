@@ -9,13 +9,15 @@ mod nap;
 pub(crate) mod roster;
 mod settings;
 
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
+use skein_commands::script::ScriptCache;
 use skein_disk::DiskState;
 use skein_protocol::{Admission, NodeId, TURN_REQUESTS, Waiting};
-use skein_storage::DataDir;
+use skein_storage::{DataDir, Reader};
 use skein_trust::Keys;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -57,6 +59,9 @@ pub(crate) struct Node {
     /// Only its traffic with other shards is.
     pub secluded: AtomicBool,
     pub disk: DiskState,
+    /// Once it is loaded. Scripts make their first guess at the data from it.
+    pub store: OnceLock<Reader>,
+    pub scripts: ScriptCache,
     pub machine: Machine,
     pub nap: Nap,
     pub insight: Insight,
@@ -87,6 +92,8 @@ impl Node {
             cut: false.into(),
             secluded: false.into(),
             disk: DiskState::default(),
+            store: OnceLock::new(),
+            scripts: ScriptCache::default(),
             machine,
             nap: Nap::new(machine.is_crowded),
             stopping: false.into(),

@@ -19,6 +19,7 @@ impl Node {
             generation: self.own().generation,
             order: self.config.delivery,
             limits,
+            run_scripts: Some(skein_commands::script::rerun),
             keep_tokens_ms: self.config.keep_tokens.as_millis() as u64,
             trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
             ..usual

@@ -71,6 +71,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         reserve,
         force_apply,
     )?;
+    node.store.get_or_init(|| reader.clone());
     EventLoop::start(&node, replica, disk, poller, inbox)?;
 
     let accepting = tokio::spawn(ports::accept_clients(node.clone(), clients));

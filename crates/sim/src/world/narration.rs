@@ -133,6 +133,8 @@ fn verdict(verdict: &Verdict) -> String {
         Verdict::No(rejection) => format!("no ({rejection:?})"),
         Verdict::Overruled(_) => "overruled by the token".into(),
         Verdict::Due(_) | Verdict::Bulky(_) | Verdict::Mistaken(_) => format!("{verdict:?}"),
+        Verdict::Stale(_) => "stale".into(),
+        Verdict::ScriptFailed(_) => "script failed".into(),
     }
 }
 

@@ -48,6 +48,9 @@ struct Place {
     flushes: bool,
     is_cross_shard: bool,
     is_sparse: bool,
+    /// It is a script that never gets a vote, and one that has been delivered; see [`scripts`](super::scripts).
+    is_script: bool,
+    is_delivered: bool,
     /// Since when it has stood still, if it is [in doubt](super::shedding).
     in_doubt_since_us: Option<u64>,
     blocker: Option<Blocker>,
@@ -131,6 +134,8 @@ impl Conflicts {
             flushes: false,
             is_cross_shard: false,
             is_sparse,
+            is_script: false,
+            is_delivered: false,
             in_doubt_since_us: None,
             blocker: None,
             waiters: Vec::new(),
@@ -141,6 +146,23 @@ impl Conflicts {
     pub fn claim_everything(&mut self, id: PlaceId) {
         self.places[id].flushes = true;
         self.flushes.insert((self.places[id].floor, id));
+    }
+
+    /// Lets a place that has just been entered pass the scripts that are delivered.
+    pub fn note_script(&mut self, id: PlaceId) {
+        self.places[id].is_script = true;
+    }
+
+    /// Swaps a script's place for one that only other scripts may pass. Not even an add may, for the counter that it would
+    /// be judged by already shows the script's own.
+    pub fn keep_for_delivered_script(&mut self, id: PlaceId, overlay: &mut Overlay) -> PlaceId {
+        let Place { holder, ref claims, floor, is_sparse, .. } = self.places[id];
+        let exclusive = |claim: &Claim| if *claim == Claim::Read { Claim::Read } else { Claim::Write };
+        let claims = claims.iter().map(|(row, claim)| (*row, exclusive(claim))).collect();
+        let kept = self.enter(holder, claims, floor, is_sparse, overlay);
+        self.places[kept].is_delivered = true;
+        self.leave(id, overlay);
+        kept
     }
 
     pub fn leave(&mut self, id: PlaceId, overlay: &mut Overlay) {
@@ -244,7 +266,9 @@ impl Conflicts {
         cx.count_steps(place.claims.len());
         let anywhere = |place| Blocker { place, row: None };
         let counts = |other| !planted(Bug::WritersPassWaitingReads) || self.holder(other) != Holder::Reads;
-        let ahead = |line: &Line| line.up_to(stamp).find(|&other| other != id && counts(other));
+        let passes = |other: PlaceId| place.is_script && self.places[other].is_delivered;
+        let ahead =
+            |line: &Line| line.up_to(stamp).find(|&other| other != id && counts(other) && !passes(other));
         if let (Some(everyone), Holder::Transaction(_)) = (&self.everyone, place.holder)
             && let Some(blocker) = ahead(everyone)
         {

@@ -8,8 +8,9 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use skein_commands::script::Attempt;
 use skein_commands::{Request, RequestId, Session};
-use skein_data::Transaction;
+use skein_data::Answer;
 use skein_protocol::{Prepared, Ticket};
 use skein_trust::Channel;
 use slab::Slab;
@@ -17,7 +18,7 @@ use slab::Slab;
 pub(super) use self::moving::{Forwarded, Mover};
 use super::doors::{self, Report};
 use super::eviction::{Conduct, Evictor, Sighting};
-use super::{ClientTraffic, Closing, Reply};
+use super::{ClientTraffic, Closing, Completion, Reply};
 use crate::mail::Mail;
 use crate::net::Token;
 use crate::net::delay::DelayLine;
@@ -254,7 +255,7 @@ impl Clients {
     }
 
     /// Reads what has come in, and returns the requests in it. Each must in time get its [`Clients::reply`].
-    pub fn receive(&mut self, now_us: u64) -> Vec<(Ticket, Transaction)> {
+    pub fn receive(&mut self, now_us: u64) -> Vec<(Ticket, Attempt)> {
         let mut requests = Vec::new();
         self.answer_surveys();
         while let Some((id, bytes)) = self.delayed_input.pop(now_us) {
@@ -288,7 +289,7 @@ impl Clients {
         key: usize,
         quantum_bytes: usize,
         now_us: u64,
-        requests: &mut Vec<(Ticket, Transaction)>,
+        requests: &mut Vec<(Ticket, Attempt)>,
     ) -> usize {
         if !self.clients.get_mut(key).is_some_and(|client| std::mem::take(&mut client.polling)) {
             return 0;
@@ -342,17 +343,19 @@ impl Clients {
         key: usize,
         now_us: u64,
         budget_bytes: &mut isize,
-        requests: &mut Vec<(Ticket, Transaction)>,
+        requests: &mut Vec<(Ticket, Attempt)>,
     ) {
         let Client { socket, session, .. } = &mut self.clients[key];
         let id = (key, socket.serial);
         while let Some((request_id, request)) = session.poll_request_within(&*self.node, budget_bytes) {
+            let mut ticket = || {
+                let destination = Destination::Here(id);
+                let pending = Pending { destination, request_id, came_us: now_us, _transaction: None };
+                doors::ticket(self.door, self.tickets.insert(pending))
+            };
             match request {
-                Request::Run(transaction) => {
-                    let destination = Destination::Here(id);
-                    let pending = Pending { destination, request_id, came_us: now_us, _transaction: None };
-                    requests.push((doors::ticket(self.door, self.tickets.insert(pending)), transaction));
-                }
+                Request::Run(attempt) => requests.push((ticket(), attempt)),
+                Request::RunSlow(script) => self.node.doors.run_slow(ticket(), script, &self.node),
                 Request::FindLeaders => {
                     if self.surveys.len() == self.surveyed {
                         self.node.mailbox.post(Mail::Survey);
@@ -381,10 +384,29 @@ impl Clients {
     }
 
     pub fn reply(&mut self, ticket: Ticket, reply: Reply, now_us: u64) {
-        *if reply.is_ok() { &mut self.traffic.answered } else { &mut self.traffic.refused } += 1;
+        self.finish(ticket, Completion::Reply(reply), now_us);
+    }
+
+    pub fn finish(&mut self, ticket: Ticket, completion: Completion, now_us: u64) {
         let Pending { destination, request_id, came_us, .. } =
             self.tickets.remove(doors::split_ticket(ticket).1);
-        let wait_us = now_us.saturating_sub(came_us);
+        if let Completion::Reply(reply) = &completion {
+            self.count(reply, destination, now_us.saturating_sub(came_us), now_us);
+        }
+        match destination {
+            Destination::Here(id) => self.complete(id, request_id, completion),
+            Destination::Moved { door, serial } => {
+                self.forwarded.entry(door).or_default().push(Forwarded { serial, request_id, completion });
+            }
+        }
+    }
+
+    fn count(&mut self, reply: &Reply, destination: Destination, wait_us: u64, now_us: u64) {
+        match reply {
+            Ok(Answer::Stale(_)) => self.traffic.stale_scripts += 1,
+            Ok(_) => self.traffic.answered += 1,
+            Err(_) => self.traffic.refused += 1,
+        }
         self.traffic.waits.record(wait_us);
         self.usual_wait_us = (63 * self.usual_wait_us + wait_us) / 64;
         if let Destination::Here(id) = destination
@@ -393,17 +415,14 @@ impl Clients {
         {
             self.impatient_until_us = now_us + TIMEOUT_MEMORY_US;
         }
-        match destination {
-            Destination::Here(id) => self.complete(id, request_id, reply),
-            Destination::Moved { door, serial } => {
-                self.forwarded.entry(door).or_default().push(Forwarded { serial, request_id, reply });
-            }
-        }
     }
 
-    fn complete(&mut self, id: ClientId, request_id: RequestId, reply: Reply) {
+    fn complete(&mut self, id: ClientId, request_id: RequestId, completion: Completion) {
         if let Some(client) = self.find(id) {
-            client.session.complete(request_id, reply);
+            match completion {
+                Completion::Reply(reply) => client.session.complete(request_id, reply),
+                Completion::SlowScriptRan(script) => client.session.slow_script_ran(request_id, *script),
+            }
             self.poll_soon(id.0);
             self.flush_soon(id.0);
         }

@@ -9,7 +9,7 @@ use std::collections::{HashMap, HashSet};
 use skein_commands::RequestId;
 
 use super::{Client, ClientId, Clients, Destination, QUIET_BYTES};
-use crate::door::{Closing, Reply, balance};
+use crate::door::{Closing, Completion, balance};
 use crate::net::Token;
 
 /// A connection between two doors.
@@ -23,7 +23,7 @@ pub(in crate::door) struct Mover {
 pub(in crate::door) struct Forwarded {
     pub(super) serial: u64,
     pub(super) request_id: RequestId,
-    pub(super) reply: Reply,
+    pub(super) completion: Completion,
 }
 
 impl Clients {
@@ -116,7 +116,7 @@ impl Clients {
         self.forwarded.drain()
     }
 
-    pub fn on_forwarded(&mut self, Forwarded { serial, request_id, reply }: Forwarded) {
+    pub fn on_forwarded(&mut self, Forwarded { serial, request_id, completion }: Forwarded) {
         let Some((key, owed)) = self.newcomers.get_mut(&serial) else { return };
         *owed -= 1;
         let id = (*key, serial);
@@ -126,6 +126,6 @@ impl Clients {
         if let Some(client) = self.find(id) {
             client.owed_replies -= 1;
         }
-        self.complete(id, request_id, reply);
+        self.complete(id, request_id, completion);
     }
 }

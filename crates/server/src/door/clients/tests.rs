@@ -54,7 +54,9 @@ async fn a_connection_that_keeps_moving_gets_each_reply_once() {
                 doors[at].on_ready(key, event);
             }
             under_way.extend(doors[at].receive(now_us).into_iter().map(|request| (turn, request)));
-            for (_, (ticket, transaction)) in under_way.extract_if(.., |(came, _)| *came + 6 == turn) {
+            for (_, (ticket, Attempt { transaction, .. })) in
+                under_way.extract_if(.., |(came, _)| *came + 6 == turn)
+            {
                 let skein_data::Op::Increment(amount) = transaction.steps[0].op else {
                     panic!("{transaction:?}")
                 };

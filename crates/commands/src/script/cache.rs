@@ -1,0 +1,79 @@
+//! The scripts that a node knows by their SHA-1. As in Redis, they are neither replicated nor saved.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use parking_lot::RwLock;
+use skein_data::Blob;
+
+use crate::limits::MAX_CACHED_SCRIPT_BYTES;
+
+/// What an entry takes besides its source.
+const ENTRY_BYTES: usize = 128;
+
+/// One node's scripts, which all its connections share.
+#[derive(Debug, Default)]
+pub struct ScriptCache(RwLock<Scripts>);
+
+#[derive(Debug, Default)]
+struct Scripts {
+    by_sha1: BTreeMap<[u8; 20], Cached>,
+    /// Those that came with `EVAL`, and those that came with `SCRIPT LOAD`, the oldest first. A client that makes up a new
+    /// script for each request must not push out the others, so the first kind is evicted first.
+    arrivals: [VecDeque<[u8; 20]>; 2],
+    bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Cached {
+    pub source: Blob,
+    pub has_written: bool,
+}
+
+impl ScriptCache {
+    pub(crate) fn get(&self, sha1: &[u8; 20]) -> Option<Cached> {
+        self.0.read().by_sha1.get(sha1).cloned()
+    }
+
+    pub(crate) fn insert(&self, sha1: [u8; 20], source: &[u8], is_loaded: bool) -> Cached {
+        if let Some(known) = self.get(&sha1) {
+            return known;
+        }
+        let cached = Cached { source: Blob::new(source), has_written: false };
+        let scripts = &mut *self.0.write();
+        if scripts.by_sha1.insert(sha1, cached.clone()).is_none() {
+            scripts.bytes += source.len() + ENTRY_BYTES;
+            while scripts.bytes > MAX_CACHED_SCRIPT_BYTES
+                && let Some(oldest) = scripts.arrivals.iter_mut().find_map(VecDeque::pop_front)
+            {
+                let evicted = scripts.by_sha1.remove(&oldest).expect("every arrival is listed once");
+                scripts.bytes -= evicted.source.len() + ENTRY_BYTES;
+            }
+            scripts.arrivals[usize::from(is_loaded)].push_back(sha1);
+        }
+        cached
+    }
+
+    pub(crate) fn note_written(&self, sha1: &[u8; 20]) {
+        if let Some(cached) = self.0.write().by_sha1.get_mut(sha1) {
+            cached.has_written = true;
+        }
+    }
+
+    pub(crate) fn clear(&self) {
+        *self.0.write() = Scripts::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn made_up_scripts_push_out_each_other_and_not_those_that_were_loaded() {
+        let (cache, source) = (ScriptCache::default(), vec![b' '; MAX_CACHED_SCRIPT_BYTES / 10]);
+        cache.insert([0; 20], &source, true);
+        (1..=50).for_each(|number| _ = cache.insert([number; 20], &source, false));
+        let kept: Vec<_> = (0..=50).filter(|&number| cache.get(&[number; 20]).is_some()).collect();
+        assert_eq!(kept, [0, 43, 44, 45, 46, 47, 48, 49, 50]);
+    }
+}

@@ -1,0 +1,108 @@
+//! `redis.call`: a script's commands go through the same table and the same planners as a client's.
+
+use skein_data::limits::MAX_VALUE_BYTES;
+use skein_data::script::{Eval, Recorder};
+use skein_data::{Op, Output, Step};
+use skein_lua::{Host, Stop};
+
+use super::run::call_position;
+use crate::Args;
+use crate::error::Error;
+use crate::family::{connection, server};
+use crate::login::Login;
+use crate::plan::Plan;
+use crate::resp::{Protocol, Writer};
+use crate::table::{self, Action, Command, Place, Planner};
+
+/// The calls of one script.
+pub(super) struct Calls<'r, 'a> {
+    eval: &'r Eval,
+    position: u32,
+    recorder: &'r mut Recorder<'a>,
+    unix_us: u64,
+    count: u32,
+    /// Both serve one call at a time, and are kept for their memory.
+    plan: Plan,
+    outputs: Vec<(u32, Output)>,
+    /// The error that has stopped the script.
+    pub fatal: Option<Error>,
+}
+
+impl Host for Calls<'_, '_> {
+    fn call(&mut self, words: &[&[u8]], resp3: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
+        let protocol = if resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+        let mut out = Writer { bytes: reply, protocol };
+        let result = self.dispatch(words, &mut out);
+        self.count += 1;
+        match result {
+            Ok(()) => {}
+            // These can leave a command half done, or the transaction without room, so no `pcall` may go on.
+            Err(error @ (Error::TooExpensive | Error::TransactionTooLarge | Error::FieldsCollide)) => {
+                self.fatal = Some(error);
+                return Err(Stop);
+            }
+            Err(error) => _ = out.error(&error),
+        }
+        Ok(())
+    }
+}
+
+impl<'r, 'a> Calls<'r, 'a> {
+    pub fn new(eval: &'r Eval, position: u32, recorder: &'r mut Recorder<'a>, unix_us: u64) -> Self {
+        let (plan, outputs) = (Plan::for_block(0), Vec::new());
+        Self { eval, position, recorder, unix_us, count: 0, plan, outputs, fatal: None }
+    }
+
+    fn dispatch(&mut self, words: Args, out: &mut Writer) -> Result<(), Error> {
+        let (command, args) = self.admit(words)?;
+        match (command.action, command.place, command.name) {
+            (Action::Data(planner), Place::Anywhere | Place::InBlock, _) => self.run(planner, args, out)?,
+            (_, _, "time") => server::write_time(self.unix_us, out),
+            (_, _, "ping") => connection::write_pong(args, out)?,
+            (_, _, "echo") => _ = out.bulk(args[0]),
+            (_, _, "select") => connection::write_selected(args[0], out)?,
+            _ => return Err(Error::Invalid("This Redis command is not allowed from script")),
+        }
+        Ok(())
+    }
+
+    fn admit<'w>(&self, words: Args<'w>) -> Result<(&'static Command, Args<'w>), Error> {
+        let found = words.split_first().and_then(|(name, args)| Some((table::find(name)?, args)));
+        let Some((command, args)) = found else {
+            return Err(Error::Invalid("Unknown Redis command called from script"));
+        };
+        let wrong_arity = |_| Error::Invalid("Wrong number of args calling Redis command from script");
+        command.check_arity(words.len()).map_err(wrong_arity)?;
+        Login::Done(self.eval.rights).permits(command.name, command.needs)?;
+        if command.writes && self.eval.is_read_only {
+            Err(Error::Invalid("Write commands are not allowed from read-only scripts."))
+        } else if args.iter().any(|word| word.len() > MAX_VALUE_BYTES) {
+            Err(Error::ValueTooLarge)
+        } else {
+            Ok((command, args))
+        }
+    }
+
+    fn run(&mut self, planner: Planner, args: Args, out: &mut Writer) -> Result<(), Error> {
+        let Self { plan, recorder, outputs, .. } = self;
+        plan.start_call(recorder.steps());
+        outputs.clear();
+        let shape = planner(plan, args)?;
+        if !recorder.has_room(plan.steps()) {
+            return Err(Error::TransactionTooLarge);
+        }
+        // Its pipeline is then taken apart, and no client sees this error.
+        if self.eval.is_merged && plan.steps().iter().any(|step| matches!(step.op, Op::Require(_))) {
+            return Err(Error::TransactionTooLarge);
+        }
+        let position = call_position(self.position, self.count);
+        for step in plan.transaction.steps.drain(..).map(|step| Step { position, ..step }) {
+            match step.op.is_observed() {
+                true => outputs.extend(recorder.observe(step)?.map(|output| (position, output))),
+                false => recorder.keep(step)?,
+            }
+        }
+        shape.write(outputs, out);
+        Ok(())
+    }
+}

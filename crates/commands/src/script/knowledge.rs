@@ -1,0 +1,98 @@
+//! What the stale runs of one request have shown of the data.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
+use skein_data::script::{Snapshot, Source};
+use skein_data::{Key, Record, ShardTime, Space};
+
+use super::ScriptHost;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Knowledge {
+    /// Clients choose the keys, so this is no hash table.
+    keys: BTreeMap<Key, Known>,
+    /// How many answers it has learned from.
+    answers: u32,
+    /// One of them has left some records out.
+    pub is_truncated: bool,
+    /// The size of them all.
+    pub fetched_bytes: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Known {
+    record: Option<Record>,
+    pages: BTreeMap<Key, Option<Record>>,
+    time: ShardTime,
+    /// Which answer it came with.
+    answer: u32,
+}
+
+impl Knowledge {
+    pub fn learn(&mut self, snapshots: Vec<Snapshot>) {
+        self.answers += 1;
+        for snapshot in snapshots {
+            self.is_truncated |= snapshot.is_truncated;
+            self.fetched_bytes += snapshot.size_bytes();
+            for (key, record) in snapshot.records {
+                if key.space == Space::Data {
+                    let (time, answer) = (snapshot.time, self.answers);
+                    self.keys.insert(key, Known { record, pages: BTreeMap::new(), time, answer });
+                } else if let Some(owner) = self.keys.get_mut(&Key::data(key.owner())) {
+                    owner.pages.insert(key, record);
+                }
+            }
+        }
+    }
+
+    pub fn has(&self, key: &Key) -> bool {
+        self.keys.contains_key(key)
+    }
+
+    /// The source for one run: this, and under it the node's own store.
+    pub fn over<'a>(&'a self, host: &'a dyn ScriptHost) -> Layers<'a> {
+        Layers { knowledge: self, host, is_confirmed: true.into(), has_missed: false.into() }
+    }
+}
+
+pub(super) struct Layers<'a> {
+    knowledge: &'a Knowledge,
+    host: &'a dyn ScriptHost,
+    is_confirmed: Cell<bool>,
+    has_missed: Cell<bool>,
+}
+
+impl Layers<'_> {
+    /// Whether all that it has shown came with the last answer, and so held at one instant during the request.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed.get()
+    }
+
+    /// Whether it was asked for a record of which it had no idea.
+    pub fn has_missed(&self) -> bool {
+        self.has_missed.get()
+    }
+}
+
+impl Source for Layers<'_> {
+    fn lookup(&self, key: &Key) -> Option<Option<Record>> {
+        let Knowledge { keys, answers, .. } = self.knowledge;
+        let (found, answer) = match keys.get(key) {
+            Some(known) => (Some(known.record.clone()), Some(known.answer)),
+            None if key.space == Space::Data => (self.host.stored(key), None),
+            // Never from the store, which may change between a hash and its page.
+            None => match keys.get(&Key::data(key.owner())) {
+                Some(owner) => (owner.pages.get(key).cloned(), Some(owner.answer)),
+                None => (None, None),
+            },
+        };
+        self.is_confirmed.update(|so_far| so_far && found.is_some() && answer == Some(*answers));
+        self.has_missed.update(|so_far| so_far || found.is_none());
+        found
+    }
+
+    fn time(&self, key: &Key) -> Option<ShardTime> {
+        self.knowledge.keys.get(key).map(|known| known.time)
+    }
+}

@@ -1,0 +1,230 @@
+//! Running a request's scripts until one run commits.
+//!
+//! [`run`] turns the scripts into steps, on what the node knows of the data, and [`skein_data::script`] says how shards
+//! validate those. An [`Execution`] repeats the two, and learns from each stale run. It has no I/O and no clock.
+
+mod cache;
+mod calls;
+mod knowledge;
+mod run;
+
+use std::sync::Arc;
+
+use skein_data::script::{Cause, Expected, ScriptFailure};
+use skein_data::{Answer, Key, Op, Record, Rejection, SlotMap, Step, Transaction};
+
+pub use self::cache::ScriptCache;
+use self::knowledge::Knowledge;
+pub use self::run::rerun;
+use self::run::{Limits, Run, split_position};
+use crate::error::Error;
+use crate::limits::{MAX_SCRIPT_FETCH_BYTES, MAX_SCRIPT_RUNS, SCRIPT_RETRY_US};
+
+/// A run that takes long is still tried this often.
+const MIN_CONFLICTS: u32 = 3;
+
+/// What a script needs of the node that runs it.
+pub trait ScriptHost {
+    /// Which shard owns which slots.
+    fn slot_map(&self) -> SlotMap;
+    /// The wall clock.
+    fn unix_us(&self) -> u64;
+    /// What the node's own store has under `key`, if that is its shard's and can be had at once. It may be out of date.
+    fn stored(&self, _key: &Key) -> Option<Option<Record>> {
+        None
+    }
+}
+
+/// A request with scripts, from its first run to its answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Execution {
+    program: Arc<Transaction>,
+    knowledge: Knowledge,
+    runs: u32,
+    /// The runs that knew all they read, and were stale all the same.
+    conflicts: u32,
+    /// Whether the last run had to guess.
+    has_guessed: bool,
+    /// It takes too long for a thread that has others to serve.
+    is_slow: bool,
+    began_us: u64,
+    /// What `TIME` says. It stands still while keys are fetched, because their names may depend on it.
+    time_us: u64,
+}
+
+/// What is to be done after a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Next {
+    /// Have this committed, and call [`Execution::on_answer`].
+    Commit(Attempt),
+    /// Call [`Execution::run_slow`], on a thread that can take its time.
+    RunSlow,
+    /// This is the answer. No shard need be asked.
+    Answer(Answer),
+    /// Its keys keep changing. It was not and never will be applied.
+    GiveUp,
+}
+
+/// A transaction that is ready to be sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attempt {
+    /// It has no scripts left.
+    pub transaction: Transaction,
+    /// The request as it came. If there is one, the transaction has one shard, whose leader may [`rerun`] it.
+    pub program: Option<Arc<Transaction>>,
+}
+
+impl From<Transaction> for Attempt {
+    fn from(transaction: Transaction) -> Self {
+        Self { transaction, program: None }
+    }
+}
+
+impl Execution {
+    /// For a transaction that has [scripts](Transaction::scripts).
+    pub fn new(program: Transaction, unix_us: u64) -> Self {
+        Self {
+            program: Arc::new(program),
+            knowledge: Knowledge::default(),
+            runs: 0,
+            conflicts: 0,
+            has_guessed: false,
+            is_slow: false,
+            began_us: unix_us,
+            time_us: unix_us,
+        }
+    }
+
+    /// The request as it came.
+    pub fn program(&self) -> &Transaction {
+        &self.program
+    }
+
+    /// Roughly the memory that it takes for the records that it has fetched.
+    pub(crate) fn fetched_bytes(&self) -> usize {
+        self.knowledge.fetched_bytes
+    }
+
+    /// Runs the scripts if that takes about a millisecond at most. Adds the steps that it took to `work`.
+    pub fn run(&mut self, host: &dyn ScriptHost, work: &mut u64) -> Next {
+        if self.is_slow {
+            return Next::RunSlow;
+        }
+        self.run_within(Limits::INLINE, host, work)
+    }
+
+    /// Runs the scripts up to the limits that clients are told of.
+    pub fn run_slow(&mut self, host: &dyn ScriptHost) -> Next {
+        self.run_within(Limits::FULL, host, &mut 0)
+    }
+
+    /// Takes the answer to a [`Next::Commit`]. Returns the request's own answer, or else `None`, and then wants another run.
+    pub fn on_answer(&mut self, answer: Answer) -> Option<Answer> {
+        let Answer::Stale(snapshots) = answer else { return Some(in_programs_terms(answer)) };
+        self.knowledge.learn(snapshots);
+        self.conflicts += u32::from(!self.has_guessed);
+        self.unknown_script()
+    }
+
+    fn run_within(&mut self, limits: Limits, host: &dyn ScriptHost, work: &mut u64) -> Next {
+        if let Some(answer) = self.unknown_script() {
+            // A resend gets its saved answer even from a node that lacks the script. Otherwise this attempt is stale.
+            let Some(token) = &self.program.token else { return Next::Answer(answer) };
+            let mut run = Run::default();
+            run.fetch([Key::data(token.key.name.clone())]);
+            return Next::Commit(self.transaction(run).into());
+        }
+        if self.runs > 0 && !self.has_guessed {
+            self.time_us = host.unix_us();
+        }
+        let source = self.knowledge.over(host);
+        let Some(run) = run::run(&self.program, &source, self.time_us, limits, work) else {
+            self.is_slow = true;
+            return Next::RunSlow;
+        };
+        let is_confirmed = source.is_confirmed() && !run.has_missed;
+        self.has_guessed = source.has_missed() || run.has_missed;
+        self.runs += 1;
+        let only_reads = self.only_reads(&run);
+        let is_spent = self.runs > MAX_SCRIPT_RUNS || self.knowledge.fetched_bytes > MAX_SCRIPT_FETCH_BYTES;
+        let is_late =
+            self.conflicts >= MIN_CONFLICTS && self.time_us.abs_diff(self.began_us) > SCRIPT_RETRY_US;
+        if only_reads && is_confirmed {
+            Next::Answer(in_programs_terms(run.into_answer()))
+        } else if is_spent && self.has_guessed {
+            let run = Run::failed(&self.program, Error::ScriptReadsTooMuch);
+            Next::Commit(self.transaction(run).into())
+        } else if is_spent || is_late {
+            Next::GiveUp
+        } else {
+            Next::Commit(self.attempt(run, only_reads, &host.slot_map()))
+        }
+    }
+
+    /// Whether the run's answer follows from the results that the scripts saw, and changes nothing.
+    fn only_reads(&self, run: &Run) -> bool {
+        let is_read = |step: &Step| step.op.is_observed() && !step.op.writes();
+        self.program.token.is_none()
+            && self.program.steps.iter().all(|step| matches!(step.op, Op::Eval(_)))
+            && run.steps.iter().all(is_read)
+    }
+
+    fn attempt(&self, mut run: Run, only_reads: bool, slots: &SlotMap) -> Attempt {
+        // A run that fails on a guess finds only one more key each time. The declared keys are likely to come next.
+        if self.has_guessed && self.runs > 1 && run.has_failed() {
+            let declared = self.program.scripts().flat_map(|eval| &eval.words[..eval.keys]);
+            run.fetch(declared.map(|name| Key::data(name.clone())).filter(|key| !self.knowledge.has(key)));
+        }
+        let may_write = || self.program.scripts().any(|eval| eval.has_written && !eval.is_read_only);
+        let is_for_leader = !self.is_slow
+            && run.has_read()
+            && (!only_reads || (self.has_guessed && may_write()))
+            && run.has_one_shard(self.program.token.as_ref(), slots);
+        // Rather than validate a read, which a hot key would fail every time, fetch all its keys at one instant.
+        if only_reads && !is_for_leader && !self.knowledge.is_truncated {
+            run.steps.retain(|step| !matches!(step.op, Op::Return(_) | Op::Fail(_)));
+            for step in &mut run.steps {
+                if let Op::Expect(expected) = &mut step.op {
+                    *expected = Expected::Unknown;
+                }
+            }
+        }
+        Attempt { transaction: self.transaction(run), program: is_for_leader.then(|| self.program.clone()) }
+    }
+
+    fn transaction(&self, run: Run) -> Transaction {
+        Transaction { steps: run.steps, token: self.program.token.clone() }
+    }
+
+    fn unknown_script(&self) -> Option<Answer> {
+        let is_unknown = |step: &&Step| matches!(&step.op, Op::Eval(eval) if eval.source.is_none());
+        self.program.steps.iter().find(is_unknown).map(|step| failure(step.position, Cause::NoSuchScript))
+    }
+}
+
+fn failure(position: u32, cause: Cause) -> Answer {
+    Answer::ScriptFailed(Box::new(ScriptFailure { position, cause }))
+}
+
+/// Turns the positions of a run's steps into those of the request's own.
+fn in_programs_terms(mut answer: Answer) -> Answer {
+    match &mut answer {
+        Answer::Committed(outputs) => outputs.retain_mut(|(position, _)| {
+            let call;
+            (*position, call) = split_position(*position);
+            call.is_none()
+        }),
+        Answer::ScriptFailed(failure) => failure.position = split_position(failure.position).0,
+        Answer::Rejected(rejection) => {
+            if let Rejection::Declined { position } | Rejection::Failed { position, .. } = rejection {
+                let (step, call) = split_position(*position);
+                *position = call.unwrap_or(step);
+                if call.is_some() {
+                    return failure(step, Cause::Rejected(*rejection));
+                }
+            }
+        }
+        _ => {}
+    }
+    answer
+}

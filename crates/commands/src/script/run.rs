@@ -1,0 +1,212 @@
+//! One run of a request's scripts.
+
+use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS};
+use skein_data::script::{Cause, Eval, Expected, Recorder, Rerun, Source};
+use skein_data::{Answer, Blob, Fault, Key, Op, Output, SlotMap, Space, Step, Token, Transaction};
+use skein_lua::{Budget, Failure, Invocation};
+
+use super::calls::Calls;
+use crate::error::Error;
+use crate::limits::{MAX_SCRIPT_MEMORY_BYTES, MAX_SCRIPT_STEPS};
+
+/// A run's positions have the request's own position in their high bits. The low bits count a script's calls from 1, and
+/// are 0 for its reply and for the other commands.
+const CALL_BITS: u32 = 14;
+const _: () = assert!(MAX_STEPS < 1 << CALL_BITS);
+
+/// The request's step, and the call of its script from 0.
+pub(super) fn split_position(position: u32) -> (u32, Option<u32>) {
+    (position >> CALL_BITS, (position % (1 << CALL_BITS)).checked_sub(1))
+}
+
+/// The position for a call of the script that stands at `script`. Calls beyond those that fit share the last.
+pub(super) fn call_position(script: u32, call: u32) -> u32 {
+    script + (call + 1).min((1 << CALL_BITS) - 1)
+}
+
+/// What a run may use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Limits {
+    steps: u64,
+    memory_bytes: usize,
+    cost_bytes: u64,
+}
+
+impl Limits {
+    /// About a millisecond's work. A run that needs more gives up, and is made again elsewhere.
+    pub const INLINE: Self = Self { steps: 150_000, memory_bytes: 1 << 20, cost_bytes: 512 << 10 };
+    /// A run that needs more fails.
+    pub const FULL: Self = Self {
+        steps: MAX_SCRIPT_STEPS,
+        memory_bytes: MAX_SCRIPT_MEMORY_BYTES,
+        cost_bytes: Recorder::MAX_COST_BYTES,
+    };
+}
+
+/// What a run has left.
+#[derive(Default)]
+pub(super) struct Run {
+    pub steps: Vec<Step>,
+    /// See [`Recorder::has_missed`].
+    pub has_missed: bool,
+}
+
+/// Why a script has not returned.
+enum Stopped {
+    Raised(Blob),
+    /// It has passed one of the run's [`Limits`].
+    Exhausted(Error),
+}
+
+impl From<Error> for Stopped {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::ScriptTooLong | Error::ScriptTooLarge | Error::ScriptTooExpensive => {
+                Self::Exhausted(error)
+            }
+            Error::TooExpensive => Self::Exhausted(Error::ScriptTooExpensive),
+            _ => Self::Raised(error.to_string().into()),
+        }
+    }
+}
+
+impl From<Fault> for Stopped {
+    fn from(fault: Fault) -> Self {
+        Error::from(fault).into()
+    }
+}
+
+/// Runs a request's scripts for its shard's leader; see [`RunScripts`](skein_data::script::RunScripts).
+pub fn rerun(program: &Transaction, source: &dyn Source, unix_us: u64, allowance_bytes: u64) -> Rerun {
+    let steps = (allowance_bytes / Eval::work_bytes(1)).min(Limits::INLINE.steps);
+    let (limits, mut work) = (Limits { steps, ..Limits::INLINE }, 0);
+    let run = run(program, source, unix_us, limits, &mut work);
+    Rerun { steps: run.map(|run| run.steps), work_bytes: Eval::work_bytes(work) }
+}
+
+/// Adds the steps that it takes to `work`. Returns `None` if it passes limits that are not the full ones.
+pub(super) fn run(
+    program: &Transaction,
+    source: &dyn Source,
+    unix_us: u64,
+    limits: Limits,
+    work: &mut u64,
+) -> Option<Run> {
+    let mut recorder = Recorder::new(&source, unix_us / 1_000, limits.cost_bytes);
+    let mut budget = Budget { steps: limits.steps, memory_bytes: limits.memory_bytes };
+    let mut failure = None;
+    for step in &program.steps {
+        let position = step.position << CALL_BITS;
+        let step = match &step.op {
+            // Conditions are about the state before the transaction, and outrank a failure wherever they stand.
+            Op::Guard(_) | Op::Require(_) => Ok(Step { position, ..step.clone() }),
+            _ if failure.is_some() => continue,
+            Op::Eval(eval) => evaluate(eval, position, &mut recorder, unix_us, &mut budget),
+            _ => Ok(Step { position, ..step.clone() }),
+        };
+        let kept = step.and_then(|step| match recorder.has_room(std::slice::from_ref(&step)) {
+            true => Ok(recorder.keep(step)?),
+            false => Err(Error::TransactionTooLarge.into()),
+        });
+        failure = failure.or(kept.err().map(|stopped| (position, stopped)));
+    }
+    *work += limits.steps - budget.steps + recorder.cost_bytes() / Eval::work_bytes(1);
+    let mut run = Run { has_missed: recorder.has_missed(), steps: recorder.finish() };
+    if let Some((position, stopped)) = failure {
+        let text = match stopped {
+            Stopped::Raised(text) => text,
+            Stopped::Exhausted(error) if limits == Limits::FULL => error.to_string().into(),
+            Stopped::Exhausted(_) => return None,
+        };
+        run.steps.push(Step { position, key: Key::all(), op: Op::Fail(text) });
+    }
+    Some(run.anchored(program.token.as_ref()))
+}
+
+/// Runs one script, and returns the step that outputs its reply.
+fn evaluate(
+    eval: &Eval,
+    position: u32,
+    recorder: &mut Recorder,
+    unix_us: u64,
+    budget: &mut Budget,
+) -> Result<Step, Stopped> {
+    let (keys, args) = eval.words.split_at(eval.keys);
+    let source = eval.source.as_ref().ok_or(Error::NoSuchScript)?;
+    let random_seed = unix_us.wrapping_add(u64::from(position) << 32);
+    let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed };
+    let (mut calls, mut reply) = (Calls::new(eval, position, recorder, unix_us), Vec::new());
+    match skein_lua::run(&invocation, &mut calls, budget, &mut reply) {
+        Ok(()) => Ok(Step { position, key: Key::all(), op: Op::Return(reply.into()) }),
+        Err(Failure::Error(text)) => Err(Stopped::Raised(text.into())),
+        Err(Failure::OutOfSteps) => Err(Error::ScriptTooLong.into()),
+        Err(Failure::OutOfMemory) => Err(Error::ScriptTooLarge.into()),
+        Err(Failure::Stopped) => Err(calls.fatal.expect("a call says why it stops the script").into()),
+    }
+}
+
+impl Run {
+    /// A run that does nothing but fail.
+    pub fn failed(program: &Transaction, error: Error) -> Self {
+        let first = program.steps.iter().find(|step| matches!(step.op, Op::Eval(_)));
+        let position = first.map_or(0, |step| step.position << CALL_BITS);
+        let step = Step { position, key: Key::all(), op: Op::Fail(error.to_string().into()) };
+        Self { steps: vec![step], has_missed: false }.anchored(program.token.as_ref())
+    }
+
+    /// Sends the replies and the error to a shard that the transaction needs anyway.
+    fn anchored(mut self, token: Option<&Token>) -> Self {
+        let used = self.steps.iter().find(|step| step.op.uses_key()).map(|step| &step.key);
+        let name = used.or(token.map(|token| &token.key)).map(|key| key.name.clone());
+        let key = Key::data(name.unwrap_or_default());
+        for step in self.steps.iter_mut().filter(|step| matches!(step.op, Op::Return(_) | Op::Fail(_))) {
+            step.key = key.clone();
+        }
+        self
+    }
+
+    pub fn has_read(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.op, Op::Expect(_)))
+    }
+
+    pub fn has_failed(&self) -> bool {
+        matches!(self.steps.last(), Some(Step { op: Op::Fail(_), .. }))
+    }
+
+    /// Whether all its keys are on one shard.
+    pub fn has_one_shard(&self, token: Option<&Token>, slots: &SlotMap) -> bool {
+        let keys = self.steps.iter().filter(|step| step.op.uses_key()).map(|step| &step.key);
+        let mut shards = keys
+            .chain(token.map(|token| &token.key))
+            .map(|key| (key.space != Space::All).then(|| slots.shard_of(&key.name)));
+        shards.next().flatten().is_some_and(|first| shards.all(|shard| shard == Some(first)))
+    }
+
+    /// Asks for these keys as well, as far as there is room. The run is then stale.
+    pub fn fetch(&mut self, keys: impl IntoIterator<Item = Key>) {
+        const MAX_NAME_BYTES: usize = 64 * MAX_KEY_BYTES;
+        let (mut steps, mut name_bytes) = (Vec::new(), 0);
+        for key in keys.into_iter().filter(|key| key.name.len() <= MAX_KEY_BYTES) {
+            name_bytes += key.name.len();
+            if self.steps.len() + steps.len() + 2 > MAX_STEPS || name_bytes > MAX_NAME_BYTES {
+                break;
+            }
+            let ops = [Op::Exists, Op::Expect(Expected::Unknown)];
+            steps.extend(ops.map(|op| Step { position: 0, key: key.clone(), op }));
+        }
+        self.steps.splice(..0, steps);
+    }
+
+    /// The answer of a run that has only read, and only what was confirmed.
+    pub fn into_answer(self) -> Answer {
+        let mut outputs = Vec::new();
+        for Step { position, op, .. } in self.steps {
+            match op {
+                Op::Return(reply) => outputs.push((position, Output::String(reply))),
+                Op::Fail(text) => return super::failure(position, Cause::Error(text)),
+                _ => {}
+            }
+        }
+        Answer::Committed(outputs)
+    }
+}

@@ -1,0 +1,110 @@
+//! A connection's requests that have scripts, between their runs.
+
+use std::collections::VecDeque;
+
+use skein_data::script::Eval;
+use skein_data::{Answer, Map, Transaction};
+
+use super::{Request, RequestId};
+use crate::NodeInfo;
+use crate::error::Error;
+use crate::script::{Execution, Next, ScriptHost};
+
+/// A run that takes too long for a thread that has others to serve.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SlowScript {
+    execution: Execution,
+    next: Next,
+}
+
+impl SlowScript {
+    /// Runs it, for up to about a second.
+    pub fn run(&mut self, host: &dyn ScriptHost) {
+        self.next = self.execution.run_slow(host);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Scripts {
+    /// Those whose transactions the node is working on.
+    committing: Map<RequestId, Execution>,
+    /// Those that are to run, and those that have.
+    ready: VecDeque<(RequestId, Execution, Option<Next>)>,
+    /// A connection has one slow run at a time, so that it cannot take all the threads for those.
+    slow: Option<RequestId>,
+    waiting_slow: VecDeque<(RequestId, Execution)>,
+    /// The size of the records that they have fetched.
+    pub fetched_bytes: usize,
+}
+
+/// What a script needs next.
+pub(super) enum Need {
+    Request(Request),
+    Reply(Result<Answer, Error>),
+}
+
+impl Scripts {
+    pub fn start(&mut self, id: RequestId, program: Transaction, node: &dyn NodeInfo) {
+        self.ready.push_back((id, Execution::new(program, node.unix_us()), None));
+    }
+
+    /// Runs scripts until one needs something, and takes the work from `budget_bytes`.
+    pub fn poll(&mut self, node: &dyn NodeInfo, budget_bytes: &mut isize) -> Option<(RequestId, Need)> {
+        loop {
+            if self.slow.is_none()
+                && let Some((id, execution)) = self.waiting_slow.pop_front()
+            {
+                self.slow = Some(id);
+                self.fetched_bytes -= execution.fetched_bytes();
+                let slow = Box::new(SlowScript { execution, next: Next::RunSlow });
+                return Some((id, Need::Request(Request::RunSlow(slow))));
+            }
+            let (id, mut execution, next) = self.ready.pop_front_if(|_| *budget_bytes > 0)?;
+            let mut steps = 0;
+            let next = next.unwrap_or_else(|| execution.run(node, &mut steps));
+            *budget_bytes -= Eval::work_bytes(steps) as isize;
+            let reply = match next {
+                Next::RunSlow => {
+                    self.waiting_slow.push_back((id, execution));
+                    continue;
+                }
+                Next::Commit(attempt) => {
+                    if attempt.transaction.steps.iter().any(|step| step.op.writes()) {
+                        let new = execution.program().scripts().filter(|eval| !eval.has_written);
+                        new.for_each(|eval| node.scripts().note_written(&eval.sha1));
+                    }
+                    self.committing.insert(id, execution);
+                    return Some((id, Need::Request(Request::Run(attempt))));
+                }
+                Next::Answer(answer) => Ok(answer),
+                Next::GiveUp => Err(Error::TryAgain("the keys that the script reads keep changing".into())),
+            };
+            self.fetched_bytes -= execution.fetched_bytes();
+            return Some((id, Need::Reply(reply)));
+        }
+    }
+
+    pub fn on_slow_run(&mut self, id: RequestId, SlowScript { execution, next }: SlowScript) {
+        assert_eq!(self.slow.take(), Some(id), "each slow run comes back once");
+        self.fetched_bytes += execution.fetched_bytes();
+        self.ready.push_back((id, execution, Some(next)));
+    }
+
+    /// Takes the answer to any request, and returns it unless a script is to run again.
+    pub fn on_answer(
+        &mut self,
+        id: RequestId,
+        answer: Result<Answer, Error>,
+    ) -> Option<Result<Answer, Error>> {
+        self.slow.take_if(|slow| *slow == id);
+        let Some(mut execution) = self.committing.remove(&id) else { return Some(answer) };
+        super::shrink_if_sparse(&mut self.committing);
+        self.fetched_bytes -= execution.fetched_bytes();
+        let answer = answer.map(|answer| execution.on_answer(answer)).transpose();
+        if answer.is_none() {
+            self.fetched_bytes += execution.fetched_bytes();
+            self.ready.push_back((id, execution, None));
+        }
+        answer
+    }
+}

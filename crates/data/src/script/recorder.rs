@@ -1,0 +1,176 @@
+//! Running a script's commands on what its node knows, and keeping them as steps.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Expected;
+use crate::draft::Draft;
+use crate::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
+use crate::{Budget, Fault, Key, LifetimeOp, Op, Output, Record, ShardTime, Stamp, Step, View};
+
+/// What a node knows or guesses of the data. It may be out of date in any way, but the pages of a hash must be from the same
+/// instant as its key.
+pub trait Source {
+    /// What is stored under `key`, unless it has no idea.
+    fn lookup(&self, key: &Key) -> Option<Option<Record>>;
+
+    /// The time on the key's shard, at some instant since the request came.
+    fn time(&self, key: &Key) -> Option<ShardTime>;
+}
+
+/// Collects the steps of one run.
+///
+/// A step whose result the script does not see is only kept, and its key is not read. So a write to another shard costs no
+/// round trip, and an add stays commutative. It is run if the script later looks at the same key.
+pub struct Recorder<'a> {
+    source: &'a dyn Source,
+    draft: Draft<'a, &'a dyn Source>,
+    /// Stands in for a shard's time where that is unknown.
+    unix_ms: u64,
+    steps: Vec<Step>,
+    payload_bytes: usize,
+    /// The steps before `indexed` that have not been run, by key.
+    unrun: BTreeMap<Key, Vec<usize>>,
+    indexed: usize,
+    /// The hashes of which a page was unknown. No further step on them can be run.
+    unreadable: BTreeSet<Key>,
+    has_missed: bool,
+}
+
+/// An unknown key is guessed to be absent.
+impl View for &dyn Source {
+    const IS_PARTIAL: bool = true;
+
+    fn get(&self, key: &Key) -> Option<Record> {
+        self.lookup(key).flatten()
+    }
+}
+
+impl Op {
+    /// Whether a script needs its result. Otherwise it is told `OK`, and a failure shows at the commit.
+    pub fn is_observed(&self) -> bool {
+        match self {
+            Self::Set(_) | Self::Add(_) | Self::Require(_) | Self::Guard(_) | Self::Flush => false,
+            Self::Lifetime(op) => !matches!(**op, LifetimeOp::Set { condition: None, .. }),
+            _ => true,
+        }
+    }
+}
+
+impl<'a> Recorder<'a> {
+    /// Half of the cost limit, so that a run which fits here also fits at its shards.
+    pub const MAX_COST_BYTES: u64 = MAX_COST_BYTES / 2;
+
+    /// For a run that may [cost](crate::Cost) this much.
+    pub fn new(source: &'a &'a dyn Source, unix_ms: u64, limit_bytes: u64) -> Self {
+        const USUAL_STEPS: usize = 12;
+        let budget = Budget { limit_bytes, allowance_bytes: u64::MAX };
+        let mut draft = Draft::new(source, Stamp::default(), ShardTime::default(), budget);
+        draft.findings.is_whole = true;
+        Self {
+            source: *source,
+            draft,
+            unix_ms,
+            steps: Vec::with_capacity(USUAL_STEPS),
+            payload_bytes: 0,
+            unrun: BTreeMap::new(),
+            indexed: 0,
+            unreadable: BTreeSet::new(),
+            has_missed: false,
+        }
+    }
+
+    /// Whether a transaction has room for these steps too, each with its expectation.
+    pub fn has_room(&self, steps: &[Step]) -> bool {
+        let bytes: usize = steps.iter().map(|step| step.key.name.len() + step.payload_bytes()).sum();
+        self.steps.len() + 2 * steps.len() <= MAX_STEPS && self.payload_bytes + bytes <= MAX_TRANSACTION_BYTES
+    }
+
+    /// How many steps it has.
+    pub fn steps(&self) -> usize {
+        self.steps.len()
+    }
+
+    /// Keeps a step whose result no script sees.
+    pub fn keep(&mut self, step: Step) -> Result<(), Fault> {
+        // What it does to its own key depends on the other keys of its command, so those must be known.
+        if matches!(step.op, Op::Joint(_)) {
+            self.observe(Step { op: Op::Exists, ..step.clone() })?;
+            self.draft.step(&step.key, &step.op)?;
+            self.indexed += 1;
+        }
+        self.push(step);
+        Ok(())
+    }
+
+    /// Runs a step and keeps it, with the expectation of the same result. One that is too expensive is not kept.
+    pub fn observe(&mut self, step: Step) -> Result<Option<Output>, Fault> {
+        let Step { position, ref key, ref op } = step;
+        let time = self.source.time(key);
+        self.draft.time = time.unwrap_or(ShardTime { now_ms: self.unix_ms, offset_ms: 0 });
+        self.catch_up(key);
+        let result =
+            if self.unreadable.contains(key) { Err(Fault::PageUnknown) } else { self.draft.step(key, op) };
+        self.draft.afford(0)?;
+        let seen = result.clone().map(|output| output.unwrap_or(Output::Nil));
+        let expected = match self.draft.expectation(key, op, &seen) {
+            Expected::Fault(Fault::PageUnknown) => Expected::Unknown,
+            Expected::TimeToLive(_) if time.is_none() => Expected::Unknown,
+            expected => expected,
+        };
+        self.has_missed |= expected == Expected::Unknown;
+        let expectation = Step { position, key: key.clone(), op: Op::Expect(expected) };
+        let result = if result == Err(Fault::PageUnknown) {
+            self.unreadable.insert(key.clone());
+            // Any guess will do. The further the script gets, the more of what it needs is fetched at once.
+            Ok(Some(Output::Nil))
+        } else {
+            result
+        };
+        self.push(step);
+        self.push(expectation);
+        self.indexed = self.steps.len();
+        result
+    }
+
+    /// Whether the script was told something for which a page or a shard's time was lacking.
+    pub fn has_missed(&self) -> bool {
+        self.has_missed
+    }
+
+    /// What the steps that were run have cost.
+    pub fn cost_bytes(&self) -> u64 {
+        self.draft.cost().total_bytes()
+    }
+
+    /// All steps, in order.
+    pub fn finish(self) -> Vec<Step> {
+        self.steps
+    }
+
+    fn push(&mut self, step: Step) {
+        self.payload_bytes += step.payload_bytes();
+        self.steps.push(step);
+    }
+
+    /// Runs the earlier steps on `key` that were only kept.
+    fn catch_up(&mut self, key: &Key) {
+        for (at, step) in self.steps.iter().enumerate().skip(self.indexed) {
+            if step.op == Op::Flush {
+                self.unrun.clear();
+                self.unreadable.clear();
+                _ = self.draft.step(&step.key, &step.op);
+            } else if step.op.writes() {
+                self.unrun.entry(step.key.clone()).or_default().push(at);
+            }
+        }
+        self.indexed = self.steps.len();
+        for at in self.unrun.remove(key).unwrap_or_default() {
+            // Any other failure changes nothing, here as at the shard.
+            if !self.unreadable.contains(key)
+                && self.draft.step(key, &self.steps[at].op) == Err(Fault::PageUnknown)
+            {
+                self.unreadable.insert(key.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Certifying the steps that a script's run has left.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Expected, Snapshot};
+use crate::draft::Draft;
+use crate::limits::MAX_OUTPUT_BYTES;
+use crate::{Budget, Cost, Fault, Key, LifetimeOp, Op, Output, Part, Record, Rejection, Space, Stamp};
+use crate::{ShardTime, Step, View};
+
+impl Part {
+    /// Whether it holds only if some results are those that a script saw.
+    #[inline]
+    pub(crate) fn has_expectations(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.op, Op::Expect(_)))
+    }
+
+    /// The records that the steps on `keys` read, and what it cost to find them. `None` if it gives up for the allowance.
+    #[cold]
+    pub(crate) fn snapshot(
+        &self,
+        keys: &BTreeSet<Key>,
+        time: ShardTime,
+        budget: Budget,
+        view: &impl View,
+    ) -> Option<(Snapshot, Cost)> {
+        let view = Watched { view, seen: RefCell::default() };
+        let mut draft = Draft::new(&view, Stamp::default(), time, budget);
+        for Step { key, op, .. } in &self.steps {
+            if draft.is_exhausted {
+                break;
+            } else if keys.contains(key) {
+                _ = draft.get_before(key).and_then(|_| draft.step(key, op));
+            } else if *op == Op::Flush {
+                _ = draft.step(key, op);
+            }
+        }
+        let (cost, is_exhausted) = (draft.cost(), draft.is_exhausted);
+        if is_exhausted && budget.allowance_bytes < budget.limit_bytes {
+            return None;
+        }
+        // In the order of keys, all pages come after all the keys that they belong to.
+        let mut seen = view.seen.into_inner().into_iter().peekable();
+        let mut room_bytes = self.ration_bytes.map_or(MAX_OUTPUT_BYTES, |ration| ration as usize);
+        let mut fits = |(key, record): &(Key, Option<Record>)| {
+            let rest_bytes = room_bytes.checked_sub(Snapshot::bytes_of(key, record.as_ref()));
+            rest_bytes.map(|rest_bytes| room_bytes = rest_bytes).is_some()
+        };
+        let records = std::iter::from_fn(|| seen.next_if(&mut fits)).collect();
+        Some((Snapshot { time, records, is_truncated: is_exhausted || seen.peek().is_some() }, cost))
+    }
+}
+
+/// A view that remembers what it has shown.
+struct Watched<'a, V> {
+    view: &'a V,
+    seen: RefCell<BTreeMap<Key, Option<Record>>>,
+}
+
+impl<V> Watched<'_, V> {
+    fn note(&self, key: &Key, record: Option<Record>) -> Option<Record> {
+        if matches!(key.space, Space::Data | Space::Page) {
+            self.seen.borrow_mut().insert(key.clone(), record.clone());
+        }
+        record
+    }
+}
+
+impl<V: View> View for Watched<'_, V> {
+    fn get(&self, key: &Key) -> Option<Record> {
+        self.note(key, self.view.get(key))
+    }
+
+    fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
+        Some(self.note(key, self.view.get_if_small(key)?))
+    }
+}
+
+impl<V: View> Draft<'_, V> {
+    /// As [`Draft::run`], and notes the keys whose results are not the expected ones.
+    ///
+    /// It goes on after a failure. That may be reported only if the whole run was right, so every expectation must be checked.
+    pub(crate) fn validate(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
+        self.prepare(part);
+        let (mut outputs, mut failure) = (Vec::new(), None);
+        for (at, Step { position, key, op }) in part.steps.iter().enumerate() {
+            let result = if self.is_exhausted { Err(Fault::TooExpensive) } else { self.step(key, op) };
+            let result = self.afford(0).and(result);
+            let fault = match (result, part.steps.get(at + 1).map(|next| &next.op)) {
+                (result, Some(Op::Expect(expected))) => {
+                    let found =
+                        self.expectation(key, op, &result.map(|output| output.unwrap_or(Output::Nil)));
+                    if self.is_exhausted || found != *expected {
+                        self.stale.insert(key.clone());
+                    }
+                    None
+                }
+                (Ok(output), _) => output.and_then(|output| self.keep(*position, output, &mut outputs).err()),
+                (Err(fault), _) => Some(fault),
+            };
+            failure = failure.or(fault.map(|fault| Rejection::Failed { position: *position, fault }));
+        }
+        failure.map_or(Ok(outputs), Err)
+    }
+
+    /// What a script that saw this result of `op` depends on.
+    pub(super) fn expectation(&mut self, key: &Key, op: &Op, result: &Result<Output, Fault>) -> Expected {
+        match (op, result) {
+            (Op::Lifetime(op), Ok(Output::Integer(0..))) if **op == LifetimeOp::Left => {
+                let before = self.get_before(key).ok().flatten();
+                Expected::TimeToLive(before.and_then(|record| record.deadline_ms))
+            }
+            _ => Expected::of(result),
+        }
+    }
+}

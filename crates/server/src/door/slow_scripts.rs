@@ -1,0 +1,73 @@
+//! Threads for the scripts that take more than about a millisecond.
+//!
+//! They run at a lower priority, and only while there is work. Each connection has one such run at a time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::thread;
+
+use parking_lot::Mutex;
+use skein_commands::SlowScript;
+use skein_commands::script::ScriptHost;
+
+use crate::turns::lower_priority;
+
+/// Each may hold a script's whole memory limit.
+const MAX_THREADS: usize = 8;
+
+/// No run waits for a thread for longer than this, as far as can be told when it comes or when a thread falls free.
+const MAX_WAIT_US: u64 = 100_000;
+
+/// Takes back a script that has run, or `None` if it was refused.
+type Done = Box<dyn FnOnce(Option<Box<SlowScript>>) + Send>;
+
+#[derive(Default)]
+pub(super) struct SlowScripts(Arc<Mutex<Pool>>);
+
+#[derive(Default)]
+struct Pool {
+    /// Each with the time at which it came.
+    queue: VecDeque<(u64, Box<SlowScript>, Done)>,
+    threads: usize,
+    /// When a run last began.
+    began_us: u64,
+}
+
+impl SlowScripts {
+    pub fn run(
+        &self,
+        script: Box<SlowScript>,
+        host: Arc<impl ScriptHost + Send + Sync + 'static>,
+        done: Done,
+    ) {
+        let (now_us, mut pool) = (host.unix_us(), self.0.lock());
+        if pool.threads < MAX_THREADS {
+            let shared = self.0.clone();
+            let spawned = thread::Builder::new().name("script".into()).spawn(move || work(&shared, &*host));
+            pool.threads += usize::from(spawned.is_ok());
+            pool.began_us = now_us;
+        }
+        if pool.threads == 0 || now_us.abs_diff(pool.began_us) > MAX_WAIT_US {
+            drop(pool);
+            return done(None);
+        }
+        pool.queue.push_back((now_us, script, done));
+    }
+}
+
+fn work(pool: &Mutex<Pool>, host: &dyn ScriptHost) {
+    lower_priority();
+    loop {
+        let (mut pool, now_us) = (pool.lock(), host.unix_us());
+        let Some((came_us, mut script, done)) = pool.queue.pop_front() else { return pool.threads -= 1 };
+        pool.began_us = now_us;
+        let is_crowded = pool.threads == MAX_THREADS;
+        drop(pool);
+        if is_crowded && now_us.abs_diff(came_us) > MAX_WAIT_US {
+            done(None);
+        } else {
+            script.run(host);
+            done(Some(script));
+        }
+    }
+}
