@@ -21,6 +21,27 @@ A first idea was to initialize one replica, and let the others copy its empty lo
 ones would start an empty shard, although two lost disks can be seen. So every replica is told, and the usual rule (a majority of whole
 disks) has no exception left.
 
+### The nodes refuse too
+
+An outside test ran `skein bootstrap` from a copy of the folder taken right after `init`, while one shard's volumes were not mounted, and got an empty shard.
+"Refuse if any other shard has served" is not enough by itself. A first bootstrap that is interrupted after shard 0 leaves exactly the same picture: shard 0
+elects a leader and takes writes, and shard 1 is empty.
+
+| Option | Why not |
+| --- | --- |
+| Refuse if another shard has *data* | Clients may write to shard 0 during the interruption, and a shard that has served may be empty. |
+| Each shard logs which others it has seen serve | Shards that share no transaction never hear of each other. |
+| Finish an interrupted bootstrap with `--lost-shard` | It teaches operators to type `--accept-data-loss` on their first day. |
+| **Two phases** | Chosen. Every node saves that it is *enrolled* before any is initialized. |
+
+So an empty folder that is not enrolled, in a cluster where some node has an origin, has replaced one that was. The enrollment is kept in the note that holds the origin
+later, so it cannot outlive the node's first catching up, and a folder whose log is in quarantine still says that it has served.
+
+The command checks all nodes. Each node also asks for itself before it enrolls, but only the replicas of eight shards, since all pairs would be a million connections
+at a thousand nodes. All of those must answer, so a firewall between shards now stops the bootstrap, with a message that names the two nodes.
+
+What cannot be known: if every folder of the cluster is empty, it is new for all that the nodes can tell. That is as likely as any lost shard when there is only one.
+
 ## Origins
 
 The command gives the shard a random origin, which every disk saves before it takes any of the log. It is in the header of every message

@@ -64,6 +64,12 @@ pub enum Error {
         "too few replicas of shard {0} could take part; start or replace the others, with empty folders if need be"
     )]
     NoMajority(ShardId),
+    #[error(
+        "this cluster has been initialized already, as {witness} shows, but most data folders of shard {shard} are empty \
+         and were not there at the time. Nothing was done. Put them back (is a volume not mounted?); only if they are \
+         all lost for good, see `skein bootstrap --lost-shard`"
+    )]
+    NotNew { shard: ShardId, witness: String },
     #[error("interrupted")]
     Interrupted,
     #[error("{0} is running; `kill` it first")]
@@ -80,6 +86,8 @@ pub enum Error {
     NotSkein(Address),
     #[error("{address} refused: {reason}")]
     Refused { address: Address, reason: String },
+    #[error("{address} is not ready: {reason}")]
+    Unavailable { address: Address, reason: String },
     #[error("cannot set up networking: {0}; check the limit on open files (`ulimit -n`)")]
     Runtime(io::Error),
 }

@@ -1,7 +1,9 @@
 //! The two acts that start a history of a shard: initializing it, and vouching for it.
 //!
 //! Nodes never initialize a shard by themselves, for they cannot tell a new one from one whose volumes were not mounted.
-//! The cluster's folder can: it is made with a file that permits the initialization, and that file is then deleted.
+//! There are two guards against doing it twice. The cluster's folder is made with a file that permits the initialization,
+//! and that file is then deleted. And as an old copy of the folder still has it, all nodes are enrolled before any is
+//! initialized. A node enrolls only while the others are new too, and is initialized only if it has enrolled.
 
 use std::cmp::Reverse;
 use std::fs;
@@ -80,6 +82,11 @@ fn said(node: &NodeReport) -> Result<&NodeStatus, Error> {
     })
 }
 
+fn is_initialized(shard: &ShardStatus) -> bool {
+    let mut statuses = shard.nodes.iter().filter_map(|node| node.status.as_ref());
+    statuses.clone().any(|status| status.log_index > 0) || statuses.all(|status| status.origin.is_some())
+}
+
 impl RemoteCluster {
     /// Takes the next step in initializing the new cluster of the folder `dir`, and returns whether that is done.
     /// Nothing is begun before every node answers.
@@ -89,12 +96,26 @@ impl RemoteCluster {
         } else if status.nodes().any(|node| said(node).is_err()) {
             return Ok(false);
         }
-        let mut is_done = true;
-        for shard in &status.shards {
-            let has_saved = |node| said(node).is_ok_and(|status| status.origin.is_some());
-            is_done &= shard.nodes.iter().all(has_saved) || !self.initialize(shard)?;
+        let statuses = || status.nodes().filter_map(|node| node.status.as_ref());
+        let Some(witness) = statuses().find(|node| node.was_initialized) else {
+            status.nodes().try_for_each(|node| self.post(node, "/enroll").map(drop))?;
+            status.shards.iter().try_for_each(|shard| self.initialize(shard.nodes.iter()))?;
+            return Ok(false);
+        };
+        // Every node was enrolled before that one was initialized. So this is an interrupted bootstrap only if those that
+        // are left to do still are.
+        let mut unfinished = Vec::new();
+        for shard in status.shards.iter().filter(|shard| !is_initialized(shard)) {
+            let enrolled = shard.nodes.iter().filter(|node| said(node).is_ok_and(|status| status.enrolled));
+            if enrolled.clone().count() <= shard.nodes.len() / 2 {
+                return Err(Error::NotNew { shard: shard.id, witness: witness.id.clone() });
+            }
+            unfinished.push(enrolled);
         }
-        if is_done { mark_as_initialized(dir).map(|()| true) } else { Ok(false) }
+        if unfinished.is_empty() {
+            return mark_as_initialized(dir).map(|()| true);
+        }
+        unfinished.into_iter().try_for_each(|nodes| self.initialize(nodes)).map(|()| false)
     }
 
     /// Initializes a shard whose data is all lost, and returns whether it has. It always gets a new origin, so that a disk
@@ -106,26 +127,21 @@ impl RemoteCluster {
         }
         let origin = Origin::random().to_string();
         for node in &shard.nodes {
-            if self.post(node, &format!("/initialize/{origin}"))? != origin {
+            if self.post(node, &format!("/reinitialize/{origin}"))? != origin {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// Initializes a shard if none of its replicas has any log, and returns whether it has. All must have answered.
-    /// An initialization that was interrupted is completed.
-    fn initialize(&self, shard: &ShardStatus) -> Result<bool, Error> {
-        let statuses = shard.nodes.iter().map(said).collect::<Result<Vec<_>, _>>()?;
-        if statuses.iter().any(|status| status.log_index > 0) {
-            return Ok(false);
-        }
+    /// Initializes enrolled replicas of one shard, some of which may have been initialized before.
+    fn initialize<'a>(&self, nodes: impl Iterator<Item = &'a NodeReport>) -> Result<(), Error> {
         // The first replica's answer decides, so that two who do this at once agree.
         let mut origin = Origin::random().to_string();
-        for node in &shard.nodes {
+        for node in nodes {
             origin = self.post(node, &format!("/initialize/{origin}"))?;
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Carries out an unsafe recovery. If a replica that is left out has the best copy, commits are lost.

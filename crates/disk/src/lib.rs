@@ -32,6 +32,7 @@ use self::applier::Job;
 pub use self::host::{DiskState, Event, Host, STREAM_TIMEOUT, Stream, Transfer};
 pub use self::load::load;
 pub use self::mismatch::ForceApply;
+pub use self::quarantine::ORIGIN_NOTE;
 pub use self::repair::Repairing;
 use self::repair::{patiently, patiently_until};
 pub use self::space::DiskSpace;

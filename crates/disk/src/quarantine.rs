@@ -15,7 +15,7 @@ use super::snapshot::BYTES_PER_S;
 use crate::{Event, Host};
 
 /// The origin under which the node last took part. It is kept apart from the log, which may be what is damaged.
-const ORIGIN_NOTE: &str = "origin";
+pub const ORIGIN_NOTE: &str = "origin";
 
 const ROUND: Duration = Duration::from_millis(200);
 /// A copy that is quarantined before its origin has been noted is never deleted, so a node that starts looks often.

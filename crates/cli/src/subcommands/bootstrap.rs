@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use humantime::parse_duration;
-use skein_cluster::{ClusterStatus, RemoteCluster, origin};
+use skein_cluster::{ClusterStatus, Error, RemoteCluster, origin};
 use skein_data::ShardId;
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -43,10 +43,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "this cluster has been initialized already, so nothing was done. If a shard's data folders are empty, put \
          them back (is a volume not mounted?); only if they are all lost for good, see --lost-shard"
     );
-    wait_until(&cluster, args.wait, |status| Ok(cluster.bootstrap(&args.dir, status)?))
-        .context("the cluster is not initialized yet; mend this, and run the command again")?;
-    wait_until(&cluster, args.wait, |status| Ok(status.is_whole()))
-        .context("the cluster is initialized, and will serve by itself once this is mended")?;
+    let advice = "the cluster is not initialized yet; mend this, and run the command again";
+    wait_until(&cluster, args.wait, advice, |status| cluster.bootstrap(&args.dir, status))?;
+    let advice = "the cluster is initialized, and will serve by itself once this is mended";
+    wait_until(&cluster, args.wait, advice, |status| Ok(status.is_whole()))?;
     say!("Every shard is initialized, and serves. This is never needed again.");
     Ok(())
 }
@@ -54,18 +54,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn wait_until(
     cluster: &RemoteCluster,
     wait: Duration,
-    condition: impl Fn(&ClusterStatus) -> anyhow::Result<bool>,
+    advice: &str,
+    condition: impl Fn(&ClusterStatus) -> Result<bool, Error>,
 ) -> anyhow::Result<()> {
     let started = Instant::now();
     loop {
         let status = cluster.status(PATIENCE)?;
-        if condition(&status)? {
-            return Ok(());
-        }
+        let obstacle = match condition(&status) {
+            Ok(true) => return Ok(()),
+            Ok(false) => None,
+            Err(error @ Error::Unavailable { .. }) => Some(error.to_string()),
+            Err(error) => return Err(error.into()),
+        };
         let down = status.nodes().find(|node| node.role.is_none());
         let down = down.and_then(|node| Some(format!("{}: {}", node.id, node.problem.as_ref()?)));
-        let problem = down.or_else(|| status.first_problem()).unwrap_or_default();
-        ensure!(started.elapsed() < wait, "{problem}");
+        let problem = obstacle.or(down).or_else(|| status.first_problem()).unwrap_or_default();
+        ensure!(started.elapsed() < wait, "{advice}: {problem}");
         std::thread::sleep(Duration::from_millis(100));
     }
 }

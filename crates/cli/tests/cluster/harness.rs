@@ -100,6 +100,14 @@ impl Cluster {
         [0, 1, 2].map(|at| nodes[at].id.clone())
     }
 
+    /// Waits until every node has noted its origin, apart from its log.
+    pub fn wait_for_origin_notes(&self) {
+        for id in self.ids() {
+            let note = || std::fs::read(self.local.data_dir(id).join("origin.note")).unwrap();
+            eventually("the note of the origin", || !String::from_utf8_lossy(&note()).contains("enrolled"));
+        }
+    }
+
     /// Makes `id` serve its shard, so that reads show what its own disk holds.
     pub fn make_leader(&self, id: &str) {
         let shard = self.local.config().find(id).unwrap().0.shard;

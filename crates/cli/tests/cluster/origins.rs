@@ -19,13 +19,13 @@ impl Cluster {
     }
 
     /// Restarts these nodes as if their volumes had not been mounted.
-    fn unmount(&self, ids: &[&str]) {
+    pub fn unmount(&self, ids: &[&str]) {
         ids.iter().for_each(|id| self.fault(Fault::Kill, id));
         ids.iter().for_each(|id| fs::rename(self.local.data_dir(id), self.aside(id)).unwrap());
         ids.iter().for_each(|id| self.fault(Fault::Restart, id));
     }
 
-    fn mount(&self, id: &str) {
+    pub fn mount(&self, id: &str) {
         self.fault(Fault::Kill, id);
         fs::remove_dir_all(self.local.data_dir(id)).unwrap();
         fs::rename(self.aside(id), self.local.data_dir(id)).unwrap();

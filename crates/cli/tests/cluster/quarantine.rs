@@ -201,8 +201,7 @@ fn one_bit_in_the_last_write_of_every_log_is_not_taken_for_a_power_cut() {
 #[test]
 fn a_copy_from_before_an_unsafe_recovery_is_left_to_the_operator() {
     let cluster = Cluster::start(1);
-    let notes = ["s0a", "s0b"].map(|id| cluster.local.data_dir(id).join("origin.note"));
-    eventually("the nodes to note their origin", || notes.iter().all(|note| note.exists()));
+    cluster.wait_for_origin_notes();
     damage_the_last_write(&cluster, &["s0a", "s0b"]);
     assert_waits(&cluster, &["s0a", "s0b"]);
     succeeds(&mut skein(cluster.local.dir(), "vouch s0c --accept-data-loss"));

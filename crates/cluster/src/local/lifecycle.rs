@@ -48,9 +48,10 @@ impl LocalCluster {
         let ready = |status: &ClusterStatus| {
             carry_on()?;
             started.iter().try_for_each(|id| self.check_alive(id))?;
-            if !self.remote.bootstrap(&self.dir, status)? {
-                return Ok(false);
-            }
+            match self.remote.bootstrap(&self.dir, status) {
+                Ok(false) | Err(Error::Unavailable { .. }) => return Ok(false),
+                done => done?,
+            };
             let serving = status.is_serving().then(|| *serving_since.get_or_insert_with(Instant::now));
             Ok(status.is_whole() || serving.is_some_and(|since| since.elapsed() > STRAGGLER_PATIENCE))
         };

@@ -65,6 +65,9 @@ async fn call_until(
 ) -> Result<Bytes, Error> {
     match timeout_at(deadline, exchange(&address, credentials, method, &path)).await {
         Ok(Ok((status, body))) if status.is_success() => Ok(body),
+        Ok(Ok((StatusCode::SERVICE_UNAVAILABLE, body))) => {
+            Err(Error::Unavailable { address, reason: String::from_utf8_lossy(&body).trim().to_owned() })
+        }
         Ok(Ok((status, body))) => {
             let reason = format!("{} ({status})", String::from_utf8_lossy(&body).trim());
             Err(Error::Refused { address, reason })

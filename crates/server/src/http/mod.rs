@@ -29,7 +29,9 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
         .route("/metrics", get(metrics::serve))
         .route("/stuck", get(async |State(node): Shared| Json(stuck::list(&node).await)))
         .route("/hot", get(hot_keys))
+        .route("/enroll", post(origin::enroll))
         .route("/initialize/{origin}", post(origin::initialize))
+        .route("/reinitialize/{origin}", post(origin::reinitialize))
         .route("/vouch/{origin}", post(origin::vouch))
         .route("/fault/{fault}", post(fault))
         .with_state(node.clone());

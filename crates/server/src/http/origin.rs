@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use super::Shared;
 use crate::mail::Mail;
+use crate::node::enrollment::{self, NotEnrolled};
 
 /// Names one history of a shard. It is written in hexadecimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,15 +53,42 @@ impl From<Origin> for String {
     }
 }
 
-/// Gives an empty disk this origin, and answers with the origin that the disk now has.
+/// The first phase of a new cluster's bootstrap.
+pub(super) async fn enroll(State(node): Shared) -> Result<(), (StatusCode, String)> {
+    enrollment::enroll(&node).await.map_err(|why| match why {
+        NotEnrolled::Initialized(id) => {
+            tracing::warn!("refused a bootstrap, because {id} has been initialized already");
+            (StatusCode::CONFLICT, format!("this cluster is not new, for {id} has been initialized already"))
+        }
+        NotEnrolled::Unknown(why) => (StatusCode::SERVICE_UNAVAILABLE, why),
+    })
+}
+
+/// The second phase: as [`reinitialize`], but only for a node that has been through the first.
 pub(super) async fn initialize(
+    node: Shared,
+    origin: Path<Origin>,
+) -> Result<String, (StatusCode, &'static str)> {
+    if !node.enrollment.is_enrolled() {
+        return Err((
+            StatusCode::CONFLICT,
+            "its data folder was not enrolled in a new cluster, and may stand for lost data",
+        ));
+    }
+    reinitialize(node, origin).await
+}
+
+/// Gives an empty disk this origin, whatever it may once have held, and answers with the origin that the disk now has.
+pub(super) async fn reinitialize(
     State(node): Shared,
     Path(origin): Path<Origin>,
 ) -> Result<String, (StatusCode, &'static str)> {
     let (reply, replied) = oneshot::channel();
     node.mailbox.post(Mail::Initialize(origin.0, reply));
-    let busy =
-        (StatusCode::CONFLICT, "it is copying data of this shard from a peer; try again if that fails");
+    let busy = (
+        StatusCode::SERVICE_UNAVAILABLE,
+        "it is copying data of this shard from a peer; try again if that fails",
+    );
     let origin = Origin(replied.await.ok().flatten().ok_or(busy)?);
     tracing::info!(%origin, "an operator has initialized this shard");
     Ok(origin.to_string())

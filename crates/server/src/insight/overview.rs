@@ -23,7 +23,7 @@ use crate::{NodeStatus, Waits};
 const INTERVAL: Duration = Duration::from_millis(400);
 
 /// A node that takes longer to answer is shown as down.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
 
 /// The asking ends this long after the last look.
 const LINGER: Duration = Duration::from_secs(3);
@@ -88,7 +88,11 @@ async fn follow(node: Arc<Node>, other: NodeId) {
 }
 
 /// The connection is kept only if the node that should be at its end has answered.
-async fn ask(node: &Arc<Node>, other: NodeId, kept: &mut Option<Stream>) -> io::Result<NodeStatus> {
+pub(crate) async fn ask(
+    node: &Arc<Node>,
+    other: NodeId,
+    kept: &mut Option<Stream>,
+) -> io::Result<NodeStatus> {
     if other == node.me {
         return Ok(super::status::of(node));
     }

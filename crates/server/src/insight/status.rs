@@ -33,6 +33,10 @@ pub struct NodeStatus {
     pub origin: Option<Origin>,
     /// The one that it had before an operator vouched, if its log has not changed since.
     pub former_origin: Option<Origin>,
+    /// Whether the first `skein bootstrap` has found its folder, and may initialize it.
+    pub enrolled: bool,
+    /// Whether it has an origin, or had one before it lost its log.
+    pub was_initialized: bool,
     /// Whether its disk has caught up with its peers since it was last empty.
     pub whole: bool,
     /// The replicas that have long been silent, and that it could restart without.
@@ -134,6 +138,8 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
         cluster: node.config.cluster,
         id: node.own().id.clone(),
         shard: node.me.shard,
+        enrolled: node.enrollment.is_enrolled(),
+        was_initialized: node.enrollment.had_origin,
         save_us: node.disk.save_us.load(Relaxed),
         ..machine()
     };
@@ -146,6 +152,7 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
         ballot: replica.ballot.number(),
         origin: replica.origin.map(Origin),
         former_origin: replica.former_origin.map(Origin),
+        was_initialized: status.was_initialized || replica.origin.is_some(),
         whole: replica.whole,
         excluded: replica
             .excluded

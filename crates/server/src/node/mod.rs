@@ -3,6 +3,7 @@
 //! The replica, the sockets and the files are not here. Each has one thread that owns it.
 
 mod disk_host;
+pub(crate) mod enrollment;
 mod info;
 mod machine;
 mod nap;
@@ -21,6 +22,7 @@ use skein_storage::{DataDir, Reader};
 use skein_trust::Keys;
 use tokio::sync::mpsc::UnboundedSender;
 
+use self::enrollment::Enrollment;
 use self::machine::Machine;
 use self::nap::Nap;
 use self::roster::Roster;
@@ -37,6 +39,7 @@ pub(crate) struct Node {
     /// As it was read at the start. The `roster` knows which servers have been replaced since.
     pub config: Config,
     pub roster: Roster,
+    pub enrollment: Enrollment,
     pub me: NodeId,
     /// `None` if the node is not locked.
     pub keys: Option<Keys>,
@@ -81,6 +84,7 @@ impl Node {
         Self {
             me: place,
             roster: Roster::load(config.clone(), dir.clone()),
+            enrollment: Enrollment::load(dir.clone()),
             config,
             keys,
             clock: Clock::new(),

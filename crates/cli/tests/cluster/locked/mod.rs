@@ -112,7 +112,9 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
         assert_eq!([code(line, None, ""), code(line, Some(&theirs), "")], ["401"; 2], "{line}");
     }
     assert_eq!(["GET /", "GET /metrics"].map(|line| code(line, Some(&monitor), "")), ["200"; 2]);
-    for line in ["POST /vouch/1", "POST /initialize/1", "POST /fault/cut"] {
+    for line in
+        ["POST /vouch/1", "POST /enroll", "POST /initialize/1", "POST /reinitialize/1", "POST /fault/cut"]
+    {
         assert_eq!(code(line, Some(&app), ""), "403");
         assert_eq!(code(line, Some(&admin), "Origin: https://elsewhere\r\n"), "403");
     }

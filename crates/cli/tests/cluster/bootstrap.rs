@@ -1,0 +1,110 @@
+//! Plain `skein bootstrap` finishes a first bootstrap, and never starts a shard a second time.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::PathBuf;
+
+use skein_check::disk;
+use skein_cluster::{ClusterStatus, Fault, Spec};
+
+use crate::harness::{Cluster, eventually, fails_saying, ok, skein, succeeds, text};
+
+const SECOND_SHARD: [&str; 3] = ["s1a", "s1b", "s1c"];
+
+impl Cluster {
+    /// A cluster, and a copy of its folder from before its first start.
+    fn with_early_copy(shards: u16) -> (Self, PathBuf) {
+        let cluster = Self::start_after(Spec::default(), shards, |local, scratch| {
+            disk::copy(local.dir(), &scratch.join("early")).unwrap();
+            local
+        });
+        let early = cluster.scratch.path().join("early");
+        (cluster, early)
+    }
+
+    /// Leaves every node running on an empty folder, as before the first bootstrap.
+    fn make_new(&self) {
+        for fault in [Fault::Kill, Fault::Wipe, Fault::Restart] {
+            self.ids().into_iter().for_each(|id| self.fault(fault, id));
+        }
+        self.wait_until_started();
+    }
+
+    pub fn wait_until_started(&self) -> ClusterStatus {
+        self.wait_until(|status| {
+            status.nodes().all(|node| node.status.as_ref().is_some_and(|status| status.has_started()))
+        })
+    }
+
+    /// Makes a request of the bootstrap's by hand, and returns the response once the node has made up its mind.
+    fn post(&self, id: &str, path: &str) -> String {
+        let mut response = String::new();
+        eventually("a final answer", || {
+            let mut stream = TcpStream::connect(self.node(id).http.to_connect()).unwrap();
+            write!(stream, "POST {path} HTTP/1.0\r\n\r\n").unwrap();
+            response.clear();
+            stream.read_to_string(&mut response).unwrap();
+            !response.contains(" 503 ")
+        });
+        response
+    }
+
+    fn assert_uninitialized(&self, ids: &[&str]) {
+        let status = self.wait_until_started();
+        let mut nodes = status.nodes().filter(|node| ids.contains(&node.id.as_str()));
+        assert!(nodes.all(|node| node.status.as_ref().unwrap().origin.is_none()));
+    }
+}
+
+#[test]
+fn an_early_copy_of_the_folder_does_not_replace_a_live_shard() {
+    let (cluster, early) = Cluster::with_early_copy(2);
+    let key = cluster.key(1, "seat");
+    assert_eq!(cluster.ask("s0a", &[format!("SET {key} ada")]), ok());
+    cluster.unmount(&SECOND_SHARD);
+    fails_saying(&mut skein(&early, "bootstrap"), "most data folders of shard 1 are empty");
+
+    // The nodes do not rely on the command's having looked.
+    for id in SECOND_SHARD {
+        assert!(cluster.post(id, "/enroll").contains("this cluster is not new"));
+        assert!(cluster.post(id, "/initialize/1").contains("409"));
+    }
+    cluster.assert_uninitialized(&SECOND_SHARD);
+    SECOND_SHARD.into_iter().for_each(|id| cluster.mount(id));
+    assert_eq!(cluster.ask("s0a", &[format!("GET {key}")]), text("ada"));
+}
+
+/// No other shard can tell, but the folders themselves can.
+#[test]
+fn a_lone_shard_whose_logs_are_all_in_quarantine_is_not_new() {
+    let (cluster, early) = Cluster::with_early_copy(1);
+    cluster.wait_for_origin_notes();
+    let ids = cluster.ids();
+    ids.iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    ids.iter().for_each(|id| fs::write(cluster.local.data_dir(id).join("rebuild"), "").unwrap());
+    ids.iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    fails_saying(&mut skein(&early, "bootstrap"), "initialized already");
+    assert!(cluster.post("s0a", "/enroll").contains("this cluster is not new"));
+    cluster.assert_uninitialized(&ids);
+}
+
+#[test]
+fn a_first_bootstrap_that_is_interrupted_at_any_step_can_be_finished() {
+    let (cluster, early) = Cluster::with_early_copy(2);
+    let (ids, again) = (cluster.ids(), cluster.scratch.path().join("again"));
+    let steps: Vec<_> =
+        ["/enroll", "/initialize/7"].iter().flat_map(|path| ids.iter().map(move |id| (id, path))).collect();
+    for done in 1..=steps.len() {
+        cluster.make_new();
+        steps[..done].iter().for_each(|(id, path)| assert!(cluster.post(id, path).contains(" 200 ")));
+        if done >= ids.len() + 2 {
+            // The first shard goes ahead, and even takes writes.
+            assert_eq!(cluster.ask("s0a", &[format!("SET {} ada", cluster.key(0, "seat"))]), ok());
+        }
+        ids.iter().for_each(|id| cluster.fault(Fault::Restart, id));
+        disk::copy(&early, &again).unwrap();
+        succeeds(&mut skein(&again, "bootstrap --wait 120s"));
+        assert_eq!(cluster.ask("s0a", &[format!("SET {} ada", cluster.key(1, "seat"))]), ok());
+    }
+}
