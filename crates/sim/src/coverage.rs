@@ -1,12 +1,14 @@
 //! What runs have reached. A test that never gets to a branch says nothing about it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::AddAssign;
 
 use skein_data::{Answer, Rejection};
+use skein_env::sim::Tally;
 use skein_protocol::{Mark, Refusal};
 
-use crate::fault::Fault;
+use crate::fault::{DiskFault, Fault, LastingFault, Provocation};
 use crate::listed::listed;
 
 listed! {
@@ -36,6 +38,60 @@ listed! {
         TokenDropped,
         PageDropped,
     }
+}
+
+listed! {
+    /// What came of a fault of the real log and store.
+    pub(crate) enum Outcome {
+        ReserveReleased,
+        SnapshotInstalled,
+        TableRepaired,
+        Quarantined,
+        StoppedByItself,
+        FailedToStart,
+        ReplacedByOperator,
+        /// A shard has answered every request while a minority of its disks stayed bad.
+        ServedThroughout,
+        /// It has waited instead, for a silent peer that was not yet excluded.
+        WaitedForPeer,
+    }
+}
+
+/// What the simulated file systems must count in a sweep of joint runs.
+const FILE_SYSTEM_FAULTS: [&str; 11] = [
+    "power cut",
+    "kill",
+    "torn write",
+    "failed sync",
+    "full disk",
+    "hung call",
+    "lost write",
+    "misdirected write",
+    "flipped bit",
+    "bad sector",
+    "read error",
+];
+const FILE_SYSTEMS: &str = "Faults in the file systems";
+
+/// A list of things that only a joint run counts.
+pub(crate) trait Counted: fmt::Debug + Copy {
+    const TITLE: &str;
+}
+
+impl Counted for DiskFault {
+    const TITLE: &str = "Faults of disks";
+}
+
+impl Counted for LastingFault {
+    const TITLE: &str = "Faults of disks that last";
+}
+
+impl Counted for Provocation {
+    const TITLE: &str = "Provocations while they last";
+}
+
+impl Counted for Outcome {
+    const TITLE: &str = "What came of them";
 }
 
 impl Sight {
@@ -68,11 +124,13 @@ pub struct Coverage {
     pub(crate) marks: [u64; Mark::ALL.len()],
     pub(crate) faults: [u64; Fault::ALL.len()],
     pub(crate) sights: [u64; Sight::ALL.len()],
+    /// By title and name. Empty but in a joint run.
+    storage: BTreeMap<&'static str, BTreeMap<String, u64>>,
 }
 
 impl Default for Coverage {
     fn default() -> Self {
-        Self { marks: [0; _], faults: [0; _], sights: [0; _] }
+        Self { marks: [0; _], faults: [0; _], sights: [0; _], storage: BTreeMap::new() }
     }
 }
 
@@ -81,20 +139,46 @@ impl Coverage {
         self.sights[sight as usize] += 1;
     }
 
-    fn groups(&self) -> [(&'static str, Vec<(String, u64)>); 3] {
+    /// One that also knows what a joint run can reach.
+    pub(crate) fn with_storage() -> Self {
+        let mut coverage = Self::default();
+        DiskFault::ALL.iter().for_each(|&fault| coverage.count(fault, 0));
+        LastingFault::ALL.iter().for_each(|&fault| coverage.count(fault, 0));
+        Provocation::ALL.iter().for_each(|&provocation| coverage.count(provocation, 0));
+        Outcome::ALL.iter().for_each(|&outcome| coverage.count(outcome, 0));
+        coverage.add_tally(FILE_SYSTEM_FAULTS.map(|name| (name, 0)).into());
+        coverage
+    }
+
+    pub(crate) fn count<T: Counted>(&mut self, what: T, times: u64) {
+        self.add(T::TITLE, format!("{what:?}"), times);
+    }
+
+    pub(crate) fn add_tally(&mut self, tally: Tally) {
+        tally.into_iter().for_each(|(name, times)| self.add(FILE_SYSTEMS, name.into(), times));
+    }
+
+    fn add(&mut self, title: &'static str, name: String, times: u64) {
+        *self.storage.entry(title).or_default().entry(name).or_default() += times;
+    }
+
+    fn groups(&self) -> impl Iterator<Item = (&'static str, Vec<(String, u64)>)> {
         fn named(names: &[impl fmt::Debug], counts: &[u64]) -> Vec<(String, u64)> {
             names.iter().map(|name| format!("{name:?}")).zip(counts.iter().copied()).collect()
         }
+        let storage = self.storage.iter().map(|(&title, counts)| (title, Vec::from_iter(counts.clone())));
         [
             ("Branches of the protocol", named(Mark::ALL, &self.marks)),
             ("Faults", named(Fault::ALL, &self.faults)),
             ("Answers and mishaps", named(Sight::ALL, &self.sights)),
         ]
+        .into_iter()
+        .chain(storage)
     }
 
     /// The names of all that never came up.
     pub fn unreached(&self) -> Vec<String> {
-        let all = self.groups().into_iter().flat_map(|(_, counts)| counts);
+        let all = self.groups().flat_map(|(_, counts)| counts);
         all.filter(|(_, count)| *count == 0).map(|(name, _)| name).collect()
     }
 }
@@ -103,6 +187,9 @@ impl AddAssign<&Self> for Coverage {
     fn add_assign(&mut self, other: &Self) {
         let own = self.marks.iter_mut().chain(&mut self.faults).chain(&mut self.sights);
         own.zip(other.marks.iter().chain(&other.faults).chain(&other.sights)).for_each(|(sum, n)| *sum += n);
+        for (title, counts) in &other.storage {
+            counts.iter().for_each(|(name, &times)| self.add(title, name.clone(), times));
+        }
     }
 }
 

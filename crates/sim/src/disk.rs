@@ -3,11 +3,15 @@
 use skein_data::{MapStore, Records, Space, Write};
 use skein_protocol::{Checkpoint, Position, Save, Stored};
 
+use crate::world::Volume;
+
 /// A machine's durable state.
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
     pub(crate) log: Stored,
     pub(crate) store: Option<(Checkpoint, Image)>,
+    /// In a joint simulation, the files of the real log and store. The other fields are then a model of those.
+    pub(crate) volume: Option<Volume>,
 }
 
 /// A store's contents.

@@ -67,3 +67,54 @@ listed! {
         ShiftStarvation,
     }
 }
+
+listed! {
+    /// What a storm can do only to the real log and store.
+    pub(crate) enum DiskFault {
+        /// Another program takes the free space.
+        Fill,
+        /// It also takes whatever the node frees, its reserve included.
+        FillGreedily,
+        HangWrites,
+        HangAll,
+        FailWrites,
+        LoseWrites,
+        FailReads,
+        /// Bits flip, or sectors become unreadable, under a running node.
+        Damage,
+        CrashAndDamage,
+    }
+}
+
+impl DiskFault {
+    pub(crate) fn damages(self) -> bool {
+        matches!(self, Self::LoseWrites | Self::FailReads | Self::Damage | Self::CrashAndDamage)
+    }
+}
+
+listed! {
+    /// What befalls a minority of a shard's disks, and does not end by itself.
+    pub(crate) enum LastingFault {
+        Full,
+        FullGreedily,
+        HungWrites,
+        HungAll,
+        Damage,
+        CrashAndDamage,
+        /// The same, after a replica with a sound disk has been down for long enough to be excluded.
+        DamageWithPeerDead,
+    }
+}
+
+listed! {
+    /// What is done to a shard while such a fault lasts.
+    pub(crate) enum Provocation {
+        Nothing,
+        HandOver,
+        /// A replica with a sound disk is restarted.
+        RestartSound,
+        RestartLeader,
+        /// A replica with a bad disk is.
+        RestartVictim,
+    }
+}

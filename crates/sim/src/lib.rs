@@ -9,6 +9,8 @@
 //! - `storm` is the adversary. From the seed it draws a cluster, a workload and faults, many of them aimed at the
 //!   moments at which they hurt most.
 //! - `calm` ends a run: the faults stop, and it looks the world over to see that everything finishes.
+//! - `lasting` follows that in a joint run, where nodes have the real log and store: a shard must serve while a minority of
+//!   its disks stay bad.
 //! - `load` takes the place of those two in a load run: steady traffic, one fault, and bounds on the recovery.
 //! - `run` and `sweep` play one seed and many.
 
@@ -19,6 +21,7 @@ mod coverage;
 mod dice;
 mod disk;
 mod fault;
+mod lasting;
 mod listed;
 mod load;
 mod run;
@@ -30,5 +33,5 @@ pub use check::{Invariant, Violation};
 pub use coverage::Coverage;
 pub use disk::Disk;
 pub use load::Report;
-pub use run::{Run, run, run_load, trace};
+pub use run::{Run, STORAGE_RUNS_LEAK, run, run_load, run_storage, trace, trace_storage};
 pub use sweep::{Summary, sweep};

@@ -9,7 +9,7 @@ use std::sync::Once;
 use crate::check::{Invariant, Verdict, Violation};
 use crate::coverage::Coverage;
 use crate::load::{Load, Report};
-use crate::storm::Storm;
+use crate::storm::{Disks, Storm};
 use crate::world::{Line, World};
 
 /// What came of one seed.
@@ -32,7 +32,19 @@ thread_local! {
 
 /// Plays `seed`.
 pub fn run(seed: u64) -> Run {
-    let (mut world, storm) = Storm::draw(seed);
+    run_on(Disks::Model, seed)
+}
+
+/// Plays the joint run of `seed`, in which nodes have the real log and store.
+pub fn run_storage(seed: u64) -> Run {
+    run_on(Disks::Real, seed)
+}
+
+/// Whether this build leaks the memory of every joint run, because it cannot unwind.
+pub const STORAGE_RUNS_LEAK: bool = skein_env::sim::Simulation::LEAKS;
+
+fn run_on(disks: Disks, seed: u64) -> Run {
+    let (mut world, storm) = Storm::draw(seed, disks);
     play(seed, &mut world, |world| weather_out(storm, world))
 }
 
@@ -44,7 +56,16 @@ pub fn run_load(seed: u64) -> (Run, Option<Report>) {
 
 /// Plays `seed`, and writes down its cluster and all that happens to it.
 pub fn trace(seed: u64, out: &mut impl Write) -> io::Result<Run> {
-    let (mut world, storm) = Storm::draw(seed);
+    trace_on(Disks::Model, seed, out)
+}
+
+/// The same for its joint run.
+pub fn trace_storage(seed: u64, out: &mut impl Write) -> io::Result<Run> {
+    trace_on(Disks::Real, seed, out)
+}
+
+fn trace_on(disks: Disks, seed: u64, out: &mut impl Write) -> io::Result<Run> {
+    let (mut world, storm) = Storm::draw(seed, disks);
     writeln!(out, "{:?}\n{:?}\ntime in ticks of {} us", world.settings, world.weather, storm.tick_us)?;
     let tick_us = storm.tick_us as f64;
     world.take_lines();
@@ -57,7 +78,13 @@ pub fn trace(seed: u64, out: &mut impl Write) -> io::Result<Run> {
 
 fn weather_out(mut storm: Storm, world: &mut World) -> Verdict {
     storm.rage(world)?;
-    crate::calm::settle(world, &storm)
+    crate::calm::settle(world, &storm)?;
+    if world.has_real_storage() {
+        crate::lasting::play(world, &storm)?;
+        crate::calm::settle(world, &storm)?;
+        world.nodes().for_each(|node| world.count_storage(node));
+    }
+    Ok(())
 }
 
 fn play(seed: u64, world: &mut World, course: impl FnOnce(&mut World) -> Verdict) -> Run {

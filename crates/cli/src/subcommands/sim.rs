@@ -23,6 +23,9 @@ pub struct Args {
     /// Play load runs: steady traffic and one fault, after which the backlog must drain in time
     #[arg(long, conflicts_with_all = ["trace", "reach_all"])]
     load: bool,
+    /// Play joint runs: nodes have the real log and store, on disks that fill up, hang and are damaged
+    #[arg(long, conflicts_with = "load")]
+    storage: bool,
     /// Print all that happens under --seed
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,
@@ -35,22 +38,24 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    match args.seeds {
+    match args.seeds.clone() {
         Some(seeds) => {
             let jobs = args.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
-            play_many(seeds, jobs, args.load, args.reach_all)
+            play_many(seeds, jobs, &args)
         }
         None if args.load => play_load(args.seed.unwrap_or_default()),
-        None => play_one(args.seed.unwrap_or_default(), args.trace),
+        None => play_one(args.seed.unwrap_or_default(), args.storage, args.trace),
     }
 }
 
-fn play_one(seed: u64, trace: bool) -> anyhow::Result<()> {
+fn play_one(seed: u64, storage: bool, trace: bool) -> anyhow::Result<()> {
     let mut out = BufWriter::new(io::stdout());
-    let run = if trace { skein_sim::trace(seed, &mut out) } else { Ok(skein_sim::run(seed)) };
+    let play = if storage { skein_sim::run_storage } else { skein_sim::run };
+    let play_traced = if storage { skein_sim::trace_storage } else { skein_sim::trace };
+    let run = if trace { play_traced(seed, &mut out) } else { Ok(play(seed)) };
     let run = match run.and_then(|run| out.flush().map(|()| run)) {
         // The reader has seen enough of the trace. The verdict is still owed, as the exit code.
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => skein_sim::run(seed),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => play(seed),
         run => run?,
     };
     match run.violation {
@@ -71,11 +76,20 @@ fn play_load(seed: u64) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, load: bool, reach_all: bool) -> anyhow::Result<()> {
+fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Result<()> {
+    let Args { load, storage, reach_all, .. } = *args;
+    ensure!(
+        !(storage && skein_sim::STORAGE_RUNS_LEAK),
+        "a release build cannot free the memory of many such runs; build with `--profile sim`, or use --seed"
+    );
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} seeds, {eta} left")?;
     let bar = ProgressBar::new(seeds.end - seeds.start).with_style(style);
     let began = Instant::now();
-    let run = if load { |seed| skein_sim::run_load(seed).0 } else { skein_sim::run };
+    let (run, options): (fn(u64) -> skein_sim::Run, _) = match (load, storage) {
+        (true, _) => (|seed| skein_sim::run_load(seed).0, "--load"),
+        (_, true) => (skein_sim::run_storage, "--storage --trace"),
+        _ => (skein_sim::run, "--trace"),
+    };
     let summary = skein_sim::sweep(seeds, jobs, run, |so_far| bar.set_position(so_far.seeds));
     bar.finish_and_clear();
 
@@ -87,8 +101,7 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, load: bool, reach_all: bool)
     say!("{} requests and {} events in {seconds:.1} s", summary.requests, summary.events);
     say!("seeds: {} passed, {failed} failed", summary.seeds - failed);
     if let Some((seed, _)) = summary.failures.first() {
-        let option = if load { "--load" } else { "--trace" };
-        bail!("some seeds fail; `skein sim --seed {seed} {option}` shows the first");
+        bail!("some seeds fail; `skein sim --seed {seed} {options}` shows the first");
     }
     let unreached = summary.coverage.unreached();
     ensure!(!reach_all || unreached.is_empty(), "never reached {}; play more seeds", unreached.join(", "));

@@ -64,6 +64,7 @@ pub(crate) struct State {
     tally: Tally,
     /// Once the process has crashed, nothing more reaches the disk.
     has_crashed: bool,
+    has_failed_sync: bool,
     has_betrayed_log: bool,
     /// How many more calls find no room.
     full_for: u32,
@@ -84,6 +85,7 @@ impl Disk {
             chances: Chances::default(),
             tally: Tally::new(),
             has_crashed: false,
+            has_failed_sync: false,
             has_betrayed_log: false,
             full_for: 0,
             quota_bytes: None,
@@ -119,7 +121,7 @@ impl Disk {
     /// is still there, and still at risk.
     pub fn restart(&self) {
         let state = &mut *self.state();
-        state.has_crashed = false;
+        (state.has_crashed, state.has_failed_sync) = (false, false);
         if state.rng.u8(..3) == 0 {
             return state.count("kill", 1);
         }
@@ -189,6 +191,12 @@ impl Disk {
         Some(())
     }
 
+    /// Whether a change or a sync has failed since the last [`restart`](Self::restart).
+    pub fn has_failed(&self) -> bool {
+        let state = self.state();
+        state.has_crashed || state.has_failed_sync
+    }
+
     /// Whether a write to the log has gone astray.
     pub fn has_betrayed_log(&self) -> bool {
         self.state().has_betrayed_log
@@ -226,6 +234,7 @@ impl Disk {
         let mut state = self.begin_change()?;
         if state.rng.f64() < state.chances.crash / 2.0 {
             state.count("failed sync", 1);
+            state.has_failed_sync = true;
             return Err(io::Error::other("the sync has failed"));
         }
         state.image.sync(inode);

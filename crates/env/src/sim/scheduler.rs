@@ -192,12 +192,14 @@ impl Simulation {
         with(Scheduler::next).map(|(at_us, _)| at_us)
     }
 
-    /// Moves the clock there, and runs that thread until it waits or ends. Its panic is the caller's.
-    pub fn run_next(&self) {
-        if let Some((at_us, number)) = with(Scheduler::next) {
-            self.set_time(at_us);
-            resume(number);
-        }
+    /// Moves the clock there, and runs that thread until it waits or ends. Its panic is the caller's. Returns the number
+    /// of its process, which are counted from 0.
+    pub fn run_next(&self) -> Option<usize> {
+        let (at_us, number) = with(Scheduler::next)?;
+        let process = with(|scheduler| scheduler.threads[number].process);
+        self.set_time(at_us);
+        resume(number);
+        Some(process)
     }
 
     /// A process without threads, which sees `disk`.

@@ -1,6 +1,7 @@
 //! The end of a run: the faults have stopped, and everything must finish.
 
 pub(crate) mod settled;
+mod stores;
 
 use skein_data::{Answer, Transaction};
 use skein_protocol::NodeId;
@@ -11,6 +12,9 @@ use crate::world::{Topic, World};
 
 /// Many times what the longest timer, and the latest straggler, take.
 const PATIENCE_TICKS: u64 = 3_000;
+
+/// And what the timers of real disk threads may add: after a start the scrub waits 5 s, and so do a repair and a transfer.
+const STORAGE_PATIENCE_US: u64 = 60_000_000;
 
 struct Calm<'a> {
     world: &'a mut World,
@@ -24,13 +28,16 @@ pub(crate) fn settle(world: &mut World, storm: &Storm) -> Verdict {
     let nodes: Vec<_> = world.nodes().collect();
     let auditor = world.dice.pick(&nodes);
     world.narrate(auditor, Topic::Fault, || "CALM".into());
-    let mut calm = Calm { deadline_us: world.now_us() + PATIENCE_TICKS * storm.tick_us, world, storm };
+    let patience_us =
+        PATIENCE_TICKS * storm.tick_us + u64::from(world.has_real_storage()) * STORAGE_PATIENCE_US;
+    let mut calm = Calm { deadline_us: world.now_us() + patience_us, world, storm };
 
     // No new request helps it along until it has finished the old ones.
     calm.wait_for(|world| {
         settled::check_answered(world)?;
         settled::check_settled(world)?;
-        settled::check_reaped(world)
+        settled::check_reaped(world)?;
+        stores::check_stores(world)
     })?;
     settled::check_converged(calm.world)?;
     if let Some(request) = calm.left_in_doubt() {

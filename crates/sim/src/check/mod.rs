@@ -59,6 +59,10 @@ pub enum Invariant {
     StableLeaders,
     /// The work in one turn of an event loop, and for one request, does not grow with the backlog.
     BoundedWork,
+    /// The real log and store hold what they were given, and are given up only if their disk is damaged.
+    Storage,
+    /// A shard serves while a minority of its disks stay full, hung or damaged.
+    Availability,
     /// No assertion fails.
     NoPanic,
 }

@@ -5,7 +5,7 @@ use skein_protocol::NodeId;
 
 use super::{Deed, Storm};
 use crate::disk::Disk;
-use crate::fault::Fault;
+use crate::fault::{DiskFault, Fault};
 use crate::world::{Device, Topic, World};
 
 const HOUR_US: i64 = 3_600_000_000;
@@ -74,6 +74,9 @@ impl Storm {
     fn strike_devices(&mut self, fault: Fault, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
         match fault {
             Fault::HangLog => world.stall(node, Device::Log, for_us),
+            Fault::FullDisk if world.has_real_storage() => {
+                self.strike_disk(DiskFault::FillGreedily, node, world)
+            }
             Fault::FullDisk => [Device::Log, Device::Checkpointer, Device::SnapshotCopier]
                 .into_iter()
                 .for_each(|device| world.stall(node, device, for_us)),
@@ -169,7 +172,7 @@ impl Storm {
         }
     }
 
-    fn crash(&mut self, node: NodeId, world: &mut World) {
+    pub(super) fn crash(&mut self, node: NodeId, world: &mut World) {
         world.crash(node, self.dice.pick(&[0, 50, 100]));
         if self.dice.percent(50) {
             self.alarm_everybody(node, world);
@@ -186,9 +189,9 @@ impl Storm {
         }
     }
 
-    fn can_spare_disk(&self, node: NodeId, world: &World) -> bool {
+    pub(super) fn can_spare_disk(&self, node: NodeId, world: &World) -> bool {
         let others =
-            world.replicas_of(node.shard).filter(|&peer| peer != node && world.machine(peer).suspect);
+            world.replicas_of(node.shard).filter(|&peer| peer != node && world.machine(peer).has_bad_disk());
         others.count() < usize::from(world.settings.replicas / 2) && !self.in_operators_hands(node.shard)
     }
 
@@ -208,7 +211,7 @@ impl Storm {
 
     /// Lets an operator at a shard whose disks are all sound. None of them goes bad by chance after that.
     fn call_operator(&mut self, shard: ShardId, world: &World) -> bool {
-        let sound = world.replicas_of(shard).all(|node| !world.machine(node).suspect);
+        let sound = world.replicas_of(shard).all(|node| !world.machine(node).has_bad_disk());
         let may = sound && world.settings.replicas > 1 && !self.in_operators_hands(shard);
         self.operated_shards.extend(may.then_some(shard));
         may

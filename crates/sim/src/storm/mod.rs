@@ -5,6 +5,7 @@
 //! they follow at once when a replica proposes, votes, saves or takes a rare branch, either by chance or as the next
 //! move of a [plot](plots).
 
+mod disks;
 mod faults;
 mod plots;
 mod shape;
@@ -22,7 +23,7 @@ use crate::agenda::Agenda;
 use crate::check::Verdict;
 use crate::dice::Dice;
 use crate::disk::Disk;
-use crate::fault::Fault;
+use crate::fault::{DiskFault, Fault};
 use crate::world::{Moment, World};
 
 /// Late enough for a clock to jump back by an hour.
@@ -30,6 +31,15 @@ const EPOCH_US: u64 = 10_000_000_000;
 
 /// By then a cluster that is left alone has its leaders.
 const BOOT_TICKS: u64 = 16;
+
+/// What nodes store into.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Disks {
+    /// A map, and a list of blocks.
+    Model,
+    /// The real log and store, on simulated file systems.
+    Real,
+}
 
 pub(crate) struct Storm {
     pub tick_us: u64,
@@ -43,6 +53,8 @@ pub(crate) struct Storm {
     /// By then every fault has ended.
     over_us: u64,
     fault_mix: Vec<Fault>,
+    /// Empty unless the disks are real.
+    disk_fault_mix: Vec<DiskFault>,
     aimed_faults: Aim,
     aimed_requests: Aim,
     /// The moves still to be made against one shard, the next one last.
@@ -66,6 +78,7 @@ enum Deed {
     AskAt(Kind, NodeId),
     Open,
     Strike(Fault, NodeId),
+    StrikeDisk(DiskFault, NodeId),
     Start(NodeId),
     /// Ends the server that was last replaced in a shard.
     Bury(ShardId),
@@ -102,21 +115,30 @@ fn skew_clocks(clocks: Clocks, plot_shard: ShardId, tick_us: u64, world: &mut Wo
 
 impl Storm {
     /// The cluster of this seed, and its adversary.
-    pub fn draw(seed: u64) -> (World, Self) {
+    pub fn draw(seed: u64, disks: Disks) -> (World, Self) {
         let mut dice = Dice::new(seed);
-        // The protocol has a few fixed durations, which only a long tick reaches.
-        let tick_us = dice.pick(&[1_000, 1_000, 1_000, 100_000]);
+        // The protocol has a few fixed durations, which only a long tick reaches. The disk threads have no others.
+        let tick_us = dice.pick(match disks {
+            Disks::Model => &[1_000, 1_000, 1_000, 100_000],
+            Disks::Real => &[shape::USUAL_TIMERS_TICK_US, 20_000, 20_000, 50_000, 100_000],
+        });
         let (mut settings, mut weather) =
             (shape::settings(tick_us, &mut dice), shape::weather(tick_us, &mut dice));
         let plot = Plot::draw(&mut dice);
         (plot.stage)(&mut settings, &mut weather, tick_us);
         let plot_shard = dice.index(settings.slots.shards().into()) as ShardId;
-        let mut world = World::new(settings, weather, EPOCH_US, dice.any());
+        let (mut world, boot_ticks) = match disks {
+            Disks::Model => (World::new(settings, weather, EPOCH_US, dice.any()), BOOT_TICKS),
+            Disks::Real => {
+                shape::fit_to_real_disks(&mut settings, tick_us);
+                (World::with_storage(settings, weather, EPOCH_US, dice.any()), 2 * BOOT_TICKS)
+            }
+        };
         skew_clocks(plot.clocks, plot_shard, tick_us, &mut world, &mut dice);
 
         // A few runs are long enough for a leak to show.
         let scale = if dice.percent(1) { 12 } else { 1 };
-        let begins_us = if dice.percent(10) { 0 } else { BOOT_TICKS * tick_us };
+        let begins_us = if dice.percent(10) { 0 } else { boot_ticks * tick_us };
         let ends_us = begins_us + dice.pick(&[30, 60, 120, 200]) * scale * tick_us;
         let mut storm = Self {
             tick_us,
@@ -126,6 +148,7 @@ impl Storm {
             ends_us,
             over_us: ends_us,
             fault_mix: dice.mix(Fault::ALL),
+            disk_fault_mix: if disks == Disks::Real { dice.mix(DiskFault::ALL) } else { Vec::new() },
             aimed_faults: Aim::draw(&[0, 0, 0, 10, 50], &[0, 1, 2, 4, 8], &mut dice),
             aimed_requests: Aim::draw(&[0, 0, 20, 80], &[0, 4, 8, 14], &mut dice),
             moves: plot.moves.into_iter().rev().collect(),
@@ -157,6 +180,12 @@ impl Storm {
         }
         for _ in 0..dice.pick(&[0, 0, 1, 2, 4]) * scale {
             agenda.add(sometime_us(dice), Deed::Strike(dice.pick(&self.fault_mix), dice.pick(&nodes)));
+        }
+        if world.has_real_storage() {
+            for _ in 0..dice.pick(&[0, 1, 2, 4]) * scale {
+                let strike = Deed::StrikeDisk(dice.pick(&self.disk_fault_mix), dice.pick(&nodes));
+                agenda.add(sometime_us(dice), strike);
+            }
         }
     }
 
@@ -206,6 +235,10 @@ impl Storm {
             if self.aimed_faults.fires(moment, &mut self.dice) {
                 let fault = self.dice.pick(&self.fault_mix);
                 self.aim(Move::Strike(fault), node, world);
+                if world.has_real_storage() && self.dice.percent(30) {
+                    let fault = self.dice.pick(&self.disk_fault_mix);
+                    self.plan(world, 0, Deed::StrikeDisk(fault, node));
+                }
             }
             if self.aimed_requests.fires(moment, &mut self.dice) {
                 let kind = self.dice.pick(&self.workload.mix);
@@ -242,11 +275,10 @@ impl Storm {
                 _ = self.workload.opening().map(|first| world.submit(self.workload.delegate(dice), first))
             }
             Deed::Strike(fault, node) => self.strike(fault, node, world),
+            Deed::StrikeDisk(fault, node) => self.strike_disk(fault, node, world),
             Deed::Start(node) => world.start(node),
             Deed::Bury(shard) => world.bury(shard),
-            Deed::BackUp => {
-                self.backups = world.nodes().map(|node| (node, world.machine(node).disk.clone())).collect()
-            }
+            Deed::BackUp => self.backups = world.nodes().map(|node| (node, world.disk(node))).collect(),
             Deed::SetDiskAside(node) => self.set_disk_aside(node, world),
             Deed::RestoreDisk(node, disk) => self.restore_disk(node, *disk, world),
         }

@@ -32,6 +32,18 @@ pub(super) fn settings(tick_us: u64, dice: &mut Dice) -> Settings {
     }
 }
 
+/// With real disks, a tick of this length stands for a cluster that has the timers of a real one.
+pub(super) const USUAL_TIMERS_TICK_US: u64 = 4_000;
+
+pub(super) fn fit_to_real_disks(settings: &mut Settings, tick_us: u64) {
+    let timing = &mut settings.timing;
+    if tick_us == USUAL_TIMERS_TICK_US {
+        *timing = Timing { homing_us: timing.homing_us, ..Timing::default() };
+    }
+    // A run must be able to wait for an exclusion.
+    timing.exclusion_us = timing.exclusion_us.min(7 * timing.quorum_us);
+}
+
 fn timing(tick_us: u64, dice: &mut Dice) -> Timing {
     let mut ticks = |choices: &[u64]| dice.pick(choices) * tick_us;
     let heartbeat_us = ticks(&[6, 12, 20]);

@@ -125,6 +125,19 @@ impl Workload {
         }))
     }
 
+    /// A request that a shard which serves must commit. It reads or counts some of enough keys to fill a few blocks of a table.
+    pub fn probe(&self, shard: ShardId, writes: bool, dice: &mut Dice) -> Transaction {
+        if writes && dice.percent(15) {
+            return self.audit();
+        }
+        let key = |dice: &mut Dice| {
+            Key::data(format!("p{}{}", dice.up_to(24), self.shards[usize::from(shard)].tag))
+        };
+        transaction(
+            (0..dice.pick(&[1, 3, 6])).map(|_| (key(dice), if writes { Op::Add(1) } else { Op::Get })),
+        )
+    }
+
     /// A request of this kind that touches `home`, if the workload does.
     pub(super) fn request(&self, kind: Kind, home: ShardId, world: &World, dice: &mut Dice) -> Transaction {
         let calls = &world.checkers.history.calls;

@@ -1,12 +1,13 @@
 //! What a real node does with its replica's effects, and the slow work that follows from them.
 
 use skein_data::MapStore;
-use skein_protocol::{Effect, Event, NodeId};
+use skein_protocol::{Checkpoint, Delivery, Effect, Event, Index, NodeId, Save};
 
 use super::machine::{Process, StoreJob};
 use super::{Device, Input, Local, Moment, Step, Topic, World, narration};
 use crate::check::{self, Verdict};
 use crate::coverage::Sight;
+use crate::disk::Image;
 
 impl World {
     pub(super) fn process(&mut self, node: NodeId) -> &mut Process {
@@ -15,7 +16,7 @@ impl World {
 
     pub(super) fn check_commit(&mut self, node: NodeId) -> Verdict {
         let process = self.process(node);
-        let commit = process.replica.status().commit_index;
+        let commit = process.replica.borrow().status().commit_index;
         // With no save under way, the disk says which block that is.
         if process.awaits_receipt || std::mem::replace(&mut process.checked_commit, commit) == commit {
             return Ok(());
@@ -31,6 +32,8 @@ impl World {
     }
 
     pub(super) fn carry_out(&mut self, node: NodeId, effect: Effect) -> Verdict {
+        let effect = if self.has_real_storage() { self.give_real_disk(node, effect)? } else { Some(effect) };
+        let Some(effect) = effect else { return Ok(()) };
         match effect {
             Effect::Send(to, message) => {
                 self.checkers.genuineness.on_send(self.replica_on(node), to, &message)?;
@@ -38,12 +41,7 @@ impl World {
             }
             Effect::CheckAlive { peer, asked_us } => self.check_alive(node, peer, asked_us),
             Effect::Save(save) => {
-                self.checkers.finality.on_blocks(self.replica_on(node), &save.blocks)?;
-                let process = self.process(node);
-                let status = process.replica.status();
-                assert!(!std::mem::replace(&mut process.awaits_receipt, true), "two saves are under way");
-                process.save = Some((save, process.recovered));
-                check::memory::check_bounds(node, &status, &self.settings)?;
+                self.begin_save(node, save)?;
                 self.set_to_work(node, Device::Log);
             }
             Effect::Apply { index, deliveries } => self.give_store(node, StoreJob::Apply(index, deliveries)),
@@ -74,6 +72,15 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn begin_save(&mut self, node: NodeId, save: Save) -> Verdict {
+        self.checkers.finality.on_blocks(self.replica_on(node), &save.blocks)?;
+        let process = self.process(node);
+        let status = process.replica.borrow().status();
+        assert!(!std::mem::replace(&mut process.awaits_receipt, true), "two saves are under way");
+        process.save = Some((save, process.recovered));
+        check::memory::check_bounds(node, &status, &self.settings)
     }
 
     fn give_store(&mut self, node: NodeId, job: StoreJob) {
@@ -110,7 +117,7 @@ impl World {
         input.map_or(Ok(()), |input| self.hand_in(node, input))
     }
 
-    fn finish_save(&mut self, node: NodeId) -> Option<Input> {
+    pub(super) fn finish_save(&mut self, node: NodeId) -> Option<Input> {
         let (save, recovered) = self.process(node).save.take()?;
         let machine = self.machine_mut(node);
         let (base, clock) = (machine.disk.log.base, machine.disk.log.hard.clock);
@@ -128,32 +135,44 @@ impl World {
         Some(Input::Saved(save.done()))
     }
 
-    fn finish_store_job(&mut self, node: NodeId) -> Verdict<Option<Input>> {
+    pub(super) fn apply_to_model(&mut self, node: NodeId, index: Index, deliveries: &[Delivery]) -> Verdict {
         let (number, true_wall_us) = (self.number(node), self.true_wall_us());
-        let machine = &mut self.machines[number];
+        let Some(process) = &mut self.machines[number].process else { return Ok(()) };
+        for delivery in deliveries {
+            self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
+            let writes = self.checkers.verdicts.apply(node, delivery, &process.store.data)?;
+            self.checkers.lifetimes.on_stored(&writes);
+            process.store.write(writes);
+        }
+        process.applied = index;
+        self.narrate(node, Topic::Disk, || narration::applied(index, deliveries));
+        Ok(())
+    }
+
+    /// Drops what a store may drop at a checkpoint, and returns what is left.
+    pub(super) fn checkpoint_model(&mut self, node: NodeId, checkpoint: &Checkpoint) -> Image {
+        if self.process(node).store.drop_old_tokens(checkpoint) {
+            self.coverage.see(Sight::TokenDropped);
+        }
+        if self.process(node).store.data.drop_orphans() {
+            self.coverage.see(Sight::PageDropped);
+        }
+        self.process(node).store.clone()
+    }
+
+    fn finish_store_job(&mut self, node: NodeId) -> Verdict<Option<Input>> {
+        let machine = self.machine_mut(node);
         let Some(process) = &mut machine.process else { return Ok(None) };
         match process.store_jobs.pop_front() {
             Some(StoreJob::Apply(index, deliveries)) => {
-                for delivery in &deliveries {
-                    self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
-                    let writes = self.checkers.verdicts.apply(node, delivery, &process.store.data)?;
-                    self.checkers.lifetimes.on_stored(&writes);
-                    process.store.write(writes);
-                }
-                process.applied = index;
-                self.narrate(node, Topic::Disk, || narration::applied(index, &deliveries));
+                self.apply_to_model(node, index, &deliveries)?;
                 // The store runs on a thread of its own, so the replica may see it further along than reported.
                 let lag_us = self.weather.work_us(self.weather.straggling_stores_percent, &mut self.dice);
                 self.input(lag_us, node, Input::Applied(index));
             }
             Some(StoreJob::Checkpoint(checkpoint)) => {
-                if process.store.drop_old_tokens(&checkpoint) {
-                    self.coverage.see(Sight::TokenDropped);
-                }
-                if process.store.data.drop_orphans() {
-                    self.coverage.see(Sight::PageDropped);
-                }
-                process.unflushed.push_back((checkpoint, process.store.clone()));
+                let image = self.checkpoint_model(node, &checkpoint);
+                self.process(node).unflushed.push_back((checkpoint, image));
                 self.set_to_work(node, Device::Checkpointer);
             }
             Some(StoreJob::Install(checkpoint, image)) => {

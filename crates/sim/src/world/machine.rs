@@ -1,15 +1,20 @@
 //! One node's machine: starting it, stopping it, and making it stand still.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 
 use skein_data::ShardId;
+use skein_env::sim::{Fill, Hang};
 use skein_protocol::{
     Admission, Checkpoint, Delivery, Effect, Generation, Index, Mark, NodeId, Now, Origin, Replica, Replicas,
     Save, Settings,
 };
 
+use super::cpu::Work;
 use super::predecessor::Predecessor;
-use super::{Input, Topic, World};
+use super::storage::Runtime;
+use super::{Input, Topic, Trouble, World};
 use crate::coverage::Sight;
 use crate::disk::{Disk, Image};
 
@@ -17,6 +22,11 @@ use crate::disk::{Disk, Image};
 pub(crate) struct Machine {
     pub disk: Disk,
     pub process: Option<Box<Process>>,
+    /// Only in a joint simulation.
+    pub(super) runtime: Option<Runtime>,
+    /// When its event loop last finished a turn, and when it last had a process killed.
+    pub last_turn_us: u64,
+    pub last_down_us: u64,
     /// The disk may lack something that the replica has acked or promised. That ends with the first save after it
     /// has recovered.
     pub suspect: bool,
@@ -75,12 +85,15 @@ pub enum Device {
 
 /// All that a crash destroys.
 pub(crate) struct Process {
-    pub replica: Replica,
+    /// In a joint simulation a thread has it while it works.
+    pub(super) replica: Rc<RefCell<Replica>>,
     pub store: Image,
     /// Clients' requests that wait for a turn of the event loop.
     pub(super) admission: Admission,
     /// All else that does.
     pub(super) inputs: VecDeque<Input>,
+    /// What the replica has been given in the turn that it works on, and its steps before.
+    pub(super) work: Option<(Work, u64)>,
     /// The effects of the turn that is under way.
     pub(super) turn: Option<Vec<Effect>>,
     /// The last block that the store has applied in this life.
@@ -114,6 +127,11 @@ impl Machine {
         Self { suspect: true, ..Self::default() }
     }
 
+    /// Whether its disk counts against the minority that a shard can afford.
+    pub fn has_bad_disk(&self) -> bool {
+        self.suspect || self.disk.volume.as_ref().is_some_and(|volume| volume.is_damaged)
+    }
+
     pub(super) fn write(&mut self, save: &Save) {
         self.disk.write(save);
         self.order.take_if(|order| save.hard.origin == Some(order.origin()));
@@ -133,12 +151,20 @@ impl World {
 
     /// Starts the node from its disk, unless it is running.
     pub fn start(&mut self, node: NodeId) {
-        if self.machine(node).process.is_some() {
+        if self.machine(node).process.is_some() || self.machine(node).runtime.is_some() {
             return;
         }
         self.narrate(node, Topic::Fault, || "starts".into());
-        let life = self.new_life();
-        let settings = Settings { generation: self.machine(node).generation, ..self.settings.clone() };
+        self.machine_mut(node).life = self.new_life();
+        if self.has_real_storage() { self.start_process(node) } else { self.start_replica(node) }
+    }
+
+    pub(super) fn start_replica(&mut self, node: NodeId) {
+        let mut settings = Settings { generation: self.machine(node).generation, ..self.settings.clone() };
+        if self.has_real_storage() {
+            // Servers stagger their checkpoints, so their tables differ.
+            settings.limits.checkpoint_bytes -= self.dice.up_to(settings.limits.checkpoint_bytes / 2);
+        }
         let (nonce, now) = (self.dice.any(), self.clocks(node));
         let admission = Admission::new(node.shard, self.weather.cpu.turn_requests);
         let machine = self.machine_mut(node);
@@ -146,12 +172,12 @@ impl World {
         let mut replica =
             Replica::new(node, settings, machine.disk.log.clone(), checkpoint.as_ref(), nonce, now);
         machine.order.into_iter().for_each(|order| order.give(&mut replica));
-        machine.life = life;
         machine.process = Some(Box::new(Process {
-            replica,
+            replica: Rc::new(RefCell::new(replica)),
             store: store.unwrap_or_default(),
             admission,
             inputs: VecDeque::new(),
+            work: None,
             turn: None,
             applied: 0,
             recovered: false,
@@ -172,8 +198,14 @@ impl World {
     /// of its messages that are still on their way are lost.
     pub fn crash(&mut self, node: NodeId, unflushed_percent: u64) {
         let (number, life) = (self.number(node), self.new_life());
+        if self.has_real_storage() {
+            let save = self.machines[number].process.as_mut().and_then(|process| process.save.take());
+            self.kill_process(node, save.map(|(save, _)| save));
+            self.machines[number].life = life;
+        }
         let machine = &mut self.machines[number];
         let Some(mut process) = machine.process.take() else { return };
+        machine.last_down_us = self.now_us;
         (machine.life, machine.unflushed_percent) = (life, unflushed_percent);
         (machine.paused_until_us, machine.busy_until_us) = (0, 0);
         match process.save {
@@ -205,7 +237,7 @@ impl World {
 
     /// A copy of the node's disk.
     pub fn disk(&self, node: NodeId) -> Disk {
-        self.machine(node).disk.clone()
+        self.copy_disk(node)
     }
 
     /// Cuts the node's power, gives it another disk, and returns the one that it had.
@@ -214,7 +246,8 @@ impl World {
         self.narrate(node, Topic::Fault, || format!("gets a disk that ends at {:?}", disk.tail()));
         let machine = self.machine_mut(node);
         machine.suspect = true;
-        std::mem::replace(&mut machine.disk, disk)
+        // A copy leaves the troubles of the device behind.
+        std::mem::replace(&mut machine.disk, disk).clone()
     }
 
     /// Freezes the node's process. What comes for it meanwhile waits.
@@ -222,6 +255,7 @@ impl World {
         let until_us = self.now_us + for_us;
         let machine = self.machine_mut(node);
         machine.paused_until_us = machine.paused_until_us.max(until_us);
+        machine.runtime.iter().for_each(|runtime| runtime.pause_until(machine.paused_until_us));
     }
 
     /// Holds up the node's event loop alone, as one long turn does.
@@ -231,6 +265,12 @@ impl World {
 
     /// Keeps one of the node's devices from finishing anything for a while.
     pub fn stall(&mut self, node: NodeId, device: Device, for_us: u64) {
+        match device {
+            _ if !self.has_real_storage() => {}
+            Device::Log | Device::Checkpointer => self.trouble(node, Trouble::Hang(Hang::Writes), for_us),
+            Device::Applier => self.trouble(node, Trouble::Hang(Hang::All), for_us),
+            Device::SnapshotCopier => {}
+        }
         let until_us = self.now_us + for_us;
         let stalled_until_us = &mut self.machine_mut(node).stalled_until_us[device as usize];
         *stalled_until_us = until_us.max(*stalled_until_us);
@@ -239,6 +279,9 @@ impl World {
     /// Leaves the node's disk only its reserve for a while.
     pub fn fill_disk(&mut self, node: NodeId, for_us: u64) {
         self.machine_mut(node).full_until_us = self.now_us + for_us;
+        if self.has_real_storage() {
+            self.trouble(node, Trouble::Fill(Fill::Leaving(0)), for_us);
+        }
     }
 
     /// Makes each of the node's saves take this much longer from now on.

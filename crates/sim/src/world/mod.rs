@@ -11,6 +11,7 @@ mod moment;
 mod narration;
 mod network;
 mod predecessor;
+mod storage;
 mod turns;
 mod weather;
 
@@ -24,6 +25,8 @@ use self::machine::Order;
 pub(crate) use self::moment::{Moment, Step};
 pub use self::narration::{Line, Topic};
 use self::network::Link;
+use self::storage::{Call, Storage};
+pub(crate) use self::storage::{Trouble, Volume};
 pub use self::weather::Weather;
 use crate::agenda::Agenda;
 use crate::check::{Checkers, Invariant, Verdict, ensure, serializability};
@@ -59,6 +62,8 @@ pub struct World {
     agenda: Agenda<Event>,
     links: Vec<Link>,
     lines: Option<Vec<Line>>,
+    /// Only in a joint simulation. It comes last, for the machines' processes belong to it.
+    storage: Option<Storage>,
 }
 
 enum Event {
@@ -66,11 +71,16 @@ enum Event {
     Arrival { from: NodeId, life: u32, to: NodeId, message: Message },
     /// Something within one machine, which comes to nothing if its process has died since.
     Local { node: NodeId, life: u32, what: Local },
+    /// Some volume's trouble is over.
+    TroubleEnds,
 }
 
 enum Local {
     Done(Device),
     Input(Input),
+    Call(Call),
+    /// The service manager starts a process that has ended by itself.
+    Start,
 }
 
 /// Something for a replica's attention.
@@ -81,7 +91,9 @@ enum Input {
     Message(NodeId, Message),
     Unsent(NodeId, Message),
     PeerLost(NodeId),
-    Alive { asked_us: u64 },
+    Alive {
+        asked_us: u64,
+    },
     Saved(Receipt),
     Applied(Index),
     Checkpointed(Index),
@@ -90,13 +102,35 @@ enum Input {
     Leave,
     Order,
     RequestCheckpoint,
-    FindDue { now_ms: u64, most: usize },
+    FindDue {
+        now_ms: u64,
+        most: usize,
+    },
     Walk(Leg),
+    /// From real disk threads.
+    Disk(skein_disk::Event),
+    /// They have put requests in line.
+    Admitted,
 }
 
 impl World {
     /// A cluster with empty disks, whose nodes all start and are initialized now, at the Unix time `epoch_us`.
     pub fn new(settings: Settings, weather: Weather, epoch_us: u64, seed: u64) -> Self {
+        Self::build(settings, weather, epoch_us, seed, None)
+    }
+
+    /// The same, with the real log and store on every node. A thread can have one such world at a time.
+    pub(crate) fn with_storage(settings: Settings, weather: Weather, epoch_us: u64, seed: u64) -> Self {
+        Self::build(settings, weather, epoch_us, seed, Some(Storage::new(!seed)))
+    }
+
+    fn build(
+        settings: Settings,
+        weather: Weather,
+        epoch_us: u64,
+        seed: u64,
+        storage: Option<Storage>,
+    ) -> Self {
         let shards = usize::from(settings.slots.shards());
         let count = shards * usize::from(settings.replicas);
         let settings = Settings { trace: true, ..settings };
@@ -106,7 +140,7 @@ impl World {
             weather,
             dice: Dice::new(seed),
             machines: std::iter::repeat_with(Machine::new).take(count + shards).collect(),
-            coverage: Coverage::default(),
+            coverage: if storage.is_some() { Coverage::with_storage() } else { Coverage::default() },
             moments: Vec::new(),
             answered: Vec::new(),
             meter: Meter::default(),
@@ -118,6 +152,7 @@ impl World {
             agenda: Agenda::new(),
             links: vec![Link::default(); count * count],
             lines: None,
+            storage,
         };
         for node in world.nodes() {
             world.machine_mut(node).order = Some(Order::Initialize(FIRST_ORIGIN));
@@ -175,7 +210,12 @@ impl World {
 
     /// `None` if the node is down.
     pub fn status(&self, node: NodeId) -> Option<Status> {
-        Some(self.machine(node).process.as_ref()?.replica.status())
+        let machine = self.machine(node);
+        match machine.process.as_ref()?.replica.try_borrow() {
+            Ok(replica) => Some(replica.status()),
+            // Its turn waits for the disk.
+            Err(_) => machine.runtime.as_ref()?.status(),
+        }
     }
 
     /// Of the replicas that take themselves to lead the shard, the one with the highest ballot.
@@ -214,21 +254,40 @@ impl World {
     pub fn step(&mut self, until_us: u64) -> Verdict<bool> {
         self.moments.clear();
         self.answered.clear();
+        if let Some(at_us) = self.next_thread_us().filter(|&at_us| at_us <= until_us) {
+            self.begin_event(at_us)?;
+            self.run_thread();
+            return Ok(true);
+        }
         let Some((at_us, event)) = self.agenda.pop_due(until_us) else {
-            self.now_us = self.now_us.max(until_us);
+            self.set_time(self.now_us.max(until_us));
             return Ok(false);
         };
-        (self.now_us, self.events) = (at_us, self.events + 1);
-        ensure!(self.events < self.max_events, Invariant::Liveness, "the cluster is busy without end");
+        self.begin_event(at_us)?;
         match event {
             Event::Arrival { from, life, to, message } => self.arrive(from, life, to, message)?,
             Event::Local { node, life, what } => match (self.find_life(node, life), what) {
                 (None, _) => {}
                 (Some(node), Local::Done(device)) => self.on_done(node, device)?,
                 (Some(node), Local::Input(input)) => self.hand_in(node, input)?,
+                (Some(node), Local::Call(call)) => self.answer_call(node, call)?,
+                (Some(node), Local::Start) => self.start(node),
             },
+            Event::TroubleEnds => self.review_troubles(),
         }
         Ok(true)
+    }
+
+    fn begin_event(&mut self, at_us: u64) -> Verdict {
+        self.set_time(at_us);
+        self.events += 1;
+        ensure!(self.events < self.max_events, Invariant::Liveness, "the cluster is busy without end");
+        Ok(())
+    }
+
+    fn set_time(&mut self, now_us: u64) {
+        self.now_us = now_us;
+        self.storage.iter().for_each(|storage| storage.set_time(now_us));
     }
 
     /// Plays all events up to `until_us`.

@@ -56,6 +56,7 @@ impl Topic {
 impl World {
     /// Turns narration on, and returns what has been told since the last call.
     pub fn take_lines(&mut self) -> Vec<Line> {
+        self.storage.iter_mut().for_each(|storage| storage.collect_logs());
         self.lines.replace(Vec::new()).unwrap_or_default()
     }
 

@@ -27,6 +27,10 @@ impl World {
     pub fn replace(&mut self, node: NodeId, percents: [u64; 2]) {
         self.bury(node.shard);
         self.narrate(node, Topic::Fault, || format!("is replaced, and lives on as {:?}", spare(node.shard)));
+        if self.machine(node).process.is_none() && self.has_real_storage() {
+            // It may be loading its disk.
+            self.crash(node, 0);
+        }
         let Machine { generation, wall_offset_us, .. } = *self.machine(node);
         let life = self.new_life();
         let generation = if planted(Bug::RivalsShareAGeneration) { 1 } else { generation + 1 };

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use skein_data::{MapStore, ShardId, Transaction};
+use skein_disk::Event;
 use skein_protocol::{Effect, Leg, Message, NodeId, Prepared, Refusal, Request, Share, Ticket};
 
 use super::cpu::{Turn, Work};
@@ -14,6 +15,10 @@ use super::{Input, Moment, Step, Topic, World, narration};
 use crate::check::Verdict;
 
 impl Process {
+    fn is_in_turn(&self) -> bool {
+        self.work.is_some() || self.turn.is_some()
+    }
+
     fn fetch(&self, share: &Share) {
         _ = share.fetch(self.applied, |key| Some(self.store.data.get(key).cloned()))
     }
@@ -28,14 +33,26 @@ impl World {
             self.input(deaf_until_us - now_us, node, input);
             return Ok(());
         }
+        let mut needs_warming = false;
         if let Input::Message(_, Message::Request(Request::Part { part, .. } | Request::Read(_, part))) =
             &mut input
         {
             // What was fetched does not cross a real network.
             *part = Arc::new(part.as_received());
-            process.fetch(part);
+            needs_warming = self.has_real_storage();
+            if !needs_warming {
+                process.fetch(part);
+            }
         }
         match input {
+            Input::Message(from, message) if needs_warming => {
+                self.warm_message(node, from, message);
+                return Ok(());
+            }
+            Input::Disk(Event::Warmed(from, message)) => {
+                self.process(node).inputs.push_back(Input::Message(from, message))
+            }
+            Input::Admitted => {}
             Input::Alarm => return self.ring(node),
             Input::TurnOver => return self.end_turn(node),
             Input::Request(ticket, transaction) => {
@@ -45,7 +62,7 @@ impl World {
             }
             input => self.process(node).inputs.push_back(input),
         }
-        if self.process(node).turn.is_some() {
+        if self.process(node).is_in_turn() {
             return Ok(());
         }
         if self.dice.percent(self.weather.batch_percent) {
@@ -65,11 +82,19 @@ impl World {
         if self.weather.are_clients_impatient {
             request.mark_impatient();
         }
-        let process = self.process(node);
-        request.share(node.shard).into_iter().for_each(|share| process.fetch(share));
+        let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
+        request
+            .share(node.shard)
+            .filter(|_| !has_real_storage)
+            .into_iter()
+            .for_each(|share| process.fetch(share));
         let mut requests = vec![(ticket, request)];
         let refused = process.admission.refuse(&mut requests, now_us);
-        process.admission.push(requests, now_us);
+        if has_real_storage {
+            self.warm_requests(node, requests)
+        } else {
+            process.admission.push(requests, now_us)
+        }
         refused.is_empty()
     }
 
@@ -92,7 +117,7 @@ impl World {
         process.ringing_us = u64::MAX;
         match process.alarm_us {
             // The end of the turn sets the alarm again.
-            _ if process.turn.is_some() => {}
+            _ if process.is_in_turn() => {}
             alarm_us if alarm_us > now_us => self.set_alarm(node, alarm_us),
             _ => self.begin_turn(node)?,
         }
@@ -114,16 +139,33 @@ impl World {
         }
         self.meter.most_unread = self.process(node).inputs.len().max(self.meter.most_unread);
         let is_full = self.now_us < self.machine(node).full_until_us;
-        let Process { replica, admission, store, alarm_us, .. } = self.process(node);
-        admission.take(is_saturated, |ticket, request| {
+        let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
+        let mut replica = process.replica.borrow_mut();
+        process.admission.take(is_saturated, |ticket, request| {
             work.requests += 1;
             replica.handle_request(ticket, request)
         });
+        process.work = Some((work, replica.steps()));
+        if has_real_storage {
+            drop(replica);
+            self.advance_on_thread(node, now);
+            return Ok(());
+        }
         replica.set_disk_full(is_full);
-        let earlier_steps = replica.steps();
-        *alarm_us = replica.advance(now, &store.data);
-        work.steps = replica.steps() - earlier_steps;
+        let alarm_us = replica.advance(now, &process.store.data);
+        drop(replica);
+        self.finish_work(node, alarm_us)
+    }
+
+    /// The replica has done the work of a turn. Its effects come when that has taken its time.
+    pub(super) fn finish_work(&mut self, node: NodeId, alarm_us: u64) -> Verdict {
+        self.machine_mut(node).last_turn_us = self.now_us;
+        let (cpu, process) = (self.weather.cpu, self.process(node));
+        let (mut work, earlier_steps) = process.work.take().expect("only work that has begun ends");
+        let mut replica = process.replica.borrow_mut();
+        (process.alarm_us, work.steps) = (alarm_us, replica.steps() - earlier_steps);
         let effects: Vec<_> = std::iter::from_fn(|| replica.poll_effect()).collect();
+        drop(replica);
         effects.iter().filter(|effect| !is_report(effect)).for_each(|effect| work.add_effect(effect));
         self.take_marks(node);
         self.checkers.tokens.on_effects(&effects, self.true_wall_us());
@@ -148,6 +190,7 @@ impl World {
         let alarm_us = if has_input { 0 } else { process.alarm_us };
         self.set_alarm(node, alarm_us);
         self.carry_out_all(node, effects)?;
+        self.hurry_store(node);
         self.check_commit(node)
     }
 
@@ -162,7 +205,7 @@ impl World {
     fn take_marks(&mut self, node: NodeId) {
         let (number, known_moments) = (self.number(node), self.moments.len());
         let Some(process) = &mut self.machines[number].process else { return };
-        for ((mark, count), seen) in process.replica.marks().zip(&mut process.marks) {
+        for ((mark, count), seen) in process.replica.borrow().marks().zip(&mut process.marks) {
             if count != *seen {
                 self.coverage.marks[mark as usize] += count - std::mem::replace(seen, count);
                 self.moments.push((node, Moment::Mark(mark)));
@@ -179,9 +222,12 @@ impl World {
         }
         let order = self.machine(node).order;
         let process = self.process(node);
-        let replica = &mut process.replica;
+        let replica = &mut *process.replica.borrow_mut();
         match input {
-            Input::Alarm | Input::TurnOver | Input::Request(..) => unreachable!("these are never queued"),
+            Input::Alarm | Input::TurnOver | Input::Request(..) | Input::Admitted => {
+                unreachable!("these are never queued")
+            }
+            Input::Disk(event) => event.deliver(replica),
             Input::Message(from, message) => replica.handle_message(from, message),
             Input::Unsent(to, message) => replica.handle_unsent(to, message),
             Input::PeerLost(peer) => replica.handle_peer_lost(peer),

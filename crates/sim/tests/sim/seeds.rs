@@ -1,6 +1,10 @@
 //! The adversary against the sound protocol.
 
+use std::io;
 use std::num::NonZeroUsize;
+use std::ops::Range;
+
+use skein_sim::Run;
 
 #[test]
 fn no_seed_fails_and_every_rare_branch_is_reached() {
@@ -12,16 +16,29 @@ fn no_seed_fails_and_every_rare_branch_is_reached() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    let traced = |seed| {
+    assert_replays(0..100, skein_sim::run, skein_sim::trace);
+}
+
+#[test]
+fn a_seed_with_real_storage_replays_exactly() {
+    assert_replays(0..20, skein_sim::run_storage, skein_sim::trace_storage);
+}
+
+fn assert_replays(
+    seeds: Range<u64>,
+    play: fn(u64) -> Run,
+    play_traced: fn(u64, &mut Vec<u8>) -> io::Result<Run>,
+) {
+    let traced = move |seed| {
         let mut trace = Vec::new();
-        (skein_sim::trace(seed, &mut trace).unwrap(), String::from_utf8(trace).unwrap())
+        (play_traced(seed, &mut trace).expect("memory takes any write"), trace)
     };
-    for seed in 0..100 {
+    for seed in seeds {
         let (run, trace) = traced(seed);
         // Another thread has other addresses, and other keys for any hash map that takes them at random.
-        let again = std::thread::spawn(move || traced(seed)).join().unwrap();
+        let again = std::thread::spawn(move || traced(seed)).join().expect("a run catches its panics");
         assert!(again.1 == trace, "seed {seed} takes another course the second time");
-        assert_eq!(skein_sim::run(seed), run, "tracing changes the course of seed {seed}");
+        assert_eq!(play(seed), run, "tracing changes the course of seed {seed}");
         assert_ne!(trace, traced(seed + 1_000).1);
     }
 }

@@ -1,0 +1,45 @@
+//! What must come to hold of the real stores, once the faults have stopped.
+
+use skein_data::{MapStore, Records, SLOTS, Walk, Walked, cursor_at};
+use skein_storage::{DataDir, Error, Reader};
+
+use crate::check::{Invariant, Verdict, Violation};
+use crate::world::World;
+
+/// Every real store holds what the model does, its damage is repaired, and its quarantine is cleared.
+pub(crate) fn check_stores(world: &World) -> Verdict {
+    for node in world.nodes().filter(|_| world.has_real_storage()) {
+        let model = world.machine(node).process.as_ref().map(|process| process.store.data.clone());
+        let found =
+            model.and_then(|model| world.inspect_storage(node, |reader, dir| find_flaw(reader, dir, model)));
+        let flaw = match found {
+            Some(Ok(None)) => continue,
+            Some(Ok(Some(flaw))) => flaw,
+            Some(Err(error)) => error.to_string(),
+            None => "it is down".into(),
+        };
+        return Err(Violation { invariant: Invariant::Storage, evidence: format!("at {node:?}, {flaw}") });
+    }
+    Ok(())
+}
+
+/// The store may have old tokens and pages besides, which it drops in its own time.
+fn find_flaw(reader: &Reader, dir: &DataDir, mut model: Records) -> Result<Option<String>, Error> {
+    model.drop_orphans();
+    for (key, expected) in &model {
+        let found = reader.get(key)?;
+        if found.as_ref() != Some(expected) {
+            return Ok(Some(format!("the store has {found:?} under {key:?}, not {expected:?}")));
+        }
+    }
+    let (whole, end, mut walked) =
+        (Walk { cursor: 0, names_wanted: Some(u32::MAX) }, cursor_at(SLOTS), Walked::default());
+    while walked.next < end {
+        walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole }, end, 0)?);
+    }
+    if walked.count != model.walk(&whole, end, 0).count {
+        return Ok(Some(format!("the store has keys that were deleted, among {:?}", walked.keys)));
+    }
+    let copy = dir.quarantine().copies()?.into_iter().find(|copy| !copy.is_kept);
+    reader.damage().pop().map_or(Ok(copy.map(|copy| format!("{} stays", copy.path.display()))), Err)
+}

@@ -1,0 +1,245 @@
+//! The second half of a joint run: a minority of one shard's disks go bad, and stay bad. The shard must serve meanwhile.
+//!
+//! The cluster has settled, and the network is calm. A [`LastingFault`] strikes. Clients write, read or do nothing for a
+//! while. Then comes a [`Provocation`], such as the restart of a sound replica. Whenever a client asks a sound node, it
+//! must get its answer in time, unless the shard is waiting for a peer as `docs/promises.md` says that it may.
+
+use skein_data::{Answer, ShardId};
+use skein_env::sim::{Fill, Hang};
+use skein_protocol::{NodeId, Waiting};
+
+use crate::check::{Invariant, Verdict, Violation, ensure};
+use crate::coverage::Outcome;
+use crate::dice::Dice;
+use crate::fault::{LastingFault, Provocation};
+use crate::storm::Storm;
+use crate::world::{Topic, Trouble, World};
+
+/// What the disk threads' own timers may add to an outage: a few of their timeouts of 5 s, and a restart.
+const DISK_TIMERS_US: u64 = 20_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Traffic {
+    None,
+    Reads,
+    Writes,
+}
+
+struct Trial<'a> {
+    world: &'a mut World,
+    storm: &'a Storm,
+    dice: Dice,
+    shard: ShardId,
+    /// The replicas with bad disks.
+    victims: Vec<NodeId>,
+    /// A replica with a sound disk that has been killed, and stays down.
+    dead: Option<NodeId>,
+    /// The shard is waiting as it is allowed to, so nothing more is asked of it.
+    is_excused: bool,
+}
+
+/// Plays that on one shard, and ends the fault.
+pub(crate) fn play(world: &mut World, storm: &Storm) -> Verdict {
+    let mut dice = Dice::new(world.dice.any());
+    let shard = dice.index(world.settings.slots.shards().into()) as ShardId;
+    let victims = choose_victims(world, shard, &mut dice);
+    if victims.is_empty() {
+        return Ok(());
+    }
+    let (fault, provocation) = (dice.pick(LastingFault::ALL), dice.pick(Provocation::ALL));
+    let traffic = dice.pick(&[Traffic::None, Traffic::Reads, Traffic::Writes, Traffic::Writes]);
+    let plan = format!("{fault:?} at {victims:?}, traffic {traffic:?}, then {provocation:?}");
+    world.narrate(victims[0], Topic::Fault, || format!("LASTING {plan}"));
+    let mut trial = Trial { world, storm, dice, shard, victims, dead: None, is_excused: false };
+    trial.play(fault, traffic, provocation).map_err(|violation| Violation {
+        evidence: format!("under {plan}, {}", violation.evidence),
+        ..violation
+    })?;
+    let Trial { world, victims, dead, .. } = trial;
+    victims.into_iter().for_each(|victim| world.cure(victim));
+    dead.into_iter().for_each(|node| world.start(node));
+    Ok(())
+}
+
+/// A minority. It begins with the disks that the storm has damaged, for they may hide more.
+fn choose_victims(world: &World, shard: ShardId, dice: &mut Dice) -> Vec<NodeId> {
+    let replicas: Vec<_> = world.replicas_of(shard).collect();
+    let mut victims: Vec<_> =
+        world.replicas_of(shard).filter(|&node| world.machine(node).has_bad_disk()).collect();
+    for _ in victims.len()..replicas.len() / 2 {
+        let victim = world.leader(shard).filter(|_| dice.percent(50)).unwrap_or(dice.pick(&replicas));
+        victims.extend(Some(victim).filter(|victim| !victims.contains(victim)));
+    }
+    victims
+}
+
+impl Trial<'_> {
+    fn play(&mut self, fault: LastingFault, traffic: Traffic, provocation: Provocation) -> Verdict {
+        self.world.coverage.count(fault, 1);
+        self.world.coverage.count(provocation, 1);
+        let (quorum_us, exclusion_us) = (self.world.settings.timing.quorum_us, self.exclusion_us());
+
+        // So that there are tables to damage.
+        self.serve(Traffic::Writes, quorum_us)?;
+        if fault == LastingFault::DamageWithPeerDead {
+            self.dead = Some(self.sound_replica());
+            self.dead.inspect(|&node| self.kill(node));
+            self.serve(Traffic::Writes, exclusion_us)?;
+        }
+        self.victims.clone().into_iter().try_for_each(|victim| self.strike(fault, victim))?;
+        let for_us = self.dice.pick(&[0, quorum_us, 4 * quorum_us, 4_000_000, exclusion_us]);
+        self.serve(traffic, for_us)?;
+        self.provoke(provocation)?;
+        let for_us = self.dice.pick(&[quorum_us, 4 * quorum_us]);
+        self.serve(Traffic::Writes, for_us)?;
+        self.serve(Traffic::Reads, 0)?;
+        self.world
+            .coverage
+            .count(if self.is_excused { Outcome::WaitedForPeer } else { Outcome::ServedThroughout }, 1);
+        Ok(())
+    }
+
+    /// How long a replica may be silent before the others can restart without it. With the usual timers it is 10 s.
+    fn exclusion_us(&self) -> u64 {
+        let timing = &self.world.settings.timing;
+        timing.exclusion_us + 3 * timing.quorum_us
+    }
+
+    fn strike(&mut self, fault: LastingFault, victim: NodeId) -> Verdict {
+        let trouble = match fault {
+            LastingFault::Full => Trouble::Fill(Fill::Leaving(0)),
+            LastingFault::FullGreedily => Trouble::Fill(Fill::Greedy),
+            LastingFault::HungWrites => Trouble::Hang(Hang::Writes),
+            LastingFault::HungAll => Trouble::Hang(Hang::All),
+            LastingFault::Damage | LastingFault::CrashAndDamage | LastingFault::DamageWithPeerDead => {
+                let crashes = fault != LastingFault::Damage;
+                if crashes {
+                    self.kill(victim);
+                }
+                if crashes && self.dead.is_none() {
+                    // Its peers move on meanwhile, and may no longer have what it needs for a repair.
+                    let for_us = self.dice.pick(&[0, 1, 3]) * self.world.settings.timing.quorum_us;
+                    self.serve(Traffic::Writes, for_us)?;
+                }
+                (0..self.dice.pick(&[1, 2])).for_each(|_| self.world.damage(victim, false));
+                self.world.start(victim);
+                return Ok(());
+            }
+        };
+        self.world.trouble(victim, trouble, u64::MAX);
+        Ok(())
+    }
+
+    fn provoke(&mut self, provocation: Provocation) -> Verdict {
+        let leader = self.world.leader(self.shard);
+        let restarted = match provocation {
+            Provocation::Nothing => return Ok(()),
+            Provocation::HandOver => {
+                leader.inspect(|&leader| self.world.hand_over(leader));
+                return Ok(());
+            }
+            Provocation::RestartSound => self.sound_replica(),
+            Provocation::RestartLeader => leader.unwrap_or(self.victims[0]),
+            Provocation::RestartVictim => self.victims[0],
+        };
+        self.kill(restarted);
+        let down_us = self.dice.pick(&[0, 10, 60]) * self.storm.tick_us;
+        self.world.run_until(self.world.now_us() + down_us)?;
+        self.world.start(restarted);
+        Ok(())
+    }
+
+    fn kill(&mut self, node: NodeId) {
+        self.world.crash(node, 0);
+        self.world.nodes().for_each(|other| self.world.hint_lost(other, node, self.storm.tick_us));
+    }
+
+    fn is_sound(&self, node: NodeId) -> bool {
+        !self.victims.contains(&node) && self.dead != Some(node) && !self.world.machine(node).has_bad_disk()
+    }
+
+    fn sound_replica(&mut self) -> NodeId {
+        let is_up = |node: &NodeId| !self.victims.contains(node) && self.dead != Some(*node);
+        let sound = Vec::from_iter(self.world.replicas_of(self.shard).filter(is_up));
+        self.dice.pick(&sound)
+    }
+
+    /// Makes requests one after another, for at least this long. Each must succeed in time.
+    fn serve(&mut self, traffic: Traffic, for_us: u64) -> Verdict {
+        let (until_us, requests) = (self.world.now_us() + for_us, self.dice.pick(&[3, 8, 20]));
+        loop {
+            if traffic != Traffic::None {
+                self.insist(traffic == Traffic::Writes)?;
+            }
+            if self.is_excused || self.world.now_us() >= until_us {
+                return Ok(());
+            }
+            self.world.run_until(self.world.now_us() + for_us / requests)?;
+        }
+    }
+
+    fn insist(&mut self, writes: bool) -> Verdict {
+        let timing = &self.world.settings.timing;
+        let (began_us, retry_us) = (self.world.now_us(), timing.retry_us);
+        let patience_us = DISK_TIMERS_US + 10 * timing.quorum_us + self.exclusion_us();
+        let request = self.storm.workload.probe(self.shard, writes, &mut self.dice);
+        let mut ticket = None;
+        loop {
+            if ticket.is_none() {
+                let delegates = Vec::from_iter(self.world.nodes().filter(|&node| self.is_sound(node)));
+                ticket = self.world.submit(self.dice.pick(&delegates), request.clone());
+            }
+            let waited_us = self.world.now_us() - began_us;
+            self.world
+                .run_until(self.world.now_us() + (waited_us / 8).clamp(self.storm.tick_us, 8 * retry_us))?;
+            let reply = ticket.and_then(|ticket| self.world.reply(ticket)).cloned();
+            if matches!(reply, Some(Ok(Answer::Committed(_)))) {
+                return Ok(());
+            }
+            ticket = ticket.filter(|_| reply.is_none());
+            if waited_us >= patience_us {
+                self.is_excused = self.waits_as_promised();
+                ensure!(
+                    self.is_excused,
+                    Invariant::Availability,
+                    "shard {} does not serve for {} s: {}",
+                    self.shard,
+                    waited_us / 1_000_000,
+                    self.describe()
+                );
+                return Ok(());
+            }
+        }
+    }
+
+    /// "A restarted replica waits for its peers. It does without one that had been silent for 10 s while the shard served."
+    ///
+    /// So it may wait for a peer that is silent, and had not been so for that long when the replica went down.
+    fn waits_as_promised(&self) -> bool {
+        let quorum_us = self.world.settings.timing.quorum_us;
+        self.world.replicas_of(self.shard).any(|node| {
+            let Some(Waiting::Peers(peers)) = self.world.status(node).and_then(|status| status.waiting)
+            else {
+                return false;
+            };
+            let may_be_awaited = |&peer: &NodeId| {
+                let spoke_us = self.world.machine(peer).last_turn_us;
+                spoke_us + 2 * quorum_us < self.world.now_us()
+                    && spoke_us + self.exclusion_us() > self.world.machine(node).last_down_us
+            };
+            self.is_sound(node) && peers.iter().any(may_be_awaited)
+        })
+    }
+
+    fn describe(&self) -> String {
+        let describe = |node| match self.world.status(node) {
+            None => format!("{node:?} is down"),
+            Some(status) => {
+                let waiting = status.waiting.map(|waiting| format!(" ({waiting:?})")).unwrap_or_default();
+                let (role, applied, log) = (status.role, status.applied_index, status.log_index);
+                format!("{node:?} is {role}{waiting} and has applied {applied} of {log}")
+            }
+        };
+        Vec::from_iter(self.world.replicas_of(self.shard).map(describe)).join("; ")
+    }
+}

@@ -1,0 +1,186 @@
+//! Starting and ending a process that has real storage, and checking what it finds on its disk.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use skein_disk::{Disk, ForceApply, Host};
+use skein_env::sim::Chances;
+use skein_env::time::Instant;
+use skein_protocol::{NodeId, Save, Stored};
+use skein_storage::{DataDir, Error, Loaded};
+
+use super::host::{SimHost, Started};
+use super::volume::data_folder;
+use super::{Call, Opened, Runtime};
+use crate::check::{Invariant, Verdict, ensure};
+use crate::coverage::{Outcome, Sight};
+use crate::world::{Local, Topic, World};
+
+/// How long a service manager takes to start a process again.
+const RESTART_US: [u64; 3] = [10_000, 200_000, 1_000_000];
+
+/// After this many starts have failed on a damaged disk, an operator gives the node an empty one.
+const FAILED_STARTS: u32 = 3;
+
+/// What a server does before it makes its replica.
+fn open(host: &Arc<dyn Host>, memory_bytes: u64) -> Result<Started, Error> {
+    let dir = DataDir::open(&data_folder(), "simulated", host.me().shard, &host.name_of(host.me()))?;
+    let reserve = dir.reserve(memory_bytes);
+    let Loaded { log, stored, reader, writer, checkpoint } = skein_disk::load(host, &dir, memory_bytes)?;
+    let disk = Disk::start(host, &dir, log, reader.clone(), writer, reserve, ForceApply::default());
+    let (warmer, disk) =
+        disk.and_then(|disk| Ok((disk.start_warmer()?, disk))).expect("a simulated thread can start");
+    Ok(Started { stored, checkpoint, dir, disk, warmer, reader })
+}
+
+impl World {
+    /// Starts the node's process. It has a replica once it has loaded its disk.
+    pub(in crate::world) fn start_process(&mut self, node: NodeId) {
+        let (life, latency_us) = (self.machine(node).life, self.weather.disk_us / 2);
+        // With no memory a store has no filters, so its runs are merged soonest.
+        let (memory_bytes, uncached) =
+            (self.dice.pick(&[0, 0, 1 << 20]), self.dice.pick(&[0.0, 0.0, 0.3, 1.0]));
+        let files = self.volume(node).files.clone();
+        files.set_latency(latency_us);
+        files.set_chances(Chances { uncached, ..files.chances() });
+        let (replicas, storage) = (self.settings.replicas, self.storage());
+        let threads = storage.simulation.new_process(files);
+        storage.owners.push((node, life));
+        let (calls, (state, status, leads)) = (storage.calls.clone(), Default::default());
+        let host = Arc::new(SimHost {
+            me: node,
+            life,
+            replicas,
+            started_at: Instant::now(),
+            calls,
+            state,
+            status,
+            leads,
+        });
+        self.machine_mut(node).runtime =
+            Some(Runtime { threads, host: host.clone(), opened: None, is_failing: false });
+        self.spawn(node, move || {
+            let opened = open(&(host.clone() as _), memory_bytes);
+            host.call(opened.map_or_else(Call::Fail, |started| Call::Loaded(started.into())));
+        });
+    }
+
+    pub(super) fn on_loaded(&mut self, node: NodeId, started: Started) -> Verdict {
+        let Started { stored, checkpoint, dir, disk, warmer, reader } = started;
+        self.check_log(node, stored)?;
+        let (index, volume) = (checkpoint.position.index, self.volume(node));
+        volume.failed_starts = 0;
+        let reported = std::mem::replace(&mut volume.checkpointed, index);
+        ensure!(
+            index >= reported,
+            Invariant::Storage,
+            "{node:?} starts at checkpoint {index}, not {reported}"
+        );
+        let image = (index > 0).then(|| self.image_at(node, &checkpoint)).transpose()?;
+        self.narrate(node, Topic::Disk, || format!("has loaded its disk, at checkpoint {index}"));
+        self.machine_mut(node).disk.store = image.map(|image| (checkpoint, image));
+        let disk = Rc::new(RefCell::new(disk));
+        self.runtime(node).opened = Some(Opened { dir, disk, warmer, reader, awaited: None });
+        self.start_replica(node);
+        Ok(())
+    }
+
+    /// The log must be as its last save left it, or the save that was under way. Only a damaged disk may be given up.
+    fn check_log(&mut self, node: NodeId, stored: Stored) -> Verdict {
+        let (unfinished, is_damaged) =
+            (self.volume(node).unfinished_save.take(), self.volume(node).is_damaged);
+        let machine = self.machine_mut(node);
+        if stored == machine.disk.log {
+            unfinished.inspect(|_| self.coverage.see(Sight::SaveLost));
+        } else if is_damaged && stored == Stored::default() {
+            (machine.disk.log, machine.suspect) = (stored, true);
+            let volume = self.volume(node);
+            (volume.is_damaged, volume.checkpointed) = (volume.goes_on_damaging(), 0);
+            self.coverage.count(Outcome::Quarantined, 1);
+        } else {
+            unfinished.inspect(|save| machine.write(save));
+            let (found, saved) = (&stored, &machine.disk.log);
+            ensure!(
+                found == saved,
+                Invariant::Storage,
+                "{node:?} finds the log {found:?}, but saved {saved:?}"
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_failure(&mut self, node: NodeId, error: Error) -> Verdict {
+        let (is_corrupt, volume) = (matches!(error, Error::Corrupt { .. }), self.volume(node));
+        let has_cause = volume.is_damaged || volume.fails_writes() || matches!(error, Error::DiskFull { .. });
+        ensure!(
+            has_cause && (volume.is_damaged || !is_corrupt),
+            Invariant::Storage,
+            "{node:?} has a sound disk, and stops: {error}"
+        );
+        self.narrate(node, Topic::Fault, || format!("stops: {error}"));
+        let Runtime { host, opened, is_failing, .. } = self.runtime(node);
+        if !std::mem::replace(is_failing, true) {
+            let (host, dir) = (host.clone(), opened.as_ref().map(|opened| opened.dir.clone()));
+            self.spawn(node, move || {
+                dir.filter(|_| is_corrupt).inspect(|dir| drop(dir.mark_damaged()));
+                host.call(Call::Exit);
+            });
+        }
+        Ok(())
+    }
+
+    /// The process has ended by itself, and its service manager starts it again.
+    pub(super) fn on_exit(&mut self, node: NodeId) {
+        let has_started = self.machine(node).process.is_some();
+        self.coverage.count(if has_started { Outcome::StoppedByItself } else { Outcome::FailedToStart }, 1);
+        self.crash(node, 0);
+        if self.replica_on(node) != node {
+            return;
+        }
+        self.nodes().for_each(|other| self.hint_lost(other, node, self.weather.delay_us));
+        let volume = self.volume(node);
+        volume.failed_starts += u32::from(!has_started);
+        if volume.is_damaged && volume.failed_starts >= FAILED_STARTS {
+            self.coverage.count(Outcome::ReplacedByOperator, 1);
+            self.swap_disk(node, crate::Disk::default());
+        }
+        let after_us = self.dice.pick(&RESTART_US);
+        self.schedule(after_us, node, Local::Start);
+    }
+
+    /// Kills the node's threads where they stand, and cuts its disk's power or not.
+    pub(in crate::world) fn kill_process(&mut self, node: NodeId, unfinished_save: Option<Save>) {
+        self.count_storage(node);
+        if self.machine_mut(node).runtime.take().is_some() {
+            self.narrate_logs(node);
+            let volume = self.volume(node);
+            volume.unfinished_save = unfinished_save.or(volume.unfinished_save.take());
+            volume.files.restart();
+            self.count_storage(node);
+        }
+    }
+
+    /// Adds what the node's volume and its disk threads have seen to the coverage.
+    pub(crate) fn count_storage(&mut self, node: NodeId) {
+        let (number, Self { machines, coverage, .. }) = (self.number(node), self);
+        if let Some(volume) = &machines[number].disk.volume {
+            coverage.add_tally(volume.files.take_tally());
+        }
+        if let Some(runtime) = &machines[number].runtime {
+            coverage
+                .count(Outcome::TableRepaired, runtime.host.state.repairing.repaired_tables.swap(0, Relaxed));
+        }
+    }
+
+    /// A copy of the node's disk, as a power cut would leave it.
+    pub(in crate::world) fn copy_disk(&self, node: NodeId) -> crate::Disk {
+        let machine = self.machine(node);
+        let mut copy = machine.disk.clone();
+        if let (Some(volume), Some(process)) = (&mut copy.volume, &machine.process) {
+            volume.unfinished_save = process.save.as_ref().map(|(save, _)| save.clone());
+        }
+        copy
+    }
+}

@@ -1,0 +1,145 @@
+//! The file system under a node's real log and store, and what can be done to it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use skein_env::sim::{self, Chances, Fill, Hang};
+use skein_protocol::{Index, NodeId, Save};
+
+use crate::world::{Event, Topic, World};
+
+const ROOT: &str = "/volume";
+
+pub(super) fn data_folder() -> PathBuf {
+    Path::new(ROOT).join("data")
+}
+
+/// A machine's file system. Its files are the truth, and the model in [`Disk`](crate::Disk) says what they must hold.
+pub(crate) struct Volume {
+    pub(super) files: Arc<sim::Disk>,
+    /// It may hold something other than what was written. That ends only when its node starts afresh.
+    pub is_damaged: bool,
+    /// The save that was under way at the last crash. The next start shows whether it lasted.
+    pub(super) unfinished_save: Option<Save>,
+    /// The last checkpoint that the store has reported durable.
+    pub(super) checkpointed: Index,
+    /// The starts that have failed in a row.
+    pub(super) failed_starts: u32,
+    faults: Vec<(Trouble, u64)>,
+}
+
+/// A state that a volume is in for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trouble {
+    Hang(Hang),
+    Fill(Fill),
+    /// Soon a write or a sync fails, and so does every later one of that process.
+    FailWrites,
+    /// Some writes to tables are lost or misdirected.
+    LoseWrites,
+    /// Some reads fail.
+    FailReads,
+}
+
+impl Volume {
+    pub(super) fn new(seed: u64) -> Self {
+        Self::on(sim::Disk::new(ROOT, seed))
+    }
+
+    fn on(files: Arc<sim::Disk>) -> Self {
+        let (unfinished_save, faults) = (None, Vec::new());
+        Self { files, is_damaged: false, unfinished_save, checkpointed: 0, failed_starts: 0, faults }
+    }
+
+    pub(super) fn fails_writes(&self) -> bool {
+        self.files.has_failed()
+    }
+
+    pub(super) fn goes_on_damaging(&self) -> bool {
+        self.faults.iter().any(|(trouble, _)| matches!(trouble, Trouble::LoseWrites | Trouble::FailReads))
+    }
+
+    /// Has the files suffer exactly the troubles that last beyond `now_us`.
+    fn review(&mut self, now_us: u64) {
+        self.faults.retain(|&(_, until_us)| until_us > now_us);
+        let troubles = || self.faults.iter().map(|&(trouble, _)| trouble);
+        let chance =
+            |of: Trouble, chance: f64| if troubles().any(|trouble| trouble == of) { chance } else { 0.0 };
+        self.files.set_chances(Chances {
+            crash: chance(Trouble::FailWrites, 0.1),
+            stray_in_tables: chance(Trouble::LoseWrites, 0.3),
+            read_error: chance(Trouble::FailReads, 0.2),
+            ..self.files.chances()
+        });
+        let hangs = troubles()
+            .filter_map(|trouble| if let Trouble::Hang(hang) = trouble { Some(hang) } else { None });
+        self.files.set_hang(hangs.max());
+        if !troubles().any(|trouble| matches!(trouble, Trouble::Fill(_))) {
+            self.files.set_fill(None);
+        }
+    }
+}
+
+/// A copy on a sound device, as a power cut would leave it.
+impl Clone for Volume {
+    fn clone(&self) -> Self {
+        let (is_damaged, checkpointed) = (self.is_damaged, self.checkpointed);
+        let unfinished_save = self.unfinished_save.clone();
+        Self { is_damaged, unfinished_save, checkpointed, ..Self::on(self.files.copy()) }
+    }
+}
+
+impl std::fmt::Debug for Volume {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Volume").field("is_damaged", &self.is_damaged).field("faults", &self.faults).finish()
+    }
+}
+
+impl World {
+    pub(super) fn volume(&mut self, node: NodeId) -> &mut Volume {
+        let (number, Self { machines, dice, .. }) = (self.number(node), self);
+        machines[number].disk.volume.get_or_insert_with(|| Volume::new(dice.any()))
+    }
+
+    /// Has the node's volume suffer this for a while. `u64::MAX` is until it is [cured](Self::cure).
+    pub(crate) fn trouble(&mut self, node: NodeId, trouble: Trouble, for_us: u64) {
+        self.narrate(node, Topic::Fault, || format!("its disk is in trouble: {trouble:?}"));
+        let (now_us, until_us) = (self.now_us, self.now_us.saturating_add(for_us));
+        let volume = self.volume(node);
+        volume.faults.push((trouble, until_us));
+        volume.is_damaged |= volume.goes_on_damaging();
+        if let Trouble::Fill(fill) = trouble {
+            volume.files.set_fill(Some(fill));
+        }
+        volume.review(now_us);
+        if until_us < u64::MAX {
+            self.agenda.add(until_us, Event::TroubleEnds);
+        }
+    }
+
+    /// Ends the troubles of the node's volume. Damage stays.
+    pub(crate) fn cure(&mut self, node: NodeId) {
+        self.narrate(node, Topic::Fault, || "its disk is out of trouble".into());
+        self.volume(node).review(u64::MAX);
+    }
+
+    pub(in crate::world) fn review_troubles(&mut self) {
+        let volumes = self.machines.iter_mut().filter_map(|machine| machine.disk.volume.as_mut());
+        volumes.for_each(|volume| volume.review(self.now_us));
+    }
+
+    /// Flips a bit in one of the node's files, or makes a sector unreadable. Most often it is the newest table.
+    pub(crate) fn damage(&mut self, node: NodeId, tables_only: bool) {
+        let part = if !tables_only && self.dice.percent(20) { "log" } else { "store" };
+        let mut paths = self.volume(node).files.files_in(&data_folder().join(part));
+        if tables_only || (part == "store" && self.dice.percent(90)) {
+            paths.retain(|path| path.extension().is_some_and(|extension| extension == "table"));
+        }
+        let Some(last) = paths.len().checked_sub(1) else { return };
+        let age = self.dice.pick(&[0, 2, last]).min(last);
+        let path = &paths[last - self.dice.index(age + 1)];
+        self.narrate(node, Topic::Fault, || format!("{} is damaged", path.display()));
+        let volume = self.volume(node);
+        volume.is_damaged |= volume.files.rot(path).is_some();
+    }
+}
