@@ -7,8 +7,10 @@
 /// The longest pattern.
 pub(crate) const MAX_PATTERN_BYTES: usize = 256;
 
+const STATE_WORDS: usize = MAX_PATTERN_BYTES / 64 + 1;
+
 /// State *n* has matched the first *n* elements of the pattern, not counting stars.
-type States = [u64; MAX_PATTERN_BYTES / 64 + 1];
+type States = [u64; STATE_WORDS];
 
 /// A compiled pattern.
 pub(crate) struct Glob {
@@ -57,7 +59,12 @@ impl Glob {
 
     /// Whether all of `text` matches.
     pub fn matches(&self, text: &[u8]) -> bool {
-        let mut states = States::default();
+        if self.last < 64 { self.run::<1>(text) } else { self.run::<STATE_WORDS>(text) }
+    }
+
+    /// Runs the automaton on its first `WORDS` words, which must hold all of its states.
+    fn run<const WORDS: usize>(&self, text: &[u8]) -> bool {
+        let mut states = [0; WORDS];
         states[0] = 1;
         for &byte in text {
             let (steps, mut carry) = (&self.steps[usize::from(byte)], 0);
@@ -128,6 +135,10 @@ mod tests {
 
     #[test]
     fn the_longest_patterns_match_to_their_last_byte() {
+        for length in 62..66 {
+            let text = b"a".repeat(length);
+            assert!(Glob::new(&text).matches(&text) && !Glob::new(&text).matches(&text[1..]));
+        }
         let text = [b"a".repeat(MAX_PATTERN_BYTES - 1), vec![255]].concat();
         assert!(Glob::new(&text).matches(&text) && !Glob::new(&text).matches(&text[1..]));
         let starred = Glob::new(&[b"*", &text[1..]].concat());

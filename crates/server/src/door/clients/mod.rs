@@ -11,7 +11,7 @@ use std::sync::Arc;
 use skein_commands::script::Attempt;
 use skein_commands::{Request, RequestId, Session};
 use skein_data::Answer;
-use skein_protocol::{Prepared, Ticket};
+use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
 use slab::Slab;
 
@@ -39,6 +39,12 @@ const TURN_BYTES: usize = 1 << 20;
 /// there are, a client that asks for little is served at once.
 const QUIET_BYTES: usize = 16 << 10;
 const BUSY_BYTES: usize = 512 << 10;
+
+/// An answer up to this size is written out as it comes. Larger ones wait for their connection's share of a turn.
+const SMALL_ANSWER_BYTES: usize = 1 << 10;
+
+/// Writing out an answer counts as this many times its size. Most of it is only copied, but a scan's names are matched.
+const ANSWER_FACTOR: usize = 4;
 
 /// The most replies with the cluster's map that are written in one turn.
 const TURN_MAPS: usize = 64;
@@ -104,6 +110,9 @@ struct Client {
     socket: Socket,
     session: Session,
     conduct: Conduct,
+    /// Large answers that the session has yet to be given, and their size.
+    answers: VecDeque<(RequestId, Answer)>,
+    answer_bytes: usize,
     delayed_input_bytes: usize,
     input_ended: bool,
     /// Whether it stands in `to_poll`, and in `to_flush`.
@@ -133,6 +142,20 @@ impl Client {
     fn end_input(&mut self) {
         self.input_ended = true;
         self.session.end_input();
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.session.buffered_bytes() + self.answer_bytes
+    }
+
+    /// Has the session write out large answers, until the budget is used up.
+    fn write_answers(&mut self, budget_bytes: &mut isize) {
+        while let Some((request_id, answer)) = self.answers.pop_front_if(|_| *budget_bytes > 0) {
+            let bytes = answer.size_bytes();
+            self.answer_bytes -= bytes;
+            *budget_bytes -= (ANSWER_FACTOR * bytes) as isize;
+            self.session.complete(request_id, Ok::<_, Refusal>(answer));
+        }
     }
 
     fn take_input(&mut self, bytes: &[u8]) {
@@ -192,6 +215,8 @@ impl Clients {
             socket,
             session,
             conduct,
+            answers: VecDeque::new(),
+            answer_bytes: 0,
             delayed_input_bytes: 0,
             input_ended,
             polling,
@@ -299,11 +324,11 @@ impl Clients {
             return 0;
         };
         let mut budget_bytes = quantum_bytes as isize;
+        self.clients[key].write_answers(&mut budget_bytes);
         self.poll(key, now_us, &mut budget_bytes, requests);
         let work_bytes = read_bytes + (quantum_bytes as isize).abs_diff(budget_bytes);
         let client = &mut self.clients[key];
-        client.is_busy =
-            client.socket.readable || work_bytes.max(client.session.buffered_bytes()) >= QUIET_BYTES;
+        client.is_busy = client.socket.readable || work_bytes.max(client.held_bytes()) >= QUIET_BYTES;
         client.recent_work += work_bytes as u64;
         if budget_bytes <= 0 {
             self.poll_soon(key);
@@ -418,14 +443,18 @@ impl Clients {
     }
 
     fn complete(&mut self, id: ClientId, request_id: RequestId, completion: Completion) {
-        if let Some(client) = self.find(id) {
-            match completion {
-                Completion::Reply(reply) => client.session.complete(request_id, reply),
-                Completion::SlowScriptRan(script) => client.session.slow_script_ran(request_id, *script),
+        let Some(client) = self.find(id) else { return };
+        match completion {
+            Completion::Reply(Ok(answer)) if answer.size_bytes() > SMALL_ANSWER_BYTES => {
+                client.answer_bytes += answer.size_bytes();
+                client.answers.push_back((request_id, answer));
+                client.is_busy |= client.answer_bytes >= QUIET_BYTES;
             }
-            self.poll_soon(id.0);
-            self.flush_soon(id.0);
+            Completion::Reply(reply) => client.session.complete(request_id, reply),
+            Completion::SlowScriptRan(script) => client.session.slow_script_ran(request_id, *script),
         }
+        self.poll_soon(id.0);
+        self.flush_soon(id.0);
     }
 
     /// Writes what has gathered, and returns when there is next something to do.
@@ -456,9 +485,10 @@ impl Clients {
     }
 
     fn observe(&mut self, key: usize, now_us: u64) {
+        let held_bytes = self.clients[key].held_bytes();
         let Client { socket, session, conduct, .. } = &mut self.clients[key];
         let sighting = Sighting {
-            held_bytes: session.buffered_bytes() + socket.backlog_bytes(),
+            held_bytes: held_bytes + socket.backlog_bytes(),
             sent_bytes: socket.sent_bytes,
             has_backlog: socket.backlog_bytes() > 0,
             awaits_login: session.awaits_login(),
