@@ -35,7 +35,11 @@ const OUTPUT_BYTES: usize = 8;
 
 impl Output {
     pub(crate) fn size_bytes_of(outputs: &[(u32, Self)]) -> usize {
-        outputs.iter().map(|(_, output)| OUTPUT_BYTES + output.payload_bytes()).sum()
+        let size_bytes = |output: &Self| match output {
+            Self::Walked(walked) => walked.keys.iter().map(|(name, _)| OUTPUT_BYTES + name.len()).sum(),
+            other => other.payload_bytes(),
+        };
+        outputs.iter().map(|(_, output)| OUTPUT_BYTES + size_bytes(output)).sum()
     }
 
     pub(crate) fn payload_bytes(&self) -> usize {
@@ -134,7 +138,8 @@ pub enum Verdict {
     Overruled(Box<Answer>),
     /// The part has met keys that are past their deadlines.
     Due(Box<[Due]>),
-    /// The part could commit, but its outputs pass its ration. These are their positions and sizes.
+    /// The part could commit, but its outputs are left out, mostly because they pass its ration. These are their positions
+    /// and sizes.
     Bulky(Box<[(u32, u32)]>),
     /// The part has found guesses to be wrong, and these are better.
     Mistaken(Box<[Guess]>),
@@ -145,6 +150,13 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    /// The verdict that tells only how large these outputs are.
+    pub fn sizes_of(outputs: &[(u32, Output)]) -> Self {
+        Self::Bulky(
+            outputs.iter().map(|(position, output)| (*position, output.payload_bytes() as u32)).collect(),
+        )
+    }
+
     /// About what it takes in a message or in the log.
     pub fn size_bytes(&self) -> usize {
         match self {
@@ -170,7 +182,8 @@ impl Verdict {
         shown.chain(withheld.iter().map(|&(position, bytes)| (position, bytes as usize)))
     }
 
-    fn output_bytes(&self) -> usize {
+    /// The size of the values that the part outputs, whether they are shown or not.
+    pub fn output_bytes(&self) -> usize {
         self.sizes().map(|(_, bytes)| bytes).sum()
     }
 }
@@ -182,11 +195,12 @@ impl ScriptFailure {
 }
 
 impl Answer {
-    /// About what it takes under a token.
-    pub(crate) fn size_bytes(&self) -> usize {
+    /// About what it takes in a reply, or under a token.
+    pub fn size_bytes(&self) -> usize {
         match self {
             Self::Committed(outputs) => Output::size_bytes_of(outputs),
             Self::ScriptFailed(failure) => failure.size_bytes(),
+            Self::Stale(snapshots) => snapshots.iter().map(Snapshot::size_bytes).sum(),
             _ => 0,
         }
     }

@@ -159,6 +159,11 @@ impl<'a, V: View> Draft<'a, V> {
         if self.output_bytes > MAX_OUTPUT_BYTES {
             return Err(Fault::OutputTooLarge);
         }
+        // One small record can be output many times. That is no part of the cost, but it is work.
+        if self.output_bytes as u64 > self.allowance_bytes && self.allowance_bytes < self.limit_bytes {
+            self.is_exhausted = true;
+            return Err(Fault::TooExpensive);
+        }
         outputs.push((position, output));
         Ok(())
     }

@@ -39,6 +39,8 @@ pub struct Applied {
     pub writes: Vec<Write>,
     /// What was read and written, the token included.
     pub cost: Cost,
+    /// The size of the values that its steps have output, whether or not the verdict shows them.
+    pub output_bytes: u64,
 }
 
 /// Judges a part against `view`, and changes nothing.
@@ -134,7 +136,12 @@ pub fn replay(
     view: &impl View,
 ) -> Option<Applied> {
     let Verdict::Yes(outputs) = voted else {
-        return Some(Applied { verdict: voted.clone(), writes: Vec::new(), cost: Cost::default() });
+        return Some(Applied {
+            verdict: voted.clone(),
+            writes: Vec::new(),
+            cost: Cost::default(),
+            output_bytes: 0,
+        });
     };
     let budget = Budget { limit_bytes: u64::MAX, allowance_bytes };
     let mut applied = execute(budget, Some(outputs), part, window, stamp, view)?;
@@ -166,7 +173,7 @@ fn execute(
             return None;
         }
         if let Some(verdict) = token.verdict(window, stored) {
-            return Some(Applied { verdict, writes: Vec::new(), cost: token_cost });
+            return Some(Applied { verdict, writes: Vec::new(), cost: token_cost, output_bytes: 0 });
         }
     }
     let mut draft = Draft::new(view, stamp, window.time(), budget);
@@ -202,7 +209,8 @@ fn conclude(
     cost: Cost,
     draft: Draft<impl View>,
 ) -> Applied {
-    let without_effect = |verdict| Applied { verdict, writes: Vec::new(), cost };
+    let output_bytes = draft.output_bytes as u64;
+    let without_effect = |verdict| Applied { verdict, writes: Vec::new(), cost, output_bytes };
     let mut due = draft.due;
     if !due.is_empty() {
         due.sort_unstable();
@@ -223,10 +231,9 @@ fn conclude(
     match ran {
         Err(rejection) => without_effect(Verdict::No(rejection)),
         Ok(outputs) if part.ration_bytes.is_some_and(|ration| draft.output_bytes > ration as usize) => {
-            let sizes = outputs.iter().map(|(position, output)| (*position, output.payload_bytes() as u32));
-            without_effect(Verdict::Bulky(sizes.collect()))
+            without_effect(Verdict::sizes_of(&outputs))
         }
-        Ok(outputs) => Applied { verdict: Verdict::Yes(outputs), writes: draft.written.writes, cost },
+        Ok(outputs) => Applied { writes: draft.written.writes, ..without_effect(Verdict::Yes(outputs)) },
     }
 }
 

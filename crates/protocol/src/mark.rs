@@ -96,6 +96,8 @@ marks! {
     Swamped,
     /// A leader made an expensive request wait, so that cheap ones could pass.
     Throttled,
+    /// A leader voted on a read of several shards without the values that it found, and kept those for the delegate.
+    OutputsWithheld,
     /// A part arrived that its delegate was already done with.
     LatePartIgnored,
     /// A delegate sent a part again.

@@ -15,7 +15,7 @@ use skein_data::planted::{Bug, planted};
 
 use super::{Ending, Entry, Env, Open, Scheduler};
 use crate::time::most_urgent;
-use crate::{Mark, Message, NodeId, Outcome, Request, TxnId};
+use crate::{Destinations, Mark, Message, NodeId, Outcome, Request, TxnId};
 
 /// The most transactions that one sweep abandons as overdue. Those behind a hot key all fall overdue together.
 const OVERDUE_PER_SWEEP: usize = 512;
@@ -42,11 +42,10 @@ impl Open {
 
 impl Scheduler {
     /// Tells the other destinations how a transaction stands here, and asks how it stands there.
-    pub(super) fn chase(&self, id: TxnId, env: &mut Env) {
-        let open = &self.open[&id];
+    pub(super) fn chase(&mut self, id: TxnId, env: &mut Env) {
         // The learner drops evidence that has lain idle, this node's own included.
         self.recount(id, env.cx.me, env);
-        for shard in open.others() {
+        for shard in self.open[&id].others().collect::<Destinations>() {
             if env.directory.doubted_us(shard, env.cx).is_none() {
                 self.recount(id, env.directory.leader(shard), env);
                 env.directory.ask(shard, Request::Chase(id), env.cx);
@@ -56,13 +55,11 @@ impl Scheduler {
     }
 
     /// Chases at once whatever involves a shard whose leader has just been found.
-    pub fn on_leader_found(&self, shard: ShardId, env: &mut Env) {
+    pub fn on_leader_found(&mut self, shard: ShardId, env: &mut Env) {
         env.cx.count_steps(self.open.len());
-        for (&id, open) in &self.open {
-            if open.outcome.is_none() && open.others().any(|other| other == shard) {
-                self.chase(id, env);
-            }
-        }
+        let waits = |open: &Open| open.outcome.is_none() && open.others().any(|other| other == shard);
+        let ids: Vec<_> = self.open.iter().filter(|(_, open)| waits(open)).map(|(&id, _)| id).collect();
+        ids.into_iter().for_each(|id| self.chase(id, env));
     }
 
     pub(super) fn on_chase(&mut self, from: NodeId, id: TxnId, env: &mut Env) {

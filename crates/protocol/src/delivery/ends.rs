@@ -29,6 +29,10 @@ impl Ended {
         Self { outcome, others }
     }
 
+    pub fn size_bytes(&self) -> u64 {
+        self.outcome.len() as u64
+    }
+
     pub fn outcome(&self) -> Outcome {
         postcard::from_bytes(&self.outcome).expect("it was encoded here")
     }

@@ -170,11 +170,6 @@ impl Ledger {
         self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id))
     }
 
-    /// How the transaction ended, if that is remembered.
-    pub fn outcome(&self, id: TxnId) -> Option<Outcome> {
-        self.ended.get(id).map(Ended::outcome)
-    }
-
     /// Takes in the log's next block.
     pub fn absorb(
         &mut self,

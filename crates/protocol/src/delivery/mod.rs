@@ -49,7 +49,7 @@ pub(crate) use ledger::Ledger;
 pub use ledger::{Delivery, Entry, Proposed, VerdictMismatch};
 use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::planted::{Bug, planted};
-use skein_data::{Map, Stamp, Transaction, View};
+use skein_data::{Map, Stamp, Transaction, Verdict, View};
 
 use self::conflicts::{Conflicts, Holder, PlaceId};
 use self::forgetting::Forgetting;
@@ -128,6 +128,8 @@ struct Open {
     stamp: Option<Stamp>,
     is_final: bool,
     vote: Option<Vote>,
+    /// The verdict with its outputs, if the vote has only their sizes.
+    withheld: Option<Verdict>,
     outcome: Option<Outcome>,
     /// Its end is logged, and counts once a majority holds that. Until then it only keeps its place.
     is_ending: bool,

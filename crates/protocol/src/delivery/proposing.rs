@@ -86,6 +86,7 @@ impl Open {
             stamp: None,
             is_final: false,
             vote: None,
+            withheld: None,
             outcome: None,
             is_ending: false,
             opened_us: cx.now_us,
@@ -174,7 +175,7 @@ impl Scheduler {
     }
 
     /// Whether a part that has come may still be proposed. If it has been, its delegate is told how it stands.
-    pub(super) fn is_new(&self, id: TxnId, env: &mut Env) -> bool {
+    pub(super) fn is_new(&mut self, id: TxnId, env: &mut Env) -> bool {
         if self.has_record(id, env) {
             self.recount(id, id.delegate, env);
             false
@@ -273,19 +274,30 @@ impl Scheduler {
     }
 
     /// Tells `to` all that this shard can say about a transaction.
-    pub(super) fn recount(&self, id: TxnId, to: NodeId, env: &mut Env) {
+    pub(super) fn recount(&mut self, id: TxnId, to: NodeId, env: &mut Env) {
         let open = self.open.get(&id);
-        let outcome = match self.ending.get(&id) {
-            Some(Ending::Proven(outcome)) => Some(outcome.clone()),
-            Some(Ending::IfHeld(_)) => None,
-            None => open.and_then(|open| open.outcome.clone()).or_else(|| env.ledger.outcome(id)),
+        let mut may_send = |bytes, cx: &Context| to == cx.me || self.throttle.may_resend(bytes, cx);
+        let (outcome, ended) = match self.ending.get(&id) {
+            Some(Ending::Proven(outcome)) => (Some(outcome), None),
+            Some(Ending::IfHeld(_)) => (None, None),
+            None => (open.and_then(|open| open.outcome.as_ref()), env.ledger.ended.get(id)),
         };
         if let Some(outcome) = outcome {
-            env.cx.send(to, Evidence::Outcome(id, outcome));
+            if may_send(outcome.size_bytes(), env.cx) {
+                env.cx.send(to, Evidence::Outcome(id, outcome.clone()));
+            }
+        } else if let Some(ended) = ended {
+            if may_send(ended.size_bytes(), env.cx) {
+                env.cx.send(to, Evidence::Outcome(id, ended.outcome()));
+            }
         } else if let Some(open) = open {
             env.cx.send(to, open.proposal(id, self.ballot));
             env.cx.send(to, Evidence::Held(env.learner.held(env.cx.me.shard)));
-            open.vote.iter().for_each(|vote| env.cx.send(to, Evidence::Vote(vote.clone())));
+            if let Some(vote) =
+                open.vote.as_ref().filter(|vote| may_send(vote.verdict.size_bytes() as u64, env.cx))
+            {
+                env.cx.send(to, Evidence::Vote(vote.clone()));
+            }
             if to != env.cx.me {
                 // The acks that are still to come may be addressed to somebody else.
                 env.group.reserve(open.reserved, &[to]);

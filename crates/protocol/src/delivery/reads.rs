@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Applied, Claim, Key, Map, ShardId, Stamp, TokenWindow, Verdict, View, run_within};
+use skein_data::{Claim, Key, Map, ShardId, Stamp, TokenWindow, Verdict, View, run_within};
 
 use super::shedding::Obstacle;
 use super::{Env, Holder, PlaceId, Scheduler};
@@ -190,12 +190,12 @@ impl Scheduler {
         let budget = env.cx.settings.limits.budget(self.allowance(env));
         let store = self.overlay.shortcut(&part, store);
         let view = self.overlay.over(&store);
-        let Some(Applied { verdict, cost, .. }) = run_within(budget, &part, window, Stamp::default(), &view)
-        else {
+        let Some(run) = run_within(budget, &part, window, Stamp::default(), &view) else {
             self.throttle.charge_attempt(env.cx);
             return self.defer_read(id, part, env);
         };
-        self.throttle.charge(cost.total_bytes().max(part.handling_bytes()), env.cx);
+        self.throttle.charge(part.run_bytes(&run).max(part.handling_bytes()), env.cx);
+        let verdict = run.verdict;
         self.reads.answer_bytes += verdict.size_bytes() as u64;
         let poll = if planted(Bug::ReadUnconfirmed) { 0 } else { env.group.poll() };
         let needs = if planted(Bug::ReadSeesUnheldWrite) { 0 } else { view.rests_on() };

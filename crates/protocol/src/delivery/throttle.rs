@@ -6,20 +6,26 @@
 //! Meanwhile the allowance is small. Whatever needs more stops early, having changed nothing, and waits in a queue, which
 //! cheap requests pass. What waits there for too long is refused.
 //!
+//! Outputs are work too, and a short request can name one record many times. They count once for each run that makes them,
+//! and again for each node that they are sent to or logged by.
+//!
 //! None of this can change a verdict. It only delays steps that the scheduler was free to delay.
 
 use std::collections::VecDeque;
 
 use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::planted::{Bug, planted};
-use skein_data::{Cost, Map, View};
+use skein_data::{Applied, Cost, Map, Verdict, View};
 
 use super::{Env, Scheduler};
-use crate::context::Context;
+use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::{Index, Mark, Request, Share, TxnId};
 
 /// What a flush is taken to cost. It goes through all rows in memory, and sets off a checkpoint.
 const FLUSH_BYTES: u64 = 256 << 10;
+
+/// What goes into the log is sent and synced by every replica, which costs far more than reading as many bytes.
+pub(super) const LOGGING_FACTOR: u64 = 3;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Throttle {
@@ -33,6 +39,8 @@ pub(super) struct Throttle {
     cheap_bytes: u64,
     expensive_bytes: u64,
     rest_until_us: u64,
+    /// No large vote or outcome is sent a second time before then.
+    resend_us: u64,
     /// The cost of the deliveries in each block that the store has yet to apply, and of all together.
     unapplied: VecDeque<(Index, u64)>,
     unapplied_bytes: u64,
@@ -51,14 +59,20 @@ impl Share {
     #[inline]
     pub(crate) fn handling_bytes(&self) -> u64 {
         let flush_bytes = if self.flushes() { FLUSH_BYTES } else { 0 };
-        // A part's bytes are sent, logged and synced by every replica, which costs far more than reading as many.
-        3 * self.packed().len() as u64 + self.memory_bytes() + flush_bytes
+        LOGGING_FACTOR * self.packed().len() as u64 + self.memory_bytes() + flush_bytes
     }
 
-    /// What a run of the part takes besides its [`Cost`], which counts a record once however many steps use it.
+    /// What a run of the part has taken. Its [`Cost`] counts a record once, however many steps use it or output it.
     #[inline]
-    pub(super) fn steps_bytes(&self) -> u64 {
-        self.steps.len() as u64 * RECORD_COST_BYTES
+    pub(super) fn run_bytes(&self, run: &Applied) -> u64 {
+        run.cost.total_bytes().max(run.output_bytes).max(self.steps.len() as u64 * RECORD_COST_BYTES)
+    }
+
+    /// What it will take to log the part's verdict. A read of several shards logs none of its values.
+    #[inline]
+    pub(super) fn logging_bytes(&self, verdict: &Verdict) -> u64 {
+        let is_withheld = self.is_cross_shard_read && matches!(verdict, Verdict::Yes(_));
+        if is_withheld { 0 } else { LOGGING_FACTOR * verdict.size_bytes() as u64 }
     }
 
     fn memory_bytes(&self) -> u64 {
@@ -85,6 +99,20 @@ impl Throttle {
     /// Notes a run that gave up. Most do so early, at their first large record.
     pub fn charge_attempt(&mut self, cx: &Context) {
         self.charge(cx.settings.limits.cheap_bytes / 8, cx);
+    }
+
+    /// Whether a vote or an outcome of this size may be sent again now. Most who ask for a large one have only not got it
+    /// yet, so those are repeated no faster than a slow link would carry them. Whoever is passed over asks again.
+    pub fn may_resend(&mut self, bytes: u64, cx: &Context) -> bool {
+        if bytes <= cx.settings.limits.cheap_bytes {
+            self.charge(bytes, cx);
+            return true;
+        }
+        let is_due = cx.now_us >= self.resend_us;
+        if is_due {
+            self.resend_us = cx.now_us + bytes / SLOW_LINK_BYTES_PER_US;
+        }
+        is_due
     }
 
     /// Queues a request, or else an open transaction. One that is half done goes first, for it holds keys and memory.

@@ -3,13 +3,30 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Applied, Cost, Stamp, TokenWindow, View, Write, replay, run_within};
+use skein_data::{Applied, Cost, Stamp, TokenWindow, Verdict, View, Write, replay, run_within};
 use smallvec::smallvec;
 
+use super::throttle::LOGGING_FACTOR;
 use super::{Ending, Entry, Env, Open, Scheduler};
+use crate::context::Context;
 use crate::multicast::Learned;
 use crate::time::Backoff;
 use crate::{Decision, Event, Evidence, Held, Mark, Outcome, Share, TxnId, Vote};
+
+/// The verdict to vote, and the full one if that differs. Only the delegate needs the values that a read of several shards
+/// finds, and it gets them from each leader. So unless they are tiny, votes and logs carry only their sizes.
+fn withhold(part: &Share, verdict: Verdict, cx: &mut Context) -> (Verdict, Option<Verdict>) {
+    match &verdict {
+        Verdict::Yes(outputs)
+            if part.is_cross_shard_read
+                && verdict.output_bytes() as u64 > cx.settings.limits.cheap_bytes / 64 =>
+        {
+            cx.mark(Mark::OutputsWithheld);
+            (Verdict::sizes_of(outputs), Some(verdict))
+        }
+        _ => (verdict, None),
+    }
+}
 
 impl Scheduler {
     pub fn on_learned(&mut self, id: TxnId, learned: &Learned, env: &mut Env) {
@@ -27,7 +44,14 @@ impl Scheduler {
         {
             // A successor inherits a committed proposal, and so never takes back its vote on it.
             let needs = if planted(Bug::DeposedLeaderAnswersRead) { 0 } else { open.index };
-            self.reads.answer_once_committed(id, decision.verdicts[own].clone(), needs, env);
+            // If this leader's vote could not count, the decision rests on a successor's, which may have seen later writes.
+            let needed = Held { ballot: self.ballot, index: open.index, clock: decision.stamp.counter };
+            let vote_counts = open.vote.as_ref().is_some_and(|vote| vote.stamp == decision.stamp)
+                && env.learner.held(env.cx.me.shard).covers(needed);
+            // Told only the sizes, the delegate tries again.
+            let verdict = open.withheld.take().filter(|_| vote_counts);
+            let verdict = verdict.unwrap_or_else(|| decision.verdicts[own].clone());
+            self.reads.answer_once_committed(id, verdict, needs, env);
         }
         let (stamp, is_final) = match learned {
             Learned::Tentative(stamp) if !open.is_final => (*stamp, false),
@@ -99,13 +123,15 @@ impl Scheduler {
             return None;
         }
         let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
-        let known_bytes = part.handling_bytes().max(decision.map_or(0, Decision::size_bytes));
+        let known_bytes =
+            part.handling_bytes().max(LOGGING_FACTOR * decision.map_or(0, Decision::size_bytes));
         let (window, view) = (proposed.window, self.overlay.over(store));
         let run = || match decision {
             Some(decision) => replay(allowance, proposed.own_verdict(decision), part, window, stamp, &view),
             None => run_within(env.cx.settings.limits.budget(allowance), part, window, stamp, &view),
         };
         let applied = (known_bytes <= allowance).then(run).flatten();
+        let applied = applied.filter(|run| part.logging_bytes(&run.verdict) <= allowance);
         if applied.is_none() {
             self.throttle.charge_attempt(env.cx);
             self.throttle.defer(id, None, decision.is_some() || known_bytes > allowance, env.cx);
@@ -114,11 +140,13 @@ impl Scheduler {
     }
 
     fn vote(&mut self, id: TxnId, stamp: Stamp, store: &impl View, env: &mut Env) {
-        let Some(Applied { verdict, cost, .. }) = self.run_or_defer(id, stamp, None, store, env) else {
-            return;
-        };
+        let Some(run) = self.run_or_defer(id, stamp, None, store, env) else { return };
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
-        self.throttle.charge(cost.total_bytes().max(open.part.steps_bytes()), env.cx);
+        self.throttle.charge(open.part.run_bytes(&run), env.cx);
+        let verdict;
+        (verdict, open.withheld) = withhold(&open.part, run.verdict, env.cx);
+        let audience = env.audience(id, &open.proposed.destinations);
+        self.throttle.charge((verdict.size_bytes() * audience.len()) as u64, env.cx);
         let vote = Vote { id, ballot: self.ballot, stamp, verdict };
         if open.vote.replace(vote.clone()).is_some() {
             env.cx.mark(Mark::Revoted);
@@ -127,7 +155,6 @@ impl Scheduler {
         if !planted(Bug::ReadIgnoresVoted) {
             self.conflicts.expose(open.place, stamp.counter);
         }
-        let audience = env.audience(id, &open.proposed.destinations);
         env.publish_with_summary(&audience, Evidence::Vote(vote), open.index, |_| true);
     }
 
@@ -141,8 +168,7 @@ impl Scheduler {
         let token_delay_ms =
             part.token.as_ref().map(|_| window.token_clock_ms - proposed.window.token_clock_ms);
         applied.settle(part, window, &decision.verdicts);
-        self.throttle
-            .charge(applied.cost.total_bytes().max(part.steps_bytes()) + decision.size_bytes(), env.cx);
+        self.throttle.charge(part.run_bytes(&applied) + LOGGING_FACTOR * decision.size_bytes(), env.cx);
         env.cx.trace(|| Event::Delivered(id, decision.stamp));
         self.log_delivery(id, decision, Ending::Proven, (applied.writes, applied.cost), token_delay_ms, env);
         self.close(id);
@@ -161,6 +187,9 @@ impl Scheduler {
         let store = self.overlay.shortcut(part, store);
         let budget = env.cx.settings.limits.budget(allowance);
         let mut applied = run_within(budget, part, window, stamp, &self.overlay.over(&store))?;
+        if part.logging_bytes(&applied.verdict) > allowance {
+            return None;
+        }
         applied.settle_alone(part, window);
         Some(applied)
     }
@@ -177,9 +206,9 @@ impl Scheduler {
         token_delay_ms: u64,
         env: &mut Env,
     ) {
-        let Applied { verdict, writes, cost } = applied;
+        self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
+        let Applied { verdict, writes, cost, .. } = applied;
         let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict] });
-        self.throttle.charge(cost.total_bytes().max(part.steps_bytes()) + decision.size_bytes(), env.cx);
         if planted(Bug::SolitaryToldEarly) {
             self.announce(id, Outcome::Decided(decision.clone()), env);
         }

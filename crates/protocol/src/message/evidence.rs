@@ -92,6 +92,13 @@ pub struct Decision {
     pub verdicts: SmallVec<[Verdict; 2]>,
 }
 
+impl Outcome {
+    /// About what it takes in a message.
+    pub(crate) fn size_bytes(&self) -> u64 {
+        if let Self::Decided(decision) = self { decision.size_bytes() } else { 0 }
+    }
+}
+
 impl Decision {
     /// About what it takes in a message or in the log.
     pub(crate) fn size_bytes(&self) -> u64 {

@@ -152,7 +152,7 @@ impl Replica {
             while let Some(shard) = env.directory.poll_found() {
                 // Parts first: a chase that overtook its part would get the transaction refused.
                 delegate.on_leader_found(shard, env.directory, env.cx);
-                scheduler.iter().for_each(|scheduler| scheduler.on_leader_found(shard, &mut env));
+                scheduler.iter_mut().for_each(|scheduler| scheduler.on_leader_found(shard, &mut env));
             }
             if let Some(scheduler) = scheduler {
                 scheduler.catch_up(applying.applied(), &mut env);
