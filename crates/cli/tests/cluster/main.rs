@@ -21,6 +21,7 @@ mod operations;
 mod origins;
 mod quarantine;
 mod repair;
+mod replies;
 mod slot_map;
 #[cfg(target_os = "linux")]
 mod stalls;

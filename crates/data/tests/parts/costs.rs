@@ -51,6 +51,18 @@ impl Database {
 }
 
 #[test]
+fn a_small_allowance_does_not_cover_a_small_record_that_is_output_many_times() {
+    let database = Database::with_large_keys(1, &Op::Set(large(5_000)));
+    let run = |count, allowance_bytes| {
+        let (part, budget) =
+            (transaction(vec![("k0", Op::Get); count]).into(), Budget { allowance_bytes, ..Budget::FULL });
+        run_within(budget, &part, database.window, Stamp::default(), &database.records)
+    };
+    assert!(run(3, 16_000).is_some() && run(4, 16_000).is_none());
+    assert_eq!(run(60, u64::MAX).unwrap().output_bytes, 300_000);
+}
+
+#[test]
 fn a_part_fails_at_the_step_that_passes_the_limit_and_reads_no_further() {
     let mut database = Database::with_large_keys(100, &Op::Set(large(MAX_VALUE_BYTES)));
     let touch = LifetimeOp::Limit(Deadline::In(5), Default::default()).into();

@@ -29,8 +29,15 @@ impl Verdicts {
         let Delivery { id, proposed, decision, .. } = delivery;
         let (part, voted) = (proposed.part.unpack(), proposed.own_verdict(decision));
         let found = self.certify(&part, proposed.window, store);
+        // A vote on a read of several shards may give only the sizes of its outputs.
+        let withheld = match &found {
+            skein_data::Verdict::Yes(outputs) if part.is_cross_shard_read => {
+                Some(skein_data::Verdict::sizes_of(outputs))
+            }
+            _ => None,
+        };
         ensure!(
-            found == *voted,
+            found == *voted || withheld.as_ref() == Some(voted),
             Invariant::StableVerdicts,
             "{id:?} was voted {voted:?}, but {node:?} finds {found:?}"
         );

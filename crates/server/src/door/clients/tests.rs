@@ -25,6 +25,17 @@ fn node(folder: &std::path::Path, delay: &str) -> Arc<Node> {
     Arc::new(Node::new(config, place, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0))
 }
 
+/// A new connection from which `door` has read `input` already.
+fn connect(door: &mut Clients, input: &str) -> TcpStream {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (tcp, key) = (listener.accept().unwrap().0, door.clients.vacant_key());
+    tcp.set_nonblocking(true).unwrap();
+    door.adopt(Channel { tcp, cipher: None });
+    door.clients[key].take_input(input.as_bytes());
+    stream
+}
+
 #[tokio::test]
 async fn a_connection_that_keeps_moving_gets_each_reply_once() {
     for delay in ["0ms", "1ms"] {
@@ -89,18 +100,37 @@ async fn a_connection_that_keeps_moving_gets_each_reply_once() {
 async fn a_flood_is_noticed_in_its_first_turn_and_only_its_connections_are_picked() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
     let mut door = Clients::new(0, node(folder.path(), "0ms"), poll.registry().try_clone().unwrap());
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let flood = format!("HDEL {}{}\r\n", "k".repeat(1_000), " f".repeat(2_000));
     let mut streams = Vec::new();
     for (now_us, input, is_flood) in [(1, "GET key\r\n", false), (2, &flood, true)] {
-        streams.push(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
-        let tcp = listener.accept().unwrap().0;
-        tcp.set_nonblocking(true).unwrap();
-        door.adopt(Channel { tcp, cipher: None });
-        door.clients[streams.len() - 1].take_input(input.as_bytes());
+        streams.push(connect(&mut door, input));
         door.receive(now_us);
         assert_eq!(door.is_flooded_since(now_us), is_flood);
     }
     assert_eq!((door.pick_sparse(), door.pick_busy()), (vec![0], vec![1]));
     assert!(!door.is_flooded_since(3));
+}
+
+#[tokio::test]
+async fn large_answers_are_written_out_over_many_turns_and_a_small_one_passes_them() {
+    const SCANS: usize = 20;
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let mut door = Clients::new(0, node(folder.path(), "0ms"), poll.registry().try_clone().unwrap());
+    let scans = "ASYNC 1\r\nHSCAN hash 0 MATCH *y\r\n".repeat(SCANS);
+    let _streams = [&scans, "GET key\r\n"].map(|input| connect(&mut door, input));
+    let requests = door.receive(1);
+    assert_eq!(requests.len(), SCANS + 1);
+
+    let fields = vec![(vec![b'x'; 1 << 20].into(), "1".into())];
+    for (ticket, attempt) in requests {
+        let is_scan = attempt.transaction.steps[0].op != skein_data::Op::Get;
+        let output = if is_scan { Output::Fields { next: 0, fields: fields.clone() } } else { Output::Nil };
+        door.reply(ticket, Ok(Answer::Committed(vec![(0, output)])), 2);
+    }
+    assert_eq!(door.clients[1].session.output(), b"$-1\r\n");
+    for (now_us, left) in (3..).zip((0..SCANS).rev()) {
+        door.receive(now_us);
+        assert_eq!(door.clients[0].session.requests(), left);
+        assert!(door.is_flooded_since(now_us));
+    }
 }

@@ -1,0 +1,90 @@
+//! Short commands with long replies. These tests count bytes and events; waits are for `skein fuzz` to judge.
+
+use skein_cluster::resp::Reply;
+
+use crate::harness::{Cluster, eventually, ok, text};
+
+const VALUE_BYTES: usize = 15_000;
+const IN_FLIGHT: usize = 32;
+
+/// Two shards with one key each, and the values of those.
+fn two_hot_keys() -> (Cluster, [String; 2], [Reply; 2]) {
+    let cluster = Cluster::start(2);
+    let (keys, values) =
+        ([0, 1].map(|shard| cluster.key(shard, "hot")), ["a", "b"].map(|c| c.repeat(VALUE_BYTES)));
+    for (key, value) in keys.iter().zip(&values) {
+        assert_eq!(cluster.ask("s0b", &[format!("SET {key} {value}")]), ok());
+    }
+    (cluster, keys, values.map(text))
+}
+
+/// Sends `command` to node `id` many times at once, and again until it has been answered `count` times.
+fn answers(cluster: &Cluster, id: &str, command: &str, count: usize) -> Vec<Reply> {
+    let (mut connection, mut answers) = (cluster.connect(id), Vec::new());
+    eventually("the answers", || {
+        let batch = IN_FLIGHT.min(count - answers.len());
+        connection.send(&["ASYNC 1", command].repeat(batch)).unwrap();
+        for _ in 0..batch {
+            let Reply::Array(mut pair) = connection.receive().unwrap() else { panic!("ASYNC gets a pair") };
+            answers.extend(pair.pop().filter(|reply| !reply.is_error("TRYAGAIN")));
+        }
+        answers.len() == count
+    });
+    answers
+}
+
+fn sum(cluster: &Cluster, name: &str, label: &str) -> u64 {
+    cluster.ids().iter().map(|id| cluster.metric(id, name, |labels| labels.contains(label))).sum()
+}
+
+/// Each replica used to log all of the replies.
+#[track_caller]
+fn assert_logs_hold_less_than(cluster: &Cluster, reply_bytes: usize) {
+    let logged_bytes = sum(cluster, "skein_log_bytes", "");
+    assert!(
+        logged_bytes < reply_bytes as u64,
+        "the logs hold {logged_bytes} bytes, for replies of {reply_bytes}"
+    );
+}
+
+#[test]
+fn the_values_that_a_cross_shard_mget_reads_stay_out_of_the_logs() {
+    let (cluster, [a, b], values) = two_hot_keys();
+    let expected = Reply::Array(values.iter().cycle().take(120).cloned().collect());
+    let command = format!("MGET{}", format!(" {a} {b}").repeat(60));
+    assert!(answers(&cluster, "s0b", &command, IN_FLIGHT).iter().all(|reply| *reply == expected));
+    assert_logs_hold_less_than(&cluster, IN_FLIGHT * 120 * VALUE_BYTES / 4);
+}
+
+#[test]
+fn so_do_those_of_a_pipeline_on_two_shards() {
+    const GETS: usize = 1_000;
+    let (cluster, keys, values) = two_hot_keys();
+    let commands: Vec<_> = keys.iter().cycle().take(GETS).map(|key| format!("GET {key}")).collect();
+    let replies = cluster.connect("s0b").pipeline(&commands).unwrap();
+    let mut pairs = replies.iter().zip(values.iter().cycle());
+    assert!(pairs.all(|(reply, value)| reply == value || reply.is_error("TRYAGAIN")));
+    assert_logs_hold_less_than(&cluster, GETS * VALUE_BYTES / 4);
+}
+
+#[test]
+fn a_read_that_names_one_small_key_many_times_is_throttled() {
+    let (cluster, [key, _], _) = two_hot_keys();
+    let ([leader, ..], command) = (cluster.replicas(0), format!("MGET{}", format!(" {key}").repeat(30)));
+    let throttled = || sum(&cluster, "skein_protocol_events_total", "Throttled");
+    let before = throttled();
+    eventually("a read to be throttled", || {
+        answers(&cluster, &leader, &command, IN_FLIGHT);
+        throttled() > before
+    });
+}
+
+#[test]
+fn a_scan_of_a_long_name_is_work_for_the_flood_threads_although_its_reply_is_empty() {
+    let cluster = Cluster::start(1);
+    let [leader, follower, _] = cluster.replicas(0);
+    assert_eq!(cluster.ask(&leader, &[format!("HSET hash {} 1", "x".repeat(1_000_000))]), Reply::Integer(1));
+    let nothing = Reply::Array(vec![text(0), Reply::Array(Vec::new())]);
+    assert!(answers(&cluster, &follower, "HSCAN hash 0 MATCH *y", 4).iter().all(|reply| *reply == nothing));
+    assert!(cluster.metric(&follower, "skein_clients_moved_total", |_| true) > 0);
+}
