@@ -41,6 +41,7 @@ pub trait Host: Send + Sync {
     /// Refuses a client's request that the replica has not seen.
     fn refuse(&self, ticket: Ticket, refusal: Refusal);
     /// Has the process end. After [`Error::Corrupt`] it must first [mark](skein_storage::DataDir::mark_damaged) its data.
+    /// After that, and after [`Error::Replaced`], it must start again.
     fn end(&self, error: Error);
     /// Has the process end, because its data contradicts a logged verdict.
     fn end_at_mismatch(&self, description: String);
@@ -52,6 +53,12 @@ pub trait Host: Send + Sync {
 }
 
 impl dyn Host {
+    /// The other replicas of its shard.
+    pub(crate) fn peers(&self) -> Vec<NodeId> {
+        let replicas = (0..self.replicas()).filter(|&replica| replica != self.me().replica);
+        replicas.map(|replica| NodeId { replica, ..self.me() }).collect()
+    }
+
     /// Ends the node. The calling thread has no right answer to go on with, so it goes no further.
     pub(crate) fn halt(&self, error: Error) -> ! {
         self.end(error);

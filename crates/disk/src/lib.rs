@@ -12,6 +12,7 @@ mod load;
 mod mismatch;
 mod quarantine;
 mod repair;
+mod replace;
 mod saver;
 mod snapshot;
 mod space;

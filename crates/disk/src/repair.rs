@@ -4,16 +4,16 @@
 //! this node and on its peers at once. So fetching a patch and sending one depend on none of them.
 
 use std::io::{self, Read, Write};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
-use skein_env::sync::Mutex;
 use skein_env::thread::{self, Thread};
 use skein_env::time::{Duration, Instant};
 use skein_protocol::{NodeId, Origin};
 use skein_storage::{Error, MAX_PATCH_BYTES, Reader};
 
+use crate::replace::{Failure, can_restart, replace_store};
 use crate::{Event, Host, Stream, Transfer};
 
 /// The most that a scrub reads, as it does after a start. Later it reads far less on average.
@@ -25,7 +25,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const POLL_EVERY: Duration = Duration::from_millis(2);
 
-/// A replica that lags may come to be one that its peers can help. After this long it is better rebuilt.
+/// A replica that lags may come to be one that its peers can help. After this long its store is better
+/// [replaced](crate::replace).
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
 /// A repair that has lacked a patch for this long is reported as stalled, and asks less often.
@@ -46,8 +47,8 @@ pub struct Repairing {
     pub fetched_bytes: AtomicU64,
     /// The damaged ranges that no peer supplies, once the repair has stalled.
     pub stalled_ranges: AtomicU64,
-    /// Since when there has been damage that no peer can help with.
-    hopeless_since: Mutex<Option<Instant>>,
+    /// A read has waited for a repair since the last round.
+    is_awaited: AtomicBool,
     thread: OnceLock<Thread>,
 }
 
@@ -65,13 +66,13 @@ pub(super) fn start(node: &Arc<dyn Host>, reader: &Reader) -> io::Result<()> {
     Ok(())
 }
 
-/// Makes a read of the store, and again if damage has to be repaired first. If that cannot be done the node ends, and is
-/// rebuilt at its next start.
+/// Makes a read of the store, and again if damage has to be repaired first. If that cannot be done the node
+/// restarts with another store.
 pub(super) fn patiently<T>(node: &Arc<dyn Host>, read: impl Fn() -> Result<T, Error>) -> T {
     patiently_until(node, u64::MAX, read).expect("that time never comes")
 }
 
-/// The same, but it gives up if the damage is still there at `until_us`, and a peer may yet help.
+/// The same, but it gives up if the damage is still there at `until_us`.
 pub(super) fn patiently_until<T>(
     node: &Arc<dyn Host>,
     until_us: u64,
@@ -80,13 +81,10 @@ pub(super) fn patiently_until<T>(
     loop {
         match read() {
             Ok(found) => return Some(found),
-            Err(Error::Damaged { path, what }) => {
-                let hopeless_since = *node.state().repairing.hopeless_since.lock();
-                if hopeless_since.is_some_and(|since| since.elapsed() > GIVE_UP_AFTER) {
-                    node.halt(Error::Corrupt { path, what: format!("{what}, and no peer can repair that") });
-                }
+            Err(Error::Damaged { .. }) => {
+                node.state().repairing.is_awaited.store(true, Relaxed);
                 node.state().repairing.wake();
-                if hopeless_since.is_none() && node.now_us() >= until_us {
+                if node.now_us() >= until_us {
                     return None;
                 }
                 thread::sleep(POLL_EVERY);
@@ -106,19 +104,19 @@ fn scrub(node: &Arc<dyn Host>, reader: &Reader) {
 }
 
 fn repair(node: &Arc<dyn Host>, reader: &Reader) {
-    let Repairing { repaired_tables, fetched_bytes, stalled_ranges, hopeless_since, thread, .. } =
+    let Repairing { repaired_tables, fetched_bytes, stalled_ranges, is_awaited, thread, .. } =
         &node.state().repairing;
     thread.get_or_init(thread::current);
-    let replicas = (0..node.replicas()).filter(|&replica| replica != node.me().replica);
-    let peers: Vec<_> = replicas.map(|replica| NodeId { replica, ..node.me() }).collect();
+    let peers = node.peers();
     let (mut told, mut first_peer, mut missing_since) = (Vec::new(), 0, None);
+    // Since when a read has needed a range that some peer will never supply, and how often a snapshot has been tried.
+    let (mut needed_since, mut attempts) = (None, 0);
     loop {
         let damage: Vec<_> = reader.damage().iter().map(Error::to_string).collect();
         damage.iter().filter(|line| !told.contains(*line)).for_each(|line| tracing::error!("{line}"));
         told = damage;
         if told.is_empty() {
-            *hopeless_since.lock() = None;
-            missing_since = None;
+            (missing_since, needed_since) = (None, None);
             stalled_ranges.store(0, Relaxed);
             thread::park_timeout(LOOK_EVERY);
             continue;
@@ -143,17 +141,34 @@ fn repair(node: &Arc<dyn Host>, reader: &Reader) {
         if repairs.wants_checkpoint {
             node.post(Event::CheckpointWanted);
         }
-        let mut since = hopeless_since.lock();
-        *since = repairs.is_hopeless.then(|| since.unwrap_or_else(Instant::now));
-        drop(since);
         missing_since = (repairs.missing_ranges > 0).then(|| missing_since.unwrap_or_else(Instant::now));
         let is_stalled = missing_since.is_some_and(|since| since.elapsed() > STALLED_AFTER);
         stalled_ranges.store(if is_stalled { repairs.missing_ranges } else { 0 }, Relaxed);
+        needed_since = needed_since
+            .or(is_awaited.swap(false, Relaxed).then(Instant::now))
+            .filter(|_| repairs.is_hopeless || !repairs.unable_peers.is_empty());
+        if needed_since.is_some_and(|since| since.elapsed() > GIVE_UP_AFTER) && can_restart(node) {
+            let unable: Vec<_> =
+                repairs.unable_peers.iter().map(|at| peers[(first + at) % peers.len()]).collect();
+            let source = unable.iter().cycle().nth(attempts % peers.len().max(1));
+            let failure = source.map(|&source| replace_store(node, reader, source));
+            if repairs.is_hopeless && failure != Some(Failure::NotNow) {
+                rebuild(node, reader);
+            }
+            (needed_since, attempts) = (None, attempts + 1);
+        }
         thread::sleep(RETRY_AFTER);
         if is_stalled {
             // A read that waits for a patch cuts this short.
             thread::park_timeout(LOOK_EVERY);
         }
+    }
+}
+
+/// The last resort, where no peer can supply a range and no snapshot fits the log: the node starts again empty.
+fn rebuild(node: &Arc<dyn Host>, reader: &Reader) {
+    if let Some(Error::Damaged { path, what }) = reader.damage().pop() {
+        node.halt(Error::Corrupt { path, what: format!("{what}, and no peer can repair that") });
     }
 }
 

@@ -54,7 +54,7 @@ pub(super) fn fetch(
     if is_logged {
         tracing::info!(peer, attempt, "too far behind for the log; copying a snapshot");
     }
-    let staged = stage(&store, from, origin);
+    let staged = stage(&node, &store.reader, from, origin);
     failures.set(if staged.is_ok() { 0 } else { attempt });
     match staged {
         Ok(staged) if staged.checkpoint().position.index > beyond => {
@@ -73,11 +73,16 @@ pub(super) fn fetch(
     node.post(Event::Snapshot(None));
 }
 
-fn stage(store: &Store, from: NodeId, origin: Option<Origin>) -> Result<Staged, Error> {
-    let mut stream = store.node.clone().dial(from, Transfer::Snapshot(origin)).map_err(Error::Transfer)?;
-    let stock = store.reader.stock();
+pub(super) fn stage(
+    node: &Arc<dyn Host>,
+    reader: &Reader,
+    from: NodeId,
+    origin: Option<Origin>,
+) -> Result<Staged, Error> {
+    let mut stream = node.clone().dial(from, Transfer::Snapshot(origin)).map_err(Error::Transfer)?;
+    let stock = reader.stock();
     write_stock(&mut stream, stock.checksums()).map_err(Error::Transfer)?;
-    store.reader.stage(stream, stock)
+    reader.stage(stream, stock)
 }
 
 /// Sends this node's last checkpoint to a peer that asked for it, if their disks have the same `origin`.

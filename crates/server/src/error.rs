@@ -67,6 +67,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the node should be started again at once, to go on with other data than it had.
+    pub fn needs_restart(&self) -> bool {
+        self.is_damage() || matches!(self, Self::Storage(skein_storage::Error::Replaced))
+    }
+
     /// Whether the node found its data damaged. It has marked it so, and if started again rebuilds from its peers.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Storage(skein_storage::Error::Corrupt { .. }))

@@ -34,6 +34,9 @@ pub enum Error {
         /// What is wrong with it.
         what: String,
     },
+    /// A snapshot has taken the place of a store that could not be repaired. Start again, to open it.
+    #[error("its damaged store has been replaced by a peer's; this node restarts, and keeps its log")]
+    Replaced,
     /// There is no room. Nothing is lost, and the same call may be made again.
     #[error("the disk that holds {path} is full; free some space and the node will carry on")]
     DiskFull {

@@ -48,14 +48,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
     match skein_server::run(config, &args.id, &args.data, args.keys.map_or(unlocked, Security::Locked)) {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
-        Err(error) if error.is_damage() => {
+        Err(error) if error.needs_restart() => {
             tracing::error!("{error}");
             let mut words = std::env::args_os();
             let failure = Command::new(std::env::current_exe()?)
                 .arg0(words.next().unwrap_or_default())
                 .args(words)
                 .exec();
-            Err(failure).context("cannot restart; start the node again, and it will rebuild from its peers")
+            Err(failure).context("cannot restart; start the node again, and it will catch up with its peers")
         }
         result => Ok(result?),
     }

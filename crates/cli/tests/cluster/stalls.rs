@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
-use crate::disks::check_archive;
+use crate::disks::{archive_value, check_archive};
 use crate::harness::{Cluster, eventually, ok, preloading, text};
-use crate::quarantine::{Damage, archive_on};
+use crate::quarantine::{Damage, archive, archive_on};
 
 /// One shard whose disks can be made to hang.
 fn start() -> Cluster {
@@ -79,4 +79,57 @@ fn a_snapshot_is_taken_from_whichever_peer_is_sound() {
     }
     cluster.make_leader("s0a");
     check_archive(&cluster, "s0a");
+}
+
+/// Kills `ids`, and leaves them a log that they cannot apply: it reads a key that is damaged there, and of which their
+/// peers have kept no trace.
+fn damage_beyond_repair(cluster: &Cluster, ids: &[&str], sound: &str) {
+    for id in ids {
+        cluster.fault(Fault::Kill, id);
+        Damage::new(cluster, id, 1, |_, value| vec![value]);
+    }
+    cluster.ask(sound, &["APPEND past:1 !"]);
+    assert_eq!(cluster.ask(sound, &["FLUSHALL"]), ok());
+    assert_eq!(cluster.ask(sound, &[format!("SET seat {}", archive_value(0))]), ok());
+    for id in cluster.ids().into_iter().filter(|id| !ids.contains(id)) {
+        eventually("a checkpoint", || cluster.metric(id, "skein_store_bytes", |_| true) < 1 << 20);
+    }
+}
+
+fn wait_until_replaced(cluster: &Cluster, id: &str) {
+    let place = cluster.local.config().find(id).unwrap().0;
+    cluster.wait_until(|status| {
+        let node = status.node(place);
+        node.takes_part() && node.status.as_ref().is_some_and(|it| (1..8 << 20).contains(&it.store_bytes))
+    });
+    assert!(!cluster.local.data_dir(id).join("quarantine").exists(), "its log was sound");
+}
+
+#[test]
+fn a_store_that_is_beyond_repair_is_replaced_although_a_peer_is_dead() {
+    let cluster = archive();
+    damage_beyond_repair(&cluster, &["s0a"], "s0b");
+    cluster.fault(Fault::Restart, "s0a");
+    eventually("it to catch up", || cluster.log("s0a").contains("is damaged"));
+    cluster.wait_until(|status| {
+        status.shards[0].nodes[0].status.as_ref().is_some_and(|it| it.waiting.is_none())
+    });
+    cluster.fault(Fault::Kill, "s0c");
+    wait_until_replaced(&cluster, "s0a");
+    assert!(cluster.ask("s0b", &["GETSET seat bob"]) == text(archive_value(0)));
+    cluster.fault(Fault::Restart, "s0c");
+    cluster.make_leader("s0a");
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("bob"));
+}
+
+#[test]
+fn two_replicas_that_are_stuck_on_the_same_damage_after_a_crash_are_both_mended() {
+    let cluster = archive_on(Cluster::start_like(Spec { replicas: Some(5), ..Spec::default() }, 1));
+    damage_beyond_repair(&cluster, &["s0a", "s0b"], "s0c");
+    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    assert!(cluster.ask("s0c", &["GET seat"]) == text(archive_value(0)));
+    let load = cluster.load();
+    ["s0a", "s0b"].into_iter().for_each(|id| wait_until_replaced(&cluster, id));
+    cluster.audit(load);
 }

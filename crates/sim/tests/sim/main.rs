@@ -22,6 +22,7 @@ mod script;
 mod seeds;
 mod shard;
 mod stage;
+mod stalls;
 mod starving;
 mod throttle;
 mod time;

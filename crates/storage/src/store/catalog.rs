@@ -54,6 +54,8 @@ struct Work {
     ended_merges: Vec<u64>,
     reclaiming: bool,
     stopped: bool,
+    /// The disk has another layout than readers see, which must not be saved over.
+    replaced: bool,
 }
 
 /// What the flusher should do next.
@@ -210,8 +212,26 @@ impl Catalog {
         Ok(())
     }
 
+    /// See [`Reader::replace_at_next_start`](super::Reader::replace_at_next_start).
+    pub fn replace_at_next_start(&self, layout: &Layout) -> Result<bool, Error> {
+        let _editing = self.editing.lock();
+        if layout.checkpoint.position.index < self.layout().checkpoint.position.index {
+            return Ok(false);
+        }
+        let saved = layout.save(&self.folder, self.label.get());
+        // After any other failure the disk may hold either layout. The next start removes the tables of the other.
+        if !matches!(saved, Err(Error::DiskFull { .. })) {
+            layout.tables().for_each(|table| table.file.set_listed(true));
+            self.update(|work| work.replaced = true);
+        }
+        saved.map(|()| true)
+    }
+
     /// Saves `layout`, and then shows it to readers.
     fn publish(&self, layout: Layout) -> Result<(), Error> {
+        if self.work.lock().replaced {
+            return Err(Error::Replaced);
+        }
         let saved = layout.save(&self.folder, self.label.get());
         match saved {
             Ok(()) => self.layout().tables().for_each(|table| table.file.set_listed(false)),

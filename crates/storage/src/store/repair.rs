@@ -20,7 +20,7 @@
 //! its number, because a restart applies the log again from the checkpoint. Then the table is written anew, read back,
 //! and swapped for the damaged one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::Included;
 use std::ops::{ControlFlow, RangeBounds};
 use std::path::PathBuf;
@@ -84,6 +84,8 @@ pub struct Repairs {
     pub missing_ranges: u64,
     /// For some hole every peer, if there is any, has said that it is unable to help.
     pub is_hopeless: bool,
+    /// The peers that have said so of some hole that is still without a patch. Their snapshots would do instead.
+    pub unable_peers: BTreeSet<usize>,
 }
 
 /// A damaged table, and where it lies.
@@ -277,7 +279,7 @@ impl Site<'_> {
             since: run.since,
             window,
         });
-        let mut unable = 0;
+        let mut unable = Vec::new();
         for peer in 0..peers {
             let Some(reply) = ask(peer, &request) else { continue };
             match files::unseal(&reply) {
@@ -286,12 +288,13 @@ impl Site<'_> {
                     *hole.patch.lock() = Some(Arc::new(Patch { run: run.id, ..patch }));
                     return;
                 }
-                Some(Reply::Unable) => unable += 1,
+                Some(Reply::Unable) => unable.push(peer),
                 _ => {}
             }
         }
         repairs.missing_ranges += 1;
-        repairs.is_hopeless |= unable == peers;
+        repairs.is_hopeless |= unable.len() == peers;
+        repairs.unable_peers.extend(unable);
     }
 
     /// Replaces the table by its sound blocks and its patches. Returns false if the layout has changed too much meanwhile.

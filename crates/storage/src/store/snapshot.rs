@@ -59,6 +59,11 @@ impl Staged {
         &self.layout.checkpoint
     }
 
+    /// Reads its tables back from the disk.
+    pub fn verify(&self) -> Result<(), Error> {
+        self.layout.tables().try_for_each(|table| table.verify(|_| ()))
+    }
+
     pub(super) fn into_layout(self, shelf: &Arc<Shelf>) -> Layout {
         assert!(Arc::ptr_eq(&self.shelf, shelf), "a snapshot is installed in the store that staged it");
         *self.layout
@@ -107,6 +112,12 @@ impl Reader {
         }
         sink.flush().map_err(Error::Transfer)?;
         Ok(checkpoint)
+    }
+
+    /// Makes a snapshot the store that the next start opens. Until then readers see the old store, and nothing more can be
+    /// saved. False, with nothing changed, if the snapshot is older than the last checkpoint.
+    pub fn replace_at_next_start(&self, staged: Staged) -> Result<bool, Error> {
+        self.store.catalog.replace_at_next_start(&staged.into_layout(&self.store.shelf))
     }
 
     /// Receives a snapshot beside the live store, for [`Writer::install`](super::Writer::install). Reads

@@ -105,6 +105,25 @@ fn a_peer_that_no_longer_has_the_old_values_says_so() {
     assert!(matches!(rig.try_check(), Err(Error::Damaged { .. })));
 }
 
+#[test]
+fn a_store_that_is_replaced_shows_the_old_data_until_it_is_opened_again() {
+    let (mut rig, mut peer) = (replica(), Rig::new(0));
+    let replace = |rig: &Rig, peer: &Rig| {
+        let staged = rig.reader.stage(&peer.export()[..], Default::default()).unwrap();
+        rig.reader.replace_at_next_start(staged).unwrap()
+    };
+    peer.fill(3);
+    assert!(!replace(&rig, &peer), "the log may no longer reach back to an older checkpoint");
+    (4..7).for_each(|stamp| peer.fill(stamp));
+    assert!(replace(&rig, &peer));
+    rig.check();
+
+    rig.checkpoint(0);
+    assert!(matches!(rig.reports.recv_timeout(PATIENCE).unwrap(), Err(Error::Replaced)));
+    (rig.history, rig.durable) = (peer.history, peer.durable);
+    rig.reopen(|_| ()).unwrap().check();
+}
+
 /// A replica whose newest run a repair has filled with older keys, whose rows in the older run a purge has then dropped.
 /// `meanwhile` sees it before that.
 fn repaired_and_purged<T>(memory_bytes: u64, meanwhile: impl FnOnce(&Store) -> T) -> (Rig, T) {

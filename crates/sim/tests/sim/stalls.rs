@@ -1,0 +1,154 @@
+//! Who leads when a replica's log or store makes no progress.
+
+use skein_protocol::{Settings, Stall};
+use skein_sim::world::Device;
+
+use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
+
+const SECOND_US: u64 = 1_000_000;
+const FOR_EVER_US: u64 = 1_000 * SECOND_US;
+
+/// Commits ten writes a second through `s0b`, and fails if one is lost or refused.
+fn write(stage: &mut Stage, for_s: u64) -> Outcome {
+    for _ in 0..10 * for_s {
+        let ticket = stage.ask("s0b", "set x0 a")?;
+        stage.run(SECOND_US / 10)?;
+        stage.committed_after_us(ticket)?;
+    }
+    Ok(())
+}
+
+fn stall(stage: &mut Stage, names: &[&str], device: Device) -> Outcome {
+    names.iter().try_for_each(|name| node(name).map(|node| stage.world.stall(node, device, FOR_EVER_US)))
+}
+
+fn stall_of(stage: &Stage, name: &str) -> Outcome<Option<Stall>> {
+    Ok(stage.world.status(node(name)?).ok_or("it is down")?.stall)
+}
+
+fn restart(stage: &mut Stage, name: &str) -> Outcome {
+    stage.world.crash(node(name)?, 0);
+    stage.world.start(node(name)?);
+    Ok(())
+}
+
+#[track_caller]
+fn ensure_leads(stage: &Stage, name: &str) -> Outcome {
+    ensure(stage.world.leader(0) == Some(node(name)?), stage.world.leader(0))
+}
+
+fn elections(stage: &Stage) -> usize {
+    stage.lines.iter().filter(|line| line.text.contains("elected")).count()
+}
+
+#[test]
+fn a_leader_that_cannot_apply_gives_way_to_a_follower_that_can_and_stays_away() -> Outcome {
+    let mut stage = Stage::new(settings(1))?;
+    stall(&mut stage, &["s0a", "s0c"], Device::Applier)?;
+    write(&mut stage, 100)?;
+    ensure_leads(&stage, "s0b")?;
+    ensure(elections(&stage) == 1, elections(&stage))?;
+    assert_eq!([stall_of(&stage, "s0a")?, stall_of(&stage, "s0b")?], [Some(Stall::Store), None]);
+    Ok(())
+}
+
+#[test]
+fn one_that_is_elected_again_before_it_has_noticed_gives_way_within_two_seconds() -> Outcome {
+    let mut stage = Stage::new(settings(1))?;
+    stall(&mut stage, &["s0a"], Device::Applier)?;
+    stage.ask("s0b", "set x0 a")?;
+    stage.run(10 * DELAY_US)?;
+    restart(&mut stage, "s0c")?;
+    stage.run(2 * SECOND_US)?;
+    write(&mut stage, 1)
+}
+
+#[test]
+fn one_that_cannot_apply_but_has_the_only_winning_log_passes_that_on() -> Outcome {
+    let mut stage = Stage::new(settings(1))?;
+    stall(&mut stage, &["s0c"], Device::Applier)?;
+    stage.world.cut(node("s0a")?, node("s0b")?, FOR_EVER_US);
+    stage.ask("s0a", "set x0 a")?;
+    stage.run(2 * SECOND_US)?;
+    stage.world.crash(node("s0a")?, 0);
+    stage.run(2 * SECOND_US)?;
+    ensure_leads(&stage, "s0b")?;
+    write(&mut stage, 1)
+}
+
+#[test]
+fn the_lead_stays_while_no_replica_can_apply() -> Outcome {
+    let mut stage = Stage::new(settings(1))?;
+    stall(&mut stage, &["s0a", "s0b", "s0c"], Device::Applier)?;
+    write(&mut stage, 20)?;
+    ensure(elections(&stage) == 0, elections(&stage))
+}
+
+#[test]
+fn the_lead_stays_with_a_store_that_is_slow_but_goes_on() -> Outcome {
+    let mut stage = Stage::new(settings(1))?;
+    for _ in 0..10 {
+        stage.world.stall(node("s0a")?, Device::Applier, 2 * SECOND_US + SECOND_US / 2);
+        write(&mut stage, 3)?;
+    }
+    ensure(elections(&stage) == 0, elections(&stage))
+}
+
+#[test]
+fn a_full_shard_is_led_by_a_replica_that_can_checkpoint_and_else_keeps_its_leader() -> Outcome {
+    for (stuck, leader, changes) in [(&["s0a", "s0b"][..], "s0c", 1), (&["s0a", "s0b", "s0c"], "s0a", 0)] {
+        let mut settings = settings(1);
+        settings.limits.checkpoint_bytes = 1;
+        let mut stage = Stage::new(settings)?;
+        for name in ["s0a", "s0b", "s0c"] {
+            stage.world.fill_disk(node(name)?, FOR_EVER_US);
+        }
+        stall(&mut stage, stuck, Device::Checkpointer)?;
+        for steps in ["delete x0", "get x0"].repeat(40) {
+            let ticket = stage.ask("s0b", steps)?;
+            stage.run(SECOND_US)?;
+            stage.committed_after_us(ticket)?;
+        }
+        ensure_leads(&stage, leader)?;
+        ensure(elections(&stage) == changes, elections(&stage))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_log_that_hangs_on_an_idle_shard_is_noticed_and_excluded() -> Outcome {
+    for hung in ["s0a", "s0c"] {
+        let mut stage = Stage::new(settings(1))?;
+        stage.run(5 * SECOND_US)?;
+        stall(&mut stage, &[hung], Device::Log)?;
+        stage.run(12 * SECOND_US)?;
+        assert_eq!(stall_of(&stage, hung)?, Some(Stall::Log));
+        let excluded = stage.world.status(node("s0b")?).ok_or("it is down")?.excluded;
+        ensure(excluded.contains(node(hung)?.replica), excluded)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restart_does_not_wait_for_a_peer_whose_log_hangs() -> Outcome {
+    for (hung, restarted) in [("s0a", &["s0b"][..]), ("s0c", &["s0a"]), ("s0c", &["s0a", "s0b", "s0c"])] {
+        let mut stage = Stage::new(settings(1))?;
+        write(&mut stage, 1)?;
+        stall(&mut stage, &[hung], Device::Log)?;
+        restarted.iter().try_for_each(|name| restart(&mut stage, name))?;
+        stage.run(3 * SECOND_US)?;
+        write(&mut stage, 1)?;
+    }
+    Ok(())
+}
+
+/// Otherwise only its own disk would keep its next incarnation above this one.
+#[test]
+fn but_it_waits_until_a_majority_has_saved_its_fence() -> Outcome {
+    let mut stage = Stage::new(Settings { replicas: 5, ..settings(1) })?;
+    stall(&mut stage, &["s0c", "s0d", "s0e"], Device::Log)?;
+    restart(&mut stage, "s0b")?;
+    stage.run(20 * SECOND_US)?;
+    let status = stage.world.status(node("s0b")?).ok_or("it is down")?;
+    ensure(status.waiting.is_some(), status)
+}
