@@ -67,6 +67,7 @@ A few words come up everywhere:
 - [The log on disk, and sharing a disk](log-on-disk.md)
 - [Stalls of the disk in long runs](long-runs.md)
 - [Keeping a damaged copy](quarantine.md)
+- [Judging health by progress](progress.md)
 - [Every file says whose it is](file-labels.md)
 
 ## Commands and clients
