@@ -9,9 +9,7 @@ use crate::Failure;
 
 /// How many bytes can be copied, scanned or allocated in one step.
 const BYTES_PER_STEP: usize = 8;
-/// How often the CPU time limit is checked.
-const STEPS_PER_CLOCK_CHECK: u64 = 512;
-const CPU_TIME_PER_RUN: Duration = Duration::from_millis(10);
+const CPU_NANOS_PER_RUN: u64 = 10_000_000;
 const CPU_NANOS_PER_STEP: u64 = 20;
 /// A run this short never reads the CPU clock, which takes a system call.
 const UNTIMED: Duration = Duration::from_micros(500);
@@ -56,6 +54,7 @@ pub struct Meter {
     left: Cell<u64>,
     /// The clock is checked when `left` falls below this.
     next_check: Cell<u64>,
+    steps_per_check: Cell<u64>,
     clock: Cell<Clock>,
     abort: Cell<Option<Abort>>,
 }
@@ -64,13 +63,18 @@ impl Meter {
     pub fn start(&self, steps: u64) {
         self.granted.set(steps);
         self.left.set(steps);
-        self.next_check.set(steps.saturating_sub(STEPS_PER_CLOCK_CHECK));
+
         self.clock.set(Clock::Unread);
         self.abort.set(None);
     }
 
-    pub fn granted(&self) -> u64 {
-        self.granted.get()
+    pub fn check_clock_every(&self, steps: u64) {
+        self.steps_per_check.set(steps);
+        self.next_check.set(self.left().saturating_sub(steps));
+    }
+
+    pub fn cpu_limit_nanos(&self) -> u64 {
+        self.granted.get().saturating_mul(CPU_NANOS_PER_STEP).saturating_add(CPU_NANOS_PER_RUN)
     }
 
     pub fn left(&self) -> u64 {
@@ -107,13 +111,12 @@ impl Meter {
     /// Ends the run if its CPU time is used up. Time during which the thread did not run does not count.
     #[cold]
     pub fn check_clock(&self) {
-        self.next_check.set(self.left().saturating_sub(STEPS_PER_CLOCK_CHECK));
+        self.check_clock_every(self.steps_per_check.get());
         let now = Instant::now();
         match self.clock.get() {
             Clock::Unread => self.clock.set(Clock::Started(now)),
             Clock::Started(start) if now - start > UNTIMED => {
-                let limit = CPU_TIME_PER_RUN
-                    + Duration::from_nanos(self.granted().saturating_mul(CPU_NANOS_PER_STEP));
+                let limit = Duration::from_nanos(self.cpu_limit_nanos());
                 self.clock.set(Clock::Timed { next_read: now + limit, cpu_deadline: cpu_time() + limit });
             }
             Clock::Timed { next_read, cpu_deadline } if now >= next_read => {

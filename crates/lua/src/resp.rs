@@ -232,11 +232,7 @@ impl Writer<'_> {
     }
 
     fn entries(&mut self, stack: &mut Stack, table: Slot, is_map: bool, depth: usize) -> Result<()> {
-        let mut count = 0;
-        stack.for_each(table, |_, _, _| {
-            count += 1;
-            Ok(true)
-        })?;
+        let mut count = stack.count_entries(table)?;
         self.header(if is_map { b'%' } else { b'~' }, count);
         stack.for_each(table, |stack, key, value| {
             count -= 1;

@@ -14,6 +14,10 @@ use crate::{Budget, Failure, Host, Invocation, source};
 /// The limit on a thread's snapshots, which is room for about 500 small scripts.
 const CACHE_BYTES: usize = 16 << 20;
 
+/// What a typical run adds to the string table and to the stack.
+const SPARE_STRINGS: u8 = 48;
+const SPARE_SLOTS: usize = 48;
+
 /// What a compiled script's snapshot has on its stack.
 const GLOBALS: Slot = 1;
 const ERROR_HANDLER: Slot = 2;
@@ -53,7 +57,7 @@ impl Sandbox {
         let mut unlimited = Budget { steps: u64::MAX, memory_bytes: usize::MAX };
         let base = vm.prepare(None, &mut unlimited, |stack| {
             library::install(stack)?;
-            stack.push_function("", "", &Function::Native(note_error_line));
+            stack.push_function(&Function::InPlace(note_error_line));
             Ok::<_, Raise>(())
         });
         Self {
@@ -103,8 +107,9 @@ impl Sandbox {
         let steps_before = budget.steps;
         let snapshot = self.vm.prepare(Some(&self.base), budget, |stack| {
             stack.meter().charge(source::compile_steps(body))?;
+            library::open_mentioned(stack, GLOBALS, body).map_err(|_| Failure::OutOfMemory)?;
             if stack.compile(body, c"@user_script") {
-                return Ok(());
+                return make_room_for_runs(stack).map_err(|_| Failure::OutOfMemory);
             }
             let message = if let Value::String(message) = stack.get(SCRIPT) { message } else { b"" };
             Err(Failure::Error(error_text(
@@ -122,6 +127,16 @@ impl Sandbox {
         self.scripts.insert(*sha1, script.clone());
         Ok(script)
     }
+}
+
+/// Grows the string table and the stack now, which every run would otherwise do again.
+fn make_room_for_runs(stack: &mut Stack) -> Result<()> {
+    for unused in 0..SPARE_STRINGS {
+        stack.push_bytes(&[0, unused])?;
+        stack.pop();
+    }
+    stack.collect_garbage()?;
+    stack.reserve(SPARE_SLOTS)
 }
 
 fn set_words<W: AsRef<[u8]>>(stack: &mut Stack, name: &str, words: &[W]) -> Result<()> {

@@ -1,9 +1,10 @@
 //! The global functions.
 
-use super::Library;
-use crate::meter::steps_for_bytes;
-use crate::number::write_general;
-use crate::vm::Function::{Metered, Native, Stock};
+use super::{
+    LUA_DIGITS, Library, Output, charge_argument, charge_arguments, open_named, push_proxied,
+    require_writable,
+};
+use crate::vm::Function::{InPlace, Metered, Native, Stock};
 use crate::vm::{Raise, Result, Slot, Stack, Value};
 
 pub const LIBRARY: Library = Library {
@@ -11,19 +12,19 @@ pub const LIBRARY: Library = Library {
     functions: &[
         ("assert", Stock),
         ("collectgarbage", Native(collect_garbage)),
-        ("error", Stock),
+        ("error", Metered(charge_arguments)),
         ("gcinfo", Stock),
         ("getmetatable", Stock),
         ("ipairs", Stock),
         ("next", Stock),
         ("pairs", Stock),
-        ("pcall", Native(pcall)),
+        ("pcall", InPlace(pcall)),
         ("rawequal", Stock),
-        ("rawget", Stock),
-        ("rawset", Stock),
-        ("select", Stock),
-        ("setmetatable", Stock),
-        ("tonumber", Metered(charge_tonumber)),
+        ("rawget", Native(rawget)),
+        ("rawset", Metered(require_writable)),
+        ("select", Metered(|stack| charge_argument(stack, 1))),
+        ("setmetatable", Metered(require_writable)),
+        ("tonumber", Metered(charge_arguments)),
         ("tostring", Native(tostring)),
         ("type", Stock),
         ("unpack", Native(unpack)),
@@ -50,31 +51,31 @@ fn collect_garbage(stack: &mut Stack) -> Result<usize> {
     Ok(1)
 }
 
-/// Calls the first argument with the next `arguments`, and pushes whether that succeeded, followed by the
-/// results or the error. An aborted run is not caught.
-fn protected_call(stack: &mut Stack, arguments: usize) -> Result<bool> {
-    stack.reserve(arguments)?;
-    stack.charge(arguments as u64)?;
+/// What building and raising an error takes.
+const ERROR_STEPS: u64 = 100;
+
+/// Calls the value in `function` with those above it. Replaces them by whether that succeeded, followed
+/// by the results or the error. An aborted run is not caught.
+fn protected_call(stack: &mut Stack, function: Slot) -> Result<bool> {
+    stack.charge((stack.top() - function) as u64)?;
     stack.push_boolean(true);
-    let status = stack.top();
-    (1..=1 + arguments).for_each(|slot| stack.push_copy(slot));
-    match stack.call(status + 1, None, None) {
+    stack.insert(function);
+    match stack.call(function + 1, None, None) {
         Err(Raise::Top) => {
             stack.charge(ERROR_STEPS)?;
             stack.push_boolean(false);
-            stack.replace(status);
+            stack.replace(function);
             Ok(false)
         }
         result => result.map(|()| true),
     }
 }
 
-/// What building and raising an error takes.
-const ERROR_STEPS: u64 = 100;
-
 fn pcall(stack: &mut Stack) -> Result<usize> {
-    require_argument(stack, 1)?;
-    if !protected_call(stack, stack.arguments() - 1)? {
+    if stack.top() == 0 {
+        return Err(Raise::Argument(1, "value expected".into()));
+    }
+    if !protected_call(stack, 1)? {
         // As in Redis 7, an error reply is caught as its text.
         let error = stack.top();
         if stack.get(error) == Value::Table {
@@ -84,14 +85,15 @@ fn pcall(stack: &mut Stack) -> Result<usize> {
             }
         }
     }
-    Ok(stack.top() - stack.arguments())
+    Ok(stack.top())
 }
 
 /// Calls the handler after unwinding. Lua's own `xpcall` calls it where the error was raised, which may be
 /// inside the hook, where no instructions are counted.
 fn xpcall(stack: &mut Stack) -> Result<usize> {
     require_argument(stack, 2)?;
-    if !protected_call(stack, 0)? {
+    stack.push_copy(1);
+    if !protected_call(stack, stack.top())? {
         let error = stack.top();
         stack.push_copy(2);
         stack.push_copy(error);
@@ -105,11 +107,21 @@ fn xpcall(stack: &mut Stack) -> Result<usize> {
     Ok(stack.top() - stack.arguments())
 }
 
-fn charge_tonumber(stack: &mut Stack) -> Result<()> {
-    match stack.argument(1) {
-        Value::String(text) => stack.charge(16 + 4 * steps_for_bytes(text.len())),
-        _ => Ok(()),
+/// Sees through a read-only proxy, since `rawget(_G, name)` is how a script tests for a global.
+fn rawget(stack: &mut Stack) -> Result<usize> {
+    let proxied = push_proxied(stack)?;
+    require_argument(stack, 2)?;
+    if let Some(table) = proxied
+        && stack.push_field(table, "_G")? == Value::Table
+    {
+        stack.push_copy(2);
+        if stack.look_up(table) == Value::Nil {
+            open_named(stack, table, 2)?;
+        }
     }
+    stack.push_copy(2);
+    stack.look_up(proxied.unwrap_or(1));
+    Ok(1)
 }
 
 fn tostring(stack: &mut Stack) -> Result<usize> {
@@ -133,9 +145,9 @@ pub fn push_text(stack: &Stack, slot: Slot) -> Result<()> {
         Value::Boolean(value) => stack.push_bytes(if value { b"true" } else { b"false" })?,
         Value::Null => stack.push_bytes(b"userdata: (nil)")?,
         Value::Number(number) => {
-            let mut text = Vec::with_capacity(24);
-            stack.charge(write_general(&mut text, number, 14))?;
-            stack.push_bytes(&text)?;
+            let mut text = Output::default();
+            text.append_number(stack, number, LUA_DIGITS)?;
+            stack.push_bytes(&text.0)?;
         }
         value @ (Value::Table | Value::Function) => {
             stack.charge(20)?;

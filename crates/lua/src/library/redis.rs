@@ -1,19 +1,17 @@
-//! The `redis` library, and the state of a run that the libraries share.
+//! The `redis` library.
 
 use smallvec::SmallVec;
 
-use super::Library;
+use super::{Buffers, Library};
+use crate::Stop;
 use crate::meter::{Abort, steps_for_bytes};
 use crate::number::write_general;
-use crate::resp::{error_text, push_reply, push_tagged};
+use crate::resp::{push_reply, push_tagged};
 use crate::vm::Function::Native;
 use crate::vm::{Raise, Result, Stack, Value};
-use crate::{Host, Stop};
 
 /// What a command is taken to cost the host, apart from its bytes.
 const COMMAND_STEPS: u64 = 50;
-/// A larger buffer is freed after a run.
-const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
 pub const LIBRARY: Library = Library {
     name: "redis",
@@ -44,45 +42,6 @@ pub const LIBRARY: Library = Library {
         ("REDIS_VERSION_NUM", Value::Number(0x07_00_00 as f64)),
     ],
 };
-
-/// Kept from run to run, so that a command allocates nothing. Each use clears them first.
-#[derive(Default)]
-pub struct Buffers {
-    /// A command's number arguments as text, each followed by a space.
-    numbers: Vec<u8>,
-    reply: Vec<u8>,
-}
-
-impl Buffers {
-    pub fn shrink(&mut self) {
-        if self.numbers.capacity() + self.reply.capacity() > KEPT_BUFFER_BYTES {
-            *self = Self::default();
-        }
-    }
-}
-
-/// What a run keeps outside the Lua heap.
-pub struct Session<'a> {
-    /// Absent while compiling.
-    host: Option<(&'a mut dyn Host, &'a mut Buffers)>,
-    pub resp3: bool,
-    #[allow(dead_code)]
-    pub random: fastrand::Rng,
-    /// Where the error that ended the script was raised.
-    pub error_line: Option<u32>,
-}
-
-impl Default for Session<'_> {
-    fn default() -> Self {
-        Self { host: None, resp3: false, random: fastrand::Rng::with_seed(0), error_line: None }
-    }
-}
-
-impl<'a> Session<'a> {
-    pub fn new(host: &'a mut dyn Host, buffers: &'a mut Buffers, random_seed: u64) -> Self {
-        Self { host: Some((host, buffers)), random: fastrand::Rng::with_seed(random_seed), ..Self::default() }
-    }
-}
 
 pub fn hex(digest: &[u8; 20]) -> String {
     let digits = digest.iter().flat_map(|byte| [byte >> 4, byte & 15]);
@@ -157,11 +116,15 @@ fn only_string<'a>(stack: &mut Stack<'a>) -> Result<Option<&'a [u8]>> {
 
 fn error_reply(stack: &mut Stack) -> Result<usize> {
     if let Some(text) = only_string(stack)? {
-        let text = error_text(text.strip_prefix(b"-").unwrap_or(text).trim_ascii_end());
         stack.charge(20 + 2 * steps_for_bytes(text.len()))?;
+        let text = text.strip_prefix(b"-").unwrap_or(text);
         // The first of several words is the error's code.
-        let code: &[u8] = if text.contains(&b' ') { b"" } else { b"ERR " };
-        push_tagged(stack, "err", &[code, &text].concat())?;
+        let (code, message) =
+            memchr::memchr(b' ', text).map_or((&b"ERR "[..], text), |space| text.split_at(space + 1));
+        let is_text = |byte: &u8| !b"\r\n".contains(byte);
+        let start = message.iter().position(is_text).unwrap_or(0);
+        let end = message.iter().rposition(is_text).map_or(0, |last| last + 1);
+        push_tagged(stack, "err", &[code, &message[start..end]].concat())?;
     }
     Ok(1)
 }

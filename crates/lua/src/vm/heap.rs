@@ -25,6 +25,14 @@ const ARENA_ALIGNMENT: usize = 1 << 32;
 /// The offset of the first free block of each size, or 0. Each free block starts with the next one's.
 type FreeLists = [u32; SMALL / GRAIN + 1];
 
+/// The size of the block that serves a request, in grains. Above 128 bytes there are only four sizes for
+/// each doubling, since a free block is of no use to another size.
+#[inline]
+fn size_class(bytes: usize) -> usize {
+    let grains = bytes.div_ceil(GRAIN);
+    if (129..=SMALL).contains(&bytes) { grains.next_multiple_of(1 << (grains.ilog2() - 2)) } else { grains }
+}
+
 pub struct Image {
     pub bytes: Box<[u8]>,
     free: FreeLists,
@@ -121,7 +129,7 @@ impl Heap {
 
     #[inline]
     fn allocate(&mut self, size: usize) -> *mut u8 {
-        let class = size.div_ceil(GRAIN);
+        let class = size_class(size);
         if let Some(head) = self.free.get_mut(class).filter(|head| **head != 0) {
             // SAFETY: the list holds aligned offsets of free blocks in the arena.
             unsafe {
@@ -161,7 +169,7 @@ impl Heap {
             self.outside_bytes -= size;
             // SAFETY: it was allocated with this layout.
             unsafe { alloc::dealloc(block, layout) };
-        } else if let Some(head) = self.free.get_mut(size.div_ceil(GRAIN)) {
+        } else if let Some(head) = self.free.get_mut(size_class(size)) {
             // SAFETY: every block is aligned and has at least `GRAIN` bytes.
             unsafe { block.cast::<u32>().write(*head) };
             *head = offset as u32;

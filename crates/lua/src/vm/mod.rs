@@ -10,9 +10,10 @@
 //! 3. A library function returns its error as a value. `dispatch` raises it after the function's frames
 //!    are gone. `dispatch` and `count_hook` are the only Rust frames ever jumped over, and own nothing.
 
+mod function;
 mod heap;
 mod stack;
-mod stock;
+mod table;
 
 use std::cell::{Cell, RefCell, UnsafeCell};
 use std::ffi::{CStr, c_char, c_int, c_void};
@@ -29,6 +30,8 @@ use crate::meter::{Abort, Meter, steps_for_bytes};
 
 /// The most VM instructions between two calls of the hook.
 const HOOK_INTERVAL: u64 = 128;
+/// What one instruction can take for each byte of the largest block, with a margin.
+const WORST_NANOS_PER_BYTE: u64 = 20;
 const HOOK_STEPS: u64 = 4;
 const ALLOCATION_STEPS: u64 = 4;
 const CALL_STEPS: u64 = 6;
@@ -42,6 +45,8 @@ const SOURCE_PIECE_BYTES: usize = 256;
 pub enum Function {
     /// In Rust. It returns how many values at the top of the stack are its results.
     Native(fn(&mut Stack) -> Result<usize>),
+    /// As `Native`, but it may move its arguments, so it gets them as ordinary values. It charges for itself.
+    InPlace(fn(&mut Stack) -> Result<usize>),
     /// By Lua's own function of that name, which takes constant time.
     Stock,
     /// By Lua's own function, after this one has checked the arguments and charged for the work.
@@ -58,6 +63,7 @@ struct Context {
     /// Whether C code is running under `lua_pcall`, with no Rust frame in between that owns anything.
     may_throw: Cell<bool>,
     hook_interval: Cell<u64>,
+    largest_block: Cell<usize>,
     /// The `RefCell<Session>` of the current call of [`Vm::enter`].
     session: Cell<*const c_void>,
 }
@@ -93,6 +99,7 @@ impl Context {
     /// Has the hook called every `interval` instructions, which are charged in advance.
     fn set_hook(&self, interval: u64) {
         self.hook_interval.set(interval);
+        self.meter.check_clock_every(4 * interval);
         _ = self.meter.charge(interval);
         // SAFETY: this only stores its arguments, and may be called at any point.
         unsafe {
@@ -100,13 +107,16 @@ impl Context {
         };
     }
 
-    /// One instruction can take a step's time for each byte of a string or table, as in `a < b`. Calls
-    /// the hook often enough that such instructions cannot take a whole budget's time between two calls.
-    #[cold]
-    fn note_large_block(&self, bytes: usize) {
-        let interval = (self.meter.granted() / bytes as u64).max(1);
-        if interval < self.hook_interval.get() {
-            self.set_hook(1 << interval.ilog2());
+    /// One instruction can take time for each byte of a string or table, as in `a < b`. Checks the CPU time
+    /// often enough that such instructions cannot overrun its limit by much.
+    #[inline]
+    fn note_block(&self, bytes: usize) {
+        if bytes > self.largest_block.get() {
+            self.largest_block.set(bytes);
+            let interval = (self.meter.cpu_limit_nanos() / WORST_NANOS_PER_BYTE / bytes as u64).max(1);
+            if interval < self.hook_interval.get() {
+                self.set_hook(1 << interval.ilog2());
+            }
         }
     }
 }
@@ -114,6 +124,7 @@ impl Context {
 /// The state of an interpreter at one moment.
 pub struct Snapshot {
     image: Image,
+    largest_block: usize,
     owner: Rc<Context>,
 }
 
@@ -138,12 +149,13 @@ impl Vm {
             memory_limit: Cell::new(MAX_MEMORY_BYTES),
             may_throw: Cell::new(false),
             hook_interval: Cell::new(0),
+            largest_block: Cell::new(0),
             session: Cell::new(ptr::null()),
         });
         // SAFETY: the context outlives every use of the state, and the allocator does not fail here.
         context.state.set(unsafe { ffi::lua_newstate(allocate, Rc::as_ptr(&context).cast_mut().cast()) });
         let image = context.with_heap(|heap| heap.save()).expect("an empty interpreter fits the arena");
-        Self { empty: Snapshot { image, owner: context.clone() }, context }
+        Self { empty: Snapshot { image, largest_block: 0, owner: context.clone() }, context }
     }
 
     /// Calls `prepare` on the state `from`, or on an empty one, and takes a snapshot of what it leaves.
@@ -157,7 +169,11 @@ impl Vm {
         self.enter(from.unwrap_or(&self.empty), budget, Session::default(), |stack| {
             prepare(stack)?;
             let image = self.context.with_heap(|heap| heap.save()).ok_or(Abort::OutOfMemory)?;
-            Ok(Snapshot { image, owner: self.context.clone() })
+            Ok(Snapshot {
+                image,
+                largest_block: self.context.largest_block.get(),
+                owner: self.context.clone(),
+            })
         })
     }
 
@@ -188,8 +204,8 @@ impl Vm {
         context.memory_limit.set(budget.memory_bytes.min(MAX_MEMORY_BYTES));
         context.meter.start(budget.steps);
         context.set_hook(HOOK_INTERVAL);
-        // The snapshot may hold long string constants.
-        context.note_large_block(from.size() / 32 + 1);
+        context.largest_block.set(0);
+        context.note_block(from.largest_block);
         _ = context.check_memory(0);
         // SAFETY: the state is at its outermost level, and the session outlives the stack.
         let result = body(&mut unsafe { Stack::outermost(context) });
@@ -217,7 +233,7 @@ unsafe extern "C" fn allocate(
             if allowed.is_err() && context.may_throw.get() {
                 return ptr::null_mut();
             }
-            context.note_large_block(new);
+            context.note_block(new);
         }
     }
     // SAFETY: Lua passes a block with its size.
@@ -239,16 +255,16 @@ unsafe extern "C-unwind" fn count_hook(state: *mut ffi::lua_State, _: *mut ffi::
     }
 }
 
-/// The C function behind every `Native` and `Metered` function. Its first upvalue points to the
-/// [`Function`], and its second, if any, to the stock function.
+/// The C function behind every function but the `Stock` ones. Its first upvalue points to the [`Function`].
+/// The second points to a `Metered` function's stock function, or is a closure's own value.
 unsafe extern "C-unwind" fn dispatch(state: *mut ffi::lua_State) -> c_int {
-    // SAFETY: `Stack::push_function` set the upvalues, and scripts cannot reach them. This frame owns
+    // SAFETY: The `function` module set the upvalues, and scripts cannot reach them. This frame owns
     // nothing when it calls a stock function or raises an error.
     unsafe {
         let function = *ffi::lua_touserdata(state, ffi::lua_upvalueindex(1)).cast::<Function>();
         match (call_function(state, function), function) {
             (None, _) => ffi::lua_error(state),
-            (Some(results), Function::Native(_)) => results,
+            (Some(results), Function::Native(_) | Function::InPlace(_)) => results,
             (Some(_), _) => {
                 let stock = ffi::lua_touserdata(state, ffi::lua_upvalueindex(2));
                 std::mem::transmute::<*mut c_void, ffi::lua_CFunction>(stock)(state)
@@ -264,13 +280,15 @@ unsafe extern "C-unwind" fn dispatch(state: *mut ffi::lua_State) -> c_int {
 #[inline(never)]
 unsafe fn call_function(state: *mut ffi::lua_State, function: Function) -> Option<c_int> {
     // SAFETY: the caller's promise. Lua code runs only within `Vm::enter`, so there is a session.
-    let (context, mut stack) = unsafe { (Context::of(state), Stack::of_call(state)) };
+    let (context, mut stack) =
+        unsafe { (Context::of(state), Stack::of_call(state, matches!(function, Function::InPlace(_)))) };
     context.may_throw.set(false);
-    let result = stack.charge(CALL_STEPS).and_then(|()| match function {
-        Function::Native(native) => native(&mut stack),
-        Function::Metered(check) => check(&mut stack).map(|()| 0),
+    let result = match function {
+        Function::Native(native) => stack.charge(CALL_STEPS).and_then(|()| native(&mut stack)),
+        Function::InPlace(native) => native(&mut stack),
+        Function::Metered(check) => stack.charge(CALL_STEPS).and_then(|()| check(&mut stack)).map(|()| 0),
         Function::Stock => Ok(0),
-    });
+    };
     let results = stack.finish(result);
     context.may_throw.set(true);
     results
@@ -278,6 +296,7 @@ unsafe fn call_function(state: *mut ffi::lua_State, function: Function) -> Optio
 
 impl Stack<'_> {
     /// Compiles `source`, and pushes the function or else the error message. Returns whether it compiled.
+    /// The garbage collector stays off until [`Self::collect_garbage`].
     pub fn compile(&mut self, source: &[u8], name: &CStr) -> bool {
         unsafe extern "C-unwind" fn read(
             state: *mut ffi::lua_State,
@@ -302,9 +321,7 @@ impl Stack<'_> {
         // because the parser does not anchor the chunk's name (CVE-2025-49844).
         self.push_with(|state| unsafe {
             ffi::lua_gc(state, ffi::LUA_GCSTOP, 0);
-            let status = ffi::lua_load(state, read, ptr::from_mut(&mut rest).cast(), name.as_ptr());
-            ffi::lua_gc(state, ffi::LUA_GCCOLLECT, 0);
-            status == ffi::LUA_OK
+            ffi::lua_load(state, read, ptr::from_mut(&mut rest).cast(), name.as_ptr()) == ffi::LUA_OK
         })
     }
 }

@@ -92,11 +92,11 @@ pub struct Frame {
 }
 
 pub struct Stack<'a> {
-    state: *mut ffi::lua_State,
-    context: &'a Context,
+    pub(super) state: *mut ffi::lua_State,
+    pub(super) context: &'a Context,
     arguments: usize,
-    top: Cell<usize>,
-    capacity: usize,
+    pub(super) top: Cell<usize>,
+    pub(super) capacity: usize,
 }
 
 impl<'a> Stack<'a> {
@@ -112,10 +112,16 @@ impl<'a> Stack<'a> {
     /// # Safety
     /// Lua must just have called a C function on `state`, and the stack must not outlive that call.
     #[inline]
-    pub(super) unsafe fn of_call(state: *mut ffi::lua_State) -> Self {
+    pub(super) unsafe fn of_call(state: *mut ffi::lua_State, is_in_place: bool) -> Self {
         // SAFETY: the caller's promise.
         let (context, top) = unsafe { (Context::of(state), ffi::lua_gettop(state) as usize) };
-        Self { state, context, arguments: top, top: Cell::new(top), capacity: top + FREE_SLOTS }
+        Self {
+            state,
+            context,
+            arguments: if is_in_place { 0 } else { top },
+            top: Cell::new(top),
+            capacity: top + FREE_SLOTS,
+        }
     }
 
     /// Ends a call. Returns the number of results, or `None` with the error at the top of the stack.
@@ -141,8 +147,8 @@ impl<'a> Stack<'a> {
             Raise::Argument(slot, problem) => {
                 let (name, is_method) =
                     self.frame(0).map_or((None, false), |frame| (frame.name, frame.is_method));
-                match (slot - usize::from(is_method), name.as_deref().unwrap_or("?")) {
-                    (0, name) => format!("calling '{name}' on bad self"),
+                match (slot.saturating_sub(is_method.into()), name.as_deref().unwrap_or("?")) {
+                    (0, name) if is_method => format!("calling '{name}' on bad self ({problem})"),
                     (slot, name) => format!("bad argument #{slot} to '{name}' ({problem})"),
                 }
             }
@@ -152,6 +158,12 @@ impl<'a> Stack<'a> {
         if self.push_bytes((position + &message).as_bytes()).is_err() {
             self.push_nil();
         }
+    }
+
+    /// Whether a function is running.
+    pub(super) fn has_frame(&self) -> bool {
+        // SAFETY: all zeros is a valid `lua_Debug`.
+        unsafe { ffi::lua_getstack(self.state, 0, &mut std::mem::zeroed()) != 0 }
     }
 
     /// The running function at level 0, its caller at level 1, and so on.
@@ -197,7 +209,6 @@ impl<'a> Stack<'a> {
     }
 
     /// Counts a buffer of `bytes` against the memory limit while `body` runs.
-    #[allow(dead_code)]
     pub fn holding<T>(&mut self, bytes: usize, body: impl FnOnce(&mut Self) -> T) -> T {
         let limit = self.context.memory_limit.get();
         self.context.memory_limit.set(limit.saturating_sub(bytes));
@@ -245,22 +256,14 @@ impl<'a> Stack<'a> {
     }
 
     #[inline]
-    fn index(&self, slot: Slot) -> c_int {
+    pub(super) fn index(&self, slot: Slot) -> c_int {
         assert!((1..=self.top()).contains(&slot));
         slot as c_int
     }
 
-    #[inline]
-    fn table_index(&self, slot: Slot) -> c_int {
-        let index = self.index(slot);
-        // SAFETY: the index is valid.
-        assert!(unsafe { ffi::lua_type(self.state, index) } == ffi::LUA_TTABLE);
-        index
-    }
-
     /// Notes that `values` are about to be removed.
     #[inline]
-    fn consume(&mut self, values: usize) {
+    pub(super) fn consume(&mut self, values: usize) {
         assert!(self.top() >= self.arguments + values);
         self.top.set(self.top() - values);
     }
@@ -420,6 +423,33 @@ impl Stack<'_> {
         self.push_with(|state| unsafe { ffi::lua_pushvalue(state, index) });
     }
 
+    /// Pushes a value that is neither a table nor a function.
+    #[inline]
+    pub fn push_value(&self, value: Value) -> Result<()> {
+        match value {
+            Value::Nil => self.push_nil(),
+            Value::Boolean(value) => self.push_boolean(value),
+            Value::Number(number) => self.push_number(number),
+            Value::String(bytes) => self.push_bytes(bytes)?,
+            Value::Null => self.push_null(),
+            Value::Table | Value::Function => unreachable!("such a value exists only on the stack"),
+        }
+        Ok(())
+    }
+
+    /// Moves the top value down into `slot`, which must not be an argument's, and shifts the others up.
+    pub fn insert(&mut self, slot: Slot) {
+        assert!(slot > self.arguments);
+        unsafe { ffi::lua_insert(self.state, self.index(slot)) };
+    }
+
+    /// Pops a value in place of an argument. That must not be a string, which might be borrowed.
+    pub fn replace_argument(&mut self, slot: Slot) {
+        self.consume(1);
+        assert!(!matches!(self.get(slot), Value::String(_)));
+        unsafe { ffi::lua_replace(self.state, self.index(slot)) };
+    }
+
     /// Removes the values above `top`.
     #[inline]
     pub fn truncate(&mut self, top: Slot) {
@@ -437,134 +467,5 @@ impl Stack<'_> {
         self.consume(1);
         assert!(slot > self.arguments);
         unsafe { ffi::lua_replace(self.state, self.index(slot)) };
-    }
-}
-
-/// Tables, without their metamethods.
-// SAFETY, for each call: `table_index` checks the table, and `consume` that the operands are there.
-impl Stack<'_> {
-    pub fn length(&self, table: Slot) -> usize {
-        unsafe { ffi::lua_objlen(self.state, self.table_index(table)) }
-    }
-
-    /// Pushes `table[position]`, and returns its slot.
-    #[inline]
-    pub fn push_item(&self, table: Slot, position: i32) -> Slot {
-        let table = self.table_index(table);
-        self.push_with(|state| unsafe { ffi::lua_rawgeti_(state, table, position) });
-        self.top()
-    }
-
-    /// Replaces the key at the top by its value in `table`.
-    #[inline]
-    pub fn look_up(&mut self, table: Slot) -> Value<'_> {
-        self.consume(1);
-        let table = self.table_index(table);
-        self.push_with(|state| unsafe { ffi::lua_rawget_(state, table) });
-        self.get(self.top())
-    }
-
-    /// Pushes `table[name]`.
-    #[inline]
-    pub fn push_field(&mut self, table: Slot, name: &str) -> Result<Value<'_>> {
-        self.push_bytes(name.as_bytes())?;
-        Ok(self.look_up(table))
-    }
-
-    /// Pops a value into `table[position]`.
-    #[inline]
-    pub fn set_item(&mut self, table: Slot, position: i32) {
-        self.consume(1);
-        unsafe { ffi::lua_rawseti_(self.state, self.table_index(table), position) };
-    }
-
-    /// Pops a value and the key below it into `table`.
-    #[inline]
-    pub fn set(&mut self, table: Slot) -> Result<()> {
-        match self.get(self.top() - 1) {
-            Value::Nil => return Err("table index is nil".into()),
-            Value::Number(key) if key.is_nan() => return Err("table index is NaN".into()),
-            _ => self.consume(2),
-        }
-        unsafe { ffi::lua_rawset(self.state, self.table_index(table)) };
-        Ok(())
-    }
-
-    /// Calls `visit` with the slots of each key and value, until it returns false. What it pushes is
-    /// removed. It must not add keys to the table or replace the key, since Lua would raise an error.
-    pub fn for_each(
-        &mut self,
-        table: Slot,
-        mut visit: impl FnMut(&mut Self, Slot, Slot) -> Result<bool>,
-    ) -> Result<()> {
-        self.reserve(2)?;
-        let (table, key) = (self.table_index(table), self.top() + 1);
-        self.push_nil();
-        while unsafe { ffi::lua_next(self.state, table) } != 0 {
-            self.top.set(key + 1);
-            self.charge(4)?;
-            if !visit(self, key, key + 1)? {
-                self.truncate(key - 1);
-                return Ok(());
-            }
-            self.truncate(key);
-        }
-        self.top.set(key - 1);
-        // Skipping a table's empty slots takes time that no step has counted.
-        if self.context.hook_interval.get() < super::HOOK_INTERVAL {
-            self.meter().check_clock();
-        }
-        Ok(())
-    }
-
-    /// Pushes the metatable of a value, if it has one, and returns its slot.
-    pub fn push_metatable(&self, slot: Slot) -> Option<Slot> {
-        let index = self.index(slot);
-        if self.push_with(|state| unsafe { ffi::lua_getmetatable(state, index) }) == 0 {
-            self.top.set(self.top() - 1);
-            return None;
-        }
-        Some(self.top())
-    }
-
-    /// Pops a table, and makes it the metatable of a value.
-    pub fn set_metatable(&mut self, slot: Slot) {
-        self.table_index(self.top());
-        self.consume(1);
-        unsafe { ffi::lua_setmetatable(self.state, self.index(slot)) };
-    }
-
-    /// Pops a table, and makes it the global environment of what is compiled from now on.
-    pub fn set_globals(&mut self) {
-        self.table_index(self.top());
-        self.consume(1);
-        unsafe { ffi::lua_replace(self.state, ffi::LUA_GLOBALSINDEX) };
-    }
-}
-
-/// Calling functions.
-impl Stack<'_> {
-    /// Calls the value in `function` with those above it, and replaces them all by so many `results`, or by
-    /// all that it returns. On an error, they are replaced by what `handler` makes of it, or by the error.
-    pub fn call(&mut self, function: Slot, results: Option<u8>, handler: Option<Slot>) -> Result<()> {
-        let arguments = self.top() - self.index(function) as usize;
-        self.consume(arguments + 1);
-        assert!(self.top() + usize::from(results.unwrap_or(1)) <= self.capacity);
-        let handler = handler.map_or(0, |handler| self.index(handler));
-        self.context.may_throw.set(true);
-        // SAFETY: the operands are there, the results fit, and the call catches every error.
-        let status = unsafe {
-            let status = ffi::lua_pcall(
-                self.state,
-                arguments as c_int,
-                results.map_or(ffi::LUA_MULTRET, c_int::from),
-                handler,
-            );
-            self.top.set(ffi::lua_gettop(self.state) as usize);
-            status
-        };
-        self.context.may_throw.set(false);
-        self.charge(8)?;
-        if status == ffi::LUA_OK { Ok(()) } else { Err(Raise::Top) }
     }
 }
