@@ -100,7 +100,9 @@ fn wait_until_replaced(cluster: &Cluster, id: &str) {
     let place = cluster.local.config().find(id).unwrap().0;
     cluster.wait_until(|status| {
         let node = status.node(place);
-        node.takes_part() && node.status.as_ref().is_some_and(|it| (1..8 << 20).contains(&it.store_bytes))
+        // Both sizes are 0 until it has looked.
+        node.takes_part()
+            && node.status.as_ref().is_some_and(|it| it.disk_free_bytes > 0 && it.store_bytes < 8 << 20)
     });
     assert!(!cluster.local.data_dir(id).join("quarantine").exists(), "its log was sound");
 }
