@@ -19,6 +19,9 @@ listed! {
         Declined,
         Failed,
         TooExpensive,
+        ScriptStale,
+        ScriptFailed,
+        AnsweredFromSnapshot,
         TokenMisused,
         TokenExpired,
         SentInFuture,
@@ -103,8 +106,9 @@ impl Sight {
             Ok(Answer::Rejected(Rejection::Failed { fault: skein_data::Fault::TooExpensive, .. })) => {
                 Self::TooExpensive
             }
-            Ok(Answer::Rejected(Rejection::Failed { .. }) | Answer::ScriptFailed(_)) => Self::Failed,
-            Ok(Answer::Stale(_)) => Self::Conflict,
+            Ok(Answer::Rejected(Rejection::Failed { .. })) => Self::Failed,
+            Ok(Answer::ScriptFailed(_)) => Self::ScriptFailed,
+            Ok(Answer::Stale(_)) => Self::ScriptStale,
             Ok(Answer::TokenMisused) => Self::TokenMisused,
             Ok(Answer::TokenExpired) => Self::TokenExpired,
             Ok(Answer::SentInFuture) => Self::SentInFuture,

@@ -34,4 +34,5 @@ pub use coverage::Coverage;
 pub use disk::Disk;
 pub use load::Report;
 pub use run::{Run, STORAGE_RUNS_LEAK, run, run_load, run_storage, trace, trace_storage};
+pub use storm::eval;
 pub use sweep::{Summary, sweep};

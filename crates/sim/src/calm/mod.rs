@@ -64,8 +64,8 @@ impl Calm<'_> {
 
     /// One of the requests with a token that got no answer. Sending it again must settle the matter.
     fn left_in_doubt(&mut self) -> Option<Transaction> {
-        let unanswered =
-            self.world.checkers.history.calls.iter().filter(|call| !matches!(call.reply, Some(Ok(_))));
+        let calls = self.world.checkers.history.calls.iter().filter(|call| call.is_from_client());
+        let unanswered = calls.filter(|call| !matches!(call.reply, Some(Ok(_))));
         let requests: Vec<_> =
             unanswered.map(|call| &call.transaction).filter(|asked| asked.token.is_some()).collect();
         (!requests.is_empty()).then(|| self.world.dice.pick(&requests).clone())

@@ -1,8 +1,8 @@
 //! What clients asked and were told. A request is answered once, takes effect at most once, and never if it was
-//! refused.
+//! refused. For a request with scripts that holds of each attempt, and of all its attempts together.
 
-use skein_data::{Answer, Map, Stamp, Transaction};
-use skein_protocol::{Decision, NodeId, Refusal, Ticket, TxnId};
+use skein_data::{Answer, Map, Op, Stamp, Step, Transaction};
+use skein_protocol::{Decision, Delivery, NodeId, Refusal, Ticket, TxnId};
 
 use super::{Invariant, Verdict, ensure};
 
@@ -17,6 +17,8 @@ pub(crate) struct History {
     /// The expiries that were sent out, and what those that were decided did.
     expiring: Map<TxnId, Call>,
     pub expiries: Vec<Call>,
+    /// For each request with scripts that has committed: how many shards have yet to apply it, and the writing steps of the rest.
+    applied: Map<Ticket, (usize, Vec<Step>)>,
     /// Counts what is recorded. It orders things that the simulated clock cannot tell apart.
     instant: u64,
 }
@@ -25,6 +27,7 @@ pub(crate) struct History {
 pub(crate) struct Call {
     pub node: NodeId,
     pub transaction: Transaction,
+    pub role: Role,
     pub asked: u64,
     /// `u64::MAX` while there is no answer.
     pub answered: u64,
@@ -32,6 +35,16 @@ pub(crate) struct Call {
     /// Its node died first, so its client will never know.
     pub hung_up: bool,
     pub decided: Option<Decided>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// A client's request that goes to the replica as it is.
+    Plain,
+    /// A client's request that has scripts, or asks about a token that was used for one.
+    Script,
+    /// What one run of such a request has left. It may have the request with it, for its leader to run again.
+    Attempt { request: Ticket, has_program: bool },
 }
 
 /// What the replicas know of a request, and no client sees.
@@ -46,11 +59,21 @@ pub(crate) struct Decided {
 
 impl Call {
     pub fn writes(&self) -> bool {
-        self.transaction.token.is_some() || self.transaction.steps.iter().any(|step| step.op.writes())
+        self.transaction.writes() || matches!(self.role, Role::Attempt { has_program: true, .. })
+    }
+
+    pub fn is_from_client(&self) -> bool {
+        !matches!(self.role, Role::Attempt { .. })
     }
 
     pub fn is_awaited(&self) -> bool {
         self.reply.is_none() && !self.hung_up
+    }
+
+    fn decide(&mut self, ticket: Ticket, id: TxnId, decided: Decided) -> Verdict {
+        let again = self.decided.replace(decided).is_some() && self.writes();
+        ensure!(!again, Invariant::DefiniteOutcomes, "#{ticket} is decided a second time, as {id:?}");
+        self.check_refusal(ticket)
     }
 
     fn check_refusal(&self, ticket: Ticket) -> Verdict {
@@ -68,11 +91,32 @@ impl History {
 
     fn call(&mut self, node: NodeId, transaction: Transaction) -> Call {
         let (asked, answered) = (self.tick(), u64::MAX);
-        Call { node, transaction, asked, answered, reply: None, hung_up: false, decided: None }
+        Call {
+            node,
+            transaction,
+            role: Role::Plain,
+            asked,
+            answered,
+            reply: None,
+            hung_up: false,
+            decided: None,
+        }
     }
 
-    pub fn on_request(&mut self, node: NodeId, transaction: Transaction) -> Ticket {
-        let call = self.call(node, transaction);
+    /// The role of a client's next request. A saved answer names the steps of a run, and an execution translates those.
+    pub fn role_of(&self, request: &Transaction) -> Role {
+        let token = |request: &Transaction| request.token.as_ref().map(|token| token.key.clone());
+        let is_about_script = || {
+            self.calls
+                .iter()
+                .any(|call| call.role == Role::Script && token(&call.transaction) == token(request))
+        };
+        let is_script = request.scripts().next().is_some() || (request.steps.is_empty() && is_about_script());
+        if is_script { Role::Script } else { Role::Plain }
+    }
+
+    pub fn on_request(&mut self, node: NodeId, transaction: Transaction, role: Role) -> Ticket {
+        let call = Call { role, ..self.call(node, transaction) };
         self.calls.push(call);
         self.calls.len() as Ticket - 1
     }
@@ -109,7 +153,11 @@ impl History {
 
     /// It is being ordered the long way, so an earlier run at once came to nothing, even if under the same stamp.
     pub fn on_final(&mut self, id: TxnId, stamp: Stamp) {
-        self.ran_ahead.remove(&(id, stamp));
+        // A script that has waited for its turn may be run before its stamp is final.
+        let role = self.ticket(id).map(|ticket| self.calls[ticket as usize].role);
+        if !matches!(role, Some(Role::Attempt { has_program: true, .. })) {
+            self.ran_ahead.remove(&(id, stamp));
+        }
     }
 
     pub fn on_decided(&mut self, id: TxnId, decision: &Decision) -> Verdict {
@@ -126,9 +174,38 @@ impl History {
         }
         let ticket = self.attempts[&id];
         let call = &mut self.calls[ticket as usize];
-        let again = call.decided.replace(decided).is_some() && call.writes();
-        ensure!(!again, Invariant::DefiniteOutcomes, "#{ticket} is decided a second time, as {id:?}");
-        call.check_refusal(ticket)
+        call.decide(ticket, id, decided)?;
+        match call.role {
+            Role::Attempt { request, .. } if call.writes() && !matches!(answer, Answer::Stale(_)) => {
+                self.calls[request as usize].decide(request, id, decided)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes each shard's delivery once.
+    pub fn on_applied(&mut self, Delivery { id, proposed, decision, .. }: &Delivery) {
+        let Some(call) = self.ticket(*id).map(|ticket| &self.calls[ticket as usize]) else { return };
+        let Role::Attempt { request, .. } = call.role else { return };
+        if call.writes()
+            && decision.verdicts.iter().all(|verdict| matches!(verdict, skein_data::Verdict::Yes(_)))
+        {
+            let (missing, steps) =
+                self.applied.entry(request).or_insert((decision.verdicts.len(), Vec::new()));
+            *missing -= 1;
+            let mut own = proposed.part.unpack().steps;
+            own.retain(|step| step.op.writes());
+            // Every shard has each flush. One flush of them all, before everything else, comes to the same.
+            if let Some(last) = own.iter().rposition(|step| step.op == Op::Flush) {
+                steps.insert(0, own.drain(..=last).next_back().expect("the flush was just found"));
+            }
+            steps.extend(own);
+        }
+    }
+
+    /// The writing steps with which a request with scripts has committed, once all its shards have applied them.
+    pub fn applied_steps(&self, request: Ticket) -> Option<&[Step]> {
+        self.applied.get(&request).filter(|(missing, _)| *missing == 0).map(|(_, steps)| &steps[..])
     }
 
     pub fn on_reply(&mut self, ticket: Ticket, reply: Result<Answer, Refusal>) -> Verdict {

@@ -3,6 +3,7 @@
 //! That it ends once and for everybody follows from strict serializability, to whose one machine an expiry is a
 //! request that deletes a key with a deadline.
 
+use skein_data::script::Expected;
 use skein_data::{Answer, Deadline, Key, LifetimeOp, Map, Op, Output, ShardId, SlotMap, Space};
 use skein_data::{Transaction, Version, Write};
 use skein_protocol::{Delivery, Ticket};
@@ -43,10 +44,15 @@ impl Lifetimes {
         let verdicts = &delivery.decision.verdicts;
         let ran = verdicts.iter().all(|verdict| matches!(verdict, skein_data::Verdict::Yes(_)));
         let (true, Answer::Committed(outputs)) = (ran, Answer::of(verdicts)) else { return Ok(()) };
-        for step in delivery.proposed.part.unpack().steps {
+        let mut steps = delivery.proposed.part.unpack().steps.into_iter().peekable();
+        while let Some(step) = steps.next() {
             let (Op::Lifetime(op), key) = (step.op, step.key) else { continue };
+            let has_worked = outputs.contains(&(step.position, Output::Integer(1)))
+                || steps
+                    .peek()
+                    .is_some_and(|next| next.op == Op::Expect(Expected::Output(Output::Integer(1))));
             match (*op, ticket) {
-                _ if !outputs.contains(&(step.position, Output::Integer(1))) => {}
+                _ if !has_worked => {}
                 (
                     LifetimeOp::Set { deadline: Some(Deadline::In(lifetime_ms)), .. }
                     | LifetimeOp::Limit(Deadline::In(lifetime_ms), _),
@@ -79,12 +85,23 @@ impl Lifetimes {
 
     /// A shard's time never goes back, so a read must not see what was due by the log before it was asked.
     pub fn on_answer(&self, ticket: Ticket, asked: &Transaction, answer: &Answer) -> Verdict {
-        // A token may repeat an old answer.
-        let (Answer::Committed(outputs), None) = (answer, &asked.token) else { return Ok(()) };
-        for (position, output) in outputs {
-            let (Output::Version(Some(version)), key) = (output, &asked.steps[*position as usize].key) else {
-                continue;
-            };
+        let mut seen = Vec::new();
+        match answer {
+            // A token may repeat an old answer.
+            Answer::Committed(outputs) if asked.token.is_none() => {
+                for (position, output) in outputs {
+                    let Output::Version(Some(version)) = output else { continue };
+                    let step = asked.steps.iter().find(|step| step.position == *position);
+                    seen.push((&step.expect("an output names its step").key, version));
+                }
+            }
+            Answer::Stale(snapshots) => {
+                let records = snapshots.iter().flat_map(|snapshot| &snapshot.records);
+                seen.extend(records.filter_map(|(key, record)| Some((key, &record.as_ref()?.version))));
+            }
+            _ => {}
+        }
+        for (key, version) in seen {
             let time_ms = self.asked[ticket as usize].1[usize::from(self.slots.shard_of(&key.name))];
             let is_alive =
                 self.deadlines_ms.get(&(key.clone(), *version)).is_none_or(|&at_ms| at_ms > time_ms);

@@ -9,6 +9,7 @@ pub(crate) mod lifetimes;
 pub(crate) mod memory;
 pub(crate) mod order;
 pub(crate) mod replication;
+mod scripts;
 pub(crate) mod serializability;
 pub(crate) mod tokens;
 pub(crate) mod verdicts;
@@ -19,7 +20,7 @@ use skein_protocol::{Delivery, Event, NodeId, Outcome, Refusal, Settings, Ticket
 use self::agreement::Agreement;
 use self::durability::Finality;
 use self::genuineness::Genuineness;
-use self::history::History;
+use self::history::{History, Role};
 use self::lifetimes::Lifetimes;
 use self::order::Order;
 use self::replication::Replication;
@@ -117,16 +118,27 @@ impl Checkers {
         }
     }
 
-    pub fn on_request(&mut self, node: NodeId, transaction: &Transaction, true_wall_us: u64) -> Ticket {
+    pub fn on_request(
+        &mut self,
+        node: NodeId,
+        transaction: &Transaction,
+        role: Role,
+        true_wall_us: u64,
+    ) -> Ticket {
         self.lifetimes.on_request(true_wall_us);
-        self.genuineness.on_request(node, transaction);
-        self.history.on_request(node, transaction.clone())
+        // Only a script's attempts say which shards it concerns.
+        let nothing = Transaction::default();
+        self.genuineness.on_request(node, if role == Role::Script { &nothing } else { transaction });
+        self.history.on_request(node, transaction.clone(), role)
     }
 
     pub fn on_reply(&mut self, ticket: Ticket, reply: Result<Answer, Refusal>, true_wall_us: u64) -> Verdict {
         if let Ok(answer) = &reply {
-            let asked = &self.history.calls[ticket as usize].transaction;
-            self.tokens.on_answer(ticket, asked, answer, true_wall_us)?;
+            let call = &self.history.calls[ticket as usize];
+            let asked = &call.transaction;
+            if call.is_from_client() {
+                self.tokens.on_answer(ticket, asked, answer, true_wall_us)?;
+            }
             self.lifetimes.on_answer(ticket, asked, answer)?;
             if let Some(id) = self.history.last_attempt(ticket).filter(|&id| self.is_read(id)) {
                 self.agreement.on_read_answered(id)?;
@@ -167,9 +179,7 @@ impl Checkers {
     }
 
     pub fn is_read(&self, id: TxnId) -> bool {
-        self.history
-            .ticket(id)
-            .is_some_and(|ticket| !self.history.calls[ticket as usize].transaction.writes())
+        self.history.ticket(id).is_some_and(|ticket| !self.history.calls[ticket as usize].writes())
     }
 
     /// A follower may be the first to know, by applying what its leader ran at once.
@@ -195,6 +205,7 @@ impl Checkers {
     ) -> Verdict {
         self.on_outcome(node, delivery.id, &Outcome::Decided(delivery.decision.clone()))?;
         if self.replication.on_applied(node, earlier, delivery.id)? {
+            self.history.on_applied(delivery);
             self.order.on_delivery(node.shard, delivery)?;
             self.lifetimes.on_delivery(
                 node.shard,

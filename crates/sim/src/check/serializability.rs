@@ -6,12 +6,11 @@
 //! only supplies the names of versions, and says which request to try next. For a sound protocol the first guess is
 //! always right, which keeps the search linear; a wrong guess can cost time, but never let an anomaly pass.
 
-use skein_data::{Answer, MapStore, Part, Records, TokenWindow, Write};
+use skein_data::{Answer, MapStore, Part, Records, Step, TokenWindow, Write};
 
-use super::hidden;
-use super::history::{Call, History};
+use super::history::{Call, History, Role};
 use super::verdicts::Verdicts;
-use super::{Invariant, Verdict, Violation, ensure};
+use super::{Invariant, Verdict, Violation, ensure, hidden, scripts};
 
 /// The search gives up after trying this many requests in vain.
 const MAX_WRONG_GUESSES: u32 = 20_000;
@@ -26,6 +25,8 @@ struct Candidate<'a> {
     /// The cost limit is for each shard, so it is the one thing for which the machine must know of them.
     shards: Option<&'a Verdicts>,
     answer: Option<&'a Answer>,
+    /// See [`History::applied_steps`].
+    applied: Option<&'a [Step]>,
     /// Its answer says that it changed nothing, so it does no harm to place it as early as it fits.
     inert: bool,
 }
@@ -42,7 +43,7 @@ pub(crate) fn check(history: &History, shards: &Verdicts) -> Verdict {
     // Numbers past the last ticket name what is hidden.
     let walked = hidden::reads_in_walks(&history.calls);
     let calls = history.calls.iter().chain(&history.expiries).chain(&walked);
-    let mut candidates: Vec<_> = calls.enumerate().filter_map(Candidate::of).collect();
+    let mut candidates: Vec<_> = calls.enumerate().filter_map(|call| Candidate::of(call, history)).collect();
     candidates.iter_mut().for_each(|candidate| candidate.shards = Some(shards));
     let ran_at = |call: &Call| call.decided.filter(|decided| !decided.expired).map(|decided| decided.instant);
     candidates.sort_by_key(|candidate| ran_at(candidate.call).unwrap_or(u64::MAX));
@@ -58,7 +59,8 @@ pub(crate) fn check(history: &History, shards: &Verdicts) -> Verdict {
 /// For histories too long to search. It tries one order only: each write where the replicas decided it, and whatever
 /// changed nothing at the first moment after its asking at which it fits. Each must have its place before its answer.
 pub(crate) fn check_without_search(history: &History) -> Verdict {
-    let candidates: Vec<_> = history.calls.iter().enumerate().filter_map(Candidate::of).collect();
+    let candidates: Vec<_> =
+        history.calls.iter().enumerate().filter_map(|call| Candidate::of(call, history)).collect();
     let mut moments = Vec::new();
     for one in &candidates {
         match one.call.decided {
@@ -88,9 +90,9 @@ pub(crate) fn check_without_search(history: &History) -> Verdict {
 }
 
 impl<'a> Candidate<'a> {
-    fn of((ticket, call): (usize, &'a Call)) -> Option<Self> {
+    fn of((ticket, call): (usize, &'a Call), history: &'a History) -> Option<Self> {
         let answer = match &call.reply {
-            _ if call.is_walk() => return None,
+            _ if call.is_walk() || !call.is_from_client() => return None,
             // The one machine never forgets a token. That these expired in due time is another checker's matter.
             Some(Err(_) | Ok(Answer::TokenExpired | Answer::SentInFuture)) => return None,
             Some(Ok(answer)) => Some(answer),
@@ -98,11 +100,15 @@ impl<'a> Candidate<'a> {
             None => return None,
         };
         let whole = Part::from(call.transaction.clone());
-        let rejected = matches!(answer, Some(Answer::Rejected(_)));
+        let rejected = matches!(answer, Some(Answer::Rejected(_) | Answer::ScriptFailed(_)));
         // A full shard answers for a token by reading it, which fits only where the token is saved already.
         let recalled = whole.token.is_some() && answer.is_some() && call.decided.is_none();
-        let inert = !call.writes() || (rejected && whole.token.is_none()) || recalled;
-        Some(Self { ticket, call, whole, shards: None, answer, inert })
+        let applied = history.applied_steps(ticket as u64);
+        let has_only_read = call.role == Role::Script
+            && answer.is_some()
+            && (call.decided.is_none() || (whole.token.is_none() && applied.is_some_and(<[_]>::is_empty)));
+        let inert = !call.writes() || (rejected && whole.token.is_none()) || recalled || has_only_read;
+        Some(Self { ticket, call, whole, shards: None, answer, applied, inert })
     }
 
     /// The verdicts in `state`, if they make the answer that the client got.
@@ -115,6 +121,9 @@ impl<'a> Candidate<'a> {
 
     /// What it writes in `state`, if it fits.
     fn writes(&self, state: &State) -> Option<Vec<Write>> {
+        if self.call.role == Role::Script {
+            return scripts::writes(self.call, self.applied, state);
+        }
         let stamp = self.call.decided.map(|decided| decided.stamp).unwrap_or_default();
         Some(
             skein_data::apply(&self.whole, TokenWindow::default(), stamp, &self.verdict(state)?, state)

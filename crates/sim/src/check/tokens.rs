@@ -5,6 +5,7 @@
 //! token.
 
 use skein_data::Verdict::Overruled;
+use skein_data::script::Cause;
 use skein_data::{Answer, Key, Map, Transaction};
 use skein_protocol::{Delivery, Effect, Ticket};
 
@@ -34,7 +35,7 @@ impl Tokens {
             let Effect::Apply { deliveries, .. } = effect else { continue };
             let saves_answer = |delivery: &&Delivery| {
                 delivery.decision.verdicts.iter().all(|verdict| !matches!(verdict, Overruled(_)))
-                    && !matches!(Answer::of(&delivery.decision.verdicts), Answer::Postponed(_))
+                    && Answer::of(&delivery.decision.verdicts).is_final()
             };
             for token in
                 deliveries.iter().filter(saves_answer).filter_map(|one| one.proposed.part.unpack().token)
@@ -58,6 +59,8 @@ impl Tokens {
         ensure!(is_in_future == is_told_so, Invariant::Tokens, "#{ticket} gets {answer:?} for {token:?}");
         match answer {
             Answer::TokenMisused | Answer::SentInFuture => {}
+            // It says nothing of the token, which stays unused.
+            Answer::ScriptFailed(failure) if failure.cause == Cause::NoSuchScript => {}
             Answer::TokenExpired => {
                 let now_ms = (now_us + self.ahead_us) / 1_000;
                 let is_old = token.sent_ms.is_some_and(|sent_ms| sent_ms + self.keep_ms <= now_ms);

@@ -8,6 +8,7 @@
 mod disks;
 mod faults;
 mod plots;
+mod scripts;
 mod shape;
 mod workload;
 
@@ -17,6 +18,7 @@ use skein_data::ShardId;
 use skein_protocol::NodeId;
 
 use self::plots::{Clocks, Move, Plot};
+pub use self::scripts::eval;
 use self::workload::Kind;
 pub(crate) use self::workload::{Workload, transaction};
 use crate::agenda::Agenda;

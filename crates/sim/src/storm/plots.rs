@@ -205,6 +205,15 @@ const CLASSICS: &[fn() -> Plot] = &[
         let plot = Plot::new(&[Count, Count, ReadSeveral]).ask(Mark::CounterPassed, ReadSeveral);
         plot.strike(Step::Delivered, Depose)
     },
+    // Scripts take turns behind others, and their leader goes before a majority holds what it has delivered.
+    || {
+        let plot = Plot::new(&[Script, Script, Append, Count]).staged(slow_votes).ask(Step::Voted, Script);
+        plot.ask(Mark::Waited, Append).strike(Mark::ScriptAmended, Depose)
+    },
+    || {
+        let plot = Plot::new(&[Script, Append, ReadScript, Resend]).ask(Step::Proposed, Script);
+        plot.ask(Mark::Waited, Script).strike(Mark::ScriptRanAtLeader, Depose).ask(Mark::Elected, Resend)
+    },
     // An abandon comes to nothing.
     || Plot::new(&[]).strike(Step::Proposed, Muffle).strike(Mark::AbandonedInTheWay, Depose),
     || Plot::new(&[]).strike(Mark::AbandonedUnknown, Depose),

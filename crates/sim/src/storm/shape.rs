@@ -28,6 +28,7 @@ pub(super) fn settings(tick_us: u64, dice: &mut Dice) -> Settings {
         reservation_us: dice.pick(&[0, 0, 1, tick_us, 20 * tick_us, 1_000_000]),
         timing: timing(tick_us, dice),
         limits: limits(dice),
+        run_scripts: dice.percent(90).then_some(skein_commands::script::rerun),
         ..Settings::new(slots, dice.pick(&[1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 5]))
     }
 }
@@ -110,6 +111,7 @@ pub(super) fn weather(tick_us: u64, dice: &mut Dice) -> Weather {
         snapshot_failure_percent: dice.pick(&[0, 50]),
         batch_percent: dice.pick(&[0, 0, 20, 80]),
         cpu: cpu(tick_us, dice),
+        cold_cache_percent: dice.pick(&[0, 0, 30]),
         sparse_percent: dice.pick(&[0, 50]),
         are_clients_impatient: dice.percent(25),
     }

@@ -6,6 +6,7 @@ use skein_data::{
 use skein_data::{Cost, Deadline, HashOp, JointOp, LifetimeOp, Only, Walk};
 use skein_protocol::{NodeId, Settings};
 
+use super::scripts::{self, Scripts, Takes};
 use super::shape::{KEEP_TOKENS_LONG_MS, LOW_COST_LIMIT_BYTES};
 use crate::check::history::Call;
 use crate::dice::Dice;
@@ -40,6 +41,9 @@ listed! {
         Walk,
         /// Sets keys if none of them exists, and then looks at one or deletes it.
         Joint,
+        /// A script that may write, now and then in a block with other steps or another script.
+        Script,
+        ReadScript,
     }
 }
 
@@ -72,6 +76,7 @@ pub(crate) struct Workload {
     token_percent: u64,
     /// What counters are set to: near zero, or near overflow.
     counter_base: i64,
+    scripts: Scripts,
 }
 
 impl Workload {
@@ -89,6 +94,7 @@ impl Workload {
             counter_percent: dice.pick(&[0, 30, 100]),
             token_percent: dice.pick(&[0, 0, 30, 90]),
             counter_base: dice.pick(&[0, 0, 0, i64::MAX - 5, i64::MIN + 5]),
+            scripts: Scripts::draw(dice),
         };
         if staged.is_empty() {
             return drawn;
@@ -141,8 +147,12 @@ impl Workload {
     /// A request of this kind that touches `home`, if the workload does.
     pub(super) fn request(&self, kind: Kind, home: ShardId, world: &World, dice: &mut Dice) -> Transaction {
         let calls = &world.checkers.history.calls;
-        let with_tokens: Vec<_> =
-            calls.iter().map(|c| &c.transaction).filter(|t| t.token.is_some()).collect();
+        let with_tokens: Vec<_> = calls
+            .iter()
+            .filter(|c| c.is_from_client())
+            .map(|c| &c.transaction)
+            .filter(|t| t.token.is_some())
+            .collect();
         if matches!(kind, Kind::Resend | Kind::Outcome) && !with_tokens.is_empty() && dice.percent(80) {
             return again(dice.pick(&with_tokens).clone(), kind, dice);
         }
@@ -154,7 +164,28 @@ impl Workload {
                 [HashOp::All.into(), Op::Version].map(|op| (self.shards[home].hash.clone(), op)),
             );
         }
-        let mut steps = Vec::new();
+        let steps = match kind {
+            Kind::Script | Kind::ReadScript => self.script_steps(kind, home, world, dice),
+            _ => self.plain_steps(kind, home, world, dice),
+        };
+        let mut request = transaction(steps);
+        let reads = matches!(kind, Kind::Read | Kind::ReadSeveral | Kind::ReadScript);
+        if matches!(kind, Kind::Resend | Kind::Outcome) || (!reads && dice.percent(self.token_percent)) {
+            let shard = if dice.percent(80) { home } else { dice.index(self.used_shards) };
+            // A token without `SENT` may rightly run again once it is forgotten.
+            let dated = world.settings.keep_tokens_ms < KEEP_TOKENS_LONG_MS || dice.percent(30);
+            request.token = Some(Token {
+                key: Key::token(format!("t{}{}", calls.len(), self.shards[shard].tag)),
+                // Now and then in microseconds, by mistake.
+                sent_ms: dated.then(|| world.true_wall_us() / if dice.percent(2) { 1 } else { 1_000 }),
+                purpose: TokenUse::Once { fingerprint: 0 },
+            });
+        }
+        request
+    }
+
+    fn plain_steps(&self, kind: Kind, home: usize, world: &World, dice: &mut Dice) -> Vec<(Key, Op)> {
+        let (calls, mut steps) = (&world.checkers.history.calls, Vec::new());
         for (shard, keys) in self.shards[..self.used_shards].iter().enumerate() {
             if shard == home || (kind != Kind::Read && dice.percent(self.spread_percent)) {
                 for _ in 0..dice.pick(&[1, 1, 2]) {
@@ -183,20 +214,53 @@ impl Workload {
         if kind == Kind::Joint {
             steps = jointly(steps, calls.len(), dice);
         }
-        let mut request = transaction(steps);
-        let reads = matches!(kind, Kind::Read | Kind::ReadSeveral);
-        if matches!(kind, Kind::Resend | Kind::Outcome) || (!reads && dice.percent(self.token_percent)) {
-            let shard = if dice.percent(80) { home } else { dice.index(self.used_shards) };
-            // A token without `SENT` may rightly run again once it is forgotten.
-            let dated = world.settings.keep_tokens_ms < KEEP_TOKENS_LONG_MS || dice.percent(30);
-            request.token = Some(Token {
-                key: Key::token(format!("t{}{}", calls.len(), self.shards[shard].tag)),
-                // Now and then in microseconds, by mistake.
-                sent_ms: dated.then(|| world.true_wall_us() / if dice.percent(2) { 1 } else { 1_000 }),
-                purpose: TokenUse::Once { fingerprint: 0 },
-            });
+        steps
+    }
+
+    fn script_steps(&self, kind: Kind, home: usize, world: &World, dice: &mut Dice) -> Vec<(Key, Op)> {
+        let mut steps = vec![self.script(kind, home, world, dice)];
+        while dice.percent(15) {
+            let others = match (kind, dice.pick(&[Kind::Script, Kind::Guarded, Kind::Count, Kind::Mixed])) {
+                (_, Kind::Script) => vec![self.script(kind, home, world, dice)],
+                (Kind::ReadScript, _) => self.plain_steps(Kind::Read, home, world, dice),
+                (_, other) => self.plain_steps(other, home, world, dice),
+            };
+            let at = dice.index(steps.len() + 1);
+            // No request with a script comes near the cost limit.
+            steps.splice(at..at, others.into_iter().filter(|(key, _)| key.name.len() < 100).take(4));
         }
-        request
+        steps
+    }
+
+    fn script(&self, kind: Kind, home: usize, world: &World, dice: &mut Dice) -> (Key, Op) {
+        let writes = kind == Kind::Script;
+        let (takes, source) = dice.pick(if writes { &self.scripts.writers } else { &self.scripts.readers });
+        // Only scripts of one shard take turns at their leader.
+        let spread_percent = if writes && dice.percent(60) { 0 } else { self.spread_percent };
+        let mut keys = Vec::new();
+        for (shard, own) in self.shards[..self.used_shards].iter().enumerate() {
+            if shard == home || dice.percent(spread_percent) {
+                match takes {
+                    Takes::Any => {
+                        keys.extend((0..dice.pick(&[1, 1, 2])).map(|_| self.key(kind, own, dice).clone()))
+                    }
+                    Takes::All => {
+                        keys.extend(own.strings.iter().chain([&own.counter]).cloned());
+                        keys.rotate_left(dice.pick(&[0, 0, 1, 2]));
+                    }
+                    Takes::StringAndCounter => keys.extend([own.strings[0].clone(), own.counter.clone()]),
+                    Takes::Hash => keys.push(own.hash.clone()),
+                }
+            }
+        }
+        let args = [
+            format!("{};", world.checkers.history.calls.len()),
+            dice.pick(&[-3, -2, -1, 1, 2, 3]).to_string(),
+            (self.counter_base + (dice.up_to(8) as i64 - 4)).to_string(),
+            lifetime_ms(world, dice).to_string(),
+            dice.pick(&["a", "b", "c", "d", "e", "f", "g"]).repeat(FIELD_NAME_BYTES),
+        ];
+        (Key::data(""), scripts::eval(source, &keys, &args, writes && dice.percent(70)))
     }
 
     fn key<'a>(&self, kind: Kind, keys: &'a Keys, dice: &mut Dice) -> &'a Key {
@@ -278,12 +342,15 @@ impl Keys {
 
 fn draw_mix(dice: &mut Dice) -> Vec<Kind> {
     use Kind::*;
-    let theme: &[Kind] = match dice.up_to(19) {
+    let theme: &[Kind] = match dice.up_to(22) {
         0 | 1 => &[Limit, Limit, Read],
         2 => &[Fields, Fields, ReadFields],
         3 => &[Flush, Write, Read],
         4 => &[Walk, Write],
         5 => &[Joint, Joint, Write],
+        6 => &[Script, ReadScript],
+        7 => &[Script, Script, ReadScript, Count, Append, Resend],
+        8 => &[Script, Script, ReadScript, Limit, Fields],
         _ => return dice.mix(&Kind::ALL[..PLAIN_KINDS]),
     };
     let mut mix = dice.mix(Kind::ALL);
@@ -331,6 +398,8 @@ fn again(mut request: Transaction, kind: Kind, dice: &mut Dice) -> Transaction {
             request.steps.clear();
         } else if token.purpose != TokenUse::Outcome && dice.percent(5) {
             token.purpose = TokenUse::Once { fingerprint: 1 };
+        } else if dice.percent(10) {
+            scripts::forget_sources(&mut request);
         }
     }
     request
@@ -338,7 +407,7 @@ fn again(mut request: Transaction, kind: Kind, dice: &mut Dice) -> Transaction {
 
 /// A version of `key` that some client has read, most likely the latest.
 fn seen_version(key: &Key, calls: &[Call], dice: &mut Dice) -> Option<Version> {
-    let mut seen = calls.iter().rev().filter_map(|call| {
+    let mut seen = calls.iter().rev().filter(|call| call.is_from_client()).filter_map(|call| {
         let Some(Ok(Answer::Committed(outputs))) = &call.reply else { return None };
         outputs.iter().find_map(|(position, output)| match output {
             Output::Version(version) if call.transaction.steps[*position as usize].key == *key => {

@@ -59,12 +59,7 @@ impl World {
                 self.input(self.weather.disk_us, node, Input::FindDue { now_ms, most })
             }
             Effect::Walk(leg) => self.input(self.weather.disk_us, node, Input::Walk(leg)),
-            Effect::Reply(ticket, reply) => {
-                self.narrate(node, Topic::Client, || narration::reply(ticket, &reply));
-                self.coverage.see(Sight::of(&reply));
-                self.answered.push(ticket);
-                self.checkers.on_reply(ticket, reply, self.true_wall_us())?;
-            }
+            Effect::Reply(ticket, reply) => self.answer(node, ticket, reply)?,
             Effect::Report(event) => {
                 self.narrate(node, Topic::of_event(&event), || narration::event(&event));
                 self.process(node).recovered |= event == Event::Recovered;

@@ -11,11 +11,13 @@ mod moment;
 mod narration;
 mod network;
 mod predecessor;
+mod scripts;
 mod storage;
 mod turns;
 mod weather;
 
-use skein_data::{Answer, ShardId, Transaction};
+use skein_commands::script::Execution;
+use skein_data::{Answer, Map, ShardId, Transaction};
 use skein_protocol::{Index, Leg, Message, NodeId, Origin, Receipt, Refusal, Role, Settings, Status, Ticket};
 
 pub(crate) use self::cpu::{Cpu, Meter};
@@ -29,6 +31,7 @@ use self::storage::{Call, Storage};
 pub(crate) use self::storage::{Trouble, Volume};
 pub use self::weather::Weather;
 use crate::agenda::Agenda;
+use crate::check::history::Role as CallRole;
 use crate::check::{Checkers, Invariant, Verdict, ensure, serializability};
 use crate::coverage::Coverage;
 use crate::dice::Dice;
@@ -60,6 +63,8 @@ pub struct World {
     /// The true Unix time at which the run began.
     epoch_us: u64,
     agenda: Agenda<Event>,
+    /// The requests with scripts, between their runs.
+    executions: Map<Ticket, Execution>,
     links: Vec<Link>,
     lines: Option<Vec<Line>>,
     /// Only in a joint simulation. It comes last, for the machines' processes belong to it.
@@ -88,6 +93,7 @@ enum Input {
     Alarm,
     TurnOver,
     Request(Ticket, Transaction),
+    RunScripts(Ticket),
     Message(NodeId, Message),
     Unsent(NodeId, Message),
     PeerLost(NodeId),
@@ -150,6 +156,7 @@ impl World {
             lives: 0,
             epoch_us,
             agenda: Agenda::new(),
+            executions: Map::default(),
             links: vec![Link::default(); count * count],
             lines: None,
             storage,
@@ -236,13 +243,24 @@ impl World {
 
     /// A client sends a request to `node`. `None` if that is down.
     pub fn submit(&mut self, node: NodeId, transaction: Transaction) -> Option<Ticket> {
-        let (replica, node) = (node, self.answerer(node, true));
+        let node = self.answerer(node, true);
         self.machine(node).process.as_ref()?;
-        let ticket = self.checkers.on_request(replica, &transaction, self.true_wall_us());
-        self.checkers.history.calls[ticket as usize].node = node;
+        let role = self.checkers.history.role_of(&transaction);
+        let ticket = self.record_request(node, &transaction, role);
         self.narrate(node, Topic::Client, || narration::request(ticket, &transaction));
-        self.input(0, node, Input::Request(ticket, transaction));
+        let is_plain = role == CallRole::Plain;
+        self.input(
+            0,
+            node,
+            if is_plain { Input::Request(ticket, transaction) } else { Input::RunScripts(ticket) },
+        );
         Some(ticket)
+    }
+
+    fn record_request(&mut self, node: NodeId, transaction: &Transaction, role: CallRole) -> Ticket {
+        let ticket = self.checkers.on_request(self.replica_on(node), transaction, role, self.true_wall_us());
+        self.checkers.history.calls[ticket as usize].node = node;
+        ticket
     }
 
     /// What the client has been told, if anything yet.

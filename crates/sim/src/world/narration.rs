@@ -1,5 +1,6 @@
 //! Telling what happens, in words that a person can follow. It costs nothing unless it is turned on.
 
+use skein_data::script::Expected;
 use skein_data::{Answer, Condition, Deadline, LifetimeOp, Op, Output, Step, TokenUse, Transaction, Verdict};
 use skein_protocol::{
     Append, Block, Delivery, Entry, Event, Evidence, GroupMessage, Index, Message, Promise, Standing,
@@ -81,12 +82,20 @@ fn list<T>(items: impl IntoIterator<Item = T>, tell: impl Fn(T) -> String) -> St
 }
 
 pub(super) fn request(ticket: Ticket, transaction: &Transaction) -> String {
+    format!("is asked #{ticket}: {}", contents(transaction))
+}
+
+pub(super) fn attempt(request: Ticket, ticket: Ticket, transaction: &Transaction) -> String {
+    format!("has run #{request}, and tries #{ticket}: {}", contents(transaction))
+}
+
+fn contents(transaction: &Transaction) -> String {
     let token = transaction.token.iter().map(|token| {
         let verb = if token.purpose == TokenUse::Outcome { "outcome" } else { "once" };
         let sent = token.sent_ms.map(|sent_ms| format!(" sent {sent_ms}")).unwrap_or_default();
         format!("{verb} {}{sent}", token.key.name.escape_ascii())
     });
-    format!("is asked #{ticket}: {}", list(token.chain(transaction.steps.iter().map(step)), |text| text))
+    list(token.chain(transaction.steps.iter().map(step)), |text| text)
 }
 
 fn step(Step { key, op, .. }: &Step) -> String {
@@ -94,6 +103,19 @@ fn step(Step { key, op, .. }: &Step) -> String {
         Op::Set(value) => format!("set {key:?} {}", value.escape_ascii()),
         Op::Append(value) => format!("append {key:?} {}", value.escape_ascii()),
         Op::Flush => "flush".into(),
+        Op::Eval(eval) => {
+            let source = eval.source.as_deref().map(String::from_utf8_lossy).unwrap_or_default();
+            let words = eval.words.iter().map(|word| format!(" {:.16}", word.escape_ascii().to_string()));
+            format!(
+                "eval `{}`{}",
+                source.split_whitespace().collect::<Vec<_>>().join(" "),
+                words.collect::<String>()
+            )
+        }
+        Op::Expect(Expected::Output(output)) => format!("expect{}", outputs(&[(0, output.clone())])),
+        Op::Expect(other) => format!("expect {other:?}"),
+        Op::Return(reply) => format!("return {}", reply.escape_ascii()),
+        Op::Fail(text) => format!("fail {}", text.escape_ascii()),
         Op::Lifetime(op) => match &**op {
             LifetimeOp::Set { value, condition: None, deadline: Some(Deadline::In(ms)) } => {
                 format!("set {key:?} {} for {ms}", value.escape_ascii())
@@ -112,6 +134,10 @@ fn step(Step { key, op, .. }: &Step) -> String {
 pub(super) fn reply(ticket: Ticket, reply: &Result<Answer, Refusal>) -> String {
     match reply {
         Ok(Answer::Committed(found)) => format!("answers #{ticket}: committed{}", outputs(found)),
+        Ok(Answer::Stale(snapshots)) => {
+            let records = snapshots.iter().flat_map(|snapshot| &snapshot.records);
+            format!("answers #{ticket}: stale, with {}", list(records, |(key, _)| format!("{key:?}")))
+        }
         Ok(other) => format!("answers #{ticket}: {other:?}"),
         Err(refusal) => format!("refuses #{ticket}: {refusal}"),
     }
@@ -176,6 +202,7 @@ fn blocks(blocks: &[Block]) -> String {
         list(Entry::all_in(block), |entry| match entry {
             Entry::Propose(id, proposed) => format!("propose {id:?} at {:?}", proposed.stamp),
             Entry::Deliver { id, .. } => format!("deliver {id:?}"),
+            Entry::Amend(id, _) => format!("amend {id:?}"),
             Entry::Abandon(id) => format!("abandon {id:?}"),
             _ => "forget".into(),
         })

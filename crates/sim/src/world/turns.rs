@@ -55,6 +55,7 @@ impl World {
             Input::Admitted => {}
             Input::Alarm => return self.ring(node),
             Input::TurnOver => return self.end_turn(node),
+            Input::RunScripts(ticket) => return self.run_scripts(node, ticket),
             Input::Request(ticket, transaction) => {
                 if !self.admit(node, ticket, transaction) {
                     return self.carry_out(node, Effect::Reply(ticket, Err(Refusal::Overloaded)));
@@ -76,6 +77,7 @@ impl World {
     /// Puts a client's request in line for the event loop, if there is room.
     fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) -> bool {
         let (mut request, now_us) = (Prepared::new(transaction, &self.settings.slots), self.now_us);
+        self.program_of(ticket).into_iter().for_each(|program| request.attach_program(program.into()));
         if self.dice.percent(self.weather.sparse_percent) {
             request.mark_sparse(true);
         }
@@ -224,7 +226,7 @@ impl World {
         let process = self.process(node);
         let replica = &mut *process.replica.borrow_mut();
         match input {
-            Input::Alarm | Input::TurnOver | Input::Request(..) | Input::Admitted => {
+            Input::Alarm | Input::TurnOver | Input::Request(..) | Input::RunScripts(_) | Input::Admitted => {
                 unreachable!("these are never queued")
             }
             Input::Disk(event) => event.deliver(replica),

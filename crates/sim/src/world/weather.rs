@@ -25,6 +25,8 @@ pub struct Weather {
     pub(crate) snapshot_failure_percent: u64,
     /// The chance that a host gathers more input before it lets its replica work.
     pub(crate) batch_percent: u64,
+    /// The share of the runs of scripts that cannot have anything from their own node's store.
+    pub(crate) cold_cache_percent: u64,
     /// The share of the requests that are all that their clients wait for.
     pub(crate) sparse_percent: u64,
     /// Clients have been seen to time out.

@@ -25,6 +25,7 @@ pub struct Stage {
 pub fn settings(shards: u16) -> Settings {
     let mut settings = Settings::new(SlotMap::even(shards), 3);
     settings.timing.pace_us = 0;
+    settings.run_scripts = Some(skein_commands::script::rerun);
     settings
 }
 

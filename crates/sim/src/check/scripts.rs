@@ -1,0 +1,216 @@
+//! How the one machine of [`serializability`](super::serializability) runs a request with scripts: as Redis would, each
+//! command at once and on the true state.
+//!
+//! It shares only the interpreter and the single operations with the system. It records no steps and compares no
+//! expectations, so it does not rest on what it is to check.
+
+use std::collections::BTreeSet;
+
+use skein_data::script::{Cause, Eval, ScriptFailure};
+use skein_data::{Answer, Blob, Condition, Deadline, Fault, HashOp, Key, LifetimeOp, MapStore, Only, Op};
+use skein_data::{Output, Part, Record, Records, Rejection, Stamp, Step, TokenRecord, TokenUse, TokenWindow};
+use skein_data::{Transaction, Value, Verdict, Version, Write};
+use skein_lua::{Budget, Failure, Host, Invocation, Stop};
+
+use super::history::Call;
+
+/// What a request writes in `state`, if it gets its client's answer there. If all its shards have applied it, `applied` has
+/// the steps from their logs, and those must leave the same data.
+pub(super) fn writes(call: &Call, applied: Option<&[Step]>, state: &Records) -> Option<Vec<Write>> {
+    let stamp = call.decided.map(|decided| decided.stamp).unwrap_or_default();
+    let Transaction { steps, token } = &call.transaction;
+    let is_told = |answer: &Answer| call.reply.as_ref().is_none_or(|reply| reply.as_ref() == Ok(answer));
+    let token_alone = Part::from(Transaction { steps: Vec::new(), token: token.clone() });
+    let (answer, after) = match skein_data::certify(&token_alone, TokenWindow::default(), state) {
+        Verdict::Overruled(answer) => return is_told(&answer).then(Vec::new),
+        Verdict::No(rejection) => (Answer::Rejected(rejection), state.clone()),
+        _ => match steps.iter().find(|step| matches!(&step.op, Op::Eval(eval) if eval.source.is_none())) {
+            Some(step) => return is_told(&failure(step.position, Cause::NoSuchScript)).then(Vec::new),
+            None => Machine::new(state, stamp).run(steps),
+        },
+    };
+    let is_as_logged = applied.is_none_or(|steps| {
+        let mut machine = Machine::new(state, stamp);
+        // A step that fails changes nothing, and a script may have caught that.
+        steps.iter().for_each(|step| _ = machine.step(&step.key, &step.op));
+        machine.state == after
+    });
+    let keys: BTreeSet<_> = state.keys().chain(after.keys()).collect();
+    let changed = keys.into_iter().filter(|&key| state.get(key) != after.get(key));
+    let saved = token.iter().map(|token| {
+        let fingerprint = match token.purpose {
+            TokenUse::Once { fingerprint } => Some(fingerprint),
+            TokenUse::Outcome => None,
+        };
+        let value = Value::Token(Box::new(TokenRecord { fingerprint, answer: answer.clone() }));
+        (token.key.clone(), Some(Record { value, version: Version::default(), deadline_ms: Some(0) }))
+    });
+    (is_as_logged && is_told(&answer))
+        .then(|| changed.map(|key| (key.clone(), after.get(key).cloned())).chain(saved).collect())
+}
+
+fn failure(position: u32, cause: Cause) -> Answer {
+    Answer::ScriptFailed(Box::new(ScriptFailure { position, cause }))
+}
+
+struct Machine<'a> {
+    before: &'a Records,
+    state: Records,
+    stamp: Stamp,
+    /// The request's step that is running, and which call of its script, if it is one.
+    position: u32,
+    call: Option<u32>,
+    /// Each with the call that it befell.
+    rejections: Vec<(Rejection, Option<u32>)>,
+}
+
+impl<'a> Machine<'a> {
+    fn new(before: &'a Records, stamp: Stamp) -> Self {
+        Self { before, state: before.clone(), stamp, position: 0, call: None, rejections: Vec::new() }
+    }
+
+    /// The answer, and the state afterwards.
+    fn run(mut self, steps: &[Step]) -> (Answer, Records) {
+        let (mut outputs, mut raised) = (Vec::new(), None);
+        for Step { position, key, op } in steps {
+            (self.position, self.call) = (*position, None);
+            let output = match op {
+                Op::Guard(_) | Op::Require(_) => self.step_or_reject(key, op),
+                _ if raised.is_some() => None,
+                Op::Eval(eval) => {
+                    let error = |text| raised = Some(failure(*position, Cause::Error(text)));
+                    self.evaluate(eval).map_err(error).ok()
+                }
+                _ => self.step_or_reject(key, op),
+            };
+            outputs.extend(output.map(|output| (*position, output)));
+        }
+        let rank = |(rejection, call): &(Rejection, Option<u32>)| match *rejection {
+            Rejection::Conflict => (0, 0, None),
+            Rejection::Declined { position } => (1, position, *call),
+            Rejection::Failed { position, .. } => (2, position, *call),
+        };
+        let rejected = self.rejections.into_iter().min_by_key(rank).map(|least| match least {
+            (Rejection::Declined { position }, Some(call)) => {
+                failure(position, Cause::Rejected(Rejection::Declined { position: call }))
+            }
+            (Rejection::Failed { position, fault }, Some(call)) => {
+                failure(position, Cause::Rejected(Rejection::Failed { position: call, fault }))
+            }
+            (rejection, _) => Answer::Rejected(rejection),
+        });
+        match rejected.or(raised) {
+            Some(answer) => (answer, self.before.clone()),
+            None => (Answer::Committed(outputs), self.state),
+        }
+    }
+
+    fn evaluate(&mut self, eval: &Eval) -> Result<Output, Blob> {
+        let (keys, args) = eval.words.split_at(eval.keys);
+        let source = eval.source.as_ref().expect("a request with an unknown script does not run");
+        let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: 0 };
+        let (mut budget, mut reply) = (Budget { steps: 10_000_000, memory_bytes: 8 << 20 }, Vec::new());
+        match skein_lua::run(&invocation, self, &mut budget, &mut reply) {
+            Ok(()) => Ok(Output::String(reply.into())),
+            Err(Failure::Error(text)) => Err(text.into()),
+            Err(limit) => panic!("no simulated script reaches a limit, but one has: {limit:?}"),
+        }
+    }
+
+    /// Runs one operation as a transaction of its own.
+    fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, Rejection> {
+        let steps = vec![Step { position: self.position, key: key.clone(), op: op.clone() }];
+        let looks_back = matches!(op, Op::Guard(_) | Op::Require(_) | Op::Version);
+        let view = if looks_back { self.before } else { &self.state };
+        let part = Part::from(Transaction { steps, token: None });
+        let applied = skein_data::apply_alone(&part, TokenWindow::default(), self.stamp, view);
+        self.state.write(applied.writes);
+        match applied.verdict {
+            Verdict::Yes(mut outputs) => Ok(outputs.pop().map(|(_, output)| output)),
+            Verdict::No(rejection) => Err(rejection),
+            other => panic!("one operation gets {other:?}"),
+        }
+    }
+
+    /// For an operation whose failure undoes the request, though a script is not told of it.
+    fn step_or_reject(&mut self, key: &Key, op: &Op) -> Option<Output> {
+        self.step(key, op).map_err(|rejection| self.rejections.push((rejection, self.call))).ok()?
+    }
+}
+
+impl Host for Machine<'_> {
+    fn call(&mut self, words: &[&[u8]], _: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
+        self.call = Some(self.call.map_or(0, |call| call + 1));
+        let words: Vec<_> =
+            words.iter().map(|word| str::from_utf8(word).expect("scripts use text")).collect();
+        let (key, op) = (words.get(1).map_or(Key::all(), |name| Key::data(*name)), operation(&words));
+        let text = match words[0] {
+            "ADD" | "REQUIRE" | "FLUSHALL" => {
+                self.step_or_reject(&key, &op);
+                "+OK\r\n".into()
+            }
+            name => match (name, self.step(&key, &op)) {
+                ("SET", Ok(Some(Output::Integer(0)))) | (_, Ok(Some(Output::Nil))) => "$-1\r\n".into(),
+                ("SET", Ok(_)) => "+OK\r\n".into(),
+                (_, Ok(Some(Output::Integer(n)))) => format!(":{n}\r\n"),
+                (_, Ok(Some(Output::String(value)))) => bulk(&value),
+                (_, Ok(Some(Output::Fields { fields, .. }))) => {
+                    let pairs: String =
+                        fields.iter().map(|(name, value)| bulk(name) + &bulk(value)).collect();
+                    format!("*{}\r\n{pairs}", 2 * fields.len())
+                }
+                (_, Err(Rejection::Failed { fault, .. })) => format!("-{}\r\n", message(fault)),
+                other => panic!("a simulated script gets {other:?}"),
+            },
+        };
+        reply.extend_from_slice(text.as_bytes());
+        Ok(())
+    }
+}
+
+/// The commands that simulated scripts use.
+fn operation(words: &[&str]) -> Op {
+    let number = |word: &str| word.parse::<i64>().expect("a simulated script sends sound numbers");
+    let deadline = |word| Deadline::In(number(word) as u64);
+    let set = |value: &str, condition, ms| {
+        LifetimeOp::Set { value: value.into(), condition, deadline: Some(deadline(ms)) }.into()
+    };
+    match *words {
+        ["GET", _] => Op::Get,
+        ["EXISTS", _] => Op::Exists,
+        ["SET", _, value] => Op::Set(value.into()),
+        ["SET", _, value, "PX", ms] => set(value, None, ms),
+        ["SET", _, value, "NX", "PX", ms] => set(value, Some(Condition::Absent), ms),
+        ["DEL", _] => Op::Delete,
+        ["APPEND", _, tail] => Op::Append(tail.into()),
+        ["INCRBY", _, n] => Op::Increment(number(n)),
+        ["ADD", _, n] => Op::Add(number(n)),
+        ["REQUIRE", _, "GE", bound] => Op::Require(Condition::AtLeast(number(bound))),
+        ["REQUIRE", _, "LE", bound] => Op::Require(Condition::AtMost(number(bound))),
+        ["PTTL", _] => LifetimeOp::Left.into(),
+        ["PEXPIRE", _, ms] => LifetimeOp::Limit(deadline(ms), Only::default()).into(),
+        ["HGET", _, field] => HashOp::Get(field.into()).into(),
+        ["HSET", _, field, value] => HashOp::Set(field.into(), value.into()).into(),
+        ["HINCRBY", _, field, n] => HashOp::Increment(field.into(), number(n)).into(),
+        ["HDEL", _, field] => HashOp::Delete(field.into()).into(),
+        ["HLEN", _] => HashOp::Length.into(),
+        ["HGETALL", _] => HashOp::All.into(),
+        ["FLUSHALL"] => Op::Flush,
+        _ => panic!("the one machine does not know {words:?}"),
+    }
+}
+
+fn bulk(value: &Blob) -> String {
+    format!("${}\r\n{}\r\n", value.len(), String::from_utf8_lossy(value))
+}
+
+/// In Redis's words.
+fn message(fault: Fault) -> &'static str {
+    match fault {
+        Fault::WrongType => "WRONGTYPE Operation against a key holding the wrong kind of value",
+        Fault::NotAnInteger => "ERR value is not an integer or out of range",
+        Fault::Overflow => "ERR increment or decrement would overflow",
+        Fault::FieldNotAnInteger => "ERR hash value is not an integer",
+        other => panic!("a simulated script meets {other:?}"),
+    }
+}

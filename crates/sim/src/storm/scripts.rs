@@ -1,0 +1,209 @@
+//! The scripts that clients send.
+//!
+//! `ARGV` has a word that no other request has, a small number, a bound near the counters' base, a lifetime, and the name of
+//! a field. The one machine's time stands still, so no script shows more of a time to live than its sign.
+
+use skein_data::script::Eval;
+use skein_data::{Blob, Key, Op, Rights, Transaction};
+
+use crate::dice::Dice;
+
+/// Which keys a script is given of each shard that it touches.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Takes {
+    /// One or two, of strings and counters.
+    Any,
+    /// Both strings and the counter, in any order.
+    All,
+    /// A string, and then the counter.
+    StringAndCounter,
+    Hash,
+}
+
+pub(super) type Source = (Takes, &'static str);
+
+/// A read, a change and a write of each key.
+const APPEND: Source = (
+    Takes::Any,
+    "local seen = {}
+     for i, key in ipairs(KEYS) do
+       seen[i] = redis.call('GET', key) or ''
+       redis.call('SET', key, seen[i] .. ARGV[1])
+     end
+     return seen",
+);
+
+const WRITERS: &[Source] = &[
+    APPEND,
+    APPEND,
+    // It writes keys that it has not read.
+    (
+        Takes::All,
+        "local value = redis.call('GET', KEYS[1])
+         redis.call('SET', KEYS[#KEYS], (value or ''):sub(-8) .. ARGV[1])
+         return value",
+    ),
+    // Strings and overflows make it fail, and it goes on.
+    (
+        Takes::Any,
+        "local sums = {}
+         for i, key in ipairs(KEYS) do
+           sums[i] = redis.pcall('INCRBY', key, ARGV[2])
+           if type(sums[i]) == 'table' then redis.call('SET', key, ARGV[3]) end
+         end
+         return sums",
+    ),
+    (Takes::Any, "redis.call('ADD', KEYS[1], ARGV[2]) return redis.call('INCRBY', KEYS[#KEYS], 1)"),
+    // A booking, whose amount and bound follow from what it reads.
+    (
+        Takes::StringAndCounter,
+        "local fare = #(redis.call('GET', KEYS[1]) or '') % 3 + 1
+         redis.call('REQUIRE', KEYS[#KEYS], fare == 2 and 'LE' or 'GE', ARGV[3])
+         redis.call('ADD', KEYS[#KEYS], fare == 2 and fare or -fare)
+         return fare",
+    ),
+    // Every run of it claims the counter in the same way, but only some runs claim it at all.
+    (
+        Takes::StringAndCounter,
+        "local length = redis.call('APPEND', KEYS[1], ARGV[1])
+         if length % 5 > 0 then
+           redis.call('REQUIRE', KEYS[#KEYS], 'GE', ARGV[3])
+           redis.call('ADD', KEYS[#KEYS], ARGV[2])
+         end
+         return length",
+    ),
+    // Its error tells what it read, and undoes what it wrote.
+    (
+        Takes::Any,
+        "redis.call('APPEND', KEYS[#KEYS], ARGV[1])
+         local value = redis.call('GET', KEYS[1]) or ''
+         if (#value + ARGV[2]) % 2 == 0 then error('saw ' .. value) end
+         return value",
+    ),
+    // What it reads chooses the key that it writes, with or without looking.
+    (
+        Takes::All,
+        "local key = KEYS[2 + #(redis.call('GET', KEYS[1]) or '') % (#KEYS - 1)]
+         if ARGV[2] % 2 == 0 then return {key, redis.call('SET', key, ARGV[1])} end
+         return {key, redis.call('APPEND', key, ARGV[1])}",
+    ),
+    // Some runs only read.
+    (
+        Takes::Any,
+        "local value = redis.call('GET', KEYS[1])
+         if value and (#value + ARGV[2]) % 3 == 0 then return value end
+         return value and redis.call('DEL', KEYS[#KEYS]) or redis.call('SET', KEYS[#KEYS], ARGV[1])",
+    ),
+    // A lock, and a limiter.
+    (
+        Takes::Any,
+        "if redis.call('SET', KEYS[1], ARGV[3], 'NX', 'PX', ARGV[4]) then return 'taken' end
+         local left = redis.call('PTTL', KEYS[1])
+         if left == -1 or ARGV[2] % 2 == 0 then redis.call('PEXPIRE', KEYS[#KEYS], ARGV[4]) end
+         return {math.min(left, 1), math.min(redis.call('PTTL', KEYS[#KEYS]), 1)}",
+    ),
+    (
+        Takes::Any,
+        "local count = redis.call('INCRBY', KEYS[1], 1)
+         if redis.call('PTTL', KEYS[1]) < 0 then redis.call('SET', KEYS[#KEYS], ARGV[3], 'PX', ARGV[4]) end
+         return count",
+    ),
+    (
+        Takes::Hash,
+        "local old = redis.call('HGET', KEYS[1], ARGV[5])
+         if old and #old > 300 then return redis.call('HDEL', KEYS[#KEYS], ARGV[5]) end
+         if ARGV[2] == '3' then redis.call('HSET', KEYS[#KEYS], ARGV[5], ARGV[1] .. ('.'):rep(400)) end
+         return {old, redis.pcall('HINCRBY', KEYS[#KEYS], ARGV[5], 1), redis.call('HLEN', KEYS[1])}",
+    ),
+    // With a few more fields, a hash needs pages.
+    (
+        Takes::Hash,
+        "local count = redis.call('HLEN', KEYS[1])
+         for i = count, count + 2 do
+           redis.call('HSET', KEYS[#KEYS], string.char(97 + i % 7):rep(#ARGV[5]), count)
+         end
+         return count",
+    ),
+];
+
+/// Each of these takes as long as many others, or wipes out what they did.
+const RARE_WRITERS: &[Source] = &[
+    // Some runs are too long for an event loop.
+    (
+        Takes::Any,
+        "local length = redis.call('APPEND', KEYS[1], ARGV[1])
+         for i = 1, length % 2 * 160000 do end
+         return length",
+    ),
+    (
+        Takes::Any,
+        "local value = redis.call('GET', KEYS[1])
+         if value then redis.call('FLUSHALL') end
+         return {value, redis.call('APPEND', KEYS[#KEYS], ARGV[1])}",
+    ),
+];
+
+const READERS: &[Source] = &[
+    (
+        Takes::Any,
+        "local seen = {} for i, key in ipairs(KEYS) do seen[i] = redis.call('GET', key) end return seen",
+    ),
+    // Each key follows from the values before it, so each run finds only one more.
+    (
+        Takes::All,
+        "local seen, at = {}, 1
+         for i = 1, 4 do
+           seen[i] = redis.call('GET', KEYS[at])
+           at = 1 + (at + #(seen[i] or '')) % #KEYS
+         end
+         return seen",
+    ),
+    (
+        Takes::Any,
+        "local last = redis.call('GET', KEYS[#KEYS])
+         if last then error(last .. ' and ' .. (redis.call('GET', KEYS[1]) or 'nothing')) end
+         return redis.call('EXISTS', KEYS[1])",
+    ),
+    (Takes::Any, "return {math.min(redis.call('PTTL', KEYS[1]), 1), redis.call('GET', KEYS[#KEYS])}"),
+    (Takes::Hash, "return {redis.call('HGET', KEYS[1], ARGV[5]), redis.call('HGETALL', KEYS[#KEYS])}"),
+];
+
+/// The scripts of one seed.
+pub(super) struct Scripts {
+    pub writers: Vec<Source>,
+    pub readers: Vec<Source>,
+}
+
+impl Scripts {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let mut writers = dice.mix(WRITERS);
+        if dice.percent(10) {
+            writers.push(dice.pick(RARE_WRITERS));
+        }
+        Self { writers, readers: dice.mix(READERS) }
+    }
+}
+
+/// The operation that calls a script.
+pub fn eval(source: &str, keys: &[Key], args: &[String], has_written: bool) -> Op {
+    let names = keys.iter().map(|key| key.name.clone());
+    Op::Eval(Box::new(Eval {
+        sha1: skein_lua::sha1(source.as_bytes()),
+        source: Some(source.into()),
+        words: names.chain(args.iter().map(|word| Blob::from(&word[..]))).collect(),
+        keys: keys.len(),
+        rights: Rights::Admin,
+        is_read_only: false,
+        is_merged: false,
+        has_written,
+    }))
+}
+
+/// Makes a request one that names its scripts to a node which lacks them.
+pub(super) fn forget_sources(request: &mut Transaction) {
+    for step in &mut request.steps {
+        if let Op::Eval(eval) = &mut step.op {
+            eval.source = None;
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A node's part in a request with scripts: it drives the real [`Execution`], as a server's connection does.
+//!
+//! The request has a ticket, and so has each of its attempts. The replica sees only the attempts, and the client only the
+//! request.
+
+use skein_commands::script::{Attempt, Execution, Next, ScriptHost};
+use skein_data::{Answer, Key, Record, Records, SlotMap, Transaction};
+use skein_protocol::{NodeId, Refusal, Ticket};
+
+use super::{Input, Topic, World, narration};
+use crate::check::Verdict;
+use crate::check::history::Role;
+use crate::coverage::Sight;
+
+/// What one run knows of its node.
+struct Host<'a> {
+    slots: SlotMap,
+    node: NodeId,
+    unix_us: u64,
+    /// However far it lags. `None` stands for a cold cache.
+    store: Option<&'a Records>,
+}
+
+impl ScriptHost for Host<'_> {
+    fn slot_map(&self) -> SlotMap {
+        self.slots
+    }
+
+    fn unix_us(&self) -> u64 {
+        self.unix_us
+    }
+
+    fn stored(&self, key: &Key) -> Option<Option<Record>> {
+        let store = self.store.filter(|_| self.slots.shard_of(&key.name) == self.node.shard)?;
+        Some(store.get(key).cloned())
+    }
+}
+
+impl World {
+    /// Runs a request's scripts, and submits the attempt or answers the client.
+    pub(super) fn run_scripts(&mut self, node: NodeId, request: Ticket) -> Verdict {
+        let unix_us = self.clocks(node).wall_us;
+        let program = &self.checkers.history.calls[request as usize].transaction;
+        let mut execution =
+            self.executions.remove(&request).unwrap_or_else(|| Execution::new(program.clone(), unix_us));
+        let is_cached = !self.dice.percent(self.weather.cold_cache_percent);
+        let store = self.machine(node).process.as_ref().map(|process| &process.store.data);
+        let host = Host { slots: self.settings.slots, node, unix_us, store: store.filter(|_| is_cached) };
+        let next = match execution.run(&host, &mut 0) {
+            Next::RunSlow => execution.run_slow(&host),
+            next => next,
+        };
+        match next {
+            Next::Commit(attempt) => {
+                self.executions.insert(request, execution);
+                self.submit_attempt(node, request, attempt);
+                Ok(())
+            }
+            Next::Answer(answer) => {
+                self.coverage.see(Sight::AnsweredFromSnapshot);
+                self.answer(node, request, Ok(answer))
+            }
+            Next::GiveUp => self.answer(node, request, Err(Refusal::Blocked)),
+            Next::RunSlow => panic!("#{request} needs more than the full limits"),
+        }
+    }
+
+    fn submit_attempt(&mut self, node: NodeId, request: Ticket, Attempt { transaction, program }: Attempt) {
+        let role = Role::Attempt { request, has_program: program.is_some() };
+        let ticket = self.record_request(node, &transaction, role);
+        self.narrate(node, Topic::Transaction, || narration::attempt(request, ticket, &transaction));
+        self.input(0, node, Input::Request(ticket, transaction));
+    }
+
+    /// The request that goes along with an attempt, for its leader to run again.
+    pub(super) fn program_of(&self, ticket: Ticket) -> Option<Transaction> {
+        let calls = &self.checkers.history.calls;
+        let Role::Attempt { request, has_program: true } = calls[ticket as usize].role else { return None };
+        Some(calls[request as usize].transaction.clone())
+    }
+
+    /// Takes a replica's reply, to a plain request or to an attempt.
+    pub(super) fn answer(&mut self, node: NodeId, ticket: Ticket, reply: Result<Answer, Refusal>) -> Verdict {
+        let role = self.checkers.history.calls[ticket as usize].role;
+        let topic = if matches!(role, Role::Attempt { .. }) { Topic::Transaction } else { Topic::Client };
+        self.narrate(node, topic, || narration::reply(ticket, &reply));
+        self.coverage.see(Sight::of(&reply));
+        let Role::Attempt { request, .. } = role else {
+            self.answered.push(ticket);
+            return self.checkers.on_reply(ticket, reply, self.true_wall_us());
+        };
+        self.checkers.on_reply(ticket, reply.clone(), self.true_wall_us())?;
+        let mut execution = self.executions.remove(&request).expect("an attempt has an execution");
+        if let Some(reply) = reply.map(|answer| execution.on_answer(answer)).transpose() {
+            return self.answer(node, request, reply);
+        }
+        self.executions.insert(request, execution);
+        self.input(0, node, Input::RunScripts(request));
+        Ok(())
+    }
+}
