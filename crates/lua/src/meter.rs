@@ -9,7 +9,7 @@ use crate::Failure;
 
 /// How many bytes can be copied, scanned or allocated in one step.
 const BYTES_PER_STEP: usize = 8;
-const CPU_NANOS_PER_RUN: u64 = 10_000_000;
+const CPU_NANOS_PER_RUN: u64 = 3_000_000;
 const CPU_NANOS_PER_STEP: u64 = 20;
 /// A run this short never reads the CPU clock, which takes a system call.
 const UNTIMED: Duration = Duration::from_micros(500);
@@ -68,6 +68,12 @@ impl Meter {
         self.abort.set(None);
     }
 
+    /// Leaves only the limit on CPU time.
+    pub fn stop_counting(&self) {
+        self.left.set(u64::MAX);
+        self.check_clock_every(self.steps_per_check.get());
+    }
+
     pub fn check_clock_every(&self, steps: u64) {
         self.steps_per_check.set(steps);
         self.next_check.set(self.left().saturating_sub(steps));
@@ -92,13 +98,15 @@ impl Meter {
     pub fn abort(&self, reason: Abort) -> Abort {
         let reason = self.abort.get().unwrap_or(reason);
         self.abort.set(Some(reason));
+        if let Abort::OutOfSteps = reason {
+            self.left.set(0);
+        }
         reason
     }
 
     #[inline]
     pub fn charge(&self, steps: u64) -> Result<(), Abort> {
         let Some(left) = self.left.get().checked_sub(steps) else {
-            self.left.set(0);
             return Err(self.abort(Abort::OutOfSteps));
         };
         self.left.set(left);

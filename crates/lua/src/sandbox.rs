@@ -54,8 +54,8 @@ pub struct Sandbox {
 impl Sandbox {
     fn new() -> Self {
         let mut vm = Vm::new();
-        let mut unlimited = Budget { steps: u64::MAX, memory_bytes: usize::MAX };
-        let base = vm.prepare(None, &mut unlimited, |stack| {
+        let unlimited = Budget { steps: u64::MAX, memory_bytes: usize::MAX };
+        let base = vm.prepare(None, unlimited, |stack| {
             library::install(stack)?;
             stack.push_function(&Function::InPlace(note_error_line));
             Ok::<_, Raise>(())
@@ -99,14 +99,12 @@ impl Sandbox {
     /// Compiles a script or finds it in the cache. Both cost the same steps.
     fn load(&mut self, sha1: &[u8; 20], text: &[u8], budget: &mut Budget) -> Result<Rc<Script>, Failure> {
         if let Some(script) = self.scripts.get(sha1) {
-            let left = budget.steps.checked_sub(script.compile_steps);
-            budget.steps = left.unwrap_or(0);
-            return left.map(|_| script.clone()).ok_or(Failure::OutOfSteps);
+            return spend(budget, script.compile_steps).map(|()| script.clone());
         }
+        let (granted, compile_steps) = (*budget, source::compile_steps(text));
+        spend(budget, compile_steps)?;
         let body = source::parse(text)?.body;
-        let steps_before = budget.steps;
-        let snapshot = self.vm.prepare(Some(&self.base), budget, |stack| {
-            stack.meter().charge(source::compile_steps(body))?;
+        let prepared = self.vm.prepare(Some(&self.base), granted, |stack| {
             library::open_mentioned(stack, GLOBALS, body).map_err(|_| Failure::OutOfMemory)?;
             if stack.compile(body, c"@user_script") {
                 return make_room_for_runs(stack).map_err(|_| Failure::OutOfMemory);
@@ -115,8 +113,11 @@ impl Sandbox {
             Err(Failure::Error(error_text(
                 &[b"ERR Error compiling script (new function): ", message].concat(),
             )))
-        })?;
-        let script = Rc::new(Script { snapshot, compile_steps: steps_before - budget.steps });
+        });
+        if let Err(Failure::OutOfSteps) = prepared {
+            budget.steps = 0;
+        }
+        let script = Rc::new(Script { snapshot: prepared?, compile_steps });
         self.cached_bytes += script.snapshot.size();
         while self.cached_bytes > CACHE_BYTES
             && let Some(oldest) = self.order.pop_front()
@@ -127,6 +128,12 @@ impl Sandbox {
         self.scripts.insert(*sha1, script.clone());
         Ok(script)
     }
+}
+
+fn spend(budget: &mut Budget, steps: u64) -> Result<(), Failure> {
+    let left = budget.steps.checked_sub(steps);
+    budget.steps = left.unwrap_or(0);
+    left.map(drop).ok_or(Failure::OutOfSteps)
 }
 
 /// Grows the string table and the stack now, which every run would otherwise do again.

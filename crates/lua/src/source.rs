@@ -37,7 +37,7 @@ pub fn parse(text: &[u8]) -> Result<Source<'_>, Failure> {
     Ok(Source { body: &text[end..], is_read_only })
 }
 
-/// The steps that compiling `body` takes, apart from allocation.
+/// The steps that compiling `body` takes.
 ///
 /// The compiler appends each pending jump to a linked list by walking it, which is quadratic in the
 /// length of a chain of `or`, `and`, `elseif` or `break`. This counts them as if all formed one chain.

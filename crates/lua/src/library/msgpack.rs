@@ -159,6 +159,7 @@ fn unpack_table(stack: &mut Stack, rest: &mut &[u8], count: u64, is_map: bool, d
     let table = stack.push_table(0, 0)?;
     for position in 1..=count {
         if is_map {
+            stack.check_key_count(position as usize)?;
             unpack_value(stack, rest, depth + 1)?;
         } else {
             stack.push_number(position as f64);

@@ -12,9 +12,9 @@ pub const LIBRARY: Library = Library {
         ("foreach", Metered(meter_callback)),
         ("foreachi", Metered(meter_callback)),
         ("getn", Stock),
-        ("insert", Native(insert)),
+        ("insert", Metered(meter_insert)),
         ("maxn", Native(maxn)),
-        ("remove", Native(remove)),
+        ("remove", Metered(meter_remove)),
         ("setn", Stock),
         ("sort", Metered(meter_sort)),
     ],
@@ -24,7 +24,7 @@ pub const LIBRARY: Library = Library {
 /// The length of the first argument. A table with a few well-placed keys can claim to have a billion.
 fn length(stack: &Stack) -> Result<i32> {
     stack.table_argument(1)?;
-    Ok(stack.length(1).min(i32::MAX as usize - 1) as i32)
+    Ok(stack.length(1) as i32)
 }
 
 fn concat(stack: &mut Stack) -> Result<usize> {
@@ -50,37 +50,20 @@ fn concat(stack: &mut Stack) -> Result<usize> {
     return_bytes(stack, &output.0)
 }
 
-fn move_item(stack: &mut Stack, from: i32, to: i32) -> Result<()> {
-    stack.push_item(1, from);
-    stack.set_item(1, to);
-    stack.charge(2)
+/// Charges for shifting the items from the position in the second argument to the end.
+fn charge_shift(stack: &Stack, length: i32) -> Result<()> {
+    let position = stack.integer_argument(2, None)? as i32;
+    stack.charge(3 * (i64::from(length) - i64::from(position)).max(0) as u64)
 }
 
-fn insert(stack: &mut Stack) -> Result<usize> {
+fn meter_insert(stack: &mut Stack) -> Result<()> {
     require_writable(stack)?;
-    let end = length(stack)? + 1;
-    let position = match stack.arguments() {
-        2 => end,
-        3 => stack.integer_argument(2, None)? as i32,
-        _ => return Err("wrong number of arguments to 'insert'".into()),
-    };
-    (position..end).rev().try_for_each(|from| move_item(stack, from, from + 1))?;
-    stack.push_copy(stack.arguments());
-    stack.set_item(1, position);
-    Ok(0)
+    if stack.arguments() == 3 { charge_shift(stack, length(stack)?) } else { Ok(()) }
 }
 
-fn remove(stack: &mut Stack) -> Result<usize> {
-    let last = length(stack)?;
-    let position = stack.integer_argument(2, Some(last.into()))? as i32;
-    if !(1..=last).contains(&position) {
-        return Ok(0);
-    }
-    stack.push_item(1, position);
-    (position..last).try_for_each(|to| move_item(stack, to + 1, to))?;
-    stack.push_nil();
-    stack.set_item(1, last);
-    Ok(1)
+fn meter_remove(stack: &mut Stack) -> Result<()> {
+    let length = length(stack)?;
+    if stack.integer_argument(2, Some(0))? as i32 > 0 { charge_shift(stack, length) } else { Ok(()) }
 }
 
 fn maxn(stack: &mut Stack) -> Result<usize> {

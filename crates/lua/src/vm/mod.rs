@@ -6,9 +6,10 @@
 //! 1. [`Stack`] uses only API calls that run no metamethod, and checks their arguments first. What is
 //!    left is running out of memory, and the allocator never refuses while Rust code is calling Lua's
 //!    API. It marks the run as aborted instead, which the next charge reports.
-//! 2. Rust calls Lua code only through `lua_pcall`.
+//! 2. Rust runs and compiles Lua code only through `lua_pcall` and `lua_load`, which catch errors.
 //! 3. A library function returns its error as a value. `dispatch` raises it after the function's frames
-//!    are gone. `dispatch` and `count_hook` are the only Rust frames ever jumped over, and own nothing.
+//!    are gone. The only Rust frames ever jumped over are those of the callbacks that Lua
+//!    calls directly, such as `dispatch` and `count_hook`, and they own nothing.
 
 mod function;
 mod heap;
@@ -31,7 +32,11 @@ use crate::meter::{Abort, Meter, steps_for_bytes};
 /// The most VM instructions between two calls of the hook.
 const HOOK_INTERVAL: u64 = 128;
 /// What one instruction can take for each byte of the largest block, with a margin.
-const WORST_NANOS_PER_BYTE: u64 = 20;
+const WORST_NANOS_PER_BYTE: u64 = 12;
+/// The size of a slot in a table's hash part.
+const HASH_SLOT_BYTES: usize = 40;
+/// What passing one slot in a collision chain takes.
+const NANOS_PER_PROBE: u64 = 3;
 const HOOK_STEPS: u64 = 4;
 const ALLOCATION_STEPS: u64 = 4;
 const CALL_STEPS: u64 = 6;
@@ -96,15 +101,28 @@ impl Context {
         Ok(())
     }
 
-    /// Has the hook called every `interval` instructions, which are charged in advance.
+    /// Has the hook called every `interval` instructions. It charges for the next ones in advance.
     fn set_hook(&self, interval: u64) {
         self.hook_interval.set(interval);
         self.meter.check_clock_every(4 * interval);
-        _ = self.meter.charge(interval);
+
         // SAFETY: this only stores its arguments, and may be called at any point.
         unsafe {
             ffi::lua_sethook(self.state.get(), Some(count_hook), ffi::LUA_MASKCOUNT, interval as c_int)
         };
+    }
+
+    /// Fails, and aborts the run, if a table's hash part may not have so many slots.
+    ///
+    /// Lua's hash of a number is fixed, so keys can be chosen that collide only once their table has
+    /// doubled. One insertion then rehashes half as many keys as there are slots in quadratic time, and
+    /// nothing can interrupt it.
+    fn check_hash_slots(&self, slots: usize) -> Result<(), Abort> {
+        let probes = (slots as u64).saturating_pow(2) / 8;
+        if probes * NANOS_PER_PROBE > self.meter.cpu_limit_nanos() {
+            return Err(self.meter.abort(Abort::OutOfSteps));
+        }
+        Ok(())
     }
 
     /// One instruction can take time for each byte of a string or table, as in `a < b`. Checks the CPU time
@@ -159,14 +177,16 @@ impl Vm {
     }
 
     /// Calls `prepare` on the state `from`, or on an empty one, and takes a snapshot of what it leaves.
+    /// `budget` limits its memory and its CPU time. Its steps are not counted.
     pub fn prepare<E: From<Abort>>(
         &mut self,
         from: Option<&Snapshot>,
-        budget: &mut Budget,
+        mut budget: Budget,
         prepare: impl FnOnce(&mut Stack) -> Result<(), E>,
     ) -> Result<Snapshot, E> {
         self.context.with_heap(|heap| heap.is_preparing_image = true);
-        self.enter(from.unwrap_or(&self.empty), budget, Session::default(), |stack| {
+        self.enter(from.unwrap_or(&self.empty), &mut budget, Session::default(), |stack| {
+            stack.meter().stop_counting();
             prepare(stack)?;
             let image = self.context.with_heap(|heap| heap.save()).ok_or(Abort::OutOfMemory)?;
             Ok(Snapshot {
@@ -206,7 +226,9 @@ impl Vm {
         context.set_hook(HOOK_INTERVAL);
         context.largest_block.set(0);
         context.note_block(from.largest_block);
-        _ = context.check_memory(0);
+        _ = context
+            .check_memory(0)
+            .and(context.meter.charge(HOOK_INTERVAL + steps_for_bytes(from.size()) / 16));
         // SAFETY: the state is at its outermost level, and the session outlives the stack.
         let result = body(&mut unsafe { Stack::outermost(context) });
         context.with_heap(Heap::clear);
@@ -225,12 +247,16 @@ unsafe extern "C" fn allocate(
     // SAFETY: the user data is the context.
     let context = unsafe { &*context.cast::<Context>() };
     if new > old {
-        let allowed = context
+        _ = context
             .check_memory(new - old)
             .and(context.meter.charge(ALLOCATION_STEPS + steps_for_bytes(new)));
         // Small blocks are never refused, because Lua needs some to report an error. The hook ends the run.
         if new > heap::SMALL {
-            if allowed.is_err() && context.may_throw.get() {
+            // Lua does not say what a block is for, so a string of exactly such a size is limited too.
+            if old == 0 && new.is_multiple_of(HASH_SLOT_BYTES) && (new / HASH_SLOT_BYTES).is_power_of_two() {
+                _ = context.check_hash_slots(new / HASH_SLOT_BYTES);
+            }
+            if context.meter.status().is_err() && context.may_throw.get() {
                 return ptr::null_mut();
             }
             context.note_block(new);
@@ -319,9 +345,12 @@ impl Stack<'_> {
         let mut rest = source;
         // SAFETY: `lua_load` catches its errors, and pushes one value. The collector is stopped meanwhile,
         // because the parser does not anchor the chunk's name (CVE-2025-49844).
-        self.push_with(|state| unsafe {
+        let status = self.push_with(|state| unsafe {
             ffi::lua_gc(state, ffi::LUA_GCSTOP, 0);
-            ffi::lua_load(state, read, ptr::from_mut(&mut rest).cast(), name.as_ptr()) == ffi::LUA_OK
-        })
+            self.context.may_throw.set(true);
+            ffi::lua_load(state, read, ptr::from_mut(&mut rest).cast(), name.as_ptr())
+        });
+        self.context.may_throw.set(false);
+        status == ffi::LUA_OK
     }
 }

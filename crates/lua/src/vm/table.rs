@@ -16,6 +16,12 @@ impl Stack<'_> {
         index
     }
 
+    /// Aborts the run if a table may not have so many keys outside its array. The allocator enforces that
+    /// for Lua code, but cannot stop [`Self::set`].
+    pub fn check_key_count(&self, keys: usize) -> Result<()> {
+        Ok(self.context.check_hash_slots(keys.next_power_of_two())?)
+    }
+
     pub fn length(&self, table: Slot) -> usize {
         unsafe { ffi::lua_objlen(self.state, self.table_index(table)) }
     }

@@ -12,6 +12,10 @@ use crate::{LARGE, SMALL, cases, outcome};
 /// Half of what a node's threads have.
 const STACK_BYTES: usize = 1 << 20;
 
+/// Lua hashes a number to the sum of its two halves, modulo one less than the table's size.
+const COLLIDE: &str = "local function COLLIDE(S, f) \
+    for high = 0, 63 do for m = 1, S / 128 do f(2^52 + high * 2^32 + m * (S - 1) - high) end end end";
+
 /// Defines a table of 30 entries whose length is 2^29, because `#` probes the powers of two.
 fn huge_table() -> String {
     let entries: String = (0..=29).map(|power| format!("[2^{power}] = 1, ")).collect();
@@ -40,13 +44,11 @@ fn hostile_sources() -> Vec<(&'static str, String)> {
 }
 
 fn attack(budget: Budget, size: usize) {
-    let huge = huge_table();
+    let helpers = [("HUGE", huge_table()), ("COLLIDE", COLLIDE.to_owned())];
     let listed = cases(include_str!("attacks.txt")).map(|case| {
         let (allowed, script) = case.split_once(" <= ").unwrap();
-        (
-            allowed,
-            format!("local N = {size} {}; {script}", if script.contains("HUGE") { &huge } else { "local _" }),
-        )
+        let helper = helpers.iter().find(|(name, _)| script.contains(name)).map_or("", |(_, code)| code);
+        (allowed, format!("local N = {size} {helper}; {script}"))
     });
     let attacks: Vec<_> = listed.chain(hostile_sources()).collect();
     let run_all = move || {

@@ -69,6 +69,34 @@ fn a_run_can_end_at_any_step_and_any_byte() {
 }
 
 #[test]
+fn a_table_may_have_as_many_keys_as_can_be_rehashed_in_time() {
+    let fill = |keys: usize, budget| {
+        outcome(&format!("local t = {{}} for i = 1, {keys} do t[-i] = 1 end return 1"), budget)
+    };
+    assert_eq!([fill(2048, SMALL), fill(2049, SMALL)], [":1", "OutOfSteps"]);
+    assert_eq!([fill(65_536, LARGE), fill(65_537, LARGE)], [":1", "OutOfSteps"]);
+    assert_eq!(outcome("local t = {} for i = 1, 1e6 do t[i] = 1 end return #t", LARGE), ":1000000");
+}
+
+/// A panic in a library function would stop the node.
+#[test]
+fn no_arguments_make_a_library_function_panic() {
+    let mut completed = 0;
+    for seed in 0..std::env::var("LUA_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap()) {
+        let mut budget = Budget { steps: 1_000_000, ..LARGE };
+        let result = run_on(
+            &mut FakeHost::default(),
+            include_str!("wild_calls.lua"),
+            &[&format!("{seed}")],
+            &mut budget,
+        );
+        assert!(!matches!(result, Err(Failure::Error(_))), "seed {seed}: {result:?}");
+        completed += usize::from(result.is_ok());
+    }
+    assert!(completed > 0);
+}
+
+#[test]
 fn garbage_does_not_count_for_ever() {
     let source = "for i = 1, 2e5 do local _ = {i .. ('x'):rep(i % 2000)} end return 1";
     assert_eq!(outcome(source, Budget { steps: 1 << 30, ..SMALL }), ":1");
