@@ -1,13 +1,17 @@
-//! A logged verdict stands, whatever passes its transaction.
+//! A logged verdict stands, whatever passes its transaction. If a replica's data contradicts one, the manual gives a way back.
 
+use std::fs;
+use std::sync::mpsc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use skein_cluster::Spec;
 use skein_cluster::resp::Reply;
+use skein_cluster::{ClusterStatus, Fault, Spec};
 use skein_data::limits::MAX_VALUE_BYTES;
+use skein_data::{Key, Record, Value, Version};
+use skein_storage::{DataDir, Loaded};
 
-use crate::harness::{Cluster, ok, text};
+use crate::harness::{Cluster, eventually, ok, text};
 use crate::limits::restart_all;
 
 /// Long enough for a command to reach the leader between another's vote and its delivery.
@@ -63,4 +67,142 @@ fn an_add_that_passes_a_block_at_the_cost_limit_does_not_change_its_verdict() {
         let sum = cluster.ask(&follower, &[format!("GET {}", counter(number))]);
         assert_eq!(sum, text(1 + u8::from(committed)));
     }
+}
+
+const SHARD_0: [&str; 3] = ["s0a", "s0b", "s0c"];
+
+/// Two sales of seats on shard 0, paid on shard 1, that are in the logs and in no checkpoint.
+struct Sales {
+    cluster: Cluster,
+    seats: [String; 2],
+    wallet: String,
+}
+
+impl Sales {
+    fn new() -> Self {
+        let cluster = Cluster::start(2);
+        let (seats, wallet) = (["seat1", "seat2"].map(|name| cluster.key(0, name)), cluster.key(1, "wallet"));
+        let sales = Self { cluster, seats, wallet };
+        sales.seats.iter().for_each(|seat| sales.sell(seat));
+        // Once this has committed, so have the entries that log the sales' verdicts.
+        assert_eq!(sales.cluster.ask("s0a", &[format!("PERSIST {}", sales.seats[1])]), Reply::Integer(0));
+        sales
+    }
+
+    fn sell(&self, seat: &str) {
+        let block =
+            format!("MULTI,ONCE {seat},REQUIRE {seat} ABSENT,SET {seat} ann,ADD {} -1,EXEC", self.wallet);
+        let reply = self.cluster.ask("s1a", &block.split(',').collect::<Vec<_>>());
+        assert_eq!(reply, Reply::Array(vec![ok(); 4]));
+    }
+
+    /// Kills shard 0, and gives the seats to somebody else in these nodes' stores, with valid checksums.
+    fn falsify(&self, ids: &[&str]) {
+        let local = &self.cluster.local;
+        SHARD_0.iter().for_each(|id| self.cluster.fault(Fault::Kill, id));
+        for id in ids {
+            let dir = DataDir::open(&local.data_dir(id), &local.config().cluster.to_string(), 0, id).unwrap();
+            let (report, reports) = mpsc::channel();
+            let Loaded { mut writer, checkpoint, .. } =
+                dir.load(1 << 20, move |saved| drop(report.send(saved))).unwrap();
+            let record =
+                Record { value: Value::String("bob".into()), version: Version::default(), deadline_ms: None };
+            writer.write(
+                self.seats.iter().map(|seat| (Key::data(seat.clone()), Some(record.clone()))).collect(),
+            );
+            writer.checkpoint(checkpoint);
+            reports.recv().unwrap().unwrap();
+        }
+    }
+
+    /// Restarts shard 0's nodes, as a supervisor would, until each of `ids` has stopped at the sale of `seat`. Returns the
+    /// transaction that they name.
+    fn run_until_stopped(&self, ids: &[&str], seat: &str) -> String {
+        let cluster = &self.cluster;
+        SHARD_0.iter().for_each(|id| cluster.fault(Fault::Kill, id));
+        let earlier: Vec<_> = ids.iter().map(|id| cluster.log(id).len()).collect();
+        let mut named = Vec::new();
+        eventually("the nodes to stop", || {
+            for id in SHARD_0.iter().filter(|id| cluster.local.pid(id).is_none()) {
+                // It may have stopped again before this returns.
+                drop(cluster.local.fault(Fault::Restart, id));
+            }
+            let name = |(id, &earlier): (&&str, &usize)| {
+                let log = cluster.log(id);
+                let is_it = |line: &&str| line.contains("It has stopped") && line.contains(seat);
+                let line = log[earlier..].lines().find(is_it)?;
+                assert!(
+                    line.contains("which committed on shards [0, 1]") && !log.contains("panicked"),
+                    "{log}"
+                );
+                Some(line.split_once("transaction ")?.1.split_once(',')?.0.to_owned())
+            };
+            named = ids.iter().zip(&earlier).filter_map(name).collect();
+            named.len() == ids.len()
+        });
+        assert!(named.iter().all(|name| *name == named[0]), "{named:?}");
+        named.remove(0)
+    }
+
+    fn force_apply(&self, words: &str) {
+        for id in SHARD_0 {
+            fs::write(self.cluster.local.data_dir(id).join("force-apply"), format!("{words}\n")).unwrap();
+        }
+    }
+
+    fn rebuild(&self, id: &str) {
+        self.cluster.fault(Fault::Kill, id);
+        fs::write(self.cluster.local.data_dir(id).join("rebuild"), "").unwrap();
+        self.cluster.fault(Fault::Restart, id);
+        self.cluster.wait_until(ClusterStatus::is_whole);
+    }
+
+    /// Every replica has both sales, whole and once.
+    fn check(&self) {
+        for id in SHARD_0 {
+            self.cluster.make_leader(id);
+            for seat in &self.seats {
+                self.sell(seat);
+                assert_eq!(self.cluster.ask(id, &[format!("GET {seat}")]), text("ann"));
+            }
+        }
+        assert_eq!(self.cluster.ask("s1a", &[format!("GET {}", self.wallet)]), text(-2));
+    }
+}
+
+#[test]
+fn one_replica_that_stops_at_a_verdict_mismatch_is_rebuilt() {
+    let sales = Sales::new();
+    sales.falsify(&["s0c"]);
+    sales.run_until_stopped(&["s0c"], &sales.seats[0]);
+    sales.rebuild("s0c");
+    sales.check();
+}
+
+#[test]
+fn a_whole_shard_that_stops_at_verdict_mismatches_is_forced_past_them_one_by_one() {
+    let (sales, mut named) = (Sales::new(), String::new());
+    sales.falsify(&SHARD_0);
+    sales.run_until_stopped(&SHARD_0, &sales.seats[0]);
+    for seat in &sales.seats {
+        named += &format!("{}\n", sales.run_until_stopped(&SHARD_0, seat));
+        sales.force_apply(&named);
+    }
+    restart_all(&sales.cluster);
+    sales.check();
+}
+
+#[test]
+fn a_majority_that_stops_is_forced_past_all_mismatches_and_the_other_replica_is_rebuilt() {
+    let sales = Sales::new();
+    sales.falsify(&["s0a", "s0b"]);
+    sales.run_until_stopped(&["s0a", "s0b"], &sales.seats[0]);
+    sales.force_apply("all");
+    restart_all(&sales.cluster);
+    for id in ["s0a", "s0b"] {
+        eventually("both sales to be reported", || sales.cluster.log(id).matches("forced past").count() == 2);
+    }
+    assert!(!sales.cluster.log("s0c").contains("forced past"));
+    sales.rebuild("s0c");
+    sales.check();
 }

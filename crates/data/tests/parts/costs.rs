@@ -168,6 +168,20 @@ fn a_replay_keeps_to_the_vote_whatever_the_part_costs_now() {
     }
 }
 
+#[test]
+fn a_replay_on_other_data_says_so_and_ignores_conditions_but_not_failures() {
+    let sale = transaction([("a", Op::Require(Condition::Absent)), ("b", Op::Add(1)), ("a", Op::Add(1))]);
+    for (found, keys_written) in [("7", 2), ("no number", 0)] {
+        let (mut database, voted) = (Database::default(), Verdict::Yes(Vec::new()));
+        database.run(transaction([("a", Op::Set(found.into()))]));
+        let Database { records, window, .. } = database;
+        let replayed =
+            replay(u64::MAX, &voted, &sale.clone().into(), window, Stamp::default(), &records).unwrap();
+        assert_eq!(replayed.verdict, Verdict::No(Rejection::Declined { position: 0 }));
+        assert_eq!(replayed.writes.len(), keys_written);
+    }
+}
+
 proptest! {
     /// A new leader votes again, and adds may have passed the part since the first vote.
     #[test]
