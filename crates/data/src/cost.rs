@@ -4,7 +4,7 @@
 //!
 //! Votes are not logged, and a new leader must repeat its predecessor's. Commuting adds may create a counter or change its
 //! digits in between. So a value no longer than an integer costs the same as no value, and whatever charges for a record, or
-//! decides not to, must look only at its [`Cost`].
+//! decides not to, must look only at its [`Cost`]. For the same reason a change to the meter changes the wire and disk formats.
 
 use std::ops::{Add, AddAssign};
 

@@ -27,3 +27,4 @@ mod starving;
 mod throttle;
 mod time;
 mod timers;
+mod verdicts;
