@@ -27,6 +27,8 @@ A few words come up everywhere:
 - [A backlog must drain](backlogs.md)
 - [Retry storms](retry-storms.md)
 - [What a transaction may cost](cost-limits.md)
+- [A logged verdict stands](logged-verdicts.md)
+- [A token's lifetime counts from its outcome](token-lifetimes.md)
 - [Verifying a leader before a write](verifying-leaders.md)
 - [Replacing a server](replacing-a-server.md)
 - [Restarting one of five while another is down](five-replicas.md)
