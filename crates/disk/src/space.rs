@@ -43,8 +43,9 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
     let (mut full_at, mut checkpoint_at) = (None, Instant::now());
     let (mut unsaved_bytes, mut written_at) = (0, Instant::now());
     loop {
+        let has_failed = write_failed.swap(false, Relaxed) | store.take_write_failure();
         // A disk that cannot even be asked will soon fail a save, which says why.
-        let full = reserve.review(store.reclaim_bytes(), write_failed.swap(false, Relaxed)).unwrap_or(false);
+        let full = reserve.review(store.reclaim_bytes(), has_failed).unwrap_or(false);
         if is_full.swap(full, Relaxed) != full {
             node.post(Event::DiskFull(full));
         }

@@ -5,6 +5,7 @@ use std::hint::black_box;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use skein_data::Space;
 use skein_env::thread::{self, JoinHandle};
@@ -93,7 +94,9 @@ impl Flusher<'_> {
             let may_purge = self.wants_pass || self.skipped || !self.unpurged.is_empty();
             let outcome = match self.store.catalog.next_task(!self.swamped(), may_purge, SURVEY_EVERY) {
                 Task::Stop => return Ok(()),
-                Task::Flush(pending) => self.flush(&pending),
+                Task::Flush(pending) => self.flush(&pending).inspect_err(|error| {
+                    self.store.found_no_room.fetch_or(matches!(error, Error::DiskFull { .. }), Relaxed);
+                }),
                 Task::Collect(id) => self.collect(id),
                 Task::Purge => self.purge_next(),
                 Task::Rest => Ok(()),

@@ -40,7 +40,7 @@ mod tests;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 use skein_data::{Due, Key, Record, Space, Write};
 use skein_env::thread::{self, JoinHandle};
@@ -79,6 +79,8 @@ struct Store {
     earliest_ms: AtomicU64,
     /// The writer's, for others to read.
     dirty_bytes: AtomicU64,
+    /// A checkpoint has not fitted on the disk.
+    found_no_room: AtomicBool,
 }
 
 impl Store {
@@ -118,7 +120,14 @@ pub(crate) fn open(
     let checkpoint = layout.checkpoint.clone();
     let memory = Memory::new(row_cache_bytes, layout.sequence);
     let catalog = Catalog::new(folder, label, layout, listener);
-    let store = Arc::new(Store { memory, catalog, shelf, earliest_ms: 0.into(), dirty_bytes: 0.into() });
+    let store = Arc::new(Store {
+        memory,
+        catalog,
+        shelf,
+        earliest_ms: 0.into(),
+        dirty_bytes: 0.into(),
+        found_no_room: false.into(),
+    });
     let opened = store.catalog.layout();
     let flusher = thread::Builder::new().name("store-flush".into());
     let flusher = flusher.spawn({
@@ -245,6 +254,11 @@ impl Reader {
     pub fn reclaim_bytes(&self) -> u64 {
         let (layout, unsaved_bytes) = (self.store.catalog.layout(), self.unsaved_bytes());
         unsaved_bytes + layout.tables().map(|table| table.bytes()).fold(unsaved_bytes, u64::max)
+    }
+
+    /// Whether a checkpoint has found no room since the last call.
+    pub fn take_write_failure(&self) -> bool {
+        self.store.found_no_room.swap(false, Relaxed)
     }
 
     /// While this is set, the store gives back the space of dead rows after each checkpoint, whatever that costs.
