@@ -135,6 +135,7 @@ impl Group {
         }
         self.commit = self.commit.max(append.commit.min(follower.matched));
         self.everyone_holds = append.everyone_holds;
+        self.silences.adopt(append.silent_ms);
         if !follower.may_ack(append.ballot, &self.log, cx) {
             self.saving.send_after(from, GroupMessage::Present(append.ballot));
         }

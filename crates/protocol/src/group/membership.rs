@@ -68,8 +68,8 @@ impl Membership {
     }
 }
 
-/// For how long each peer has left this replica's appends unanswered. Only time as leader counts, for a follower hears
-/// no other follower. It adds up over terms, so that a lead which moves back and forth does not keep a dead peer in.
+/// For how long each replica has left its leaders' appends unanswered. Only a leader can count that, for a follower hears no
+/// other follower. It passes the counts on in its appends, so that a lead which moves does not keep a dead peer in.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Silences {
     lasted_us: [u64; MAX_REPLICAS],
@@ -81,9 +81,18 @@ impl Silences {
         self.lasted_us[usize::from(peer.replica)] = 0;
     }
 
+    pub fn report_ms(&self) -> [u32; MAX_REPLICAS] {
+        self.lasted_us.map(|lasted_us| u32::try_from(lasted_us / 1_000).unwrap_or(u32::MAX))
+    }
+
+    pub fn adopt(&mut self, lasted_ms: [u32; MAX_REPLICAS]) {
+        self.lasted_us = lasted_ms.map(|lasted_ms| u64::from(lasted_ms) * 1_000);
+    }
+
     fn count(&mut self, elected_us: u64, cx: &Context) {
         let passed_us = cx.now_us - std::mem::replace(&mut self.counted_us, cx.now_us).max(elected_us);
-        self.lasted_us.iter_mut().for_each(|lasted_us| *lasted_us += passed_us);
+        cx.peers().for_each(|peer| self.lasted_us[usize::from(peer.replica)] += passed_us);
+        self.end(cx.me);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Block, HardState, Index, Life, NodeId, Position};
+use crate::{Ballot, Block, HardState, Index, Life, MAX_REPLICAS, NodeId, Position};
 
 /// A node gets answers from a follower, and none from its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -152,6 +152,8 @@ pub struct Append {
     pub established: bool,
     /// How much of the log every replica holds.
     pub everyone_holds: Index,
+    /// For how long each replica has not answered this leader and those before it.
+    pub silent_ms: [u32; MAX_REPLICAS],
     /// The follower raises its clock to this.
     pub clock: u64,
     /// Counts the leader's messages. The ack repeats it.

@@ -202,3 +202,15 @@ fn a_silence_from_an_earlier_term_excludes_nobody() -> Outcome {
     }
     Ok(())
 }
+
+#[test]
+fn a_dead_peer_is_excluded_in_time_although_the_lead_moves() -> Outcome {
+    let mut stage = Stage::new(settings(1))?;
+    stage.world.crash(node("s0c")?, 0);
+    stage.run(6_000 * DELAY_US)?;
+    stage.world.hand_over(node("s0a")?);
+    stage.run(2_000 * DELAY_US)?;
+    ensure(stage.world.leader(0) == Some(node("s0b")?), stage.world.leader(0))?;
+    let excluded = stage.world.status(node("s0a")?).ok_or("it is down")?.excluded;
+    ensure(excluded.contains(2), excluded)
+}

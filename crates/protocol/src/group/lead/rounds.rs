@@ -182,6 +182,7 @@ impl Group {
             commit: self.commit,
             established: self.commit >= start,
             everyone_holds: self.everyone_holds,
+            silent_ms: self.silences.report_ms(),
             clock: self.hard.clock,
             round,
             listeners: Vec::new(),
