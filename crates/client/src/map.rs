@@ -65,7 +65,7 @@ impl Map {
     }
 
     /// A shard's client ports, the likely leader's first.
-    pub(crate) fn replicas(&self, shard: ShardId) -> &Arc<[String]> {
+    pub fn replicas(&self, shard: ShardId) -> &Arc<[String]> {
         &self.shards[usize::from(shard)]
     }
 

@@ -85,6 +85,47 @@ async fn a_write_in_doubt_is_never_called_refused() {
 }
 
 #[tokio::test]
+async fn scripts_are_sent_in_full_to_a_node_that_lacks_them() {
+    let cluster = StandIn::start(2, correct).unwrap();
+    let client = connect(&cluster).await;
+    let pay = Script::new("redis.call('GET', KEYS[1]) redis.call('REQUIRE', KEYS[1], 'GE', 1) return 'paid'");
+    let echo = Script::new("return ARGV[1]");
+    let both =
+        Transaction::new().command(echo.call(0).arg("one")).add("{b}", 1).command(pay.call(1).key("{a}"));
+    assert_eq!(client.commit(&both).await.unwrap(), Outcome::DeclinedInScript { step: 2, call: 1 });
+    client.set("{a}", "1").await.unwrap();
+    let replies = vec![Reply::String("one".into()), Reply::Ok, Reply::String("paid".into())];
+    assert_eq!(client.commit(&both).await.unwrap(), Outcome::Committed(replies));
+
+    let run = Script::read_only("return redis.call(ARGV[1], KEYS[1])");
+    assert_eq!(client.read(run.call(1).key("{b}").arg("GET")).await.unwrap(), Reply::String("1".into()));
+    assert!(matches!(client.read(run.call(1).key("{b}").arg("DEL")).await, Err(Error::Rejected(_))));
+
+    let (mut plain, token) = (Connection::open(&cluster.address(1)).await.unwrap(), Token::new("plain"));
+    assert!(plain.commit(&both, &token).await.unwrap_err().is_no_script());
+    assert!(matches!(plain.commit(&both.with_sources(), &token).await, Ok(Outcome::Committed(_))));
+}
+
+#[tokio::test]
+async fn a_script_in_doubt_stays_so_after_noscript() {
+    let mut attempts = 0;
+    let cluster = StandIn::start(1, move |node, store, transaction| {
+        attempts += 1;
+        match attempts {
+            // The second is the resend by digest, and the next ones have the source.
+            1 => Response::HangUp,
+            3..6 => Response::Refuse,
+            _ => correct(node, store, transaction),
+        }
+    });
+    let cluster = cluster.unwrap();
+    let client = connect(&cluster).await;
+    client.read(Command::new("PING")).await.unwrap();
+    let call = Script::new("return redis.call('INCR', KEYS[1])").call(1).key("n");
+    assert_eq!(client.with_patience(Duration::ZERO).write(call).await.unwrap(), Reply::Integer(1));
+}
+
+#[tokio::test]
 async fn requests_follow_a_failover_and_apply_once() {
     for fate in [Health::Dead, Health::Paused] {
         let cluster = StandIn::start(1, correct).unwrap();

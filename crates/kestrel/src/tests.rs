@@ -15,6 +15,10 @@ fn plan() -> Plan {
     Plan::new(1_000, Duration::from_millis(1_500))
 }
 
+fn scripts() -> Plan {
+    Plan { style: Style::Script, ..plan() }
+}
+
 /// Nothing answers on the HTTP ports, so the report has no figures from the nodes.
 pub(crate) fn target(cluster: &StandIn, shards: usize) -> Target {
     let node = |node: usize| NodeConfig {
@@ -51,9 +55,13 @@ fn is_booking(transaction: &Transaction) -> bool {
 }
 
 /// A cluster that is correct but for what `bug` does with one booking, which would have committed.
-fn once(mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
+fn once(bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
+    once_in(plan(), bug)
+}
+
+fn once_in(plan: Plan, mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
     let mut struck = false;
-    run(4, plan(), move |store, transaction| {
+    run(4, plan, move |store, transaction| {
         let requirements = transaction.steps.iter().filter(|step| !step.op.writes()).cloned().collect();
         let passes =
             matches!(store.run(&Transaction { steps: requirements, token: None }), Answer::Committed(_));
@@ -93,6 +101,8 @@ fn a_correct_cluster_is_clean_under_every_kind_of_traffic() {
         (3, Plan { traffic: Traffic::CrossShard, style: Style::Plain, ..plan() }),
         (4, Plan { traffic: Traffic::ReadHeavy, archive_bytes: 1 << 20, archive_reads: 100, ..plan() }),
         (5, Plan { style: Style::Watch, ..plan() }),
+        (3, Plan { traffic: Traffic::HotCounters, ..scripts() }),
+        (2, Plan { traffic: Traffic::ReadHeavy, style: Style::PlainScript, ..plan() }),
     ];
     each(cases, |(shards, plan)| {
         let report = run(shards, plan, correct);
@@ -100,12 +110,13 @@ fn a_correct_cluster_is_clean_under_every_kind_of_traffic() {
         assert!(report.booked > 0 && report.declined > 0 && report.findings.keys_checked > 3 * report.booked);
         assert_eq!(report.series.iter().map(|bucket| bucket.offered).sum::<u64>(), report.offered);
         assert!(report.to_html().contains("no seat sold twice"));
+        assert_eq!(report.to_string().contains("bookings as scripts"), report.client.is_script());
     });
 }
 
 #[test]
 fn lost_replies_and_refusals_leave_a_correct_cluster_clean() {
-    each([Style::Skein, Style::Plain, Style::Watch], |style| {
+    each([Style::Skein, Style::Plain, Style::Watch, Style::Script, Style::PlainScript], |style| {
         let mut bookings = 0;
         let report = run(4, Plan { style, ..plan() }, move |store, transaction| {
             bookings += usize::from(is_booking(&transaction));
@@ -248,17 +259,19 @@ fn one_booking_that_is_never_answered_is_found() {
 
 #[test]
 fn bookings_that_commit_unanswered_are_only_unknown() {
-    let mut bookings = 0;
-    // Enough of them that some keep a rival from the seat.
-    let report = run(4, plan(), move |store, transaction| {
-        bookings += usize::from(is_booking(&transaction));
-        match bookings % 4 {
-            0 | 1 if is_booking(&transaction) => (store.run(&transaction), Response::Withhold).1,
-            2 if is_booking(&transaction) => Response::Withhold,
-            _ => correct(store, transaction),
-        }
+    each([plan(), scripts()], |plan| {
+        let mut bookings = 0;
+        // Enough of them that some keep a rival from the seat.
+        let report = run(4, plan, move |store, transaction| {
+            bookings += usize::from(is_booking(&transaction));
+            match bookings % 4 {
+                0 | 1 if is_booking(&transaction) => (store.run(&transaction), Response::Withhold).1,
+                2 if is_booking(&transaction) => Response::Withhold,
+                _ => correct(store, transaction),
+            }
+        });
+        assert!(report.findings.violations.keys().eq([&Violation::UnknownOutcome]), "{report}");
     });
-    assert!(report.findings.violations.keys().eq([&Violation::UnknownOutcome]), "{report}");
 }
 
 #[test]
@@ -279,4 +292,42 @@ fn an_unanswered_booking_is_audited_like_any_other() {
 #[test]
 fn one_senseless_reply_is_found() {
     assert_finds(&once(|_, _| Response::Answer(Answer::TokenMisused)), Violation::WrongReply);
+}
+
+#[test]
+fn a_script_that_lacks_any_of_its_writes_is_found() {
+    each([":seat:", ":sold:", ":wallet:", ":points:", ":booking:"], |kind| {
+        let lacking = move |store: &mut _, booking| correct(store, without(booking, |step| on(step, kind)));
+        assert_finds(&once_in(scripts(), lacking), Violation::PartialBooking);
+    });
+}
+
+#[test]
+fn one_false_decline_of_a_script_is_found_whatever_its_reason() {
+    each([":seat:", ":wallet:"], |kind| {
+        let report = once_in(scripts(), move |_, booking| {
+            let is_it = |step: &&Step| matches!(step.op, Op::Require(_)) && on(step, kind);
+            declined(booking.steps.iter().find(is_it).unwrap().position)
+        });
+        assert_finds(&report, Violation::FalseDecline);
+    });
+}
+
+#[test]
+fn scripts_whose_requirements_are_ignored_are_found() {
+    let report = run(4, scripts(), |store, transaction| {
+        correct(store, without(transaction, |step| matches!(step.op, Op::Require(_))))
+    });
+    assert_finds(&report, Violation::SeatSoldTwice);
+    assert_finds(&report, Violation::NegativeWallet);
+}
+
+#[test]
+fn scripts_that_miss_the_changes_of_fare_are_found() {
+    // A change of fare is acknowledged, but not applied. The loading sets many fares at once.
+    let report = run(4, scripts(), |store, transaction| match &transaction.steps[..] {
+        [step] if step.op.writes() && on(step, ":fare:") => correct(&mut Store::default(), transaction),
+        _ => correct(store, transaction),
+    });
+    assert_finds(&report, Violation::StaleRead);
 }

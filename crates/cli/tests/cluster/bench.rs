@@ -25,12 +25,13 @@ fn bench(cluster: &Cluster, options: &str) -> Value {
 #[test]
 fn runs_on_one_cluster_each_have_fresh_data() {
     let cluster = Cluster::start(1);
-    for client in ["skein", "plain", "watch"] {
+    for client in ["skein", "plain", "watch", "script", "plain-script"] {
         let report =
             bench(&cluster, &format!("--duration 2s --archive 1MiB --archive-reads 20 --client {client}"));
         for figure in ["committed_per_s", "p99_ms", "cross_shard_p99_ms", "server_cpu_us_per_booking"] {
             assert!(report[figure].is_number(), "{figure}");
         }
+        assert_eq!(report["client"], client);
         assert!(report["booked"].as_u64() > report["declined"].as_u64());
         assert_eq!(report["setup"]["archive_bytes"], 1 << 20);
     }
@@ -44,6 +45,22 @@ fn bookings_survive_a_killed_leader_and_then_a_crash_of_every_node() {
     assert!(report["elections"].as_u64() > Some(0));
     let report = bench(&cluster, "--duration 12s --fault crash-all");
     assert_eq!(report["events"][0]["what"], "every node killed and restarted");
+}
+
+#[test]
+fn scripts_survive_a_killed_leader_and_a_shard_that_comes_back_without_them() {
+    let cluster = Cluster::start(3);
+    for client in ["script", "plain-script"] {
+        let report = bench(&cluster, &format!("--duration 7s --fault kill --client {client}"));
+        assert!(report["elections"].as_u64() > Some(0));
+    }
+    let timing = "--fault-at 500ms --fault-for 700ms --duration 2s --drain 60s";
+    let report = bench(
+        &cluster,
+        &format!("--workload tight-accounts --reads 0.2 --optimistic 0.2 --client script {timing}"),
+    );
+    assert_eq!(report["plan"]["workload"]["scripts"], true);
+    assert!(["committed", "declined"].iter().all(|figure| report[figure].as_u64() > Some(0)));
 }
 
 #[test]

@@ -9,6 +9,8 @@ mod books;
 mod doubts;
 mod history;
 mod source;
+#[cfg(test)]
+mod tests;
 
 use std::borrow::Cow;
 use std::sync::atomic::AtomicU64;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use skein_client::stand_in::{Response, StandIn, Store};
-use skein_data::{Answer, Op, Rejection, TokenUse, Transaction};
+use skein_data::{Answer, Op, Rejection, Step, TokenUse, Transaction};
 
 use super::*;
 use crate::Violation;
@@ -67,6 +67,7 @@ fn a_correct_cluster_is_clean_though_it_refuses_hangs_up_and_loses_replies() {
         optimistic(Guard::Watch),
         optimistic(Guard::Require),
         impatient(optimistic(Guard::Watch)),
+        Workload { scripts: true, ..optimistic(Guard::Watch) },
     ];
     each(workloads, |workload| {
         let mut seen = 0;
@@ -139,6 +140,21 @@ fn the_audit_finds_conditions_that_are_ignored_or_always_false() {
     let report = run_with(&plan(workload), |store, transaction| match is_transfer(&transaction) {
         true => Response::Answer(Answer::Rejected(Rejection::Conflict)),
         false => correct(store, transaction),
+    });
+    assert_finds(&report, Violation::FalseDecline);
+}
+
+#[test]
+fn the_audit_finds_scripts_whose_requirements_are_ignored_or_always_false() {
+    let scripts = |workload| plan(Workload { scripts: true, ..workload });
+    let is_requirement = |step: &Step| matches!(step.op, Op::Require(_));
+    let unchecked = move |store: &mut Store, it| correct(store, without(it, is_requirement));
+    assert_finds(&run_with(&scripts(Workload::tight_accounts()), unchecked), Violation::NegativeBalance);
+
+    let report = run_with(&scripts(Workload::cross_shard_reads()), move |store, transaction| {
+        let requirement =
+            transaction.steps.iter().find(|step| is_requirement(step)).map(|step| step.position);
+        requirement.map_or_else(|| correct(store, transaction), declined)
     });
     assert_finds(&report, Violation::FalseDecline);
 }
