@@ -1,13 +1,17 @@
 //! Random commands get the same replies from Skein as from a real Redis, but for the differences that
 //! `docs/commands.md` lists. Each allowance here is one of those.
 
+mod lua;
+mod scripts;
+mod wire;
+
 use std::collections::BTreeSet;
 use std::process::{Child, Command, Stdio};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use fastrand::Rng;
-use skein_cluster::Ports;
 use skein_cluster::resp::{Connection, Reply};
+use skein_cluster::{Address, Ports};
 use tempfile::TempDir;
 
 use crate::harness::{Cluster, PATIENCE, eventually, ok};
@@ -29,6 +33,7 @@ const GRAIN_S: i64 = 100_000;
 
 struct Redis {
     process: Child,
+    address: Address,
     _ports: Ports,
     _folder: TempDir,
 }
@@ -42,8 +47,8 @@ impl Redis {
             assert!(std::env::var_os("CI").is_none(), "redis-server is not installed");
             return None;
         };
-        let address = format!("127.0.0.1:{}", ports.first()).parse().unwrap();
-        let redis = Self { process, _ports: ports, _folder: folder };
+        let address: Address = format!("127.0.0.1:{}", ports.first()).parse().unwrap();
+        let redis = Self { process, address: address.clone(), _ports: ports, _folder: folder };
         eventually("Redis to listen", || Connection::open(&address, PATIENCE).is_ok());
         assert_eq!(cluster.ask("s0b", &["FLUSHALL"]), ok());
         Some((redis, Connection::open(&address, PATIENCE).unwrap()))
@@ -65,6 +70,12 @@ struct Dealer {
 }
 
 impl Dealer {
+    fn new() -> Self {
+        let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
+        let began_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64;
+        Self { rng: Rng::with_seed(seed), began_s, lifetimes: BTreeSet::new() }
+    }
+
     fn pick(&mut self, choices: &str) -> String {
         self.rng.choice(choices.split(", ").collect::<Vec<_>>()).unwrap().to_owned()
     }
@@ -158,9 +169,7 @@ fn random_commands_get_the_replies_that_redis_gives() {
     let cluster = Cluster::start(3);
     let Some((_redis, mut redis)) = Redis::start(&cluster) else { return };
     let mut skein = cluster.connect("s0b");
-    let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
-    let began_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64;
-    let mut dealer = Dealer { rng: Rng::with_seed(seed), began_s, lifetimes: BTreeSet::new() };
+    let mut dealer = Dealer::new();
     let mut story = Vec::new();
     for _ in 0..4_000 {
         let roll = dealer.rng.u8(..200);
