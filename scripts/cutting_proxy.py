@@ -6,8 +6,8 @@ import re
 import threading
 
 EXEC = re.compile(rb"\*1\r\n\$4\r\nexec\r\n", re.IGNORECASE)
-# The examples' blocks have five commands and begin with ONCE, so this is how a commit's reply begins.
-COMMIT = b"*5\r\n+OK\r\n"
+# The examples' blocks have two commands and begin with ONCE, so this is how a commit's reply begins.
+COMMIT = b"*2\r\n+OK\r\n"
 
 
 class CuttingProxy:

@@ -1,20 +1,28 @@
 // Books a seat with Jedis, exactly once: java -cp 'target/dependency/*' Book.java ORDER
 
+import java.util.List;
 import redis.clients.jedis.RedisClient;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisDataException;
 
 public class Book {
-    static String book(RedisClient db, String order, String seat, String wallet, int fare) throws Exception {
+    // KEYS: the fare and the seat. ARGV: the wallet, which may be on any shard, and the order.
+    static final String BOOK = """
+        local fare = redis.call('GET', KEYS[1])
+        redis.call('REQUIRE', KEYS[2], 'ABSENT')
+        redis.call('REQUIRE', ARGV[1], 'GE', fare)
+        redis.call('SET', KEYS[2], ARGV[2])
+        redis.call('ADD', ARGV[1], -fare)
+        return fare
+        """;
+
+    static String book(RedisClient db, String order, String fare, String seat, String wallet) throws Exception {
         while (true) {
             try (var block = db.multi()) {
                 block.sendCommand("ONCE"::getBytes, order);
-                block.sendCommand("REQUIRE"::getBytes, seat, "ABSENT");
-                block.sendCommand("REQUIRE"::getBytes, wallet, "GE", "" + fare);
-                block.set(seat, order);
-                block.sendCommand("ADD"::getBytes, wallet, "" + -fare);
+                var paid = block.eval(BOOK, List.of(fare, seat), List.of(wallet, order));
                 block.exec();
-                return "booked";
+                return "booked for " + paid.get();
             } catch (JedisDataException error) {
                 if (error.getMessage().startsWith("DECLINED")) return "declined";
                 if (!error.getMessage().startsWith("TRYAGAIN")) throw error;
@@ -27,7 +35,8 @@ public class Book {
 
     public static void main(String[] args) throws Exception {
         try (var db = RedisClient.create(System.getenv().getOrDefault("SKEIN_URL", "redis://127.0.0.1:6379"))) {
-            System.out.println(book(db, "{night-mail}:" + args[0], "seat:{night-mail}:12", "wallet:{ann}", 120));
+            var order = "{night-mail}:" + args[0];
+            System.out.println(book(db, order, "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}"));
         }
     }
 }

@@ -4,20 +4,22 @@ import Redis from "ioredis";
 
 const db = new Redis(process.env.SKEIN_URL ?? "redis://127.0.0.1:6379");
 
-// After a lost connection ioredis resends the block by itself. ONCE makes that safe, and REQUIRE is resent with
-// the block, whereas a WATCH would be dropped.
-async function book(order, seat, wallet, fare) {
+// KEYS: the fare and the seat. ARGV: the wallet, which may be on any shard, and the order.
+const BOOK = `
+  local fare = redis.call('GET', KEYS[1])
+  redis.call('REQUIRE', KEYS[2], 'ABSENT')
+  redis.call('REQUIRE', ARGV[1], 'GE', fare)
+  redis.call('SET', KEYS[2], ARGV[2])
+  redis.call('ADD', ARGV[1], -fare)
+  return fare
+`;
+
+// After a lost connection ioredis resends the block by itself. ONCE makes that safe.
+async function book(order, fare, seat, wallet) {
   for (;;) {
     try {
-      await db
-        .multi()
-        .call("ONCE", order)
-        .call("REQUIRE", seat, "ABSENT")
-        .call("REQUIRE", wallet, "GE", fare)
-        .set(seat, order)
-        .call("ADD", wallet, -fare)
-        .exec();
-      return "booked";
+      const [, [, paid]] = await db.multi().call("ONCE", order).eval(BOOK, 2, fare, seat, wallet, order).exec();
+      return `booked for ${paid}`;
     } catch (error) {
       if (error.message.startsWith("DECLINED")) return "declined";
       if (error.name === "ReplyError" && !error.message.startsWith("TRYAGAIN")) throw error;
@@ -26,5 +28,6 @@ async function book(order, seat, wallet, fare) {
   }
 }
 
-console.log(await book(`{night-mail}:${process.argv[2]}`, "seat:{night-mail}:12", "wallet:{ann}", 120));
+const order = `{night-mail}:${process.argv[2]}`;
+console.log(await book(order, "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}"));
 db.disconnect();

@@ -8,18 +8,25 @@ import redis
 
 db = redis.from_url(os.environ.get("SKEIN_URL", "redis://127.0.0.1:6379"))
 
+# KEYS: the fare and the seat. ARGV: the wallet, which may be on any shard, and the order.
+BOOK = """
+    local fare = redis.call('GET', KEYS[1])
+    redis.call('REQUIRE', KEYS[2], 'ABSENT')
+    redis.call('REQUIRE', ARGV[1], 'GE', fare)
+    redis.call('SET', KEYS[2], ARGV[2])
+    redis.call('ADD', ARGV[1], -fare)
+    return fare
+"""
 
-def book(order, seat, wallet, fare):
+
+def book(order, fare, seat, wallet):
     while True:
         block = db.pipeline()  # MULTI … EXEC
         block.execute_command("ONCE", order)
-        block.execute_command("REQUIRE", seat, "ABSENT")
-        block.execute_command("REQUIRE", wallet, "GE", fare)
-        block.set(seat, order)
-        block.execute_command("ADD", wallet, -fare)
+        block.eval(BOOK, 2, fare, seat, wallet, order)
         try:
-            block.execute()
-            return "booked"
+            _, paid = block.execute()
+            return f"booked for {int(paid)}"
         except (redis.exceptions.AuthenticationError, redis.exceptions.AuthorizationError):
             raise  # redis-py counts these among its connection errors.
         except (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError):
@@ -30,4 +37,4 @@ def book(order, seat, wallet, fare):
             raise
 
 
-print(book("{night-mail}:" + sys.argv[1], "seat:{night-mail}:12", "wallet:{ann}", 120))
+print(book("{night-mail}:" + sys.argv[1], "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}"))

@@ -13,19 +13,26 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-func book(ctx context.Context, db *redis.Client, order, seat, wallet string, fare int) (string, error) {
+// KEYS: the fare and the seat. ARGV: the wallet, which may be on any shard, and the order.
+const script = `
+	local fare = redis.call('GET', KEYS[1])
+	redis.call('REQUIRE', KEYS[2], 'ABSENT')
+	redis.call('REQUIRE', ARGV[1], 'GE', fare)
+	redis.call('SET', KEYS[2], ARGV[2])
+	redis.call('ADD', ARGV[1], -fare)
+	return fare
+`
+
+func book(ctx context.Context, db *redis.Client, order, fare, seat, wallet string) (string, error) {
 	for ctx.Err() == nil {
 		block := db.TxPipeline() // MULTI … EXEC
 		block.Do(ctx, "ONCE", order)
-		block.Do(ctx, "REQUIRE", seat, "ABSENT")
-		block.Do(ctx, "REQUIRE", wallet, "GE", fare)
-		block.Set(ctx, seat, order, 0)
-		block.Do(ctx, "ADD", wallet, -fare)
+		paid := block.Eval(ctx, script, []string{fare, seat}, wallet, order)
 		_, err := block.Exec(ctx)
 		var answer redis.Error
 		switch {
 		case err == nil:
-			return "booked", nil
+			return fmt.Sprint("booked for ", paid.Val()), nil
 		case redis.HasErrorPrefix(err, "DECLINED"):
 			return "declined", nil
 		case errors.As(err, &answer) && !redis.HasErrorPrefix(err, "TRYAGAIN"):
@@ -43,7 +50,7 @@ func main() {
 		log.Fatal(err)
 	}
 	db, order := redis.NewClient(options), "{night-mail}:"+os.Args[1]
-	outcome, err := book(context.Background(), db, order, "seat:{night-mail}:12", "wallet:{ann}", 120)
+	outcome, err := book(context.Background(), db, order, "fare:{night-mail}", "seat:{night-mail}:12", "wallet:{ann}")
 	if err != nil {
 		log.Fatal(err)
 	}
