@@ -137,7 +137,13 @@ impl Checkers {
             let call = &self.history.calls[ticket as usize];
             let asked = &call.transaction;
             if call.is_from_client() {
-                self.tokens.on_answer(ticket, asked, answer, true_wall_us)?;
+                self.tokens.on_answer(
+                    ticket,
+                    self.history.last_attempt(ticket),
+                    asked,
+                    answer,
+                    true_wall_us,
+                )?;
             }
             self.lifetimes.on_answer(ticket, asked, answer)?;
             if let Some(id) = self.history.last_attempt(ticket).filter(|&id| self.is_read(id)) {

@@ -4,10 +4,12 @@
 //! That its transaction runs at most once follows from strict serializability, whose one machine never forgets a
 //! token.
 
+use std::collections::BTreeSet;
+
 use skein_data::Verdict::Overruled;
 use skein_data::script::Cause;
 use skein_data::{Answer, Key, Map, Transaction};
-use skein_protocol::{Delivery, Effect, Ticket};
+use skein_protocol::{Delivery, Effect, Ticket, TxnId};
 
 use super::{Invariant, Verdict, ensure};
 
@@ -18,11 +20,14 @@ pub(crate) struct Tokens {
     answers: Map<Key, (Ticket, Answer)>,
     /// When a replica first knew that each token's answer was committed.
     committed_us: Map<Key, u64>,
+    /// The attempts that were too old before their token was ever saved. Their answers may arrive after that.
+    expired_unused: BTreeSet<TxnId>,
 }
 
 impl Tokens {
     pub fn new(keep_ms: u64) -> Self {
-        Self { keep_ms, ahead_us: 0, answers: Map::default(), committed_us: Map::default() }
+        let (answers, committed_us, expired_unused) = Default::default();
+        Self { keep_ms, ahead_us: 0, answers, committed_us, expired_unused }
     }
 
     pub fn on_clock_set(&mut self, offset_us: i64) {
@@ -33,14 +38,16 @@ impl Tokens {
     pub fn on_effects(&mut self, effects: &[Effect], true_us: u64) {
         for effect in effects {
             let Effect::Apply { deliveries, .. } = effect else { continue };
-            let saves_answer = |delivery: &&Delivery| {
-                delivery.decision.verdicts.iter().all(|verdict| !matches!(verdict, Overruled(_)))
-                    && Answer::of(&delivery.decision.verdicts).is_final()
-            };
-            for token in
-                deliveries.iter().filter(saves_answer).filter_map(|one| one.proposed.part.unpack().token)
-            {
-                self.committed_us.entry(token.key).or_insert(true_us);
+            for Delivery { id, proposed, decision, .. } in deliveries {
+                let Some(token) = proposed.part.unpack().token else { continue };
+                let answer = Answer::of(&decision.verdicts);
+                if answer == Answer::TokenExpired && !self.committed_us.contains_key(&token.key) {
+                    self.expired_unused.insert(*id);
+                } else if answer.is_final()
+                    && !decision.verdicts.iter().any(|one| matches!(one, Overruled(_)))
+                {
+                    self.committed_us.entry(token.key).or_insert(true_us);
+                }
             }
         }
     }
@@ -48,6 +55,7 @@ impl Tokens {
     pub fn on_answer(
         &mut self,
         ticket: Ticket,
+        attempt: Option<TxnId>,
         asked: &Transaction,
         answer: &Answer,
         now_us: u64,
@@ -72,8 +80,9 @@ impl Tokens {
                 );
                 // A shard's time is in whole milliseconds.
                 let kept_ms = self.committed_us.get(&token.key).map(|at_us| (now_us - at_us) / 1_000 + 1);
+                let came_first = attempt.is_some_and(|id| self.expired_unused.contains(&id));
                 ensure!(
-                    kept_ms.is_none_or(|kept_ms| kept_ms >= self.keep_ms),
+                    came_first || kept_ms.is_none_or(|kept_ms| kept_ms >= self.keep_ms),
                     Invariant::Tokens,
                     "#{ticket} finds {:?} forgotten within {kept_ms:?} ms of its outcome",
                     token.key
