@@ -79,8 +79,33 @@ best log first, and refuses if no complete copy answers.
   start from the clock in microseconds, for about five bytes more in each id. A ballot can still occur in both histories. We know of no harm from that,
   because an ack counts only with a clock above the stamp, but the manual says to wait a minute.
 
+## Two histories in one transaction
+
+**Problem.** Run `--lost-shard` under load, kill every node within 0.2 s, and put the real volumes back: the replicas panicked at every start. Our reproduction
+showed the cause in the panic itself. The replica's `INCR` gave 998, and "its shard's vote" said 1. The transaction was open in the real log. Its delegate had sent it
+again to the empty shard, which proposed it and voted, and the other shard decided it. The real shard then came back, asked how it stood, and logged that decision. The 0.2 s
+is how long the other shard remembers one. Origins separated the replicas of a shard, but other shards and delegates saw one shard throughout.
+
+| Option | Verdict |
+| --- | --- |
+| The leader skips any decision that its data contradicts | It turns every real disagreement into a silently half applied transaction. |
+| A decision names the origin of each vote, and a shard skips one that is not its own | Not enough, by reasoning that we did not run. The second history proposes another stamp, so a *healthy* shard may reorder the transaction, and later hear the first history's decision, with a vote of its own that no longer holds. |
+| Refuse what was first sent under an older ballot | Every failover would refuse what is under way, and it relies on the clock to order the ballots of two histories. |
+| **A part names the origin that may propose it** | Chosen. It costs five bytes in the message and four in the log. |
+
+A delegate learns the origin from the answer to "who leads?", which it needs before its first write anyway. If it knows none, as for a first read of several shards, the first copy
+may go to any history, and later copies to none. A leader names its origin to whoever has it wrong. So when this fires wrongly, it costs one retry.
+
+`skein vouch` needs a second rule, for it keeps the log: a transaction is then open in both histories, with the same stamp, and they may vote differently. Refusing all of those
+would half apply transactions after a vouch that lost nothing. So a leader delivers such a decision if its data gives the same verdict, and otherwise logs that it skips its part.
+The vouched history knows which transactions these are from the origin in their proposals. The old one cannot, so the vote and the decision carry a flag.
+
+**Found on the way, and not fixed.** Our first test ran `--lost-shard` 0.2 s after the cluster's first start. The new history drew the very ballot of the old one, and 48
+transactions were stuck until the test gave up. It is the known reliance on the clock, but it needs no wrong clock, only rounds that are a few seconds ahead. The test now waits for the clock.
+
 ## Tests
 
 The simulator now empties any majority of a shard's disks, all of them included, at any time. Before, it left out the cases that could
 not be told from a new shard, which is where the bug was. Two planted bugs, `EmptyDisksStartShard` and `OriginsMix`, replace the two
-for the old guesses. `crates/cli/tests/cluster/origins.rs` plays the outside recipe on real processes.
+for the old guesses. `crates/cli/tests/cluster/origins.rs` plays the outside recipe on real processes. `bootstrap.rs` interrupts a first bootstrap at each of its steps, and
+`returning.rs` plays the recipe with two histories. `crates/sim/tests/sim/unsafe_recovery.rs` stages both directions of a vouch that loses a commit.

@@ -9,7 +9,7 @@ use crate::measurements::Measurements;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
 use crate::time::Stalls;
-use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, Settings, Timing};
+use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Settings, Timing};
 
 /// Nothing large is taken to be lost or late before a link this slow would have carried it.
 pub(crate) const SLOW_LINK_BYTES_PER_US: u64 = 32;
@@ -151,6 +151,11 @@ impl Context {
         if self.settings.trace {
             self.report(event());
         }
+    }
+
+    /// The tag of its own shard's origin.
+    pub fn origin(&self) -> OriginTag {
+        self.header.origin.map(OriginTag::from).unwrap_or_default()
     }
 
     pub fn mark(&mut self, mark: Mark) {

@@ -4,7 +4,9 @@ use std::fmt;
 
 use skein_data::{Answer, ShardId, Stamp, Transaction, Walk};
 
-use crate::{Ballot, Checkpoint, Delivery, Index, Message, NodeId, Origin, Outcome, Save, TxnId};
+use crate::{
+    Ballot, Checkpoint, Delivery, Destinations, Index, Message, NodeId, Origin, Outcome, Save, TxnId,
+};
 
 /// The host's name for a client's request.
 pub type Ticket = u64;
@@ -115,6 +117,8 @@ pub enum Event {
     Elected(Ballot),
     /// It has stopped leading under this ballot.
     SteppedDown(Ballot),
+    /// As leader, it has left out its part of a transaction of these shards, because of an unsafe recovery. This is always reported.
+    Skipped(TxnId, Destinations),
     /// As delegate, it has sent out a request under this id.
     Multicast(TxnId, Ticket),
     /// As delegate, it has sent out this expiry of keys, which no client has asked for.

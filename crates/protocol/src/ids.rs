@@ -52,6 +52,16 @@ impl Generations {
 /// Tells apart the histories of one shard. It is drawn at random when an operator initializes the shard, or vouches for it.
 pub type Origin = u64;
 
+/// The low half of an [`Origin`], for where every transaction carries one. The default stands for no origin.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OriginTag([u8; 4]);
+
+impl From<Origin> for OriginTag {
+    fn from(origin: Origin) -> Self {
+        Self((origin as u32).to_le_bytes())
+    }
+}
+
 /// A set of one shard's replicas, by their numbers.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Replicas(u8);

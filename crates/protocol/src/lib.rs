@@ -60,7 +60,9 @@ pub use disk::{Block, Checkpoint, HardState, Receipt, Save, Stored};
 pub use effect::{Effect, Event, Leg, Refusal, Ticket};
 pub use gossip::LeaderMap;
 pub use group::Membership;
-pub use ids::{Ballot, Generation, Generations, Index, Life, NodeId, Origin, Position, Replicas, TxnId};
+pub use ids::{
+    Ballot, Generation, Generations, Index, Life, NodeId, Origin, OriginTag, Position, Replicas, TxnId,
+};
 use inspection::Pending;
 pub use inspection::{Hindrance, Inspection, Lag, Stuck};
 pub use mark::Mark;

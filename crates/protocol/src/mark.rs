@@ -88,6 +88,8 @@ marks! {
     AbandonedCongested,
     /// A leader abandoned a transaction that another shard will never propose.
     AbandonedTooOld,
+    /// A leader abandoned a transaction on arrival, because another history of its shard may have proposed it.
+    AbandonedWrongOrigin,
     /// A leader abandoned a transaction on arrival, because it had too much to do.
     AbandonedOverloaded,
     /// A leader abandoned a transaction on arrival, because it could add data and the shard's disks were full.

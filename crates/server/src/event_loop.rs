@@ -193,6 +193,10 @@ impl EventLoop {
                 Effect::Report(Event::SteppedDown(ballot)) => {
                     tracing::info!(ballot = ballot.number(), "stepped down")
                 }
+                Effect::Report(Event::Skipped(id, shards)) => tracing::error!(
+                    "skipped its part of transaction {id:?} of shards {shards:?}, which may be half applied: it was \
+                     decided across an unsafe recovery, on data that this shard does not have"
+                ),
                 Effect::Report(event) => tracing::trace!(target: "skein::transactions", "{event:?}"),
                 other => assert!(self.disk.carry_out(other).is_none(), "the other effects are the disk's"),
             }

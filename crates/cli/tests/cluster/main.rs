@@ -22,6 +22,7 @@ mod origins;
 mod quarantine;
 mod repair;
 mod replies;
+mod returning;
 mod slot_map;
 #[cfg(target_os = "linux")]
 mod stalls;

@@ -50,8 +50,11 @@ impl Delegate {
             if replies.contains(&None) {
                 return;
             }
-            let decision =
-                Decision { stamp: Default::default(), verdicts: replies.drain(..).flatten().collect() };
+            let decision = Decision {
+                stamp: Default::default(),
+                verdicts: replies.drain(..).flatten().collect(),
+                spans_origins: false,
+            };
             (Answer::of(&decision.verdicts), decision.weight())
         };
         if let Some(job) = self.finish(id, true, cx) {

@@ -30,7 +30,9 @@ use self::windows::Windows;
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::multicast::Directory;
 use crate::time::{Backoff, most_urgent};
-use crate::{Effect, Hindrance, Horizon, Mark, Pending, Prepared, Refusal, Request, Share, Ticket, TxnId};
+use crate::{
+    Effect, Hindrance, Horizon, Mark, OriginTag, Pending, Prepared, Refusal, Request, Share, Ticket, TxnId,
+};
 
 /// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
 const SEQUENCE_STEP_US: u64 = 100_000;
@@ -83,6 +85,8 @@ struct Attempt {
     job: Job,
     /// For each part, how many copies may have reached its shard.
     copies: SmallVec<[u32; 2]>,
+    /// For each part, the origin that its shard was known to have when the attempt began.
+    origins: SmallVec<[Option<OriginTag>; 2]>,
     sent_us: u64,
     resend: Backoff,
     /// It waits for a shard that has failed, and so no longer counts in any window.
@@ -165,12 +169,21 @@ impl Attempt {
         directory: &mut Directory,
         cx: &mut Context,
     ) {
-        for ((shard, part), copies) in self.job.parts.iter().zip(&mut self.copies) {
+        for (((shard, part), copies), origin) in
+            self.job.parts.iter().zip(&mut self.copies).zip(&self.origins)
+        {
             if wanted(*shard) && directory.doubted_us(*shard, cx).is_none() {
                 let request = match self.job.is_read() {
                     true => Request::Read(id, part.clone()),
                     false => {
-                        Request::Part { id, destinations: self.job.shards().collect(), part: part.clone() }
+                        // Only one copy may go to whichever history gets it. The others can only ask how that has fared.
+                        let origin = origin.or((*copies > 0).then(OriginTag::default));
+                        Request::Part {
+                            id,
+                            destinations: self.job.shards().collect(),
+                            part: part.clone(),
+                            origin,
+                        }
                     }
                 };
                 directory.ask(*shard, request, cx);
@@ -319,6 +332,7 @@ impl Delegate {
         self.hot_keys.on_sent(&hot_keys);
         let mut attempt = Attempt {
             copies,
+            origins: job.shards().map(|shard| directory.origin(shard, cx)).collect(),
             job,
             sent_us: cx.now_us,
             resend,

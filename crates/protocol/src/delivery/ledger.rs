@@ -11,8 +11,8 @@ use skein_data::{Part, ShardId, Stamp, TokenWindow, Verdict, View, Write, replay
 use super::ends::{Ended, Ends};
 use super::timekeeping::TokenHistory;
 use crate::{
-    Ballot, Block, Checkpoint, Decision, Destinations, Horizon, NodeId, Outcome, Packed, Position, Reading,
-    TxnId,
+    Ballot, Block, Checkpoint, Decision, Destinations, Horizon, NodeId, OriginTag, Outcome, Packed, Position,
+    Reading, TxnId,
 };
 
 /// About what the ledger keeps of a transaction besides its part.
@@ -47,6 +47,9 @@ pub enum Entry {
     },
     /// A script that has had no vote gets the steps of a later run; see `scripts`.
     Amend(TxnId, Packed),
+    /// The transaction is decided, but by a vote from the other side of an unsafe recovery, which this shard's data
+    /// contradicts. It changes nothing here.
+    Skip(TxnId, Arc<Decision>),
 }
 
 impl Entry {
@@ -75,6 +78,8 @@ pub struct Proposed {
     pub part: Packed,
     /// The time that the part sees.
     pub window: TokenWindow,
+    /// The shard's origin at the time.
+    pub origin: OriginTag,
 }
 
 impl Proposed {
@@ -199,14 +204,15 @@ impl Ledger {
                     proposed.window.token_clock_ms += token_delay_ms;
                     self.window.token_clock_ms =
                         self.window.token_clock_ms.max(proposed.window.token_clock_ms);
-                    self.highest = self.highest.max(decision.stamp.counter);
-                    let others =
-                        proposed.destinations.iter().copied().filter(|&other| other != shard).collect();
-                    self.end(id, &Outcome::Decided(decision.clone()), others);
+                    self.end_decided(id, &proposed, decision.clone(), shard);
                     deliveries.push(Delivery { id, proposed, decision, cost_bytes });
                 }
                 Entry::Amend(id, part) => {
                     self.open.get_mut(&id).expect("only what is open is amended").part = part;
+                }
+                Entry::Skip(id, decision) => {
+                    let proposed = self.open.remove(&id).expect("only what was proposed is skipped");
+                    self.end_decided(id, &proposed, decision, shard);
                 }
                 Entry::Abandon(id) => {
                     self.open.remove(&id);
@@ -219,6 +225,12 @@ impl Ledger {
             }
         }
         self.open.extend(latest);
+    }
+
+    fn end_decided(&mut self, id: TxnId, proposed: &Proposed, decision: Arc<Decision>, shard: ShardId) {
+        self.highest = self.highest.max(decision.stamp.counter);
+        let others = proposed.destinations.iter().copied().filter(|&other| other != shard).collect();
+        self.end(id, &Outcome::Decided(decision), others);
     }
 
     fn end(&mut self, id: TxnId, outcome: &Outcome, others: Destinations) {

@@ -172,7 +172,8 @@ impl Scheduler {
     /// The parts that it has proposed past `index`, as their delegates sent them.
     pub fn parts_after(self, index: Index) -> impl Iterator<Item = (NodeId, Request)> {
         self.open.into_iter().filter(move |(_, open)| open.index > index).map(|(id, open)| {
-            (id.delegate, Request::Part { id, destinations: open.proposed.destinations, part: open.part })
+            let Proposed { destinations, origin, .. } = open.proposed;
+            (id.delegate, Request::Part { id, destinations, part: open.part, origin: Some(origin) })
         })
     }
 
@@ -194,7 +195,14 @@ impl Scheduler {
     pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, env: &mut Env) {
         self.throttle.charge(RECORD_COST_BYTES, env.cx);
         match request {
-            Request::Part { id, destinations, part } => self.on_part(id, destinations, part, store, env),
+            Request::Part { id, destinations, part, origin } => {
+                if self.is_new(id, env)
+                    && !self.throttle.holds(id)
+                    && self.is_addressed(id, origin, &destinations, env)
+                {
+                    self.on_part(id, destinations, part, store, env);
+                }
+            }
             Request::Read(id, part) => match part.walk() {
                 Some(walk) => self.on_walk(id, walk.clone(), env),
                 None => self.on_read(id, part, store, env),

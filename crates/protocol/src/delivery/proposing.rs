@@ -16,7 +16,8 @@ use super::{Ending, Entry, Env, Holder, Open, PlaceId, Proposed, Scheduler};
 use crate::context::Context;
 use crate::time::Backoff;
 use crate::{
-    Ballot, Destinations, Evidence, Held, Index, Mark, Message, NodeId, Proposal, Request, Share, TxnId,
+    Ballot, Destinations, Evidence, Held, Index, Mark, Message, NodeId, OriginTag, Proposal, Request, Share,
+    TxnId,
 };
 
 impl Env<'_> {
@@ -108,6 +109,25 @@ impl Open {
 }
 
 impl Scheduler {
+    /// Whether a new part is meant for this history of the shard. If not, another may have proposed it, and it is refused.
+    pub(super) fn is_addressed(
+        &mut self,
+        id: TxnId,
+        origin: Option<OriginTag>,
+        destinations: &[ShardId],
+        env: &mut Env,
+    ) -> bool {
+        if origin == Some(env.cx.origin()) {
+            return true;
+        }
+        env.cx.send(id.delegate, Message::Leading(self.ballot, env.cx.origin()));
+        if origin.is_some() {
+            self.turn_away(id, id.delegate, destinations, Mark::AbandonedWrongOrigin, env);
+        }
+        origin.is_none()
+    }
+
+    /// Proposes a part that is new here, or else defers it or turns it away.
     pub(super) fn on_part(
         &mut self,
         id: TxnId,
@@ -116,9 +136,6 @@ impl Scheduler {
         store: &impl View,
         env: &mut Env,
     ) {
-        if !self.is_new(id, env) || self.throttle.holds(id) {
-            return;
-        }
         if env.cx.full_disks.stop_growth(env.group, env.cx) && !part.is_allowed_when_full() {
             env.cx.send(id.delegate, Message::ShardFull);
             return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
@@ -147,7 +164,8 @@ impl Scheduler {
             Some(Refreshed::Stale(applied)) => (program, ran) = (None, Some(applied)),
             Some(Refreshed::Throttled) => return self.defer_part(id, destinations, part, env),
         }
-        let proposed = Proposed { stamp, destinations, part: part.packed().clone(), window };
+        let proposed =
+            Proposed { stamp, destinations, part: part.packed().clone(), window, origin: env.cx.origin() };
         let index = env.log(Entry::Propose(id, proposed.clone()));
         let is_script = program.is_some();
         if (is_script || (proposed.destinations.len() == 1 && id.delegate == env.cx.me))
@@ -171,7 +189,12 @@ impl Scheduler {
         }
         // A flush holds up all the other shards meanwhile.
         let goes_first = part.flushes();
-        self.throttle.defer(id, Some(Request::Part { id, destinations, part }), goes_first, env.cx);
+        self.throttle.defer(
+            id,
+            Some(Request::Part { id, destinations, part, origin: Some(env.cx.origin()) }),
+            goes_first,
+            env.cx,
+        );
     }
 
     /// Whether a part that has come may still be proposed. If it has been, its delegate is told how it stands.

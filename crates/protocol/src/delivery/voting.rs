@@ -147,7 +147,8 @@ impl Scheduler {
         (verdict, open.withheld) = withhold(&open.part, run.verdict, env.cx);
         let audience = env.audience(id, &open.proposed.destinations);
         self.throttle.charge((verdict.size_bytes() * audience.len()) as u64, env.cx);
-        let vote = Vote { id, ballot: self.ballot, stamp, verdict };
+        let spans_origins = open.proposed.origin != env.cx.origin();
+        let vote = Vote { id, ballot: self.ballot, stamp, verdict, spans_origins };
         if open.vote.replace(vote.clone()).is_some() {
             env.cx.mark(Mark::Revoted);
         }
@@ -164,6 +165,19 @@ impl Scheduler {
             return;
         };
         let Open { proposed, part, .. } = &self.open[&id];
+        // Any other contradiction means that data is wrong, and stops each replica that finds it as it applies the entry.
+        let spans_origins = decision.spans_origins || proposed.origin != env.cx.origin();
+        if spans_origins && applied.verdict != *proposed.own_verdict(&decision) {
+            env.cx.report(Event::Skipped(id, proposed.destinations.clone()));
+            self.close(id);
+            self.log_end(
+                id,
+                Entry::Skip(id, decision.clone()),
+                Ending::Proven(Outcome::Decided(decision)),
+                env,
+            );
+            return;
+        }
         let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
         let token_delay_ms =
             part.token.as_ref().map(|_| window.token_clock_ms - proposed.window.token_clock_ms);
@@ -208,7 +222,7 @@ impl Scheduler {
     ) {
         self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
         let Applied { verdict, writes, cost, .. } = applied;
-        let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict] });
+        let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict], spans_origins: false });
         if planted(Bug::SolitaryToldEarly) {
             self.announce(id, Outcome::Decided(decision.clone()), env);
         }

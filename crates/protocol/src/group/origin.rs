@@ -7,6 +7,14 @@
 //!
 //! An operator who **vouches** for a shard accepts that commits may be lost. That starts a history too, so the shard gets
 //! a new origin, and a disk that was missing at the time is not overwritten when it turns up.
+//!
+//! Other shards see both histories, so two rules keep them from mixing in one transaction:
+//!
+//! - Only one history ever proposes it. Every copy of a part names the origin that its delegate knew when it first sent it,
+//!   and a leader of another origin refuses it. Otherwise a transaction could get two final stamps, and a shard could be
+//!   told to deliver it on a vote that its own data never gave.
+//! - Vouching keeps the log, so a transaction that is open then is open in both histories, and either may vote. A leader
+//!   that learns of such a decision delivers it if its data gives the same verdict, and otherwise skips its part.
 
 use skein_data::planted::{Bug, planted};
 

@@ -1,5 +1,6 @@
 //! What leaders say about a transaction, and what is concluded from it.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,8 @@ pub struct Vote {
     pub stamp: Stamp,
     /// The verdict.
     pub verdict: Verdict,
+    /// The voter's shard has been through an unsafe recovery since it proposed the transaction.
+    pub spans_origins: bool,
 }
 
 /// What a majority of a shard has acked under one ballot.
@@ -84,12 +87,29 @@ pub enum Outcome {
 }
 
 /// A transaction's place in the order, and what its shards made of it there.
-#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Decision {
     /// The final stamp.
     pub stamp: Stamp,
     /// One verdict for each destination, in their order.
     pub verdicts: SmallVec<[Verdict; 2]>,
+    /// One of the votes [says so](Vote::spans_origins). This is no part of the outcome: another node may have reached the
+    /// same from the vote that came before.
+    pub spans_origins: bool,
+}
+
+impl PartialEq for Decision {
+    fn eq(&self, other: &Self) -> bool {
+        (self.stamp, &self.verdicts) == (other.stamp, &other.verdicts)
+    }
+}
+
+impl Eq for Decision {}
+
+impl Hash for Decision {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.stamp, &self.verdicts).hash(state);
+    }
 }
 
 impl Outcome {

@@ -12,7 +12,7 @@ use skein_data::Verdict;
 pub use self::evidence::{Decision, Destinations, Evidence, Held, Outcome, Proposal, Vote};
 pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, Promise, Standing};
 pub use self::request::{Contention, Horizon, Request};
-use crate::{Ballot, Generations, LeaderMap, Origin, Position, Reading, TxnId};
+use crate::{Ballot, Generations, LeaderMap, Origin, OriginTag, Position, Reading, TxnId};
 
 /// A message, sorted by who acts on it. Any message may be lost, delayed, reordered or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,8 +31,8 @@ pub enum Message {
     Contended(TxnId, Contention),
     /// Asks for [`Message::Leading`], which only a leader sends.
     WhoLeads,
-    /// The sender leads its shard under this ballot.
-    Leading(Ballot),
+    /// The sender leads its shard under this ballot, in the history with this origin.
+    Leading(Ballot, OriginTag),
     /// The sender does not lead. It follows the leader of this ballot, if any.
     NotLeader(Option<Ballot>),
     /// Asks a delegate for a [`Request::Release`].
@@ -84,7 +84,7 @@ impl Message {
             Self::Request(Request::Chase(_) | Request::TooOld(_)) => "chase",
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
             | Self::AskRelease => "forget",
-            Self::WhoLeads | Self::Leading(_) | Self::NotLeader(_) => "directory",
+            Self::WhoLeads | Self::Leading(..) | Self::NotLeader(_) => "directory",
             Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",
             Self::Gossip(_) => "gossip",
             Self::DiskFull | Self::ShardFull => "full",

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Destinations, Share, TxnId};
+use crate::{Destinations, OriginTag, Share, TxnId};
 
 /// What a shard's leader is asked to do.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub enum Request {
         destinations: Destinations,
         /// The receiver's share.
         part: Arc<Share>,
+        /// The history of the receiver's shard that may propose it; see `group/origin.rs`. `None` allows any.
+        origin: Option<OriginTag>,
     },
     /// From the delegate: evaluate a part that writes nothing.
     Read(TxnId, Arc<Share>),

@@ -13,7 +13,7 @@ use skein_data::planted::{Bug, planted};
 
 use super::missing::MissingLeaders;
 use crate::context::Context;
-use crate::{Ballot, Mark, Message, NodeId};
+use crate::{Ballot, Mark, Message, NodeId, OriginTag};
 
 /// How many shards a node probes at the full rate. More than that share it.
 const SHARDS_PER_PROBE: u64 = 2;
@@ -38,6 +38,8 @@ struct Listing {
     state: State,
     /// When that leader was last heard acting as one, on the host's monotonic clock.
     verified_us: Option<u64>,
+    /// The origin that a leader of the shard last named.
+    origin: Option<OriginTag>,
     /// Until then the shard is believed to take no more data.
     full_until_us: u64,
 }
@@ -72,6 +74,16 @@ impl Directory {
     /// The highest ballot of a shard that is known to have had a leader.
     pub fn ballot(&self, shard: ShardId) -> Ballot {
         self.shards[usize::from(shard)].ballot
+    }
+
+    /// The shard's origin, as far as this node knows.
+    pub fn origin(&self, shard: ShardId, cx: &Context) -> Option<OriginTag> {
+        if shard == cx.me.shard { Some(cx.origin()) } else { self.shards[usize::from(shard)].origin }
+    }
+
+    /// A late message may undo this, and the leader then names its origin again.
+    pub fn set_origin(&mut self, shard: ShardId, origin: OriginTag) {
+        self.shards[usize::from(shard)].origin = Some(origin);
     }
 
     /// Sends a shard's leader something to which it is expected to answer.

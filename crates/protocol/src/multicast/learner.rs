@@ -193,9 +193,10 @@ impl Learner {
             self.learned.push_back((id, Learned::Final(stamp)));
         }
         if case.all_votes_count(stamp) {
+            let spans_origins = case.sides.iter().flat_map(|side| &side.vote).any(|vote| vote.spans_origins);
             let verdicts =
                 case.sides.drain(..).filter_map(|side| side.vote).map(|vote| vote.verdict).collect();
-            self.close(id, Outcome::Decided(Arc::new(Decision { stamp, verdicts })), cx);
+            self.close(id, Outcome::Decided(Arc::new(Decision { stamp, verdicts, spans_origins })), cx);
         }
     }
 

@@ -98,7 +98,8 @@ impl Replica {
                 }
             }
             Message::WhoLeads | Message::Missing(_) => self.on_who_leads(from),
-            Message::Leading(ballot) => {
+            Message::Leading(ballot, origin) => {
+                self.directory.set_origin(from.shard, origin);
                 self.directory.confirm(from.shard, ballot);
                 self.directory.saw_leading(from, cx);
                 self.delegate.on_leader_verified();
@@ -116,7 +117,7 @@ impl Replica {
     fn on_who_leads(&mut self, from: NodeId) {
         match &self.scheduler {
             Some(scheduler) if !self.group.is_swamped(&self.cx) => {
-                self.cx.send(from, Message::Leading(scheduler.ballot()))
+                self.cx.send(from, Message::Leading(scheduler.ballot(), self.cx.origin()))
             }
             None if !self.group.follows() && !self.seekers.contains(&from) => self.seekers.push(from),
             _ => {}
@@ -197,7 +198,9 @@ impl Replica {
         }
         if let Some(start) = start.filter(|&start| self.scheduler.is_none() && applying.applied() >= start) {
             directory.confirm(cx.me.shard, group.promised());
-            self.seekers.drain(..).for_each(|seeker| cx.send(seeker, Message::Leading(group.promised())));
+            self.seekers
+                .drain(..)
+                .for_each(|seeker| cx.send(seeker, Message::Leading(group.promised(), cx.origin())));
             let mut env = Env { group, written, ledger: applying.ledger(), learner, directory, cx };
             self.scheduler = Some(Scheduler::new(start, &mut env));
         }

@@ -94,8 +94,11 @@ mod tests {
     use super::*;
 
     fn two_frames() -> (Vec<Message>, Vec<u8>) {
-        let messages =
-            vec![Message::WhoLeads, Message::NotLeader(None), Message::Leading(Default::default())];
+        let messages = vec![
+            Message::WhoLeads,
+            Message::NotLeader(None),
+            Message::Leading(Default::default(), Default::default()),
+        ];
         let (mut framer, mut stream) = (Framer::default(), Vec::new());
         for batch in messages.chunks(2) {
             batch.iter().for_each(|message| framer.push(message));

@@ -82,7 +82,7 @@ impl Genuineness {
 }
 
 fn is_search(message: &Message) -> bool {
-    matches!(message, Message::WhoLeads | Message::Leading(_) | Message::Missing(_) | Message::Following(_))
+    matches!(message, Message::WhoLeads | Message::Leading(..) | Message::Missing(_) | Message::Following(_))
 }
 
 fn named_in(message: &Message) -> &[TxnId] {

@@ -180,6 +180,11 @@ impl Checkers {
                 self.history.on_ran_ahead(*id, *stamp);
                 Ok(())
             }
+            // No fault of the simulator's lets an operator lose a commit.
+            Event::Skipped(id, _) => Err(Violation {
+                invariant: Invariant::StableVerdicts,
+                evidence: format!("{node:?} has skipped {id:?}"),
+            }),
             Event::Recovered | Event::SteppedDown(_) => Ok(()),
         }
     }

@@ -236,7 +236,11 @@ impl World {
     pub fn introduce_leaders(&mut self) {
         for leader in self.nodes().filter(|node| node.replica == 0) {
             for node in self.nodes().filter(|node| node.shard != leader.shard) {
-                self.input(0, node, Input::Message(leader, Message::Leading(Default::default())));
+                self.input(
+                    0,
+                    node,
+                    Input::Message(leader, Message::Leading(Default::default(), FIRST_ORIGIN.into())),
+                );
             }
         }
     }

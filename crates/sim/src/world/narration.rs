@@ -184,6 +184,7 @@ pub(super) fn event(event: &Event) -> String {
         Event::Final(id, stamp) => format!("knows the final stamp of {id:?}: {stamp:?}"),
         Event::Learned(id, learned) => format!("knows the outcome of {id:?}: {}", outcome(learned)),
         Event::RanAhead(id, stamp) => format!("runs {id:?} at once, at {stamp:?}"),
+        Event::Skipped(id, _) => format!("skips {id:?}"),
         Event::Delivered(id, stamp) => format!("delivers {id:?} at {stamp:?}"),
     }
 }
@@ -204,6 +205,7 @@ fn blocks(blocks: &[Block]) -> String {
             Entry::Deliver { id, .. } => format!("deliver {id:?}"),
             Entry::Amend(id, _) => format!("amend {id:?}"),
             Entry::Abandon(id) => format!("abandon {id:?}"),
+            Entry::Skip(id, _) => format!("skip {id:?}"),
             _ => "forget".into(),
         })
     };

@@ -27,4 +27,5 @@ mod starving;
 mod throttle;
 mod time;
 mod timers;
+mod unsafe_recovery;
 mod verdicts;

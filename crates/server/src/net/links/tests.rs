@@ -54,7 +54,7 @@ async fn no_message_is_lost_or_overtaken_when_the_links_change_hands() {
         let (folder, mut poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
         let (mut links, peer) = (links(folder.path(), delay, &poll), NodeId { shard: 1, replica: 0 });
         let (clock, began) = (links.node.clock, Instant::now());
-        let message = |round| Message::Leading(Ballot { round, ..Ballot::default() });
+        let message = |round| Message::Leading(Ballot { round, ..Ballot::default() }, Default::default());
         links.run(Errand::Accepted(peer, echo()), 0);
 
         let (mut events, mut heard, mut turns_lent) = (mio::Events::with_capacity(8), 0, 0);
@@ -89,7 +89,13 @@ async fn what_waits_in_a_socket_when_the_links_are_lent_is_read() {
             links.flush(0, 0);
             poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
             links.receive(&events, |_, _| ());
-            links.run(Errand::Send(peer, Message::Leading(Ballot { round, ..Ballot::default() })), 0);
+            links.run(
+                Errand::Send(
+                    peer,
+                    Message::Leading(Ballot { round, ..Ballot::default() }, Default::default()),
+                ),
+                0,
+            );
             links.flush(0, 0);
             std::thread::sleep(Duration::from_millis(20));
             links.flush(100, 0);
