@@ -115,9 +115,12 @@ impl Applying {
             cx.shard_clock.hear(Some(time), cx.monotonic_us);
             // The entry may have been logged long before it committed, so the sample gets the present time.
             let now = cx.shard_clock.read(cx.monotonic_us).unwrap_or(time);
-            let Ledger { token_history, window, .. } = &mut self.ledger;
+            let Ledger { token_history, window, position, .. } = &mut self.ledger;
             let now_ms = window.now_ms.max(now.time_us / 1_000);
-            token_history.record(now_ms, window.token_clock_ms, cx.settings.keep_tokens_ms);
+            // After a power cut that time leaps on as the blocks of earlier leaders are replayed, which would age a sample.
+            if position.ballot == group.promised() {
+                token_history.record(now_ms, window.token_clock_ms, cx.settings.keep_tokens_ms);
+            }
         }
         let index = self.ledger.position.index;
         self.unsaved_bytes += cost_bytes;

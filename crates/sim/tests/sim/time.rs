@@ -200,3 +200,23 @@ fn a_token_is_kept_from_when_its_entry_commits() -> Outcome {
     assert_eq!(shard.once("later", Some(sent_ms))?, None, "it is never forgotten");
     Ok(())
 }
+
+/// The same entry commits only after a power cut. The shard's time then starts from the log, and leaps as that is replayed.
+#[test]
+fn a_token_is_kept_from_when_its_entry_commits_after_a_power_cut() -> Outcome {
+    let mut settings = Settings { keep_tokens_ms: KEEP_MS, ..settings(1) };
+    settings.limits.block_bytes = 1;
+    let mut shard = Shard(Stage::new(settings)?);
+    let leader = shard.leader()?;
+    shard.0.world.nodes().filter(|&node| node != leader).for_each(|node| shard.0.world.crash(node, 0));
+    for token in ["first", "second", "third", "fourth"] {
+        assert!(shard.once(token, None).is_err(), "it is answered without a majority");
+        shard.run(280)?;
+    }
+    shard.0.world.crash(leader, 0);
+    shard.0.world.nodes().for_each(|node| shard.0.world.start(node));
+    shard.0.run_until("s0a", "has applied")?;
+    shard.run(KEEP_MS - 100)?;
+    assert_eq!(shard.once("first", None)?, Some(1));
+    Ok(())
+}
