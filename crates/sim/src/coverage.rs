@@ -57,6 +57,10 @@ listed! {
         ServedThroughout,
         /// It has waited instead, for a silent peer that was not yet excluded.
         WaitedForPeer,
+        /// Or for a member that cannot save the readmission of an excluded replica.
+        WaitedForMember,
+        /// Or for a dead replica, because another was empty and the third had restarted.
+        WaitedForDisk,
     }
 }
 
@@ -74,6 +78,7 @@ const FILE_SYSTEM_FAULTS: [&str; 11] = [
     "bad sector",
     "read error",
 ];
+const FAULTS: &str = "Faults";
 const FILE_SYSTEMS: &str = "Faults in the file systems";
 
 /// A list of things that only a joint run counts.
@@ -173,16 +178,17 @@ impl Coverage {
         let storage = self.storage.iter().map(|(&title, counts)| (title, Vec::from_iter(counts.clone())));
         [
             ("Branches of the protocol", named(Mark::ALL, &self.marks)),
-            ("Faults", named(Fault::ALL, &self.faults)),
+            (FAULTS, named(Fault::ALL, &self.faults)),
             ("Answers and mishaps", named(Sight::ALL, &self.sights)),
         ]
         .into_iter()
         .chain(storage)
     }
 
-    /// The names of all that never came up.
+    /// The names of all that never came up. Joint runs answer only for the faults, and for what they alone count.
     pub fn unreached(&self) -> Vec<String> {
-        let all = self.groups().flat_map(|(_, counts)| counts);
+        let is_owed = |title| self.storage.is_empty() || title == FAULTS || self.storage.contains_key(title);
+        let all = self.groups().filter(|&(title, _)| is_owed(title)).flat_map(|(_, counts)| counts);
         all.filter(|(_, count)| *count == 0).map(|(name, _)| name).collect()
     }
 }

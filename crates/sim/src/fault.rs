@@ -103,6 +103,10 @@ listed! {
         CrashAndDamage,
         /// The same, after a replica with a sound disk has been down for long enough to be excluded.
         DamageWithPeerDead,
+        /// The same, but that replica dies only once the damaged one has restarted.
+        DamageBeforePeerDies,
+        /// All replicas crash, and the damaged ones come back with the others.
+        PowerCutAndDamage,
     }
 }
 
@@ -116,5 +120,8 @@ listed! {
         RestartLeader,
         /// A replica with a bad disk is.
         RestartVictim,
+        /// First that, and then one with a sound disk.
+        RestartBoth,
+        RestartShard,
     }
 }

@@ -33,7 +33,7 @@ impl Storm {
                 if fault == DiskFault::CrashAndDamage {
                     self.crash(node, world);
                 }
-                return (0..self.dice.pick(&[1, 2, 4])).for_each(|_| world.damage(node, false));
+                return (0..self.dice.pick(&[1, 2, 4])).for_each(|_| world.damage(node));
             }
         };
         world.trouble(node, trouble, for_us);

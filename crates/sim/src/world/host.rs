@@ -62,7 +62,10 @@ impl World {
             Effect::Reply(ticket, reply) => self.answer(node, ticket, reply)?,
             Effect::Report(event) => {
                 self.narrate(node, Topic::of_event(&event), || narration::event(&event));
-                self.process(node).recovered |= event == Event::Recovered;
+                if event == Event::Recovered {
+                    self.process(node).recovered = true;
+                    self.machine_mut(node).last_recovered_us = self.now_us;
+                }
                 self.checkers.on_event(self.replica_on(node), &event)?;
             }
         }

@@ -24,9 +24,9 @@ pub(crate) struct Machine {
     pub process: Option<Box<Process>>,
     /// Only in a joint simulation.
     pub(super) runtime: Option<Runtime>,
-    /// When its event loop last finished a turn, and when it last had a process killed.
+    /// When its event loop last finished a turn, and when its replica last recovered.
     pub last_turn_us: u64,
-    pub last_down_us: u64,
+    pub last_recovered_us: u64,
     /// The disk may lack something that the replica has acked or promised. That ends with the first save after it
     /// has recovered.
     pub suspect: bool,
@@ -92,8 +92,8 @@ pub(crate) struct Process {
     pub(super) admission: Admission,
     /// All else that does.
     pub(super) inputs: VecDeque<Input>,
-    /// What the replica has been given in the turn that it works on, and its steps before.
-    pub(super) work: Option<(Work, u64)>,
+    /// What the replica has been given in the turn that it works on, its steps before, and the true time at which that began.
+    pub(super) work: Option<(Work, u64, u64)>,
     /// The effects of the turn that is under way.
     pub(super) turn: Option<Vec<Effect>>,
     /// The last block that the store has applied in this life.
@@ -205,7 +205,6 @@ impl World {
         }
         let machine = &mut self.machines[number];
         let Some(mut process) = machine.process.take() else { return };
-        machine.last_down_us = self.now_us;
         (machine.life, machine.unflushed_percent) = (life, unflushed_percent);
         (machine.paused_until_us, machine.busy_until_us) = (0, 0);
         match process.save {

@@ -140,6 +140,7 @@ impl World {
             }
         }
         self.meter.most_unread = self.process(node).inputs.len().max(self.meter.most_unread);
+        let true_wall_us = self.true_wall_us();
         let is_full = self.now_us < self.machine(node).full_until_us;
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         let mut replica = process.replica.borrow_mut();
@@ -147,7 +148,7 @@ impl World {
             work.requests += 1;
             replica.handle_request(ticket, request)
         });
-        process.work = Some((work, replica.steps()));
+        process.work = Some((work, replica.steps(), true_wall_us));
         if has_real_storage {
             drop(replica);
             self.advance_on_thread(node, now);
@@ -163,14 +164,14 @@ impl World {
     pub(super) fn finish_work(&mut self, node: NodeId, alarm_us: u64) -> Verdict {
         self.machine_mut(node).last_turn_us = self.now_us;
         let (cpu, process) = (self.weather.cpu, self.process(node));
-        let (mut work, earlier_steps) = process.work.take().expect("only work that has begun ends");
+        let (mut work, earlier_steps, began_us) = process.work.take().expect("only work that has begun ends");
         let mut replica = process.replica.borrow_mut();
         (process.alarm_us, work.steps) = (alarm_us, replica.steps() - earlier_steps);
         let effects: Vec<_> = std::iter::from_fn(|| replica.poll_effect()).collect();
         drop(replica);
         effects.iter().filter(|effect| !is_report(effect)).for_each(|effect| work.add_effect(effect));
         self.take_marks(node);
-        self.checkers.tokens.on_effects(&effects, self.true_wall_us());
+        self.checkers.tokens.on_effects(&effects, began_us);
 
         let took_us = cpu.duration_us(&work);
         self.meter.add(Turn { node, began_us: self.now_us, took_us, work });

@@ -129,10 +129,10 @@ impl World {
     }
 
     /// Flips a bit in one of the node's files, or makes a sector unreadable. Most often it is the newest table.
-    pub(crate) fn damage(&mut self, node: NodeId, tables_only: bool) {
-        let part = if !tables_only && self.dice.percent(20) { "log" } else { "store" };
+    pub(crate) fn damage(&mut self, node: NodeId) {
+        let part = if self.dice.percent(20) { "log" } else { "store" };
         let mut paths = self.volume(node).files.files_in(&data_folder().join(part));
-        if tables_only || (part == "store" && self.dice.percent(90)) {
+        if part == "store" && self.dice.percent(90) {
             paths.retain(|path| path.extension().is_some_and(|extension| extension == "table"));
         }
         let Some(last) = paths.len().checked_sub(1) else { return };

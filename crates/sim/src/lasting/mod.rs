@@ -2,11 +2,15 @@
 //!
 //! The cluster has settled, and the network is calm. A [`LastingFault`] strikes. Clients write, read or do nothing for a
 //! while. Then comes a [`Provocation`], such as the restart of a sound replica. Whenever a client asks a sound node, it
-//! must get its answer in time, unless the shard is waiting for a peer as `docs/promises.md` says that it may.
+//! must get its answer in time, unless the shard is waiting as `docs/promises.md` says that it may ([`excuses`]).
+
+mod excuses;
+
+use std::collections::BTreeMap;
 
 use skein_data::{Answer, ShardId};
 use skein_env::sim::{Fill, Hang};
-use skein_protocol::{NodeId, Waiting};
+use skein_protocol::NodeId;
 
 use crate::check::{Invariant, Verdict, Violation, ensure};
 use crate::coverage::Outcome;
@@ -34,8 +38,11 @@ struct Trial<'a> {
     victims: Vec<NodeId>,
     /// A replica with a sound disk that has been killed, and stays down.
     dead: Option<NodeId>,
-    /// The shard is waiting as it is allowed to, so nothing more is asked of it.
-    is_excused: bool,
+    /// When each replica was last killed, and when the victims' disks began to hang.
+    killed_us: BTreeMap<NodeId, u64>,
+    hung_us: Option<u64>,
+    /// Once the shard is waiting as it is allowed to, nothing more is asked of it.
+    excused: Option<Outcome>,
 }
 
 /// Plays that on one shard, and ends the fault.
@@ -50,7 +57,17 @@ pub(crate) fn play(world: &mut World, storm: &Storm) -> Verdict {
     let traffic = dice.pick(&[Traffic::None, Traffic::Reads, Traffic::Writes, Traffic::Writes]);
     let plan = format!("{fault:?} at {victims:?}, traffic {traffic:?}, then {provocation:?}");
     world.narrate(victims[0], Topic::Fault, || format!("LASTING {plan}"));
-    let mut trial = Trial { world, storm, dice, shard, victims, dead: None, is_excused: false };
+    let mut trial = Trial {
+        world,
+        storm,
+        dice,
+        shard,
+        victims,
+        dead: None,
+        killed_us: BTreeMap::new(),
+        hung_us: None,
+        excused: None,
+    };
     trial.play(fault, traffic, provocation).map_err(|violation| Violation {
         evidence: format!("under {plan}, {}", violation.evidence),
         ..violation
@@ -81,21 +98,14 @@ impl Trial<'_> {
 
         // So that there are tables to damage.
         self.serve(Traffic::Writes, quorum_us)?;
-        if fault == LastingFault::DamageWithPeerDead {
-            self.dead = Some(self.sound_replica());
-            self.dead.inspect(|&node| self.kill(node));
-            self.serve(Traffic::Writes, exclusion_us)?;
-        }
-        self.victims.clone().into_iter().try_for_each(|victim| self.strike(fault, victim))?;
-        let for_us = self.dice.pick(&[0, quorum_us, 4 * quorum_us, 4_000_000, exclusion_us]);
+        self.strike(fault)?;
+        let for_us = self.dice.pick(&[0, quorum_us, 4 * quorum_us, 4_000_000, exclusion_us + quorum_us]);
         self.serve(traffic, for_us)?;
         self.provoke(provocation)?;
         let for_us = self.dice.pick(&[quorum_us, 4 * quorum_us]);
         self.serve(Traffic::Writes, for_us)?;
         self.serve(Traffic::Reads, 0)?;
-        self.world
-            .coverage
-            .count(if self.is_excused { Outcome::WaitedForPeer } else { Outcome::ServedThroughout }, 1);
+        self.world.coverage.count(self.excused.unwrap_or(Outcome::ServedThroughout), 1);
         Ok(())
     }
 
@@ -105,28 +115,61 @@ impl Trial<'_> {
         timing.exclusion_us + 3 * timing.quorum_us
     }
 
-    fn strike(&mut self, fault: LastingFault, victim: NodeId) -> Verdict {
+    /// How long a client may have to try.
+    fn patience_us(&self) -> u64 {
+        DISK_TIMERS_US + 10 * self.world.settings.timing.quorum_us + self.exclusion_us()
+    }
+
+    fn strike(&mut self, fault: LastingFault) -> Verdict {
         let trouble = match fault {
             LastingFault::Full => Trouble::Fill(Fill::Leaving(0)),
             LastingFault::FullGreedily => Trouble::Fill(Fill::Greedy),
             LastingFault::HungWrites => Trouble::Hang(Hang::Writes),
             LastingFault::HungAll => Trouble::Hang(Hang::All),
-            LastingFault::Damage | LastingFault::CrashAndDamage | LastingFault::DamageWithPeerDead => {
-                let crashes = fault != LastingFault::Damage;
-                if crashes {
-                    self.kill(victim);
-                }
-                if crashes && self.dead.is_none() {
-                    // Its peers move on meanwhile, and may no longer have what it needs for a repair.
-                    let for_us = self.dice.pick(&[0, 1, 3]) * self.world.settings.timing.quorum_us;
-                    self.serve(Traffic::Writes, for_us)?;
-                }
-                (0..self.dice.pick(&[1, 2])).for_each(|_| self.world.damage(victim, false));
-                self.world.start(victim);
-                return Ok(());
-            }
+            _ => return self.strike_with_damage(fault),
         };
-        self.world.trouble(victim, trouble, u64::MAX);
+        self.hung_us = matches!(trouble, Trouble::Hang(_)).then_some(self.world.now_us());
+        self.victims.iter().for_each(|&victim| self.world.trouble(victim, trouble, u64::MAX));
+        Ok(())
+    }
+
+    fn strike_with_damage(&mut self, fault: LastingFault) -> Verdict {
+        let crashed = match fault {
+            LastingFault::Damage => Vec::new(),
+            LastingFault::PowerCutAndDamage => self.world.replicas_of(self.shard).collect(),
+            _ => self.victims.clone(),
+        };
+        if fault == LastingFault::DamageWithPeerDead {
+            self.kill_for_good();
+            self.serve(Traffic::Writes, self.exclusion_us())?;
+        }
+        crashed.iter().for_each(|&node| self.kill(node));
+        if matches!(fault, LastingFault::CrashAndDamage | LastingFault::DamageBeforePeerDies) {
+            // Their peers move on meanwhile, and may no longer have what a repair needs.
+            let for_us = self.dice.pick(&[0, 1, 3]) * self.world.settings.timing.quorum_us;
+            self.serve(Traffic::Writes, for_us)?;
+        }
+        for &victim in &self.victims {
+            (0..self.dice.pick(&[1, 2])).for_each(|_| self.world.damage(victim));
+        }
+        let started_us = self.world.now_us();
+        crashed.iter().for_each(|&node| self.world.start(node));
+        if fault == LastingFault::DamageBeforePeerDies {
+            // Until they have recovered, and have acked under a new ballot, the peer's death leaves no majority.
+            while self.victims.iter().any(|&victim| self.world.machine(victim).last_recovered_us < started_us)
+            {
+                let is_in_time = self.world.now_us() < started_us + self.patience_us();
+                ensure!(
+                    is_in_time,
+                    Invariant::Availability,
+                    "a damaged replica stays out: {}",
+                    self.describe()
+                );
+                self.world.run_until(self.world.now_us() + 4 * self.storm.tick_us)?;
+            }
+            self.serve(Traffic::Writes, 0)?;
+            self.kill_for_good();
+        }
         Ok(())
     }
 
@@ -138,18 +181,34 @@ impl Trial<'_> {
                 leader.inspect(|&leader| self.world.hand_over(leader));
                 return Ok(());
             }
-            Provocation::RestartSound => self.sound_replica(),
-            Provocation::RestartLeader => leader.unwrap_or(self.victims[0]),
-            Provocation::RestartVictim => self.victims[0],
+            Provocation::RestartSound => vec![self.sound_replica()],
+            Provocation::RestartLeader => vec![leader.unwrap_or(self.victims[0])],
+            Provocation::RestartVictim => vec![self.victims[0]],
+            Provocation::RestartBoth => {
+                self.provoke(Provocation::RestartVictim)?;
+                let for_us = self.dice.pick(&[0, 1]) * self.exclusion_us();
+                self.serve(Traffic::Reads, for_us)?;
+                vec![self.sound_replica()]
+            }
+            Provocation::RestartShard => {
+                self.world.replicas_of(self.shard).filter(|&node| self.dead != Some(node)).collect()
+            }
         };
-        self.kill(restarted);
+        restarted.iter().for_each(|&node| self.kill(node));
         let down_us = self.dice.pick(&[0, 10, 60]) * self.storm.tick_us;
         self.world.run_until(self.world.now_us() + down_us)?;
-        self.world.start(restarted);
+        restarted.iter().for_each(|&node| self.world.start(node));
         Ok(())
     }
 
+    fn kill_for_good(&mut self) {
+        let node = self.sound_replica();
+        self.dead = Some(node);
+        self.kill(node);
+    }
+
     fn kill(&mut self, node: NodeId) {
+        self.killed_us.insert(node, self.world.now_us());
         self.world.crash(node, 0);
         self.world.nodes().for_each(|other| self.world.hint_lost(other, node, self.storm.tick_us));
     }
@@ -168,10 +227,10 @@ impl Trial<'_> {
     fn serve(&mut self, traffic: Traffic, for_us: u64) -> Verdict {
         let (until_us, requests) = (self.world.now_us() + for_us, self.dice.pick(&[3, 8, 20]));
         loop {
-            if traffic != Traffic::None {
+            if traffic != Traffic::None && self.excused.is_none() {
                 self.insist(traffic == Traffic::Writes)?;
             }
-            if self.is_excused || self.world.now_us() >= until_us {
+            if self.excused.is_some() || self.world.now_us() >= until_us {
                 return Ok(());
             }
             self.world.run_until(self.world.now_us() + for_us / requests)?;
@@ -179,9 +238,7 @@ impl Trial<'_> {
     }
 
     fn insist(&mut self, writes: bool) -> Verdict {
-        let timing = &self.world.settings.timing;
-        let (began_us, retry_us) = (self.world.now_us(), timing.retry_us);
-        let patience_us = DISK_TIMERS_US + 10 * timing.quorum_us + self.exclusion_us();
+        let (began_us, retry_us) = (self.world.now_us(), self.world.settings.timing.retry_us);
         let request = self.storm.workload.probe(self.shard, writes, &mut self.dice);
         let mut ticket = None;
         loop {
@@ -197,10 +254,10 @@ impl Trial<'_> {
                 return Ok(());
             }
             ticket = ticket.filter(|_| reply.is_none());
-            if waited_us >= patience_us {
-                self.is_excused = self.waits_as_promised();
+            if waited_us >= self.patience_us() {
+                self.excused = self.excuse();
                 ensure!(
-                    self.is_excused,
+                    self.excused.is_some(),
                     Invariant::Availability,
                     "shard {} does not serve for {} s: {}",
                     self.shard,
@@ -212,32 +269,15 @@ impl Trial<'_> {
         }
     }
 
-    /// "A restarted replica waits for its peers. It does without one that had been silent for 10 s while the shard served."
-    ///
-    /// So it may wait for a peer that is silent, and had not been so for that long when the replica went down.
-    fn waits_as_promised(&self) -> bool {
-        let quorum_us = self.world.settings.timing.quorum_us;
-        self.world.replicas_of(self.shard).any(|node| {
-            let Some(Waiting::Peers(peers)) = self.world.status(node).and_then(|status| status.waiting)
-            else {
-                return false;
-            };
-            let may_be_awaited = |&peer: &NodeId| {
-                let spoke_us = self.world.machine(peer).last_turn_us;
-                spoke_us + 2 * quorum_us < self.world.now_us()
-                    && spoke_us + self.exclusion_us() > self.world.machine(node).last_down_us
-            };
-            self.is_sound(node) && peers.iter().any(may_be_awaited)
-        })
-    }
-
     fn describe(&self) -> String {
         let describe = |node| match self.world.status(node) {
             None => format!("{node:?} is down"),
             Some(status) => {
                 let waiting = status.waiting.map(|waiting| format!(" ({waiting:?})")).unwrap_or_default();
                 let (role, applied, log) = (status.role, status.applied_index, status.log_index);
-                format!("{node:?} is {role}{waiting} and has applied {applied} of {log}")
+                let stall =
+                    status.stall.map(|stall| format!(" with a stalled {stall:?}")).unwrap_or_default();
+                format!("{node:?} is {role}{waiting}{stall} and has applied {applied} of {log}")
             }
         };
         Vec::from_iter(self.world.replicas_of(self.shard).map(describe)).join("; ")
