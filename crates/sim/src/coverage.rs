@@ -49,6 +49,7 @@ listed! {
         ReserveReleased,
         SnapshotInstalled,
         TableRepaired,
+        StoreReplaced,
         Quarantined,
         StoppedByItself,
         FailedToStart,

@@ -29,8 +29,9 @@ impl Trial<'_> {
             let spoke_us = self.world.machine(*peer).last_turn_us;
             // An idle replica probes its disk once in `quorum_us`.
             let hung_us = self.hung_us.filter(|_| self.victims.contains(peer)).map(|at_us| at_us + quorum_us);
+            let silent_since_us = spoke_us.min(hung_us.unwrap_or(u64::MAX));
             spoke_us + 2 * quorum_us < self.world.now_us()
-                && spoke_us.min(hung_us.unwrap_or(u64::MAX)) + self.exclusion_us() > killed_us
+                && silent_since_us.max(self.serving_since_us) + self.exclusion_us() > killed_us
         };
         self.world.machine(node).last_recovered_us <= killed_us && peers.iter().any(may_be_awaited)
     }

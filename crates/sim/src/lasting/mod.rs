@@ -41,6 +41,8 @@ struct Trial<'a> {
     /// When each replica was last killed, and when the victims' disks began to hang.
     killed_us: BTreeMap<NodeId, u64>,
     hung_us: Option<u64>,
+    /// The end of the last outage that was longer than a failover.
+    serving_since_us: u64,
     /// Once the shard is waiting as it is allowed to, nothing more is asked of it.
     excused: Option<Outcome>,
 }
@@ -66,6 +68,7 @@ pub(crate) fn play(world: &mut World, storm: &Storm) -> Verdict {
         dead: None,
         killed_us: BTreeMap::new(),
         hung_us: None,
+        serving_since_us: 0,
         excused: None,
     };
     trial.play(fault, traffic, provocation).map_err(|violation| Violation {
@@ -106,6 +109,19 @@ impl Trial<'_> {
         self.serve(Traffic::Writes, for_us)?;
         self.serve(Traffic::Reads, 0)?;
         self.world.coverage.count(self.excused.unwrap_or(Outcome::ServedThroughout), 1);
+        self.check_stalls()
+    }
+
+    /// A replica whose disk has hung for long says so, unless its event loop hangs too.
+    fn check_stalls(&self) -> Verdict {
+        let (now_us, quorum_us) = (self.world.now_us(), self.world.settings.timing.quorum_us);
+        let has_hung_long = self.hung_us.is_some_and(|at_us| at_us + 6 * quorum_us < now_us);
+        for &victim in self.victims.iter().filter(|_| has_hung_long) {
+            let is_awake = self.world.machine(victim).last_turn_us + quorum_us > now_us;
+            let is_silent =
+                is_awake && self.world.status(victim).is_some_and(|status| status.stall.is_none());
+            ensure!(!is_silent, Invariant::Availability, "{victim:?} reports no stall: {}", self.describe());
+        }
         Ok(())
     }
 
@@ -251,6 +267,9 @@ impl Trial<'_> {
                 .run_until(self.world.now_us() + (waited_us / 8).clamp(self.storm.tick_us, 8 * retry_us))?;
             let reply = ticket.and_then(|ticket| self.world.reply(ticket)).cloned();
             if matches!(reply, Some(Ok(Answer::Committed(_)))) {
+                if waited_us > self.world.settings.timing.quorum_us {
+                    self.serving_since_us = self.world.now_us();
+                }
                 return Ok(());
             }
             ticket = ticket.filter(|_| reply.is_none());

@@ -72,12 +72,16 @@ impl World {
         self.check_log(node, stored)?;
         let (index, volume) = (checkpoint.position.index, self.volume(node));
         volume.failed_starts = 0;
+        let is_lost = std::mem::take(&mut volume.checkpoint_asked) > index;
         let reported = std::mem::replace(&mut volume.checkpointed, index);
         ensure!(
             index >= reported,
             Invariant::Storage,
             "{node:?} starts at checkpoint {index}, not {reported}"
         );
+        if is_lost {
+            self.coverage.see(Sight::CheckpointLost);
+        }
         let image = (index > 0).then(|| self.image_at(node, &checkpoint)).transpose()?;
         self.narrate(node, Topic::Disk, || format!("has loaded its disk, at checkpoint {index}"));
         self.machine_mut(node).disk.store = image.map(|image| (checkpoint, image));
@@ -119,6 +123,7 @@ impl World {
             Invariant::Storage,
             "{node:?} has a sound disk, and stops: {error}"
         );
+        self.coverage.count(Outcome::StoreReplaced, matches!(error, Error::Replaced).into());
         self.narrate(node, Topic::Fault, || format!("stops: {error}"));
         let Runtime { host, opened, is_failing, .. } = self.runtime(node);
         if !std::mem::replace(is_failing, true) {

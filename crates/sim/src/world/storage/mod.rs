@@ -229,6 +229,7 @@ impl World {
             Effect::Save(save) => self.begin_save(node, save.clone())?,
             Effect::Apply { index, deliveries } => self.apply_to_model(node, *index, deliveries)?,
             Effect::Checkpoint(checkpoint) => {
+                self.volume(node).checkpoint_asked = checkpoint.position.index;
                 let image = self.checkpoint_model(node, checkpoint);
                 self.storage().images.insert((node.shard, checkpoint.position), image);
             }

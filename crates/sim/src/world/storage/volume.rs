@@ -21,7 +21,8 @@ pub(crate) struct Volume {
     pub is_damaged: bool,
     /// The save that was under way at the last crash. The next start shows whether it lasted.
     pub(super) unfinished_save: Option<Save>,
-    /// The last checkpoint that the store has reported durable.
+    /// The last checkpoint that the store was asked for, and the last that it has reported durable.
+    pub(super) checkpoint_asked: Index,
     pub(super) checkpointed: Index,
     /// The starts that have failed in a row.
     pub(super) failed_starts: u32,
@@ -48,7 +49,15 @@ impl Volume {
 
     fn on(files: Arc<sim::Disk>) -> Self {
         let (unfinished_save, faults) = (None, Vec::new());
-        Self { files, is_damaged: false, unfinished_save, checkpointed: 0, failed_starts: 0, faults }
+        Self {
+            files,
+            is_damaged: false,
+            unfinished_save,
+            checkpoint_asked: 0,
+            checkpointed: 0,
+            failed_starts: 0,
+            faults,
+        }
     }
 
     pub(super) fn fails_writes(&self) -> bool {
