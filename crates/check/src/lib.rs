@@ -25,7 +25,7 @@ mod tally;
 mod timeline;
 mod workload;
 
-pub use fuzz::{Fuzz, FuzzReport, Waits};
+pub use fuzz::{Fuzz, FuzzReport, Tactic, Waits};
 pub use judge::Violation;
 pub use load::Load;
 pub use nemesis::{Harm, Injury};

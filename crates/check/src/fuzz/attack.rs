@@ -4,10 +4,11 @@ use std::time::Instant;
 
 use fastrand::Rng;
 use skein_cluster::{Address, Config};
+use skein_data::ShardId;
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
 
 use super::flood::Flood;
-use super::grammar::{COMMANDS, CONDITIONS, FLUSH, Grammar, LONE_COMMANDS};
+use super::grammar::{COMMANDS, CONDITIONS, FLUSH, Grammar, LONE_COMMANDS, LONG_REPLIES};
 use super::{ATTACK_TIME, FuzzReport};
 
 /// A script ends once it is this long, or has this many units. A connection then starts it again.
@@ -31,17 +32,17 @@ pub(super) struct Attack {
     grammar: Grammar,
     shape: Shape,
     flood: Flood,
+    /// If set, each connection sends this many units, and the next batch waits for all their replies.
+    batch: Option<usize>,
     rng: Rng,
 }
 
 impl Attack {
     pub fn draw(config: &Config, mut rng: Rng) -> Self {
         let (slots, nodes) = (config.slot_map(), addresses(config));
-        let tag =
-            |shard| (0_u32..).map(|tag| tag.to_string()).find(|tag| slots.shard_of(tag.as_bytes()) == shard);
         let first = rng.u16(..slots.shards());
         let shards = (0..if rng.u8(..3) == 0 { 2 } else { 1 }).map(|more| (first + more) % slots.shards());
-        let grammar = Grammar::draw(shards.filter_map(tag).collect(), &mut rng);
+        let grammar = Grammar::draw(shards.map(|shard| tag(config, shard)).collect(), &mut rng);
 
         let templates = [COMMANDS, CONDITIONS, LONE_COMMANDS].concat();
         let template = templates[rng.usize(..templates.len())];
@@ -63,7 +64,33 @@ impl Attack {
             reads: rng.u8(..8) > 0,
             repeats: true,
         };
-        Self { template, grammar, shape, flood, rng }
+        Self { template, grammar, shape, flood, batch: None, rng }
+    }
+
+    /// Short commands that read a few hot keys many times.
+    pub fn draw_for_replies(config: &Config, mut rng: Rng) -> Self {
+        let (shards, mut nodes) = (config.slot_map().shards(), addresses(config));
+        let (first, count) = (rng.u16(..shards), if rng.u8(..4) == 0 { 1 } else { shards });
+        let tags = (first..first + count).map(|shard| tag(config, shard % shards));
+        let template = LONG_REPLIES[rng.usize(..LONG_REPLIES.len())];
+        let grammar = Grammar::draw_for_replies(template, tags.collect(), &mut rng);
+        let shape = match rng.u8(..3) {
+            0 if !template.starts_with("SCAN") => {
+                let repeats = if template.contains("...") { 1 } else { grammar.repeats };
+                Shape::Blocks { repeats, is_async: true, has_token: rng.u8(..3) == 0 }
+            }
+            1 => Shape::Pipeline,
+            _ => Shape::Async,
+        };
+        rng.shuffle(&mut nodes);
+        let batch = [Some(32), Some(32), Some(1_000), None][rng.usize(..4)];
+        let flood = Flood {
+            nodes,
+            connections: [1, 1, 4, 30][rng.usize(..4)],
+            reads: true,
+            repeats: batch.is_none(),
+        };
+        Self { template, grammar, shape, flood, batch, rng }
     }
 
     pub fn flushes(&self) -> bool {
@@ -74,17 +101,21 @@ impl Attack {
     pub fn run(mut self) -> FuzzReport {
         let mut report =
             send_once(self.flood.nodes.clone(), &self.grammar.setup(self.template, &mut self.rng));
-        let script = self.script();
-        report.add(self.flood.run(&script, Instant::now() + ATTACK_TIME));
-        let Self { template, shape, flood, grammar, .. } = self;
-        report.attacks.push(format!("`{template}` as {shape:?} {flood} with {grammar:?}"));
+        let (script, deadline) = (self.script(), Instant::now() + ATTACK_TIME);
+        report.add(self.flood.run(&script, deadline));
+        while self.batch.is_some() && Instant::now() < deadline {
+            report.add(self.flood.run(&script, deadline));
+        }
+        let Self { template, shape, flood, grammar, batch, .. } = self;
+        let batches = batch.map_or_else(String::new, |units| format!(" in batches of {units}"));
+        report.attacks.push(format!("`{template}` as {shape:?}{batches} {flood} with {grammar:?}"));
         report
     }
 
     fn script(&mut self) -> Vec<u8> {
         let Self { template, grammar, rng, .. } = self;
         let mut script = Vec::new();
-        for _ in 0..SCRIPT_UNITS {
+        for _ in 0..self.batch.unwrap_or(SCRIPT_UNITS) {
             match self.shape {
                 Shape::Pipeline => _ = grammar.write(template, b"", rng, &mut script),
                 Shape::Async => _ = grammar.write(template, b"ASYNC 1\r\n", rng, &mut script),
@@ -121,6 +152,12 @@ fn send_once(nodes: Vec<Address>, script: &[u8]) -> FuzzReport {
     Flood { nodes, connections: 1, reads: true, repeats: false }.run(script, Instant::now() + ATTACK_TIME)
 }
 
-fn addresses(config: &Config) -> Vec<Address> {
+/// A hash tag that puts a key on `shard`.
+pub(super) fn tag(config: &Config, shard: ShardId) -> String {
+    let (slots, mut tags) = (config.slot_map(), (0_u32..).map(|tag| tag.to_string()));
+    tags.find(|tag| slots.shard_of(tag.as_bytes()) == shard).expect("every shard has slots")
+}
+
+pub(super) fn addresses(config: &Config) -> Vec<Address> {
     config.nodes().map(|(_, node)| node.client.clone()).collect()
 }

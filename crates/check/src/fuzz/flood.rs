@@ -11,8 +11,6 @@ use super::FuzzReport;
 use crate::Violation;
 
 const CHUNK_BYTES: usize = 256 << 10;
-/// Errors are told apart by this many words.
-const ERROR_WORDS: usize = 12;
 
 pub(super) struct Flood {
     /// The connections go to these in turn.
@@ -120,12 +118,12 @@ impl Replies {
                 .ok_or_else(|| self.line.escape_ascii().take(200).map(char::from).collect::<String>())?;
             self.line.clear();
             match self.error.take_if(|_| self.elements == 0) {
-                Some(error) => *report.replies.entry(error).or_default() += 1,
+                Some(error) => report.count_reply(Some(&error), 1),
                 None => successes += u64::from(self.elements == 0),
             }
         }
         self.line.extend(bytes);
-        *report.replies.entry("no error".into()).or_default() += successes;
+        report.count_reply(None, successes);
         Ok(())
     }
 
@@ -139,8 +137,7 @@ impl Replies {
             "$" => self.bulk_bytes = text.parse::<usize>().ok()? + 2,
             "*" => self.elements += text.parse::<usize>().ok()?,
             "-" if !text.contains("Protocol error") && !text.contains("unknown command") => {
-                let words = text.split(' ').filter(|word| word.parse::<u64>().is_err()).take(ERROR_WORDS);
-                self.error = Some(words.collect::<Vec<_>>().join(" "));
+                self.error = Some(text.into())
             }
             _ => return None,
         }

@@ -3,7 +3,9 @@
 use std::io::Write;
 
 use fastrand::Rng;
-use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES};
+use skein_data::limits::{
+    MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Commands that may stand anywhere. A `$word` is drawn anew each time (see [`Grammar::word`]), what follows `...` is
@@ -66,6 +68,20 @@ pub(super) const LONE_COMMANDS: &[&str] = &[
     "MULTI; EXEC ... XX $string",
 ];
 
+/// Those whose replies can be thousands of times their size, or that match patterns against as much.
+pub(super) const LONG_REPLIES: &[&str] = &[
+    "GET $string",
+    "MGET ... $string",
+    "MGET ... $string",
+    "ADD $counter 1; GET $string",
+    "ADD $counter 1; MGET ... $string",
+    "HMGET $hash ... $field",
+    "HGETALL $hash",
+    "HSCAN $hash 0 MATCH *y COUNT 2000",
+    "HSCAN $hash 0 MATCH $pattern COUNT 2000",
+    "SCAN 0 MATCH $pattern COUNT 2000",
+];
+
 pub(super) const FLUSH: &str = "FLUSHALL";
 
 /// About the most that the strings, the fields or the fresh keys of one attack take together.
@@ -82,7 +98,7 @@ pub(super) struct Grammar {
     /// How many different strings, and how many fields, there are.
     spread: usize,
     /// How often a variadic command repeats its arguments, unless it gets too large first.
-    repeats: usize,
+    pub repeats: usize,
     fields_collide: bool,
 }
 
@@ -103,6 +119,21 @@ impl Grammar {
             repeats: pick(&[1, 7, 30, 1_000, MAX_STEPS - 1]),
             fields_collide: pick(&[0, 1]) == 1,
         }
+    }
+
+    /// Few keys, and as many repeats as a reply has room for, or fewer. Scans get long names instead of long values.
+    pub fn draw_for_replies(template: &str, tags: Vec<String>, rng: &mut Rng) -> Self {
+        let mut pick = |choices: &[usize]| choices[rng.usize(..choices.len())];
+        let bytes = pick(&[400, 3_000, 15_000, 15_000, 100_000, 1_000_000, 1_000_000]);
+        let (key_bytes, field_bytes, value_bytes, spread) = match template.split(' ').next() {
+            Some("SCAN") => (MAX_KEY_BYTES, 0, 1, 2_000),
+            Some("HSCAN") => (0, bytes, 1, 1),
+            Some("HGETALL") if bytes <= 15_000 => (0, 0, 1, bytes / 60),
+            _ => (0, 0, bytes, 1),
+        };
+        let fitting = (MAX_OUTPUT_BYTES / (bytes + 100)).min(MAX_STEPS / 2 - 1);
+        let repeats = pick(&[2, 60, 120, fitting]).min(fitting);
+        Self { tags, key_bytes, value_bytes, field_bytes, spread, repeats, fields_collide: false }
     }
 
     /// The commands that create what `template` works on.

@@ -1,14 +1,18 @@
 //! A fuzzer of legal commands, at extreme sizes and repetition, against real processes.
 //!
-//! Each round draws one to three [attacks](mod@attack) and runs them at once for a few seconds. All the while a
+//! Each round draws one to three [attacks](mod@attack) and runs them at once for a few seconds. Then it sends short commands
+//! with long replies, or has two transactions [race](mod@race) at a limit, or has resends race as their [tokens] age. All the while a
 //! [bystander] on every node writes and reads keys of its own on every shard. No node may end, pass its
 //! memory limit or send a malformed reply. If the run is timed, then besides no shard may hold an election, and no
 //! bystander may wait for long.
 
 mod attack;
 mod bystander;
+mod client;
 mod flood;
 mod grammar;
+mod race;
+mod tokens;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -21,6 +25,7 @@ use skein_cluster::{ClusterStatus, LocalCluster};
 use self::attack::Attack;
 use self::bystander::Bystanders;
 pub use self::bystander::Waits;
+use self::race::Race;
 use crate::{Error, Violation, joined};
 
 /// How long an attack may go on. Its connections are then closed, whatever they are waiting for.
@@ -30,11 +35,27 @@ const ROUNDS_PER_FLUSH: u64 = 8;
 /// How long the cluster may take to answer at all.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// Errors are told apart by this many words.
+const ERROR_WORDS: usize = 12;
+
+/// The things that a round can do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tactic {
+    /// Floods of large or repeated commands.
+    Floods,
+    /// Short commands with long replies.
+    Replies,
+    /// Transactions that race each other at a limit.
+    Races,
+}
+
 /// What to run.
 #[derive(Clone, Debug)]
 pub struct Fuzz {
     /// Round *n* has this seed plus *n*, and its commands depend on nothing else.
     pub seed: u64,
+    /// If set, every round does only this.
+    pub only: Option<Tactic>,
     /// The most that a node may ever have resident.
     pub memory_limit_bytes: u64,
     /// The longest that a bystander may wait. `None` judges nothing that depends on the machine's speed.
@@ -65,6 +86,11 @@ pub struct FuzzReport {
 }
 
 impl FuzzReport {
+    fn count_reply(&mut self, error: Option<&str>, count: u64) {
+        let words = error.unwrap_or("no error").split(' ').filter(|word| word.parse::<u64>().is_err());
+        *self.replies.entry(words.take(ERROR_WORDS).collect::<Vec<_>>().join(" ")).or_default() += count;
+    }
+
     /// Takes in another round.
     pub fn add(&mut self, other: Self) {
         self.attacks.extend(other.attacks);
@@ -100,7 +126,7 @@ impl Fuzz {
         let mut elections = count_elections(&cluster.wait_until(PATIENCE, ClusterStatus::is_whole)?);
         let (bystanders, mut total) = (Bystanders::start(cluster)?, FuzzReport::default());
         for seed in (0..).map(|round| self.seed.wrapping_add(round)) {
-            let mut report = attack(cluster, seed, &bystanders);
+            let mut report = self.round(cluster, seed, &bystanders);
             let mut is_alive = self.inspect_nodes(cluster, &mut report);
             if is_alive {
                 let (waits, violations) = bystanders.take();
@@ -118,6 +144,29 @@ impl Fuzz {
             }
         }
         Ok(total)
+    }
+
+    fn round(&self, cluster: &LocalCluster, seed: u64, bystanders: &Bystanders) -> FuzzReport {
+        let (config, mut report) = (cluster.config(), FuzzReport::default());
+        if seed.is_multiple_of(ROUNDS_PER_FLUSH) {
+            report.add(attack::flush(config));
+        }
+        if self.only.is_none_or(|only| only == Tactic::Floods) {
+            report.add(floods(cluster, seed, bystanders));
+        }
+        let rng = &mut Rng::with_seed(!seed);
+        let second = [Tactic::Replies, Tactic::Races][rng.usize(..2)];
+        let result = match self.only.unwrap_or(second) {
+            Tactic::Floods => return report,
+            Tactic::Replies => Ok(Attack::draw_for_replies(config, rng.fork()).run()),
+            Tactic::Races if rng.u8(..10) == 0 => tokens::run(config, rng),
+            Tactic::Races => Race::draw(config, rng).run(rng),
+        };
+        match result {
+            Ok(more) => report.add(more),
+            Err(error) => report.violations.push(Violation::new("race", error.to_string())),
+        }
+        report
     }
 
     /// Returns whether all nodes still run.
@@ -155,16 +204,13 @@ impl Fuzz {
     }
 }
 
-/// Runs one round's attacks.
-fn attack(cluster: &LocalCluster, seed: u64, bystanders: &Bystanders) -> FuzzReport {
+/// Runs one round's floods.
+fn floods(cluster: &LocalCluster, seed: u64, bystanders: &Bystanders) -> FuzzReport {
     let (mut rng, config) = (Rng::with_seed(seed), cluster.config());
     let attacks: Vec<_> =
         (0..[1, 1, 2, 3][rng.usize(..4)]).map(|_| Attack::draw(config, rng.fork())).collect();
     let floods_with_flushes = attacks.iter().any(Attack::flushes);
     let mut report = FuzzReport::default();
-    if seed.is_multiple_of(ROUNDS_PER_FLUSH) {
-        report.add(attack::flush(config));
-    }
     let run_all = || {
         thread::scope(|scope| {
             let threads: Vec<_> = attacks.into_iter().map(|attack| scope.spawn(|| attack.run())).collect();

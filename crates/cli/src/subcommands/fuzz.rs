@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::bail;
 use bytesize::ByteSize;
 use humantime::{format_rfc3339_seconds, parse_duration};
-use skein_check::Fuzz;
+use skein_check::{Fuzz, Tactic};
 use skein_cluster::{LocalCluster, Ports, Spec};
 
 use crate::interrupt::Interrupt;
@@ -24,6 +24,9 @@ pub struct Args {
     /// The first round's seed. Each further round takes the next [default: random]
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
+    /// Do only this in every round [default: floods, and then one of the others]
+    #[arg(long, value_name = "TACTIC")]
+    only: Option<Only>,
     /// Each node's budget for caches
     #[arg(long, value_name = "SIZE", default_value = "256MiB")]
     memory: ByteSize,
@@ -39,6 +42,16 @@ pub struct Args {
     /// The first node's client port [default: a free one]
     #[arg(long, value_name = "PORT")]
     port: Option<u16>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Only {
+    /// Floods of large or repeated commands
+    Floods,
+    /// Short commands with long replies
+    Replies,
+    /// Transactions that race each other at a limit
+    Races,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -59,6 +72,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let fuzz = Fuzz {
         seed: args.seed.unwrap_or_else(|| fastrand::u32(..).into()),
+        only: args.only.map(|only| match only {
+            Only::Floods => Tactic::Floods,
+            Only::Replies => Tactic::Replies,
+            Only::Races => Tactic::Races,
+        }),
         memory_limit_bytes: args.memory_limit.as_u64(),
         longest_wait: (!args.untimed).then_some(args.longest_wait),
     };
