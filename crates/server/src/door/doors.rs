@@ -11,6 +11,7 @@ use skein_protocol::{Refusal, Ticket};
 use skein_trust::Channel;
 
 use super::balance::FLOOD_DOOR;
+use super::memory::Account;
 use super::slow_scripts::SlowScripts;
 use super::{ClientTraffic, Closing, Completion, Door, DoorMail, Reply};
 use crate::mailbox::Mailbox;
@@ -38,6 +39,7 @@ pub(crate) struct Doors {
     opening: Mutex<()>,
     /// Each connection holds a clone, so that it is counted even while it is between two doors.
     seats: Arc<()>,
+    pub(super) memory: Arc<Account>,
     slow_scripts: SlowScripts,
 }
 
@@ -52,15 +54,14 @@ struct Handle {
 pub(super) struct Report {
     pub traffic: ClientTraffic,
     pub load_percent: u64,
-    /// The memory that its clients hold.
-    pub held_bytes: usize,
     /// The requests under way, and how long one has taken lately.
     pub requests: usize,
     pub usual_wait_us: u64,
 }
 
-impl Default for Doors {
-    fn default() -> Self {
+impl Doors {
+    /// For a node with this budget for its caches.
+    pub fn new(memory_bytes: u64) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let handles = (0..(FLOOD_DOOR + (cores / CORES_PER_DOOR).max(1)).min(MAX_DOORS))
             .map(|_| Handle::default())
@@ -69,12 +70,11 @@ impl Default for Doors {
             handles,
             opening: Mutex::default(),
             seats: Arc::default(),
+            memory: Account::new(memory_bytes),
             slow_scripts: SlowScripts::default(),
         }
     }
-}
 
-impl Doors {
     /// Makes the door that shares the event loop's thread. It must be made before anything else is called.
     pub fn first_door(&self, node: &Arc<Node>, warmer: &Warmer, poller: &Poller) -> io::Result<Door> {
         let (mailbox, inbox) = poller.mailbox();
@@ -143,10 +143,12 @@ impl Doors {
         self.handles.iter().filter(|handle| handle.report.lock().traffic.connections > 0).count().max(1)
     }
 
-    /// The memory that the clients of all doors but this one hold.
-    pub(super) fn held_elsewhere_bytes(&self, door: usize) -> usize {
+    /// Asks all doors but this one to drop the clients that hold the most.
+    pub(super) fn on_over_budget(&self, door: usize) {
         let others = self.handles.iter().enumerate().filter(|&(other, _)| other != door);
-        others.map(|(_, handle)| handle.report.lock().held_bytes).sum()
+        others
+            .filter_map(|(_, handle)| handle.mailbox.get())
+            .for_each(|mailbox| mailbox.post(DoorMail::OverBudget));
     }
 
     pub(super) fn seat(&self) -> Arc<()> {

@@ -1,6 +1,6 @@
 //! Which clients to drop for the sake of the others.
 //!
-//! A session bounds what one connection holds. This bounds what they hold together, and for how long. Dropping a
+//! A session bounds what one connection holds. The [account](super::memory) bounds what they hold together, and this for how long. Dropping a
 //! connection is always safe: to its client it is a network fault, which tokens are there to settle.
 
 use std::cmp::Reverse;
@@ -14,13 +14,9 @@ const STALL_US: u64 = 60_000_000;
 
 const ROUND_US: u64 = 1_000_000;
 
-/// More than one connection can hold, so that a client which is alone is bound only by its session's limits.
-const LEAST_BUDGET_BYTES: usize = 256 << 20;
-
 /// How one connection has behaved.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Conduct {
-    held_bytes: usize,
     /// When it came, if it has never logged in.
     stranger_since_us: Option<u64>,
     /// When it last had no replies waiting or took some, and how many bytes it had taken by then.
@@ -30,7 +26,6 @@ pub(super) struct Conduct {
 
 /// How a connection is now.
 pub(super) struct Sighting {
-    pub held_bytes: usize,
     pub sent_bytes: u64,
     pub has_backlog: bool,
     pub awaits_login: bool,
@@ -44,68 +39,32 @@ pub(super) enum Offence {
     Hoarding,
 }
 
+#[derive(Default)]
 pub(super) struct Evictor {
-    /// For the clients of all doors, and for this door's.
-    whole_budget_bytes: usize,
-    budget_bytes: usize,
-    /// These two may still count connections that have closed. Each round counts afresh.
-    held_bytes: usize,
+    /// This may still count connections that have closed. Each round counts afresh.
     strangers: usize,
     round_us: u64,
 }
 
 impl Evictor {
-    /// Clients may hold a quarter as much as the node's caches.
-    pub fn new(memory_bytes: u64) -> Self {
-        let budget_bytes = LEAST_BUDGET_BYTES.max(memory_bytes as usize / 4);
-        let whole_budget_bytes = budget_bytes;
-        Self { whole_budget_bytes, budget_bytes, held_bytes: 0, strangers: 0, round_us: 0 }
-    }
-
-    /// Notes how many doors divide the budget, and what the others' clients hold. Each door may have its equal share, or
-    /// else what the others leave.
-    pub fn share_with(&mut self, doors: usize, others_bytes: usize) {
-        self.budget_bytes =
-            (self.whole_budget_bytes / doors).max(self.whole_budget_bytes.saturating_sub(others_bytes));
-    }
-
-    pub fn held_bytes(&self) -> usize {
-        self.held_bytes
-    }
-
-    /// A connection that has logged in goes to another door's evictor.
-    pub fn part_with(&mut self, conduct: &Conduct) {
-        self.held_bytes -= conduct.held_bytes;
-    }
-
-    pub fn take_over(&mut self, conduct: &Conduct) {
-        self.held_bytes += conduct.held_bytes;
-    }
-
     pub fn greet(&mut self, awaits_login: bool, now_us: u64) -> Conduct {
         self.strangers += usize::from(awaits_login);
-        Conduct {
-            held_bytes: 0,
-            stranger_since_us: awaits_login.then_some(now_us),
-            moved_us: None,
-            sent_bytes: 0,
-        }
+        Conduct { stranger_since_us: awaits_login.then_some(now_us), moved_us: None, sent_bytes: 0 }
     }
 
     /// Must follow whatever may have changed a connection.
     pub fn observe(&mut self, conduct: &mut Conduct, now: &Sighting, now_us: u64) {
-        self.held_bytes = self.held_bytes + now.held_bytes - conduct.held_bytes;
         if !now.awaits_login && conduct.stranger_since_us.take().is_some() {
             self.strangers -= 1;
         }
         let stalled_us = conduct.moved_us.filter(|_| conduct.sent_bytes == now.sent_bytes);
         conduct.moved_us = now.has_backlog.then(|| stalled_us.unwrap_or(now_us));
-        (conduct.held_bytes, conduct.sent_bytes) = (now.held_bytes, now.sent_bytes);
+        conduct.sent_bytes = now.sent_bytes;
     }
 
     /// When to make the next round.
     pub fn due_us(&self) -> u64 {
-        if self.held_bytes > self.budget_bytes || self.strangers > MAX_STRANGERS { 0 } else { self.round_us }
+        if self.strangers > MAX_STRANGERS { 0 } else { self.round_us }
     }
 
     /// Looks at every connection, and returns those that must now be dropped.
@@ -130,17 +89,6 @@ impl Evictor {
             self.strangers += usize::from(since_us.is_some() && !goes);
             goes
         });
-
-        // Here too some room is made, or every read would bring on another round.
-        let is_over = all.iter().map(|(_, conduct)| conduct.held_bytes).sum::<usize>() > self.budget_bytes;
-        let room_bytes = if is_over { self.budget_bytes / 8 * 7 } else { self.budget_bytes };
-        self.held_bytes = 0;
-        all.sort_unstable_by_key(|(_, conduct)| conduct.held_bytes);
-        drop_if(&mut all, Offence::Hoarding, &mut |conduct| {
-            let fits = self.held_bytes + conduct.held_bytes <= room_bytes;
-            self.held_bytes += if fits { conduct.held_bytes } else { 0 };
-            !fits
-        });
         dropped
     }
 }
@@ -163,7 +111,7 @@ impl Offence {
 mod tests {
     use super::*;
 
-    const IDLE: Sighting = Sighting { held_bytes: 0, sent_bytes: 0, has_backlog: false, awaits_login: false };
+    const IDLE: Sighting = Sighting { sent_bytes: 0, has_backlog: false, awaits_login: false };
 
     fn round(evictor: &mut Evictor, all: &[Conduct], now_us: u64) -> Vec<(usize, Offence)> {
         evictor.round(all.iter().copied().enumerate().collect(), now_us)
@@ -171,7 +119,7 @@ mod tests {
 
     #[test]
     fn a_client_may_be_idle_or_slow_but_not_stop_reading() {
-        let mut evictor = Evictor::new(0);
+        let mut evictor = Evictor::default();
         let mut all = [(); 3].map(|()| evictor.greet(false, 0));
         for now_us in [0, STALL_US - 1] {
             let [idle, slow, stalled] = &mut all;
@@ -185,7 +133,7 @@ mod tests {
 
     #[test]
     fn the_oldest_strangers_make_room_and_the_rest_go_in_time() {
-        let mut evictor = Evictor::new(0);
+        let mut evictor = Evictor::default();
         let mut all: Vec<_> =
             (0..MAX_STRANGERS as u64 + 2).map(|now_us| evictor.greet(true, now_us)).collect();
         evictor.observe(&mut all[0], &IDLE, 0);
@@ -193,30 +141,5 @@ mod tests {
         assert!(dropped.iter().map(|(key, _)| *key).rev().eq(1..MAX_STRANGERS / 4 + 2));
         assert_eq!(evictor.due_us(), 2000 + ROUND_US);
         assert_eq!(round(&mut evictor, &all, 2000 + LOGIN_US).len(), all.len() - 1);
-    }
-
-    #[test]
-    fn more_doors_do_not_make_for_a_larger_budget() {
-        let mut evictor = Evictor::new(0);
-        let mut conduct = evictor.greet(false, 0);
-        evictor.observe(&mut conduct, &Sighting { held_bytes: 100 << 20, ..IDLE }, 0);
-        evictor.share_with(8, 100 << 20);
-        assert_eq!(round(&mut evictor, &[conduct], 0), []);
-        evictor.share_with(8, 200 << 20);
-        assert_eq!(round(&mut evictor, &[conduct], 0), [(0, Offence::Hoarding)]);
-    }
-
-    #[test]
-    fn those_who_hold_the_most_go_until_the_rest_fit() {
-        let mut evictor = Evictor::new(0);
-        round(&mut evictor, &[], 0);
-        let all = [100, 1, 120, 110].map(|mib| {
-            assert_eq!(evictor.due_us(), ROUND_US);
-            let mut conduct = evictor.greet(false, 0);
-            evictor.observe(&mut conduct, &Sighting { held_bytes: mib << 20, ..IDLE }, 0);
-            conduct
-        });
-        assert_eq!(evictor.due_us(), 0);
-        assert_eq!(round(&mut evictor, &all, 1), [(2, Offence::Hoarding)]);
     }
 }

@@ -12,6 +12,7 @@ mod balance;
 mod clients;
 mod doors;
 mod eviction;
+mod memory;
 mod slow_scripts;
 mod traffic;
 
@@ -60,6 +61,8 @@ enum DoorMail {
     Forwarded(Vec<Forwarded>),
     /// The node's readings now show what the shards said about their leaders.
     Surveyed,
+    /// Clients hold too much, and another door has none that hold the most.
+    OverBudget,
     /// The node is stopping.
     Close(Closing),
 }
@@ -149,6 +152,9 @@ impl Door {
             self.pass_on(requests, now_us);
         }
         let wake_us = self.clients.flush(self.node.clock.monotonic_us());
+        if self.clients.take_needs_other_doors() {
+            self.node.doors.on_over_budget(self.number);
+        }
         // Its load would not show a flood where cores are short, which is when the event loop can least spare the time.
         if self.clients.is_flooded_since(now_us) {
             self.part_from_flood();
@@ -173,6 +179,7 @@ impl Door {
             DoorMail::Moved(movers) => movers.into_iter().for_each(|mover| clients.take_in(mover, now_us)),
             DoorMail::Forwarded(replies) => replies.into_iter().for_each(|reply| clients.on_forwarded(reply)),
             DoorMail::Close(closing) => clients.close(closing),
+            DoorMail::OverBudget => clients.drop_hoarders(),
             DoorMail::Surveyed => clients.on_surveyed(),
         }
     }
@@ -213,7 +220,6 @@ impl Door {
         self.load_percent = 100 * (cpu_us - self.weighed_cpu_us) / (now_us - self.weighed_us);
         (self.weighed_us, self.weighed_cpu_us) = (now_us, cpu_us);
 
-        self.clients.share_budget();
         let mut loads_percent = self.node.doors.loads_percent();
         loads_percent[self.number] = self.load_percent;
         if let Some(balance::Move { to, percent }) = balance::plan(self.number, is_flooded, &loads_percent) {
@@ -230,8 +236,6 @@ impl Door {
         match doors.open(to, &self.node, &self.warmer) {
             Ok(()) => {
                 let movers = self.clients.hand_over(keys, to);
-                // First, or the other door would count their memory twice.
-                doors.report(self.number, self.clients.report(self.load_percent));
                 doors.post(to, DoorMail::Moved(movers));
             }
             Err(error) => tracing::debug!(%error, "cannot start another thread for clients"),

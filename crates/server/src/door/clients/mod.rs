@@ -1,5 +1,6 @@
 //! Clients' connections: bytes to and from their [`Session`]s, and the requests and answers in them.
 
+mod dropping;
 mod moving;
 #[cfg(test)]
 mod tests;
@@ -17,7 +18,8 @@ use slab::Slab;
 
 pub(super) use self::moving::{Forwarded, Mover};
 use super::doors::{self, Report};
-use super::eviction::{Conduct, Evictor, Sighting};
+use super::eviction::{Conduct, Evictor};
+use super::memory::Holding;
 use super::{ClientTraffic, Closing, Completion, Reply};
 use crate::mail::Mail;
 use crate::net::Token;
@@ -87,6 +89,9 @@ pub(super) struct Clients {
     /// Until then clients are expected to time out.
     impatient_until_us: u64,
     evictor: Evictor,
+    /// A client has grown while all together hold too much; and this door has none of those that hold the most.
+    is_over_budget: bool,
+    needs_other_doors: bool,
     closing: Option<Closing>,
     buffer: Box<[u8]>,
     traffic: ClientTraffic,
@@ -110,6 +115,7 @@ struct Client {
     socket: Socket,
     session: Session,
     conduct: Conduct,
+    holding: Holding,
     /// Large answers that the session has yet to be given, and their size.
     answers: VecDeque<(RequestId, Answer)>,
     answer_bytes: usize,
@@ -168,7 +174,9 @@ impl Clients {
         Self {
             delayed_input: DelayLine::new(&node.config),
             delayed_output: DelayLine::new(&node.config),
-            evictor: Evictor::new(node.config.memory.as_u64()),
+            evictor: Evictor::default(),
+            is_over_budget: false,
+            needs_other_doors: false,
             door,
             node,
             registry,
@@ -191,13 +199,7 @@ impl Clients {
 
     pub fn report(&self, load_percent: u64) -> Report {
         let traffic = ClientTraffic { connections: self.clients.len(), ..self.traffic };
-        Report {
-            traffic,
-            load_percent,
-            held_bytes: self.evictor.held_bytes(),
-            requests: self.tickets.len(),
-            usual_wait_us: self.usual_wait_us,
-        }
+        Report { traffic, load_percent, requests: self.tickets.len(), usual_wait_us: self.usual_wait_us }
     }
 
     pub fn adopt(&mut self, stream: Channel) {
@@ -215,6 +217,7 @@ impl Clients {
             socket,
             session,
             conduct,
+            holding: self.node.doors.memory.open(),
             answers: VecDeque::new(),
             answer_bytes: 0,
             delayed_input_bytes: 0,
@@ -482,35 +485,6 @@ impl Clients {
         self.bounce(now_us);
         let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us()).min(self.evictor.due_us());
         if self.to_poll.iter().all(VecDeque::is_empty) && self.surveyed == 0 { due_us } else { now_us }
-    }
-
-    fn observe(&mut self, key: usize, now_us: u64) {
-        let held_bytes = self.clients[key].held_bytes();
-        let Client { socket, session, conduct, .. } = &mut self.clients[key];
-        let sighting = Sighting {
-            held_bytes: held_bytes + socket.backlog_bytes(),
-            sent_bytes: socket.sent_bytes,
-            has_backlog: socket.backlog_bytes() > 0,
-            awaits_login: session.awaits_login(),
-        };
-        self.evictor.observe(conduct, &sighting, now_us);
-    }
-
-    pub fn share_budget(&mut self) {
-        let doors = &self.node.doors;
-        self.evictor.share_with(doors.doors_in_use(), doors.held_elsewhere_bytes(self.door));
-    }
-
-    fn bounce(&mut self, now_us: u64) {
-        if now_us >= self.evictor.due_us() {
-            self.share_budget();
-            let all = self.clients.iter().map(|(key, client)| (key, client.conduct)).collect();
-            for (key, offence) in self.evictor.round(all, now_us) {
-                offence.log();
-                self.clients.remove(key);
-                self.traffic.dropped += 1;
-            }
-        }
     }
 
     fn write(&mut self, key: usize, now_us: u64) -> io::Result<()> {

@@ -66,7 +66,6 @@ impl Clients {
         let mut movers = HashMap::<ClientId, Mover>::new();
         for &key in keys {
             let mut client = self.clients.remove(key);
-            self.evictor.part_with(&client.conduct);
             if client.socket.leave(&self.registry).is_ok() {
                 let id = (key, client.socket.serial);
                 movers.insert(id, Mover { client, delayed_input: vec![], delayed_output: vec![] });
@@ -106,7 +105,6 @@ impl Clients {
         if self.closing == Some(Closing::WhenAnswered) {
             client.end_input();
         }
-        self.evictor.take_over(&client.conduct);
         self.clients.insert(Client { polling: false, flushing: false, ..client });
         self.poll_soon(key);
     }

@@ -134,3 +134,31 @@ async fn large_answers_are_written_out_over_many_turns_and_a_small_one_passes_th
         assert!(door.is_flooded_since(now_us));
     }
 }
+
+#[tokio::test]
+async fn the_door_whose_client_overruns_the_budget_acts_without_waiting_for_the_others() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path(), "0ms");
+    let [mut idle, mut active, mut modest] =
+        [0, 1, 2].map(|at| Clients::new(at, node.clone(), poll.registry().try_clone().unwrap()));
+    let mut streams = Vec::new();
+    // Each client sends this many megabytes of a request, and never the rest.
+    let word = format!("$1000000\r\n{}\r\n", "x".repeat(1_000_000));
+    let mut hoard = |door: &mut Clients, count, megabytes| {
+        for _ in 0..count {
+            streams.push(connect(door, &format!("*9\r\n{}", word.repeat(megabytes))));
+            door.receive(1);
+            door.flush(1);
+        }
+    };
+    hoard(&mut idle, 30, 7);
+    hoard(&mut active, 15, 7);
+    assert_eq!(idle.clients.len(), 30);
+    assert!((3..=8).contains(&active.clients.len()), "{} are left", active.clients.len());
+
+    // Small holders are not dropped for the sake of large ones elsewhere.
+    hoard(&mut modest, 40, 1);
+    assert!(modest.clients.len() == 40 && modest.take_needs_other_doors());
+    idle.drop_hoarders();
+    assert!(node.doors.memory.has_room());
+}

@@ -1,0 +1,106 @@
+//! The memory that the clients of all doors hold together.
+//!
+//! There is one account for the node. A connection is in it for as long as it exists, whichever door has it, or none. So the
+//! door whose client takes the total past the budget knows at once, and need not wait for what other doors report.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// More than one connection can hold, so that a client which is alone is bound only by its session's limits.
+const LEAST_BUDGET_BYTES: usize = 256 << 20;
+
+/// Holdings are rounded down to this, so that ordinary clients never touch the shared counters.
+const UNIT_BYTES: usize = 4 << 10;
+
+pub(super) struct Account {
+    budget_bytes: usize,
+    total_bytes: AtomicUsize,
+    /// How many connections there are in each [`size_class`].
+    holders: [AtomicUsize; usize::BITS as usize],
+}
+
+/// One connection's entry in the account.
+pub(super) struct Holding {
+    account: Arc<Account>,
+    bytes: usize,
+}
+
+fn size_class(bytes: usize) -> Option<usize> {
+    bytes.checked_ilog2().map(|class| class as usize)
+}
+
+impl Account {
+    /// Clients may hold a quarter as much as the node's caches.
+    pub fn new(memory_bytes: u64) -> Arc<Self> {
+        Arc::new(Self {
+            budget_bytes: LEAST_BUDGET_BYTES.max(memory_bytes as usize / 4),
+            total_bytes: AtomicUsize::new(0),
+            holders: std::array::from_fn(|_| AtomicUsize::new(0)),
+        })
+    }
+
+    pub fn open(self: &Arc<Self>) -> Holding {
+        Holding { account: self.clone(), bytes: 0 }
+    }
+
+    pub fn is_over_budget(&self) -> bool {
+        self.total_bytes.load(Relaxed) > self.budget_bytes
+    }
+
+    /// Whether dropping clients can stop. Some room is made, or every read would have more dropped.
+    pub fn has_room(&self) -> bool {
+        self.total_bytes.load(Relaxed) <= self.budget_bytes / 8 * 7
+    }
+}
+
+impl Holding {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Returns whether it has grown, and the node is over its budget.
+    pub fn set(&mut self, bytes: usize) -> bool {
+        let new = bytes / UNIT_BYTES * UNIT_BYTES;
+        let (old, account) = (std::mem::replace(&mut self.bytes, new), &self.account);
+        if new == old {
+            return false;
+        }
+        size_class(new).into_iter().for_each(|class| _ = account.holders[class].fetch_add(1, Relaxed));
+        size_class(old).into_iter().for_each(|class| _ = account.holders[class].fetch_sub(1, Relaxed));
+        account.total_bytes.fetch_add(new.wrapping_sub(old), Relaxed);
+        new > old && account.is_over_budget()
+    }
+
+    /// Whether it is among the largest on the node: true if none is over twice its size, and false if one is four times it.
+    pub fn is_among_largest(&self) -> bool {
+        let holders = &self.account.holders;
+        size_class(self.bytes)
+            .is_some_and(|own| holders.iter().skip(own + 2).all(|count| count.load(Relaxed) == 0))
+    }
+}
+
+impl Drop for Holding {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_holding_counts_until_it_is_dropped_and_only_the_largest_are_blamed() {
+        let account = Account::new(0);
+        let [mut small, mut medium, mut large, mut last] = [(); 4].map(|()| account.open());
+        assert!(!small.set(1 << 20) && !medium.set(60 << 20) && !large.set(120 << 20));
+        assert!(last.set(100 << 20) && account.is_over_budget());
+        assert!(!last.set(99 << 20), "one that shrinks is not what overran the budget");
+        assert_eq!([&small, &medium, &large].map(Holding::is_among_largest), [false, true, true]);
+
+        drop(large);
+        assert!(account.has_room());
+        drop((medium, last));
+        assert!(small.is_among_largest());
+    }
+}
