@@ -88,7 +88,8 @@ impl Limit {
 pub(super) struct Race {
     limit: Limit,
     subject: Vec<&'static str>,
-    rival: &'static str,
+    /// It races each of these in turn.
+    rivals: [&'static str; 3],
     key_bytes: usize,
     initial_value: Option<&'static str>,
     has_token: bool,
@@ -131,8 +132,8 @@ impl Race {
         Self {
             limit,
             subject: (0..rng.u8(1..=3)).map(|_| commands[rng.usize(..commands.len())]).collect(),
-            rival: commands[rng.usize(..commands.len())],
-            key_bytes: [0, 500, MAX_KEY_BYTES, MAX_KEY_BYTES][rng.usize(..4)],
+            rivals: [(); _].map(|()| commands[rng.usize(..commands.len())]),
+            key_bytes: [0, 800, 3_000, MAX_KEY_BYTES][rng.usize(..4)],
             initial_value: [None, None, Some("0"), Some("999999999999")][rng.usize(..4)],
             has_token: rng.u8(..4) == 0,
             tag: tag(config, shard),
@@ -144,11 +145,14 @@ impl Race {
 
     pub fn run(&self, rng: &mut Rng) -> io::Result<FuzzReport> {
         let clients = [Client::open(&self.nodes[0])?, Client::open(&self.nodes[1])?];
-        let mut trials = Trials { race: self, clients, count: 0 };
+        let mut trials = Trials { race: self, clients, rival: self.rivals[0], count: 0 };
         trials.store_large_values()?;
         let beyond = trials.find_limit()?;
         let mut report = FuzzReport::default();
-        for padding in [beyond - 1, beyond] {
+        for (rival, padding) in
+            self.rivals.into_iter().flat_map(|rival| [(rival, beyond - 1), (rival, beyond)])
+        {
+            trials.rival = rival;
             report.violations.extend(trials.race_at(padding, rng)?);
         }
         report.attacks.push(format!("{self:?} at a padding of {beyond}, in {} trials", trials.count));
@@ -164,6 +168,7 @@ impl Race {
 struct Trials<'a> {
     race: &'a Race,
     clients: [Client; 2],
+    rival: &'static str,
     count: usize,
 }
 
@@ -200,15 +205,17 @@ impl Trials<'_> {
     fn race_at(&mut self, padding: usize, rng: &mut Rng) -> io::Result<Option<Violation>> {
         let (first, took) = self.observe(padding, Order::SubjectFirst)?;
         let serial = [first, self.observe(padding, Order::RivalFirst)?.0];
-        let deadline = Instant::now() + ATTACK_TIME / 2;
+        let deadline = Instant::now() + ATTACK_TIME / 6;
         loop {
             // A transaction may be delivered well after its reply.
             let (seen, _) = self.observe(padding, Order::Together(took.mul_f64(1.5 * rng.f64())))?;
             if !serial.contains(&seen) {
                 let [seen, one, other] =
                     [&seen, &serial[0], &serial[1]].map(|replies| replies.each_ref().map(abridged));
-                let why =
-                    format!("{:?} at {padding} gave {seen:?}, but in turn {one:?} or {other:?}", self.race);
+                let why = format!(
+                    "`{}` at a padding of {padding} gave {seen:?}, but in turn {one:?} or {other:?}",
+                    self.rival
+                );
                 return Ok(Some(Violation::new("race", why)));
             } else if Instant::now() > deadline {
                 return Ok(None);
@@ -285,7 +292,7 @@ impl Trials<'_> {
         };
         Ok(Trial {
             subject: block(token.into_iter().chain(on_key(&race.subject)).chain(add).chain(padded)),
-            rival: block(on_key(&[race.rival])),
+            rival: block(on_key(&[self.rival])),
             readback: format!("MGET {key} {}", count.as_ref().unwrap_or(&key)),
         })
     }
