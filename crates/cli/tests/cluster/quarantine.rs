@@ -171,11 +171,13 @@ fn contents(copy: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 /// Kills `ids` after a last write, flips a bit of that write in their logs, and starts them again.
 fn damage_the_last_write(cluster: &Cluster, ids: &[&str]) {
     const VALUE: &str = "the-last-write";
+    // The log is compressed, and a match with the bytes around the value may swallow its ends.
+    const MIDDLE: &[u8] = b"e-last-wri";
     let find = |id: &str| {
         let files = disk::files(&cluster.local.data_dir(id).join("log")).ok()?;
         files.into_iter().find_map(|file| {
             let bytes = fs::read(&file).ok()?;
-            Some((file, bytes.windows(VALUE.len()).position(|window| window == VALUE.as_bytes())?))
+            Some((file, bytes.windows(MIDDLE.len()).position(|window| window == MIDDLE)?))
         })
     };
     assert_eq!(cluster.ask("s0a", &[format!("SET seat {VALUE}")]), ok());
