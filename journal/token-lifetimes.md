@@ -19,6 +19,9 @@ more rules were needed. Each was taken out again to see that it matters:
 | A replica samples the token clock at the time when an entry commits, and not at the time in the entry | 4 |
 | A leader's samples never pass the date of a token that has yet to commit | 7 |
 
+The first rule had a flaw of its own, which the simulation with real stores found. After a power cut the shard's time leaps on as the log is replayed, which aged
+the samples. So only the present leader's blocks are sampled. The new checker had one too: it blamed an `EXPIRED` that had been decided before the token was saved, and answered after.
+
 Keys are different. Their deadlines decide verdicts and replies, so they must be fixed before the vote. A lifetime still counts from the proposal, and the manual now says so.
 
 ## `SENT` in the future
