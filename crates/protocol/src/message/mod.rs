@@ -67,6 +67,19 @@ pub struct GroupHeader {
 }
 
 impl Message {
+    /// About the size of the one request or answer that it carries, if any. Nothing waits for a large one but its own
+    /// transaction, so a host may let other messages pass it.
+    pub fn payload_bytes(&self) -> u64 {
+        match self {
+            Self::Request(Request::Part { part, .. } | Request::Read(_, part)) => part.packed().len() as u64,
+            Self::ReadReply(_, verdict) | Self::Evidence(Evidence::Vote(Vote { verdict, .. })) => {
+                verdict.size_bytes() as u64
+            }
+            Self::Evidence(Evidence::Outcome(_, outcome)) => outcome.size_bytes(),
+            _ => 0,
+        }
+    }
+
     /// A short name for the kind of message, for metrics.
     pub fn kind(&self) -> &'static str {
         match self {

@@ -41,6 +41,8 @@ pub(crate) enum Purpose {
     News,
     /// The dialler wants a range of keys, if the store has this origin.
     Repair(skein_protocol::Origin),
+    /// The dialler's large messages.
+    Bulk,
 }
 
 #[derive(Serialize, Deserialize)]

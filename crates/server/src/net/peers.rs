@@ -2,6 +2,10 @@
 //!
 //! A link promises nothing: the protocol copes with loss. So when a peer is slow, its messages are dropped rather
 //! than queued without bound.
+//!
+//! Large requests and answers take a second, one-way connection, the **bulk link**, so that heartbeats and small requests do
+//! not wait behind them. It is dialled when the first is sent. While it is not up they take the first, and its failure
+//! says nothing about the peer.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -23,6 +27,9 @@ use crate::node::Node;
 /// The most that waits for one peer.
 const BACKLOG_BYTES: usize = 32 << 20;
 
+/// A request or an answer larger than this takes the bulk link.
+const BULK_BYTES: u64 = 8 << 10;
+
 /// The most messages that wait for a dial.
 const DIALLING_MESSAGES: usize = 4096;
 
@@ -42,6 +49,7 @@ pub(crate) struct Peers {
     node: Arc<Node>,
     registry: mio::Registry,
     links: Map<NodeId, Link>,
+    bulk_links: Map<NodeId, BulkLink>,
     connections: Slab<Connection>,
     readable: Vec<usize>,
     writable: Vec<usize>,
@@ -67,6 +75,8 @@ pub(crate) enum Errand {
     /// Connections are rare, and boxed so that the errands in between stay small.
     Accepted(NodeId, Box<Channel>),
     Dialled(NodeId, Option<Box<Channel>>),
+    BulkAccepted(NodeId, Box<Channel>),
+    BulkDialled(NodeId, Option<Box<Channel>>),
     /// Another server has taken this place, so connections with it are to the wrong one.
     Replaced(NodeId),
 }
@@ -80,9 +90,17 @@ enum Link {
     },
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BulkLink {
+    Dialling,
+    Up(usize),
+    Down { redial_us: u64 },
+}
+
 struct Connection {
     peer: NodeId,
     dialled: bool,
+    is_bulk: bool,
     socket: Socket,
     framer: Framer,
     deframer: Deframer,
@@ -107,6 +125,7 @@ impl Peers {
             node,
             registry,
             links: Map::default(),
+            bulk_links: Map::default(),
             connections: Slab::new(),
             readable: Vec::new(),
             writable: Vec::new(),
@@ -158,6 +177,12 @@ impl Peers {
             Errand::Send(to, message) => self.send(to, message, now_us),
             Errand::Accepted(peer, stream) => self.adopt(peer, *stream, false),
             Errand::Dialled(peer, stream) => self.on_dialled(peer, stream.map(|stream| *stream), now_us),
+            Errand::BulkAccepted(peer, stream) => _ = self.register(peer, *stream, false, true),
+            Errand::BulkDialled(peer, stream) => {
+                let key = stream.and_then(|stream| self.register(peer, *stream, true, true));
+                let down = BulkLink::Down { redial_us: now_us + REDIAL_US };
+                self.bulk_links.insert(peer, key.map_or(down, BulkLink::Up));
+            }
             Errand::Replaced(peer) => self.on_replaced(peer),
         }
     }
@@ -177,17 +202,21 @@ impl Peers {
         }
     }
 
-    fn adopt(&mut self, peer: NodeId, stream: Channel, dialled: bool) {
+    /// Starts to read from a connection, and returns its key.
+    fn register(&mut self, peer: NodeId, stream: Channel, dialled: bool, is_bulk: bool) -> Option<usize> {
         let key = self.connections.vacant_key();
         self.traffic.connections_opened += 1;
-        let socket =
-            match Socket::new(stream, &self.registry, Token::Peer(key), self.traffic.connections_opened) {
-                Ok(socket) => socket,
-                Err(error) => return tracing::warn!("cannot use a peer's connection: {error}"),
-            };
+        let socket = Socket::new(stream, &self.registry, Token::Peer(key), self.traffic.connections_opened)
+            .inspect_err(|error| tracing::warn!("cannot use a peer's connection: {error}"))
+            .ok()?;
         let (framer, deframer) = Default::default();
-        self.connections.insert(Connection { peer, dialled, socket, framer, deframer });
+        self.connections.insert(Connection { peer, dialled, is_bulk, socket, framer, deframer });
         self.readable.push(key);
+        Some(key)
+    }
+
+    fn adopt(&mut self, peer: NodeId, stream: Channel, dialled: bool) {
+        let Some(key) = self.register(peer, stream, dialled, false) else { return };
         // If both sides dialled, both settle on the lower one's connection. Otherwise the newest is the best.
         if let Some(&Link::Up(old)) = self.links.get(&peer)
             && self.connections[old].dialled != dialled
@@ -207,10 +236,13 @@ impl Peers {
         }
         match self.links.get_mut(&to) {
             Some(&mut Link::Up(key)) => {
-                let Connection { socket, framer, .. } = &mut self.connections[key];
+                let is_large = message.payload_bytes() > BULK_BYTES;
+                let key = is_large.then(|| self.bulk_link(to, now_us)).flatten().unwrap_or(key);
+                let Connection { socket, framer, is_bulk, .. } = &mut self.connections[key];
                 if socket.backlog_bytes() + framer.len() > BACKLOG_BYTES {
                     self.traffic.dropped += 1;
-                    return self.unsent.push((to, message));
+                    // An unsent message puts its peer in doubt, for small requests too. So a large one just counts as lost.
+                    return self.unsent.extend((!*is_bulk).then_some((to, message)));
                 }
                 if framer.len() == 0 {
                     self.writable.push(key);
@@ -222,9 +254,23 @@ impl Peers {
             Some(Link::Down { redial_us }) if now_us < *redial_us => self.unsent.push((to, message)),
             Some(Link::Down { .. }) | None => {
                 self.links.insert(to, Link::Dialling(vec![message]));
-                self.node.runtime.spawn(dial(self.node.clone(), to));
+                self.node.runtime.spawn(dial(self.node.clone(), to, Purpose::Messages, Errand::Dialled));
             }
         }
+    }
+
+    /// The connection for large messages to `peer`, if it is up. Otherwise it is dialled.
+    fn bulk_link(&mut self, peer: NodeId, now_us: u64) -> Option<usize> {
+        let link = self.bulk_links.entry(peer).or_insert(BulkLink::Down { redial_us: 0 });
+        match *link {
+            BulkLink::Up(key) => return Some(key),
+            BulkLink::Down { redial_us } if now_us >= redial_us => {
+                *link = BulkLink::Dialling;
+                self.node.runtime.spawn(dial(self.node.clone(), peer, Purpose::Bulk, Errand::BulkDialled));
+            }
+            BulkLink::Down { .. } | BulkLink::Dialling => {}
+        }
+        None
     }
 
     /// Reads the links that are ready, and tells of all that has happened on them.
@@ -309,12 +355,19 @@ impl Peers {
         if matches!(self.links.get(&peer), Some(&Link::Up(used)) if used == key) {
             self.links.remove(&peer);
             self.lost.push(peer);
+        } else if self.bulk_links.get(&peer) == Some(&BulkLink::Up(key)) {
+            self.bulk_links.remove(&peer);
         }
     }
 }
 
-async fn dial(node: Arc<Node>, peer: NodeId) {
-    let result = handshake::dial(&node, peer, Purpose::Messages).await;
+async fn dial(
+    node: Arc<Node>,
+    peer: NodeId,
+    purpose: Purpose,
+    done: fn(NodeId, Option<Box<Channel>>) -> Errand,
+) {
+    let result = handshake::dial(&node, peer, purpose).await;
     if let Err(error) = &result
         && error.kind() == io::ErrorKind::PermissionDenied
     {
@@ -323,5 +376,5 @@ async fn dial(node: Arc<Node>, peer: NodeId) {
         // Asking again soon would only fill the log.
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }
-    node.mailbox.post(Mail::Links(Errand::Dialled(peer, result.ok().map(Box::new))));
+    node.mailbox.post(Mail::Links(done(peer, result.ok().map(Box::new))));
 }

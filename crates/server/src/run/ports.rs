@@ -60,6 +60,9 @@ async fn admit_peer(node: Arc<Node>, reader: Reader, tcp: TcpStream) {
             Purpose::Messages => {
                 node.mailbox.post(Mail::Links(Errand::Accepted(hello.from, Box::new(ready(stream)?))))
             }
+            Purpose::Bulk => {
+                node.mailbox.post(Mail::Links(Errand::BulkAccepted(hello.from, Box::new(ready(stream)?))))
+            }
             Purpose::Snapshot(origin) => serve(Transfer::Snapshot(origin), stream)?,
             Purpose::Repair(origin) => serve(Transfer::Repair(origin), stream)?,
             Purpose::Status => drop(tokio::spawn(overview::answer(node.clone(), stream))),
