@@ -1,6 +1,7 @@
 //! Short commands with long replies. These tests count bytes and events; waits are for `skein fuzz` to judge.
 
 use skein_cluster::resp::Reply;
+use skein_cluster::{ClusterStatus, Fault};
 
 use crate::harness::{Cluster, eventually, ok, text};
 
@@ -87,4 +88,24 @@ fn a_scan_of_a_long_name_is_work_for_the_flood_threads_although_its_reply_is_emp
     let nothing = Reply::Array(vec![text(0), Reply::Array(Vec::new())]);
     assert!(answers(&cluster, &follower, "HSCAN hash 0 MATCH *y", 4).iter().all(|reply| *reply == nothing));
     assert!(cluster.metric(&follower, "skein_clients_moved_total", |_| true) > 0);
+}
+
+#[test]
+fn large_replies_get_a_link_of_their_own_and_it_outlives_a_restart() {
+    let (cluster, [key, _], [value, _]) = two_hot_keys();
+    let links = || cluster.metric("s1b", "skein_peer_connections", |_| true);
+    for _ in 0..2 {
+        // Small requests open all the ordinary links that the large ones will need.
+        assert_eq!(cluster.ask("s1b", &[format!("STRLEN {key}")]), Reply::Integer(VALUE_BYTES as i64));
+        let before = links();
+        eventually("one more link", || {
+            assert_eq!(cluster.ask("s1b", &[format!("GET {key}")]), value);
+            links() > before
+        });
+        assert!(
+            answers(&cluster, "s1b", &format!("GET {key}"), IN_FLIGHT).iter().all(|reply| *reply == value)
+        );
+        [Fault::Kill, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s1b"));
+        cluster.wait_until(ClusterStatus::is_whole);
+    }
 }

@@ -265,6 +265,13 @@ impl Clients {
         }
     }
 
+    fn survey(&mut self, id: ClientId, request_id: RequestId) {
+        if self.surveys.len() == self.surveyed {
+            self.node.mailbox.post(Mail::Survey);
+        }
+        self.surveys.push_back((id, request_id));
+    }
+
     pub fn on_surveyed(&mut self) {
         self.surveyed = self.surveys.len();
     }
@@ -276,7 +283,10 @@ impl Clients {
             let node = self.node.clone();
             self.surveyed -= 1;
             if let Some(client) = self.find(id) {
+                let before = client.session.output().len();
                 client.session.leaders_found(request_id, &*node);
+                client.recent_work +=
+                    (ANSWER_FACTOR * client.session.output().len().saturating_sub(before)) as u64;
                 self.poll_soon(id.0);
             }
         }
@@ -373,9 +383,10 @@ impl Clients {
         budget_bytes: &mut isize,
         requests: &mut Vec<(Ticket, Attempt)>,
     ) {
-        let Client { socket, session, .. } = &mut self.clients[key];
-        let id = (key, socket.serial);
-        while let Some((request_id, request)) = session.poll_request_within(&*self.node, budget_bytes) {
+        let id = (key, self.clients[key].socket.serial);
+        while let Some((request_id, request)) =
+            self.clients[key].session.poll_request_within(&*self.node, budget_bytes)
+        {
             let mut ticket = || {
                 let destination = Destination::Here(id);
                 let pending = Pending { destination, request_id, came_us: now_us, _transaction: None };
@@ -384,12 +395,7 @@ impl Clients {
             match request {
                 Request::Run(attempt) => requests.push((ticket(), attempt)),
                 Request::RunSlow(script) => self.node.doors.run_slow(ticket(), script, &self.node),
-                Request::FindLeaders => {
-                    if self.surveys.len() == self.surveyed {
-                        self.node.mailbox.post(Mail::Survey);
-                    }
-                    self.surveys.push_back((id, request_id));
-                }
+                Request::FindLeaders => self.survey(id, request_id),
             }
         }
     }

@@ -4,7 +4,7 @@
 //! still answers its earlier requests to the old door, which forwards the replies. They follow the connection through
 //! the same mailbox, so they cannot arrive before it. It does not move again until it has them all.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use skein_commands::RequestId;
 
@@ -17,6 +17,8 @@ pub(in crate::door) struct Mover {
     client: Client,
     delayed_input: Vec<Vec<u8>>,
     delayed_output: Vec<Vec<u8>>,
+    /// Its requests for the map, which the next door starts again.
+    surveys: Vec<RequestId>,
 }
 
 /// A reply that follows its connection.
@@ -28,10 +30,7 @@ pub(in crate::door) struct Forwarded {
 
 impl Clients {
     fn free_to_go(&self) -> impl Iterator<Item = (usize, &Client)> {
-        let surveying: HashSet<_> = self.surveys.iter().map(|((key, _), _)| *key).collect();
-        self.clients.iter().filter(move |(key, client)| {
-            client.owed_replies == 0 && !client.session.awaits_login() && !surveying.contains(key)
-        })
+        self.clients.iter().filter(|(_, client)| client.owed_replies == 0 && !client.session.awaits_login())
     }
 
     /// The busy connections that are free to go.
@@ -68,7 +67,10 @@ impl Clients {
             let mut client = self.clients.remove(key);
             if client.socket.leave(&self.registry).is_ok() {
                 let id = (key, client.socket.serial);
-                movers.insert(id, Mover { client, delayed_input: vec![], delayed_output: vec![] });
+                movers.insert(
+                    id,
+                    Mover { client, delayed_input: vec![], delayed_output: vec![], surveys: vec![] },
+                );
             }
         }
         self.delayed_input.retain(|(id, bytes)| {
@@ -76,6 +78,11 @@ impl Clients {
         });
         self.delayed_output.retain(|(id, bytes)| {
             movers.get_mut(id).map(|mover| mover.delayed_output.push(std::mem::take(bytes))).is_none()
+        });
+        self.surveyed -=
+            self.surveys.iter().take(self.surveyed).filter(|(id, _)| movers.contains_key(id)).count();
+        self.surveys.retain(|(id, request_id)| {
+            movers.get_mut(id).map(|mover| mover.surveys.push(*request_id)).is_none()
         });
         for (_, pending) in &mut self.tickets {
             if let Destination::Here(id) = pending.destination
@@ -89,7 +96,11 @@ impl Clients {
         movers.into_values().collect()
     }
 
-    pub fn take_in(&mut self, Mover { mut client, delayed_input, delayed_output }: Mover, now_us: u64) {
+    pub fn take_in(
+        &mut self,
+        Mover { mut client, delayed_input, delayed_output, surveys }: Mover,
+        now_us: u64,
+    ) {
         let (key, serial) = (self.clients.vacant_key(), client.socket.serial);
         if client.socket.join(&self.registry, Token::Client(key)).is_err() {
             return;
@@ -102,6 +113,7 @@ impl Clients {
         {
             items.into_iter().for_each(|bytes| line.push(((key, serial), bytes), now_us));
         }
+        surveys.into_iter().for_each(|request_id| self.survey((key, serial), request_id));
         if self.closing == Some(Closing::WhenAnswered) {
             client.end_input();
         }

@@ -162,3 +162,20 @@ async fn the_door_whose_client_overruns_the_budget_acts_without_waiting_for_the_
     idle.drop_hoarders();
     assert!(node.doors.memory.has_room());
 }
+
+#[tokio::test]
+async fn a_connection_that_waits_for_the_map_can_move_and_is_answered_by_its_next_door() {
+    let (folder, polls) = (tempfile::tempdir().unwrap(), [(); 2].map(|()| mio::Poll::new().unwrap()));
+    let node = node(folder.path(), "0ms");
+    let [mut old, mut new] =
+        [0, 1].map(|at| Clients::new(at, node.clone(), polls[at].registry().try_clone().unwrap()));
+    let _stream = connect(&mut old, &"ASYNC 1\r\nCLUSTER SLOTS\r\n".repeat(3));
+    old.receive(1);
+    old.on_surveyed();
+    old.hand_over(&old.pick(100), 1).into_iter().for_each(|mover| new.take_in(mover, 2));
+    old.receive(3);
+    assert_eq!((old.clients.len(), new.clients[0].session.requests()), (0, 3));
+    new.on_surveyed();
+    new.receive(4);
+    assert_eq!(new.clients[0].session.requests(), 0);
+}
