@@ -160,7 +160,11 @@ impl Fuzz {
             Tactic::Floods => return report,
             Tactic::Replies => Ok(Attack::draw_for_replies(config, rng.fork()).run()),
             Tactic::Races if rng.u8(..10) == 0 => tokens::run(config, rng),
-            Tactic::Races => Race::draw(config, rng).run(rng),
+            Tactic::Races => {
+                let race = Race::draw(config, rng);
+                report.attacks.push(format!("{race:?}"));
+                race.run(rng)
+            }
         };
         match result {
             Ok(more) => report.add(more),

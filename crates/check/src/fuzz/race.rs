@@ -155,7 +155,6 @@ impl Race {
             trials.rival = rival;
             report.violations.extend(trials.race_at(padding, rng)?);
         }
-        report.attacks.push(format!("{self:?} at a padding of {beyond}, in {} trials", trials.count));
         trials.clients.into_iter().for_each(|client| report.add(client.report));
         Ok(report)
     }
