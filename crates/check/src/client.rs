@@ -83,6 +83,10 @@ impl<'a> Client<'a> {
             let patience = if self.rng.u8(..4) == 0 { LONG_PATIENCE } else { Duration::from_millis(100) };
             let intent = self.stage.workload.draw_local_read(&mut self.rng, place.shard);
             self.perform(intent, patience);
+            if self.rng.u8(..4) == 0 {
+                let script = self.stage.workload.draw_local_script(&mut self.rng, place.shard);
+                self.perform(script, patience);
+            }
             sleep(Duration::from_millis(self.rng.u64(..100)));
         }
         self.operations

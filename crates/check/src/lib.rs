@@ -21,6 +21,7 @@ mod nemesis;
 mod record;
 mod round;
 mod scenario;
+mod scripts;
 mod tally;
 mod timeline;
 mod workload;

@@ -6,6 +6,7 @@ use std::time::Instant;
 use serde::Serialize;
 use skein_cluster::resp::Reply;
 
+use crate::scripts::{self, ListScript};
 use crate::workload::Intent;
 
 /// Microseconds since a round began. No two readings are equal, so they order all that was recorded.
@@ -54,12 +55,14 @@ pub enum Answer<'a> {
     Lost,
     /// `TRYAGAIN`: this attempt never takes effect.
     Refused,
-    /// What a read outside `MULTI` found, one reply for each key.
+    /// What a read or a script outside `MULTI` found, one reply for each key.
     Values(&'a [Reply]),
     /// `EXEC`'s replies, or `None` if it was `OUTCOME` that said so.
     Committed(Option<&'a [Reply]>),
-    /// The condition at this position was false.
+    /// The condition at this position, of the block or else of its script's calls, was false.
     Declined(usize),
+    /// A script undid its transaction with an error that shows these lists; see [`scripts::seen_in`].
+    Raised(&'a str),
     /// `EXEC` answered null.
     Conflict,
     /// `OUTCOME` said that it did not commit.
@@ -71,7 +74,10 @@ pub enum Answer<'a> {
 impl Answer<'_> {
     /// Whether it says for good how a transaction ended.
     pub fn is_verdict(self) -> bool {
-        matches!(self, Self::Committed(_) | Self::Declined(_) | Self::Conflict | Self::Aborted)
+        matches!(
+            self,
+            Self::Committed(_) | Self::Declined(_) | Self::Raised(_) | Self::Conflict | Self::Aborted
+        )
     }
 }
 
@@ -101,13 +107,18 @@ impl Exchange {
             ("GET", Reply::Text(_) | Reply::Null) => Answer::Values(std::slice::from_ref(last)),
             ("MGET", Reply::Array(values)) if values.len() == keys => Answer::Values(values),
             ("HKEYS", Reply::Array(names)) => Answer::Values(names),
+            ("EVAL" | "EVAL_RO", Reply::Array(values)) => Answer::Values(values),
             ("EXEC", Reply::Array(replies)) if replies.len() + 1 == earlier.len() => {
                 Answer::Committed(Some(replies))
             }
             ("EXEC", Reply::Null) => Answer::Conflict,
             ("EXEC", Reply::Error(text)) if last.is_error("DECLINED") => {
-                let position = text.split(' ').nth(1).and_then(|position| position.parse().ok());
+                let rest = text.split_once(" in call").map_or(&text[..], |(_, call)| call);
+                let position = rest.split(' ').nth(1).and_then(|position| position.parse().ok());
                 position.map_or(Answer::Unexpected(last), Answer::Declined)
+            }
+            ("EVAL" | "EXEC", Reply::Error(text)) => {
+                scripts::seen_in(text).map_or(Answer::Unexpected(last), Answer::Raised)
             }
             ("OUTCOME", Reply::Status(status)) if status == "COMMITTED" => Answer::Committed(None),
             ("OUTCOME", Reply::Status(status)) if status == "ABORTED" => Answer::Aborted,
@@ -141,19 +152,24 @@ impl Operation {
             Intent::Read { .. } | Intent::Ledger { .. } | Intent::Look { .. } | Intent::Call { .. }
         );
         self.exchanges.iter().find(|exchange| match exchange.answer() {
-            Answer::Values(_) => only_reads,
+            Answer::Values(_) => only_reads || self.is_bare_script(),
             answer => answer.is_verdict(),
         })
     }
 
     pub fn ending(&self) -> Ending {
-        let may_land = |sent: &Exchange| sent.verb() == "EXEC" && sent.answer() != Answer::Refused;
+        let may_land =
+            |sent: &Exchange| matches!(sent.verb(), "EXEC" | "EVAL") && sent.answer() != Answer::Refused;
         match self.decisive().map(Exchange::answer) {
             Some(Answer::Values(_) | Answer::Committed(_)) => Ending::Done,
             Some(_) => Ending::Rejected,
             None if self.exchanges.iter().any(may_land) => Ending::Unknown,
             None => Ending::Dropped,
         }
+    }
+
+    pub fn is_bare_script(&self) -> bool {
+        matches!(self.intent, Intent::Script(ListScript { has_token: false, .. }))
     }
 
     pub fn began_us(&self) -> u64 {

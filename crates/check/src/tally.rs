@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::record::{Answer, Ending, Operation};
+use crate::workload::{Booking, Intent};
 use crate::{Harm, Injury};
 
 /// How much was tried.
@@ -18,6 +19,8 @@ pub struct Tally {
     pub rejected: usize,
     /// Plain reads that were answered.
     pub reads: usize,
+    /// Of those three, the scripts.
+    pub scripts: usize,
     /// Transactions that lost a reply, and learnt their fate by resending or asking.
     pub resolved: usize,
     /// `TRYAGAIN` replies.
@@ -32,15 +35,20 @@ impl Tally {
             *tally.faults.entry(harm).or_default() += 1;
         }
         for operation in operations {
-            let transacts = operation.answers().any(Answer::is_verdict);
+            let rewrites = matches!(&operation.intent, Intent::Script(script) if !script.elements.is_empty());
+            let is_settled = operation.answers().any(Answer::is_verdict);
             match operation.ending() {
-                Ending::Done if transacts => tally.committed += 1,
+                Ending::Done if is_settled || rewrites => tally.committed += 1,
                 Ending::Done => tally.reads += 1,
                 Ending::Rejected => tally.rejected += 1,
                 Ending::Dropped | Ending::Unknown => {}
             }
+            let is_script =
+                matches!(operation.intent, Intent::Script(_) | Intent::Book(Booking { is_script: true, .. }));
+            tally.scripts +=
+                usize::from(is_script && matches!(operation.ending(), Ending::Done | Ending::Rejected));
             let mut until_verdict = operation.answers().take_while(|answer| !answer.is_verdict());
-            tally.resolved += usize::from(transacts && until_verdict.any(|answer| answer == Answer::Lost));
+            tally.resolved += usize::from(is_settled && until_verdict.any(|answer| answer == Answer::Lost));
             tally.refusals += operation.answers().filter(|answer| *answer == Answer::Refused).count();
         }
         tally
@@ -56,19 +64,20 @@ impl Tally {
         self.rejected += other.rejected;
         self.reads += other.reads;
         self.resolved += other.resolved;
+        self.scripts += other.scripts;
         self.refusals += other.refusals;
     }
 }
 
 impl std::fmt::Display for Tally {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { faults, lost_majorities, committed, rejected, reads, resolved, refusals } = self;
+        let Self { faults, lost_majorities, committed, rejected, reads, resolved, scripts, refusals } = self;
         let kinds: Vec<_> = faults.iter().map(|(harm, count)| format!("{count} {}", harm.name())).collect();
         writeln!(f, "{} faults: {}.", faults.values().sum::<usize>(), kinds.join(", "))?;
         writeln!(f, "A shard had lost most of its disks {lost_majorities} times.")?;
         write!(
             f,
-            "{committed} commits, {rejected} declines or conflicts, {reads} reads; \
+            "{committed} commits, {rejected} declines or conflicts, {reads} reads, among them {scripts} scripts; \
              {resolved} lost replies resolved, {refusals} refusals."
         )
     }

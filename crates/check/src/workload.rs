@@ -9,6 +9,8 @@
 //!
 //! **Holds** take a seat for a moment, and are left to expire. **Rolls** are hashes that grow a field at a time.
 //!
+//! **Scripts** make some of the bookings, and read and rewrite the same lists as the other clients.
+//!
 //! All move on to fresh keys as they go, which keeps contention high and the record small.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,6 +18,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use fastrand::Rng;
 use serde::Serialize;
 use skein_data::{ShardId, SlotMap};
+
+use crate::scripts::{self, ListScript};
 
 /// Lists in use at once on each shard.
 const HOT_LISTS: u64 = 3;
@@ -51,6 +55,7 @@ pub struct Booking {
     pub seat: usize,
     pub wallet: usize,
     pub fare: i64,
+    pub is_script: bool,
 }
 
 /// What a client wants of one operation.
@@ -63,6 +68,8 @@ pub enum Intent {
     Transact { steps: Vec<Step> },
     /// Reads lists under `WATCH`, then overwrites the first with what was read and one element more.
     Rewrite { lists: Vec<u64>, element: u64 },
+    /// An `EVAL` on lists, bare or under a token.
+    Script(ListScript),
     /// A booking, whose seat gets the operation's id.
     Book(Booking),
     /// An `MGET` of a departure's seats, then its wallets, its points, and its count of seats sold.
@@ -105,7 +112,7 @@ impl Workload {
         let mut lists: Vec<_> = (0..rng.usize(1..=4)).map(|_| self.draw_list(rng, home)).collect();
         let element = || self.elements.fetch_add(1, Relaxed);
         let seat = |rng: &mut Rng| self.visits.fetch_add(1, Relaxed) / VISITS_PER_SEAT + rng.u64(..4);
-        match rng.u8(..120) {
+        match rng.u8(..150) {
             0..40 => {
                 let step = |list| match rng.bool() {
                     true => Step::Read { list },
@@ -123,6 +130,7 @@ impl Workload {
                 seat: rng.usize(..SEATS),
                 wallet: rng.usize(..WALLETS),
                 fare: rng.i64(20..=200),
+                is_script: rng.u8(..3) == 0,
             }),
             92..98 => Intent::Ledger { departure: self.departure() },
             // Old keys have left the caches, and come from whatever a disk or a snapshot made of them.
@@ -131,15 +139,34 @@ impl Workload {
             100..104 => Intent::Hold { seat: seat(rng) },
             104..112 => Intent::Look { seat: seat(rng) },
             112..117 => Intent::Sign { roll: self.signatures.fetch_add(1, Relaxed) / SIGNATURES_PER_ROLL },
-            _ => Intent::Call { roll: self.roll() },
+            117..120 => Intent::Call { roll: self.roll() },
+            _ => Intent::Script(self.draw_script(rng)),
         }
+    }
+
+    fn draw_script(&self, rng: &mut Rng) -> ListScript {
+        // Only those of one shard take turns at its leader.
+        let home = rng.bool().then(|| rng.u64(..self.shards()));
+        let mut lists: Vec<_> = (0..rng.usize(1..=3)).map(|_| self.draw_list(rng, home)).collect();
+        lists.sort_unstable();
+        lists.dedup();
+        rng.shuffle(&mut lists);
+        let written = if rng.u8(..3) == 0 { 0 } else { rng.usize(1..=lists.len()) };
+        let elements = (0..written).map(|_| self.elements.fetch_add(1, Relaxed)).collect();
+        let has_token = rng.u8(..4) < if written == 0 { 1 } else { 3 };
+        ListScript { lists, elements, raises: rng.u8(..4) == 0, has_token }
     }
 
     /// A read that the leader of `shard` can answer alone.
     pub fn draw_local_read(&self, rng: &mut Rng, shard: ShardId) -> Intent {
-        Intent::Read {
-            lists: (0..rng.usize(1..=3)).map(|_| self.draw_list(rng, Some(shard.into()))).collect(),
-        }
+        let lists = (0..rng.usize(1..=3)).map(|_| self.draw_list(rng, Some(shard.into()))).collect();
+        Intent::Read { lists }
+    }
+
+    /// The same as a script, which a node first runs on its own store.
+    pub fn draw_local_script(&self, rng: &mut Rng, shard: ShardId) -> Intent {
+        let lists = vec![self.draw_list(rng, Some(shard.into()))];
+        Intent::Script(ListScript { lists, elements: Vec::new(), raises: rng.bool(), has_token: false })
     }
 
     /// Reads of everything that may have been written.
@@ -185,7 +212,7 @@ impl Workload {
         lists.iter().map(|list| self.key(*list)).collect::<Vec<_>>().join(" ")
     }
 
-    /// The commands with which `intent` reads, outside any `MULTI` block.
+    /// The commands that `intent` sends outside any `MULTI` block. Only a script does more there than read.
     pub fn reads(&self, intent: &Intent) -> Vec<String> {
         match intent {
             Intent::Read { lists } if lists.len() == 1 => vec![format!("GET {}", self.keys(lists))],
@@ -200,9 +227,12 @@ impl Workload {
             }
             Intent::Look { seat } => vec![format!("GET hold:{seat}")],
             Intent::Call { roll } => vec![format!("HKEYS roll:{roll}")],
-            Intent::Transact { .. } | Intent::Book(_) | Intent::Hold { .. } | Intent::Sign { .. } => {
-                Vec::new()
-            }
+            Intent::Script(script) if !script.has_token => vec![script.command(&self.keys(&script.lists))],
+            Intent::Transact { .. }
+            | Intent::Script(_)
+            | Intent::Book(_)
+            | Intent::Hold { .. }
+            | Intent::Sign { .. } => Vec::new(),
         }
     }
 
@@ -212,7 +242,9 @@ impl Workload {
             _ if id.is_multiple_of(8) => None,
             Intent::Book(Booking { departure, .. }) => return format!("{{d{departure}}}:{id}"),
             Intent::Transact { steps } => steps.first().map(|step| step.list()),
-            Intent::Rewrite { lists, .. } => lists.first().copied(),
+            Intent::Rewrite { lists, .. } | Intent::Script(ListScript { lists, .. }) => {
+                lists.first().copied()
+            }
             _ => None,
         };
         format!("{}:{id}", first.map_or("token".to_owned(), |list| self.key(list)))
@@ -229,7 +261,14 @@ impl Workload {
             Intent::Rewrite { lists, element } => {
                 vec![format!("SET {} {seen}{element},", self.key(lists[0]))]
             }
-            Intent::Book(Booking { departure, seat, wallet, fare }) => vec![
+            Intent::Script(script) if script.has_token => vec![script.command(&self.keys(&script.lists))],
+            Intent::Book(Booking { departure, seat, wallet, fare, is_script: true }) => {
+                let (seat, sold) =
+                    (format!("seat:{{d{departure}}}:{seat}"), format!("sold:{{d{departure}}}"));
+                let keys = format!("{seat} wallet:{departure}:{wallet} points:{departure} {sold}");
+                vec![scripts::book(&keys, id, *fare, CREDIT)]
+            }
+            Intent::Book(Booking { departure, seat, wallet, fare, is_script: false }) => vec![
                 format!("REQUIRE seat:{{d{departure}}}:{seat} ABSENT"),
                 format!("REQUIRE wallet:{departure}:{wallet} GE {}", fare - CREDIT),
                 format!("SET seat:{{d{departure}}}:{seat} {id}"),
@@ -243,7 +282,11 @@ impl Workload {
             Intent::Sign { roll } => {
                 vec![format!("HSET roll:{roll} {id} {id:0SIGNATURE_BYTES$}"), format!("HLEN roll:{roll}")]
             }
-            Intent::Read { .. } | Intent::Ledger { .. } | Intent::Look { .. } | Intent::Call { .. } => {
+            Intent::Read { .. }
+            | Intent::Script(_)
+            | Intent::Ledger { .. }
+            | Intent::Look { .. }
+            | Intent::Call { .. } => {
                 return None;
             }
         };

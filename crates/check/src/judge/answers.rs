@@ -1,7 +1,10 @@
 //! Outcomes are definite: each operation, taken alone, got one answer and kept it.
 
+use skein_cluster::resp::Reply;
+
 use super::Violation;
 use crate::record::{Answer, Ending, Operation};
+use crate::scripts::ListScript;
 use crate::workload::Intent;
 
 pub fn judge(operations: &[Operation]) -> Vec<Violation> {
@@ -18,7 +21,11 @@ pub fn judge(operations: &[Operation]) -> Vec<Violation> {
 fn flaw(operation: &Operation, answers: &[Answer]) -> Option<&'static str> {
     let impossible = |answer: &Answer| match answer {
         Answer::Declined(_) => !matches!(operation.intent, Intent::Book(_) | Intent::Hold { .. }),
-        answer => matches!(answer, Answer::Unexpected(_)),
+        Answer::Unexpected(_) => true,
+        answer => match &operation.intent {
+            Intent::Script(script) => !can_answer(script, *answer),
+            _ => matches!(answer, Answer::Raised(_)),
+        },
     };
     let verdicts: Vec<_> = answers.iter().copied().filter(|answer| answer.is_verdict()).collect();
     // With nothing watched, only an `OUTCOME` that closed the token explains a null.
@@ -26,7 +33,7 @@ fn flaw(operation: &Operation, answers: &[Answer]) -> Option<&'static str> {
     let watches = matches!(operation.intent, Intent::Rewrite { .. });
     if answers.iter().any(impossible) {
         Some("unexpected reply")
-    } else if operation.ending() == Ending::Unknown {
+    } else if operation.ending() == Ending::Unknown && !operation.is_bare_script() {
         Some("unknown outcome")
     } else if verdicts.iter().any(|one| verdicts.iter().any(|other| !agree(*one, *other))) {
         Some("changed answer")
@@ -34,6 +41,21 @@ fn flaw(operation: &Operation, answers: &[Answer]) -> Option<&'static str> {
         Some("conflict with nothing")
     } else {
         None
+    }
+}
+
+/// A script ends as it was told to, and shows every list that it must have read.
+fn can_answer(script: &ListScript, answer: Answer) -> bool {
+    let is_whole = |values: &[Reply]| {
+        let missing = values.iter().position(|value| *value == Reply::Null).filter(|_| script.only_reads());
+        !script.raises && values.len() == missing.map_or(script.lists.len(), |at| at + 1)
+    };
+    match answer {
+        Answer::Raised(seen) => script.raises && seen.split('|').count() == script.lists.len(),
+        Answer::Values(values) => is_whole(values),
+        Answer::Committed(Some(replies)) => matches!(replies, [_, Reply::Array(values)] if is_whole(values)),
+        Answer::Committed(None) => !script.raises,
+        _ => true,
     }
 }
 

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use skein_cluster::resp::Reply;
 
 use super::Violation;
-use crate::record::{Ending, Operation};
+use crate::record::{Answer, Ending, Operation};
 use crate::workload::{Intent, Step};
 
 pub fn judge(operations: &[Operation]) -> Vec<Violation> {
@@ -40,10 +40,10 @@ fn garbage(operations: &[Operation]) -> Vec<Violation> {
         Step::Read { .. } => None,
     };
     let appended: HashSet<_> = all_steps().filter_map(appended).collect();
-    let violation = |(operation, (step, found)): (&Operation, (Step, Option<&Reply>))| {
+    let violation = |(operation, (step, found)): (&Operation, (Step, Option<Reply>))| {
         let (Step::Read { list }, Some(found)) = (step, found) else { return None };
         let stray =
-            elements(found).into_iter().find(|element| !appended.contains(&(list, element.as_u64())))?;
+            elements(&found).into_iter().find(|element| !appended.contains(&(list, element.as_u64())))?;
         Some(Violation::new("garbage", format!("operation {} found {stray} in list {list}", operation.id)))
     };
     all_steps().filter_map(violation).collect()
@@ -58,8 +58,12 @@ pub fn elle_history(operations: &[Operation]) -> String {
         // Of a commit that only `OUTCOME` told of, the appends are known and the reads are not.
         let known =
             steps.iter().filter(|(step, found)| found.is_some() || matches!(step, Step::Append { .. }));
-        let (kind, value) = match operation.ending() {
-            Ending::Done => ("ok", known.map(|(step, found)| micro_operation(*step, *found)).collect()),
+        // A script's error is held to the same as any read.
+        let ending = if raised(operation).is_some() { Ending::Done } else { operation.ending() };
+        let (kind, value) = match ending {
+            Ending::Done => {
+                ("ok", known.map(|(step, found)| micro_operation(*step, found.as_ref())).collect())
+            }
             Ending::Rejected | Ending::Dropped => ("fail", asked.clone()),
             Ending::Unknown => ("info", asked.clone()),
         };
@@ -79,8 +83,9 @@ pub fn elle_history(operations: &[Operation]) -> String {
 }
 
 /// An operation's steps on lists, each with its reply if the client saw one.
-fn steps(operation: &Operation) -> Option<Vec<(Step, Option<&Reply>)>> {
+fn steps(operation: &Operation) -> Option<Vec<(Step, Option<Reply>)>> {
     let reads = |lists: &[u64]| lists.iter().map(|&list| Step::Read { list }).collect::<Vec<_>>();
+    let in_error = raised(operation);
     let (steps, replies) = match &operation.intent {
         Intent::Read { lists } => (reads(lists), operation.values()),
         Intent::Transact { steps } => (steps.clone(), operation.results()),
@@ -89,11 +94,29 @@ fn steps(operation: &Operation) -> Option<Vec<(Step, Option<&Reply>)>> {
             let append = Step::Append { list: lists[0], element: *element };
             ([reads(lists), vec![append]].concat(), operation.values())
         }
+        // What it writes before its error counts as nobody's, and so is garbage to whoever finds it.
+        Intent::Script(script) if script.raises => (reads(&script.lists), in_error.as_deref()),
+        Intent::Script(script) => {
+            let written = script.lists.iter().zip(&script.elements);
+            let appends = written.map(|(&list, &element)| Step::Append { list, element }).collect();
+            let replies = match operation.results() {
+                Some([Reply::Array(values)]) => Some(&values[..]),
+                _ => operation.values(),
+            };
+            ([reads(&script.lists), appends].concat(), replies)
+        }
         _ => return None,
     };
-    Some(
-        steps.into_iter().enumerate().map(|(at, step)| (step, replies.and_then(|all| all.get(at)))).collect(),
-    )
+    let reply = |at| replies.and_then(|all| all.get(at)).cloned();
+    Some(steps.into_iter().enumerate().map(|(at, step)| (step, reply(at))).collect())
+}
+
+/// The lists that a script's error has shown.
+fn raised(operation: &Operation) -> Option<Vec<Reply>> {
+    let seen = operation
+        .answers()
+        .find_map(|answer| if let Answer::Raised(seen) = answer { Some(seen) } else { None });
+    Some(seen?.split('|').map(|list| Reply::Text(list.into())).collect())
 }
 
 fn micro_operation(step: Step, found: Option<&Reply>) -> Value {

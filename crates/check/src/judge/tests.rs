@@ -6,6 +6,7 @@ use skein_data::SlotMap;
 
 use super::{judge, judge_log};
 use crate::record::{Exchange, Operation};
+use crate::scripts::ListScript;
 use crate::workload::{Booking, Intent, SEATS, Step, Workload};
 use crate::{Harm, Injury};
 
@@ -103,7 +104,7 @@ impl Story {
     }
 
     fn book(&mut self, seat: usize, fare: i64) -> &mut Self {
-        self.begin(Intent::Book(Booking { departure: 0, seat, wallet: 0, fare }))
+        self.begin(Intent::Book(Booking { departure: 0, seat, wallet: 0, fare, is_script: false }))
     }
 
     fn ledger(&mut self, seats: [&str; 2], [wallet, points, sold]: [&str; 3]) -> &mut Self {
@@ -297,4 +298,106 @@ fn a_roll_has_exactly_its_signatures() {
     with_hold_and_roll().sign(2).is_caught_as("fields miscounted");
     let mut story = with_hold_and_roll();
     story.call(&["6"]).began_long_ago().is_caught_as("fields out of order");
+}
+
+impl Story {
+    /// A script on lists 0 and 1.
+    fn script(&mut self, elements: &[u64], raises: bool, has_token: bool) -> &mut Self {
+        self.begin(Intent::Script(ListScript {
+            lists: vec![0, 1],
+            elements: elements.into(),
+            raises,
+            has_token,
+        }))
+    }
+
+    fn book_by_script(&mut self, seat: usize, fare: i64) -> &mut Self {
+        self.begin(Intent::Book(Booking { departure: 0, seat, wallet: 0, fare, is_script: true }))
+    }
+}
+
+fn returned(lists: &[&str]) -> Reply {
+    Reply::Array(vec![status("OK"), values(lists)])
+}
+
+fn raised(lists: &str) -> Reply {
+    error(&format!("ERR user_script:1: saw<{lists}> script: 0, on @user_script:1."))
+}
+
+fn declined_in_call(call: usize) -> Reply {
+    error(&format!("DECLINED 1 the requirement in call {call} of the script is not met"))
+}
+
+#[test]
+fn honest_scripts_pass() {
+    let mut story = Story::honest();
+    story.script(&[4], false, true).exec_unanswered().exec(returned(&["1,2,", "3,"]));
+    story.script(&[5, 6], false, false).found(values(&["1,2,4,", "3,"]));
+    story.script(&[7], true, true).exec(raised("1,2,4,5,|3,6,")).outcome("ABORTED");
+    story.script(&[], true, false).found(raised("1,|")).began_long_ago();
+    story.script(&[], false, false).found(values(&[""])).began_long_ago();
+    story.script(&[8], false, false).found(Reply::Null).last().exchanges[0].got.clear();
+    story.script(&[], false, false).found(values(&["1,2,4,5,8,", "3,6,"]));
+    story.book_by_script(0, 20).exec(declined_in_call(1));
+    story.book_by_script(1, 251).exec(declined_in_call(2));
+    story.book_by_script(1, 20).exec(committed(1));
+    assert!(judge(&story.operations).is_empty(), "{:#?}", judge(&story.operations));
+}
+
+#[test]
+fn a_script_that_commits_a_stale_run_is_caught() {
+    let mut story = Story::honest();
+    story
+        .script(&[4], false, true)
+        .exec(returned(&["1,2,", ""]))
+        .began_long_ago()
+        .is_caught_as("G-single-item");
+    let mut story = Story::honest();
+    story.script(&[4], false, false).found(values(&["1,2,", "3,"]));
+    story
+        .script(&[5], false, false)
+        .found(values(&["1,2,", "3,"]))
+        .began_long_ago()
+        .is_caught_as("lost-update");
+}
+
+#[test]
+fn a_stale_or_torn_read_by_a_script_is_caught_in_its_reply_and_in_its_error() {
+    Story::honest().script(&[], false, false).found(values(&[""])).is_caught_as("G-single-item-realtime");
+    Story::honest().script(&[], true, false).found(raised("1,|")).is_caught_as("G-single-item-realtime");
+    Story::honest().script(&[4], true, true).exec(raised("1,|")).is_caught_as("G-single-item-realtime");
+    let mut story = Story::honest();
+    story
+        .script(&[], false, false)
+        .found(values(&["1,", "3,"]))
+        .began_long_ago()
+        .is_caught_as("G-single-item");
+    Story::honest()
+        .script(&[], true, false)
+        .found(raised("1,2,|"))
+        .began_long_ago()
+        .is_caught_as("G-single-item");
+}
+
+#[test]
+fn a_script_that_failed_or_was_refused_and_still_wrote_is_caught() {
+    Story::honest()
+        .script(&[4], true, true)
+        .exec(raised("1,2,|3,"))
+        .read("1,2,4,", "3,")
+        .is_caught_as("garbage");
+    let mut story = Story::honest();
+    story.script(&[4], false, false).found(error("TRYAGAIN busy")).read("1,2,4,", "3,").is_caught_as("G1a");
+}
+
+#[test]
+fn a_script_whose_answer_changes_or_cannot_be_is_caught() {
+    let mut story = Story::honest();
+    story.script(&[4], true, true).exec(raised("1,2,|3,")).exec(raised("1,|")).is_caught_as("changed answer");
+    Story::honest().script(&[4], false, true).exec_unanswered().is_caught_as("unknown outcome");
+    Story::honest().script(&[4], true, true).exec(returned(&["1,2,", "3,"])).is_caught_as("unexpected reply");
+    Story::honest().script(&[4], false, true).exec(raised("1,2,|3,")).is_caught_as("unexpected reply");
+    Story::honest().script(&[], false, false).found(values(&["1,2,"])).is_caught_as("unexpected reply");
+    Story::honest().book_by_script(1, 20).exec(declined_in_call(3)).is_caught_as("false decline");
+    Story::honest().book_by_script(0, 20).exec(committed(1)).is_caught_as("seat sold twice");
 }
