@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES};
+use crate::planted::{Bug, planted};
 use crate::script::{Cause, ScriptFailure, Snapshot};
 use crate::{Blob, Due, Fields, Guess, Kind, Version, Walked};
 
@@ -239,7 +240,7 @@ impl Answer {
             return Self::Postponed(Box::new(Hitch::Guesses(guesses)));
         }
         // Whatever else a stale run did or failed to do, it might not have on fresh data.
-        if !snapshots.is_empty() {
+        if !snapshots.is_empty() && (failure.is_none() || !planted(Bug::StaleRunsErrorCounts)) {
             return Self::Stale(snapshots);
         }
         if let Some(refusal) = rejection.map(Self::Rejected).or(failure.map(Self::ScriptFailed)) {

@@ -92,7 +92,12 @@ fn settle(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &
     if !committed {
         writes.clear();
     }
-    if !answer.is_final() && !planted(Bug::PostponementSpendsToken) {
+    let bug = if matches!(answer, Answer::Stale(_)) {
+        Bug::StaleRunSpendsToken
+    } else {
+        Bug::PostponementSpendsToken
+    };
+    if !answer.is_final() && !planted(bug) {
         return Cost::default();
     }
     let Some(token) = part.token.as_ref().filter(|_| committed || !planted(Bug::TokenSavedOnlyOnCommit))
@@ -221,7 +226,7 @@ fn conclude(
     if let Some(guesses) = draft.findings.mistakes() {
         return without_effect(Verdict::Mistaken(guesses));
     }
-    if let Some(snapshot) = snapshot {
+    if let Some(snapshot) = snapshot.filter(|_| ran.is_ok() || !planted(Bug::StaleRunIsRejected)) {
         return without_effect(Verdict::Stale(snapshot));
     }
     if let (Ok(_), Some(Step { position, op: Op::Fail(text), .. })) = (&ran, part.steps.last()) {

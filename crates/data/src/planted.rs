@@ -233,6 +233,20 @@ bugs! {
     NoiseIsIgnored,
     /// A follower takes an outage for noise, and is then slow to notice the next.
     OutageCountsAsNoise,
+    /// A script that was delivered in its turn gives up its place before a majority holds that.
+    DeliveredScriptFreesKeys,
+    /// An add passes such a script, as it would a pending add.
+    AddPassesDeliveredScript,
+    /// A script is amended with steps on keys that it has not claimed.
+    AmendmentExceedsClaims,
+    /// A stale run is saved under its token.
+    StaleRunSpendsToken,
+    /// A shard reports that a run is rejected, although it is stale there.
+    StaleRunIsRejected,
+    /// One shard's report of a script's error counts, although the run is stale on another.
+    StaleRunsErrorCounts,
+    /// A script that only reads is answered from the records of different snapshots.
+    SnapshotsMix,
     /// The first shard is told of every transaction.
     FirstShardHearsAll,
 }

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
+use skein_data::planted::{Bug, planted};
 use skein_data::script::{Snapshot, Source};
 use skein_data::{Key, Record, ShardTime, Space};
 
@@ -87,7 +88,8 @@ impl Source for Layers<'_> {
                 None => (None, None),
             },
         };
-        self.is_confirmed.update(|so_far| so_far && found.is_some() && answer == Some(*answers));
+        let is_latest = answer.is_some_and(|answer| answer == *answers || planted(Bug::SnapshotsMix));
+        self.is_confirmed.update(|so_far| so_far && found.is_some() && is_latest);
         self.has_missed.update(|so_far| so_far || found.is_none());
         found
     }

@@ -15,6 +15,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
+use skein_data::planted::{Bug, planted};
 use skein_data::script::{Rerun, Source};
 use skein_data::{Applied, Claim, Key, Record, ShardId, ShardTime, SlotMap, Transaction, Verdict, View};
 use skein_data::{Stamp, TokenWindow};
@@ -111,7 +112,9 @@ impl Scheduler {
             (proposed.stamp, window.token_clock_ms - proposed.window.token_clock_ms);
         let ran = match self.refresh(&part, &program, (window, stamp), store, env) {
             Refreshed::Fresh(fresh, applied) if Arc::ptr_eq(&fresh, &part) => Some(applied),
-            Refreshed::Fresh(fresh, applied) if self.has_claimed(id, &fresh) => {
+            Refreshed::Fresh(fresh, applied)
+                if self.has_claimed(id, &fresh) || planted(Bug::AmendmentExceedsClaims) =>
+            {
                 env.cx.mark(Mark::ScriptAmended);
                 env.log(Entry::Amend(id, fresh.packed().clone()));
                 Some(applied)
@@ -122,6 +125,9 @@ impl Scheduler {
         };
         let Some(applied) = ran else { return self.throttle.defer(id, None, false, env.cx) };
         self.deliver_alone(id, &part, stamp, applied, token_delay_ms, env);
+        if planted(Bug::DeliveredScriptFreesKeys) {
+            return drop(self.close(id));
+        }
         let open = self.open.get_mut(&id).expect("it is open until a majority holds its delivery");
         open.is_ending = true;
         open.place = self.conflicts.keep_for_delivered_script(open.place, &mut self.overlay);

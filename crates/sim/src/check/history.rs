@@ -137,6 +137,9 @@ impl History {
 
     pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) -> Verdict {
         self.last_attempts.insert(ticket, id);
+        if let Role::Attempt { request, .. } = self.calls[ticket as usize].role {
+            self.last_attempts.insert(request, id);
+        }
         let earlier = self.attempts.insert(id, ticket);
         ensure!(
             earlier.is_none(),

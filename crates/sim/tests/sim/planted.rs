@@ -24,6 +24,12 @@ fn script_for(bug: Bug) -> Option<&'static str> {
         Bug::WaitersStayInTheWay => Some(include_str!("../transcripts/convoy")),
         Bug::ReadsNeverYield | Bug::WritersPassWaitingReads => Some(include_str!("../transcripts/hot_reads")),
         Bug::ReadIgnoresDeadlines | Bug::ExpiryIgnoresRenewal => Some(include_str!("../transcripts/expiry")),
+        Bug::DeliveredScriptFreesKeys | Bug::AddPassesDeliveredScript | Bug::AmendmentExceedsClaims => {
+            Some(include_str!("../transcripts/scripts_in_turn"))
+        }
+        Bug::StaleRunIsRejected | Bug::StaleRunsErrorCounts | Bug::SnapshotsMix => {
+            Some(include_str!("../transcripts/stale_scripts"))
+        }
         Bug::ReadIgnoresFlush => Some(include_str!("../transcripts/flush")),
         _ => None,
     }

@@ -29,6 +29,8 @@ pub enum Command {
     /// Has `run` tell of these nodes only, or else of all.
     Follow(#[arg(many, optional)] Vec<String>),
     Ask(String, String),
+    /// Sends a Lua script, with its keys.
+    Eval(String, String, #[arg(many)] Vec<String>),
     Run(f64),
     Crash(String),
     Start(String),
@@ -101,6 +103,7 @@ fn direct(command: &Command, stage: &mut Stage) -> Outcome {
     let world = &mut stage.world;
     match command {
         Command::Ask(delegate, text) => _ = stage.ask(delegate, text)?,
+        Command::Eval(delegate, source, keys) => _ = stage.eval(delegate, source, keys)?,
         Command::Crash(name) => world.crash(node(name)?, 0),
         Command::Start(name) => world.start(node(name)?),
         Command::Pause(name, delays) => world.pause(node(name)?, us(delays)),
@@ -202,5 +205,7 @@ transcripts!(
     letting_go,
     hot_reads,
     run_at_once,
-    rejoin
+    rejoin,
+    scripts_in_turn,
+    stale_scripts
 );

@@ -101,10 +101,22 @@ impl Stage {
             ["require", name, "=", value] => (name, Op::Require(Condition::Equals(value.to_owned().into()))),
             _ => return Err(format!("`{text}` is no step").into()),
         };
+        Ok(Step { position, key: self.key(name)?, op })
+    }
+
+    /// Submits a script with these keys.
+    pub fn eval(&mut self, delegate: &str, source: &str, names: &[String]) -> Outcome<Ticket> {
+        let keys: Vec<_> = names.iter().map(|name| self.key(name)).collect::<Outcome<_>>()?;
+        let step = Step { position: 0, key: Key::data(""), op: skein_sim::eval(source, &keys, &[], false) };
+        let transaction = Transaction { steps: vec![step], token: None };
+        Ok(self.world.submit(node(delegate)?, transaction).ok_or("the delegate is down")?)
+    }
+
+    fn key(&self, name: &str) -> Outcome<Key> {
         let shard: u16 = name[name.len() - 1..].parse()?;
         let mut names = ('a'..='z').map(|tag| format!("{name}{{{tag}}}"));
         let name = names.find(|name| self.slots.shard_of(name.as_bytes()) == shard).ok_or("no such shard")?;
-        Ok(Step { position, key: Key::data(name), op })
+        Ok(Key::data(name))
     }
 
     /// The first line that begins with `text`, at `node` if one is given.

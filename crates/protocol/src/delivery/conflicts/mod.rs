@@ -157,7 +157,10 @@ impl Conflicts {
     /// be judged by already shows the script's own.
     pub fn keep_for_delivered_script(&mut self, id: PlaceId, overlay: &mut Overlay) -> PlaceId {
         let Place { holder, ref claims, floor, is_sparse, .. } = self.places[id];
-        let exclusive = |claim: &Claim| if *claim == Claim::Read { Claim::Read } else { Claim::Write };
+        let exclusive = |claim: &Claim| match claim {
+            Claim::Count(_) if !planted(Bug::AddPassesDeliveredScript) => Claim::Write,
+            other => other.clone(),
+        };
         let claims = claims.iter().map(|(row, claim)| (*row, exclusive(claim))).collect();
         let kept = self.enter(holder, claims, floor, is_sparse, overlay);
         self.places[kept].is_delivered = true;
