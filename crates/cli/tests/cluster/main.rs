@@ -23,6 +23,7 @@ mod quarantine;
 mod repair;
 mod replies;
 mod returning;
+mod scripts;
 mod slot_map;
 #[cfg(target_os = "linux")]
 mod stalls;
