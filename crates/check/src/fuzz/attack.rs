@@ -148,7 +148,7 @@ pub(super) fn flush(config: &Config) -> FuzzReport {
     send_once(addresses(config), b"FLUSHALL\r\n")
 }
 
-fn send_once(nodes: Vec<Address>, script: &[u8]) -> FuzzReport {
+pub(super) fn send_once(nodes: Vec<Address>, script: &[u8]) -> FuzzReport {
     Flood { nodes, connections: 1, reads: true, repeats: false }.run(script, Instant::now() + ATTACK_TIME)
 }
 

@@ -240,7 +240,7 @@ fn padded(name: String, bytes: usize) -> Vec<u8> {
     padded
 }
 
-fn encode(words: &[Vec<u8>], script: &mut Vec<u8>) {
+pub(super) fn encode(words: &[Vec<u8>], script: &mut Vec<u8>) {
     write!(script, "*{}\r\n", words.len()).expect("a vector takes anything");
     for word in words {
         write!(script, "${}\r\n", word.len()).expect("a vector takes anything");

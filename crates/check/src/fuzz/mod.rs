@@ -1,7 +1,8 @@
 //! A fuzzer of legal commands, at extreme sizes and repetition, against real processes.
 //!
 //! Each round draws one to three [attacks](mod@attack) and runs them at once for a few seconds. Then it sends short commands
-//! with long replies, or has two transactions [race](mod@race) at a limit, or has resends race as their [tokens] age. All the while a
+//! with long replies, or has two transactions [race](mod@race) at a limit, or has resends race as their [tokens] age. Every other round also sends
+//! hostile [scripts]. All the while a
 //! [bystander] on every node writes and reads keys of its own on every shard. No node may end, pass its
 //! memory limit or send a malformed reply. If the run is timed, then besides no shard may hold an election, and no
 //! bystander may wait for long.
@@ -12,6 +13,7 @@ mod client;
 mod flood;
 mod grammar;
 mod race;
+mod scripts;
 mod tokens;
 
 use std::collections::BTreeMap;
@@ -47,6 +49,8 @@ pub enum Tactic {
     Replies,
     /// Transactions that race each other at a limit.
     Races,
+    /// Lua scripts that run away, or come near a limit.
+    Scripts,
 }
 
 /// What to run.
@@ -154,10 +158,13 @@ impl Fuzz {
         if self.only.is_none_or(|only| only == Tactic::Floods) {
             report.add(floods(cluster, seed, bystanders));
         }
+        if self.only.map_or(!seed.is_multiple_of(2), |only| only == Tactic::Scripts) {
+            report.add(scripts::run(config, &mut Rng::with_seed(seed).fork()));
+        }
         let rng = &mut Rng::with_seed(!seed);
         let second = [Tactic::Replies, Tactic::Races][rng.usize(..2)];
         let result = match self.only.unwrap_or(second) {
-            Tactic::Floods => return report,
+            Tactic::Floods | Tactic::Scripts => return report,
             Tactic::Replies => Ok(Attack::draw_for_replies(config, rng.fork()).run()),
             Tactic::Races if rng.u8(..10) == 0 => tokens::run(config, rng),
             Tactic::Races => {

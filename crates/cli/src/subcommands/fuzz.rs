@@ -24,7 +24,7 @@ pub struct Args {
     /// The first round's seed. Each further round takes the next [default: random]
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
-    /// Do only this in every round [default: floods, and then one of the others]
+    /// Do only this in every round [default: floods, scripts in every other round, and then replies or races]
     #[arg(long, value_name = "TACTIC")]
     only: Option<Only>,
     /// Each node's budget for caches
@@ -52,6 +52,8 @@ enum Only {
     Replies,
     /// Transactions that race each other at a limit
     Races,
+    /// Lua scripts that run away, or come near a limit
+    Scripts,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -76,6 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Only::Floods => Tactic::Floods,
             Only::Replies => Tactic::Replies,
             Only::Races => Tactic::Races,
+            Only::Scripts => Tactic::Scripts,
         }),
         memory_limit_bytes: args.memory_limit.as_u64(),
         longest_wait: (!args.untimed).then_some(args.longest_wait),
