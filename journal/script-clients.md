@@ -34,7 +34,7 @@ that the checks can fail, each also runs with a separate key for each client, an
 to the server.
 
 The random scripts found no difference from Redis 7.0.15 in 13 seeds of 1,500 rounds. In a sample of 3,000, a quarter ended in an
-error, of 19 kinds. They avoid what Redis itself does not define: the order of fields is reduced to a checksum inside the script, and
+error, of 21 kinds. They avoid what Redis itself does not define: the order of fields is reduced to a checksum inside the script, and
 numbers beyond 2^53 are returned as text.
 
 ## What the first runs showed
