@@ -96,6 +96,9 @@ is how long the other shard remembers one. Origins separated the replicas of a s
 A delegate learns the origin from the answer to "who leads?", which it needs before its first write anyway. If it knows none, as for a first read of several shards, the first copy
 may go to any history, and later copies to none. A leader names its origin to whoever has it wrong. So when this fires wrongly, it costs one retry.
 
+At first the leader named it in the message that says "I lead", and one simulator seed in 13,000 never ended. A swamped leader answered each such part with both that and "nobody leads".
+Every such pair made the delegate send all its parts again. The origin now has a message of its own, which has no other effect.
+
 `skein vouch` needs a second rule, for it keeps the log: a transaction is then open in both histories, with the same stamp, and they may vote differently. Refusing all of those
 would half apply transactions after a vouch that lost nothing. So a leader delivers such a decision if its data gives the same verdict, and otherwise logs that it skips its part.
 The vouched history knows which transactions these are from the origin in their proposals. The old one cannot, so the vote and the decision carry a flag.

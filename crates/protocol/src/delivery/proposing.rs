@@ -120,7 +120,7 @@ impl Scheduler {
         if origin == Some(env.cx.origin()) {
             return true;
         }
-        env.cx.send(id.delegate, Message::Leading(self.ballot, env.cx.origin()));
+        env.cx.send(id.delegate, Message::Origin(env.cx.origin()));
         if origin.is_some() {
             self.turn_away(id, id.delegate, destinations, Mark::AbandonedWrongOrigin, env);
         }

@@ -33,6 +33,8 @@ pub enum Message {
     WhoLeads,
     /// The sender leads its shard under this ballot, in the history with this origin.
     Leading(Ballot, OriginTag),
+    /// From a leader to a delegate whose part named no origin, or another. Unlike `Leading`, it makes nobody send anything again.
+    Origin(OriginTag),
     /// The sender does not lead. It follows the leader of this ballot, if any.
     NotLeader(Option<Ballot>),
     /// Asks a delegate for a [`Request::Release`].
@@ -97,7 +99,7 @@ impl Message {
             Self::Request(Request::Chase(_) | Request::TooOld(_)) => "chase",
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
             | Self::AskRelease => "forget",
-            Self::WhoLeads | Self::Leading(..) | Self::NotLeader(_) => "directory",
+            Self::WhoLeads | Self::Leading(..) | Self::Origin(_) | Self::NotLeader(_) => "directory",
             Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",
             Self::Gossip(_) => "gossip",
             Self::DiskFull | Self::ShardFull => "full",

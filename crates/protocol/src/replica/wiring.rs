@@ -104,6 +104,7 @@ impl Replica {
                 self.directory.saw_leading(from, cx);
                 self.delegate.on_leader_verified();
             }
+            Message::Origin(origin) => self.directory.set_origin(from.shard, origin),
             Message::Gossip(map) => self.gossip.receive(&map, cx),
             Message::Ping(sent_us) => cx.send(from, Message::Pong(sent_us)),
             Message::Pong(sent_us) => cx.measure_round_trip(sent_us),
