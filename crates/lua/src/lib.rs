@@ -20,8 +20,8 @@ pub struct Budget {
     /// Decremented by what a run uses. A step is about one VM instruction, or 5 to 10 ns of other work.
     ///
     /// A few instructions can take far longer than a step, such as comparing two long strings. So a run
-    /// also ends with [`Failure::OutOfSteps`] once it has had 3 ms of CPU time plus 20 ns for each step,
-    /// or if a table gets more keys than that time could rehash if all collided: 2,048 keys for 100,000
+    /// also ends with [`Failure::OutOfSteps`] once it has had 6 ms of CPU time plus 20 ns for each step,
+    /// or if a table gets more keys than that time could rehash if all collided: 4,096 keys for 500,000
     /// steps, and 65,536 for 100 million. Array items do not count.
     pub steps: u64,
     /// The limit on the script's heap, including its code and garbage that is not yet collected.

@@ -9,7 +9,7 @@ use crate::Failure;
 
 /// How many bytes can be copied, scanned or allocated in one step.
 const BYTES_PER_STEP: usize = 8;
-const CPU_NANOS_PER_RUN: u64 = 3_000_000;
+const CPU_NANOS_PER_RUN: u64 = 6_000_000;
 const CPU_NANOS_PER_STEP: u64 = 20;
 /// A run this short never reads the CPU clock, which takes a system call.
 const UNTIMED: Duration = Duration::from_micros(500);

@@ -73,7 +73,9 @@ fn a_table_may_have_as_many_keys_as_can_be_rehashed_in_time() {
     let fill = |keys: usize, budget| {
         outcome(&format!("local t = {{}} for i = 1, {keys} do t[-i] = 1 end return 1"), budget)
     };
-    assert_eq!([fill(2048, SMALL), fill(2049, SMALL)], [":1", "OutOfSteps"]);
+    // Enough steps that only the number of keys can end the run.
+    let roomy = Budget { steps: 500_000, ..LARGE };
+    assert_eq!([fill(4096, roomy), fill(4097, roomy)], [":1", "OutOfSteps"]);
     assert_eq!([fill(65_536, LARGE), fill(65_537, LARGE)], [":1", "OutOfSteps"]);
     assert_eq!(outcome("local t = {} for i = 1, 1e6 do t[i] = 1 end return #t", LARGE), ":1000000");
 }
