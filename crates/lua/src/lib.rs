@@ -75,6 +75,8 @@ pub fn sha1(source: &[u8]) -> [u8; 20] {
 
 /// Runs a script, and appends its return value to `reply` as RESP3. A failure appends nothing.
 ///
+/// A hostile script can use up to 1 MiB of the thread's stack.
+///
 /// A script that *returns* an error, as in `return redis.error_reply('no')`, has not failed: the reply
 /// then starts with `-`. Compiling is charged on every run, whether or not the script was cached.
 pub fn run<W: AsRef<[u8]>>(

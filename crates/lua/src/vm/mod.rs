@@ -105,7 +105,6 @@ impl Context {
     fn set_hook(&self, interval: u64) {
         self.hook_interval.set(interval);
         self.meter.check_clock_every(4 * interval);
-
         // SAFETY: this only stores its arguments, and may be called at any point.
         unsafe {
             ffi::lua_sethook(self.state.get(), Some(count_hook), ffi::LUA_MASKCOUNT, interval as c_int)
@@ -134,6 +133,7 @@ impl Context {
             let interval = (self.meter.cpu_limit_nanos() / WORST_NANOS_PER_BYTE / bytes as u64).max(1);
             if interval < self.hook_interval.get() {
                 self.set_hook(1 << interval.ilog2());
+                self.meter.check_clock();
             }
         }
     }
