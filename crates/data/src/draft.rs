@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::guess::Findings;
-use crate::limits::{CHEAP_COST_BYTES, MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
+use crate::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
 use crate::planted::{Bug, planted};
 use crate::record::{counter, string};
 use crate::{
@@ -13,6 +13,9 @@ use crate::{ShardTime, Value, Version, View, Write};
 
 /// A record larger than this is read from the view, and paid for, only once.
 const REREAD_BYTES: u64 = 512;
+
+/// A run of a script has half of the cost limit, and so may see as much as a plain transaction may output.
+const SEEN_FACTOR: u64 = MAX_COST_BYTES / 2 / MAX_OUTPUT_BYTES as u64;
 
 pub(crate) struct Draft<'a, V> {
     view: &'a V,
@@ -36,6 +39,8 @@ pub(crate) struct Draft<'a, V> {
     /// The keys on which a script saw other results.
     pub stale: BTreeSet<Key>,
     pub output_bytes: usize,
+    /// Of the outputs that only a script sees.
+    seen_bytes: u64,
     /// The outputs that the shard has voted, if this is a replay.
     pub voted: Option<&'a [(u32, Output)]>,
 }
@@ -103,6 +108,7 @@ impl<'a, V: View> Draft<'a, V> {
             findings: Findings::default(),
             stale: BTreeSet::new(),
             output_bytes: 0,
+            seen_bytes: 0,
             voted: None,
         }
     }
@@ -177,6 +183,15 @@ impl<'a, V: View> Draft<'a, V> {
                 Some(voted) => matches!(voted.get(earlier), Some((_, Output::Nil))),
                 None => self.cost().total_bytes() >= self.limit_bytes / 2,
             }
+    }
+
+    /// Runs a step whose output goes to a script, and so is under no limit on outputs. A record is paid for only once, but
+    /// each output of it is made and hashed anew. So the cost is at least a multiple of those outputs.
+    pub fn observed_step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, Fault> {
+        let output = self.step(key, op)?;
+        self.seen_bytes += output.as_ref().map_or(0, Output::payload_bytes) as u64;
+        self.spent.bytes = self.spent.bytes.max(SEEN_FACTOR * self.seen_bytes);
+        self.afford(0).map(|()| output)
     }
 
     pub fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, Fault> {

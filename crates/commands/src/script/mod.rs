@@ -45,6 +45,8 @@ pub struct Execution {
     conflicts: u32,
     /// Whether the last run had to guess.
     has_guessed: bool,
+    /// No run has passed the quick limits.
+    is_quick: bool,
     /// It takes too long for a thread that has others to serve.
     is_slow: bool,
     began_us: u64,
@@ -89,6 +91,7 @@ impl Execution {
             runs: 0,
             conflicts: 0,
             has_guessed: false,
+            is_quick: true,
             is_slow: false,
             began_us: unix_us,
             time_us: unix_us,
@@ -103,6 +106,17 @@ impl Execution {
     /// Roughly the memory that it takes for the records that it has fetched.
     pub(crate) fn fetched_bytes(&self) -> usize {
         self.knowledge.fetched_bytes
+    }
+
+    /// As [`Execution::run`], unless that takes more than a few dozen microseconds.
+    pub fn run_quickly(&mut self, host: &dyn ScriptHost, work: &mut u64) -> Option<Next> {
+        if self.is_slow {
+            return Some(Next::RunSlow);
+        }
+        let next = self.is_quick.then(|| self.run_within(Limits::QUICK, host, work));
+        let next = next.filter(|next| !matches!(next, Next::RunSlow));
+        (self.is_quick, self.is_slow) = (next.is_some(), false);
+        next
     }
 
     /// Runs the scripts if that takes about a millisecond at most. Adds the steps that it took to `work`.

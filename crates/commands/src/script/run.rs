@@ -33,6 +33,8 @@ pub(super) struct Limits {
 }
 
 impl Limits {
+    /// What a connection that asks for little gets of a turn.
+    pub const QUICK: Self = Self { steps: 4_000, cost_bytes: 16 << 10, ..Self::INLINE };
     /// About a millisecond's work. A run that needs more gives up, and is made again elsewhere.
     pub const INLINE: Self = Self { steps: 150_000, memory_bytes: 1 << 20, cost_bytes: 512 << 10 };
     /// A run that needs more fails.
@@ -116,7 +118,11 @@ pub(super) fn run(
         let text = match stopped {
             Stopped::Raised(text) => text,
             Stopped::Exhausted(error) if limits == Limits::FULL => error.to_string().into(),
-            Stopped::Exhausted(_) => return None,
+            Stopped::Exhausted(_) => {
+                // Filling its memory may have taken few steps, and as long as all of them.
+                *work += budget.steps;
+                return None;
+            }
         };
         run.steps.push(Step { position, key: Key::all(), op: Op::Fail(text) });
     }

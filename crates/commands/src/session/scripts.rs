@@ -10,6 +10,10 @@ use crate::NodeInfo;
 use crate::error::Error;
 use crate::script::{Execution, Next, ScriptHost};
 
+/// With less than this left of its budget, a connection runs only quick scripts. For any other it uses the budget up, and so
+/// waits among the busy connections. Else each of thousands could take a millisecond in the queue of the quiet ones.
+const AMPLE_BUDGET_BYTES: isize = 64 << 10;
+
 /// A run that takes too long for a thread that has others to serve.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SlowScript {
@@ -61,8 +65,16 @@ impl Scripts {
             }
             let (id, mut execution, next) = self.ready.pop_front_if(|_| *budget_bytes > 0)?;
             let mut steps = 0;
-            let next = next.unwrap_or_else(|| execution.run(node, &mut steps));
+            let next = next.or_else(|| match *budget_bytes < AMPLE_BUDGET_BYTES {
+                true => execution.run_quickly(node, &mut steps),
+                false => Some(execution.run(node, &mut steps)),
+            });
             *budget_bytes -= Eval::work_bytes(steps) as isize;
+            let Some(next) = next else {
+                self.ready.push_front((id, execution, None));
+                *budget_bytes = (*budget_bytes).min(0);
+                return None;
+            };
             let reply = match next {
                 Next::RunSlow => {
                     self.waiting_slow.push_back((id, execution));
@@ -73,6 +85,7 @@ impl Scripts {
                         let new = execution.program().scripts().filter(|eval| !eval.has_written);
                         new.for_each(|eval| node.scripts().note_written(&eval.sha1));
                     }
+                    *budget_bytes -= attempt.transaction.size_bytes() as isize;
                     self.committing.insert(id, execution);
                     return Some((id, Need::Request(Request::Run(attempt))));
                 }

@@ -227,3 +227,31 @@ fn an_open_block_counts_as_buffered() {
     assert_eq!(session.poll_request(&Memory::default()), None);
     assert!(session.buffered_bytes() > 1_000_000);
 }
+
+#[test]
+fn a_small_budget_runs_only_quick_scripts() {
+    const SMALL_BYTES: isize = 16 << 10;
+    let (memory, mut session) = (Memory::default(), Session::new(1));
+    let scripts = ["return 1", "for i = 1, 100000 do end return 2"];
+    for (script, quick_output) in scripts.into_iter().zip([":1\r\n", ""]) {
+        session.receive(&encode(&["EVAL", script, "0"]));
+        let mut budget_bytes = SMALL_BYTES;
+        assert_eq!(session.poll_request_within(&memory, &mut budget_bytes), None);
+        assert_eq!(session.output(), quick_output.as_bytes());
+        assert_eq!(budget_bytes > 0, !quick_output.is_empty());
+        assert!(budget_bytes > -SMALL_BYTES, "it has overdrawn its budget by {budget_bytes}");
+        session.consume(quick_output.len());
+    }
+    assert_eq!(session.poll_request_within(&memory, &mut (512 << 10)), None);
+    assert_eq!(session.output(), b":2\r\n");
+}
+
+#[test]
+fn a_script_pays_for_each_read_of_the_same_value() {
+    let mut door = Door::default();
+    door.ask(&encode(&["SET", "large", &"x".repeat(MAX_VALUE_BYTES)]));
+    let script = "for i = 1, ARGV[1] do redis.call('GET', 'large') end return redis.call('INCR', 'n')";
+    assert_eq!(door.ask(&encode(&["EVAL", script, "0", "7"])), [":1"]);
+    let reply = door.ask(&encode(&["EVAL", script, "0", "100"]));
+    assert!(reply[0].starts_with("-ERR script"), "{reply:?}");
+}

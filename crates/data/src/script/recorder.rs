@@ -108,8 +108,11 @@ impl<'a> Recorder<'a> {
         let time = self.source.time(key);
         self.draft.time = time.unwrap_or(ShardTime { now_ms: self.unix_ms, offset_ms: 0 });
         self.catch_up(key);
-        let result =
-            if self.unreadable.contains(key) { Err(Fault::PageUnknown) } else { self.draft.step(key, op) };
+        let result = if self.unreadable.contains(key) {
+            Err(Fault::PageUnknown)
+        } else {
+            self.draft.observed_step(key, op)
+        };
         self.draft.afford(0)?;
         let seen = result.clone().map(|output| output.unwrap_or(Output::Nil));
         let expected = match self.draft.expectation(key, op, &seen) {

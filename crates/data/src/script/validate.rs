@@ -27,11 +27,15 @@ impl Part {
     ) -> Option<(Snapshot, Cost)> {
         let view = Watched { view, seen: RefCell::default() };
         let mut draft = Draft::new(&view, Stamp::default(), time, budget);
-        for Step { key, op, .. } in &self.steps {
+        let mut last_ops = BTreeMap::new();
+        for Step { key, op, .. } in self.steps.iter().filter(|step| step.op.uses_key()) {
             if draft.is_exhausted {
                 break;
             } else if keys.contains(key) {
-                _ = draft.get_before(key).and_then(|_| draft.step(key, op));
+                // The same read again would find no other records.
+                if last_ops.insert(key, op) != Some(op) || op.writes() {
+                    _ = draft.get_before(key).and_then(|_| draft.observed_step(key, op));
+                }
             } else if *op == Op::Flush {
                 _ = draft.step(key, op);
             }
@@ -85,9 +89,18 @@ impl<V: View> Draft<'_, V> {
         self.prepare(part);
         let (mut outputs, mut failure) = (Vec::new(), None);
         for (at, Step { position, key, op }) in part.steps.iter().enumerate() {
-            let result = if self.is_exhausted { Err(Fault::TooExpensive) } else { self.step(key, op) };
+            // No further value from a stale key can change the verdict.
+            if op.outputs_value() && !op.writes() && self.stale.contains(key) {
+                continue;
+            }
+            let next = part.steps.get(at + 1).map(|next| &next.op);
+            let result = match next {
+                _ if self.is_exhausted => Err(Fault::TooExpensive),
+                Some(Op::Expect(_)) => self.observed_step(key, op),
+                _ => self.step(key, op),
+            };
             let result = self.afford(0).and(result);
-            let fault = match (result, part.steps.get(at + 1).map(|next| &next.op)) {
+            let fault = match (result, next) {
                 (result, Some(Op::Expect(expected))) => {
                     let found =
                         self.expectation(key, op, &result.map(|output| output.unwrap_or(Output::Nil)));
