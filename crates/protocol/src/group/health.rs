@@ -10,7 +10,7 @@
 //!
 //! | It has waited | It is | So it |
 //! | --- | --- | --- |
-//! | Less than `quorum_us` | `Ready` or `Able` | May be handed the lead |
+//! | Less than `quorum_us` | `Ready`, `Able` or `Behind` | May be handed the lead |
 //! | Longer | `Unfit` | Is not handed the lead, and stands for election only if nobody else has won. A leader that cannot commit gives way |
 //! | Three times as long | `Unfit`, and [stalled](Stall) | Tells the operator. Any leader gives way |
 //!
@@ -86,19 +86,26 @@ impl Group {
     }
 
     pub(super) fn fitness(&self, cx: &Context) -> Fitness {
-        if !self.can_campaign(cx) || self.is_congested(cx) || self.store_wait_us(cx) > cx.timing.quorum_us {
+        if !self.can_campaign(cx) || self.store_wait_us(cx) > cx.timing.quorum_us {
             Fitness::Unfit
-        } else if !cx.stalls.is_brisk() || cx.store_lags || cx.full_disks.own || cx.is_shunned() {
+        } else if cx.store_lags || self.is_congested(cx) {
+            Fitness::Behind
+        } else if !cx.stalls.is_brisk() || cx.full_disks.own || cx.is_shunned() {
             Fitness::Able
         } else {
             Fitness::Ready
         }
     }
 
-    /// Whether a leader should give way to any follower that is fit.
-    pub(super) fn must_give_way(&self, cx: &Context) -> bool {
+    /// If a leader must give way, how fit a follower has to be to do better.
+    pub(super) fn gives_way_to(&self, cx: &Context) -> Option<Fitness> {
         let serves = self.start().is_some_and(|start| self.store.applied >= start) && !self.is_congested(cx);
         let patience_us = if serves { STALL_QUORUMS * cx.timing.quorum_us } else { cx.timing.quorum_us };
-        cx.leaving || self.log_hangs(cx) || self.store_wait_us(cx) > patience_us
+        if cx.leaving || self.log_hangs(cx) {
+            Some(Fitness::Behind)
+        } else {
+            // Where all stores are slow, one that has just moved a little is no better than this one.
+            (self.store_wait_us(cx) > patience_us).then_some(Fitness::Able)
+        }
     }
 }

@@ -185,6 +185,8 @@ pub enum Fitness {
     /// Its log or its store makes no progress, or it is about to stop.
     #[default]
     Unfit,
+    /// Its store makes progress, but has much to catch up on before it could serve.
+    Behind,
     /// It would do for a leader that cannot go on, but is no better than one that can.
     Able,
     /// Its process has not been held up lately, its store keeps up, and its disk has room.

@@ -24,10 +24,10 @@ impl Leader {
     }
 
     /// The one that would best take over: the fittest, and then the furthest along.
-    fn heir(&self, commit: Index, cx: &Context) -> Option<NodeId> {
-        self.heirs(Fitness::Able, commit, cx).max_by_key(|&peer| {
+    fn heir(&self, least: Fitness, commit: Index, cx: &Context) -> Option<NodeId> {
+        self.heirs(least, commit, cx).max_by_key(|&peer| {
             let Progress { matched, fitness, .. } = self.progress(peer);
-            (fitness == Fitness::Ready && matched >= commit, matched)
+            (matched >= commit, fitness, matched)
         })
     }
 
@@ -45,7 +45,9 @@ impl Group {
         if cx.now_us - cx.majority_of(heard_us) > cx.timing.quorum_us {
             cx.mark(Mark::QuorumLost);
             self.step_down(cx);
-        } else if self.must_give_way(cx) || self.is_outpaced(cx) {
+        } else if let Some(least) = self.gives_way_to(cx) {
+            self.hand_over_to_any(least, cx);
+        } else if self.is_outpaced(cx) {
             self.hand_over(cx);
         } else if self.is_lending(cx) && !planted(Bug::LenderHandsOver) {
             // Only this replica keeps the log that follows its snapshot. A new leader would have to lend another.
@@ -81,9 +83,7 @@ impl Group {
             && self
                 .took_over_us
                 .is_none_or(|took_over_us| cx.now_us - took_over_us > 60 * cx.timing.quorum_us)
-            && leader
-                .heir(self.commit, cx)
-                .is_some_and(|heir| leader.progress(heir).fitness == Fitness::Ready)
+            && leader.heir(Fitness::Ready, self.commit, cx).is_some()
     }
 
     /// The follower to give way to, if one has been far quicker for a while.
@@ -99,8 +99,12 @@ impl Group {
 
     /// Stops leading in favour of a follower that is fit. False if there is none to be had.
     pub fn hand_over(&mut self, cx: &mut Context) -> bool {
+        self.hand_over_to_any(Fitness::Behind, cx)
+    }
+
+    fn hand_over_to_any(&mut self, least: Fitness, cx: &mut Context) -> bool {
         let Phase::Leader(leader) = &self.phase else { return false };
-        leader.heir(self.commit, cx).inspect(|&heir| self.hand_over_to(heir, cx)).is_some()
+        leader.heir(least, self.commit, cx).inspect(|&heir| self.hand_over_to(heir, cx)).is_some()
     }
 
     fn hand_over_to(&mut self, heir: NodeId, cx: &mut Context) {
