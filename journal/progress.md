@@ -51,3 +51,29 @@ The replica was rebuilt only if *every* peer said so, which a dead peer never do
 | **Save a snapshot as the store of the next start, keep the log, and restart** | Chosen. No disk is lost, so it needs no coordination, and if it fires wrongly it costs a copy. |
 
 None but the last was built. The restart waits until a dead peer is excluded, for the stuck replica's log is what makes the majority that excludes it.
+
+On real processes, a shard of three with a small store was killed under load, one bit was flipped in the newest table of one or two replicas, and all were restarted.
+
+| | Trials | Damage met | Longest wait for writes | Waits over 3 s | Replicas emptied |
+| --- | --- | --- | --- | --- | --- |
+| Before | 55 | 40 | 11.4 s | 5 | 21 |
+| After | 90 | 71 | 1.1 s | 0 | 0; 51 stores were replaced |
+
+No acknowledged write was missing in either. The 55 had no shard that stopped for good, so those cases come from the staged tests alone.
+
+## What was wrong at first
+
+- **Equally slow disks made the lead go round.** A leader whose store was late gave way to any follower whose store had moved in the last second. With every sync of the store delayed by up to 1.5 s,
+  under a flood of 16 kB writes, that made 46 elections in one run where the old code had none. The heir must now have caught up, which is the difference between `Behind` and `Able`. The same
+  run then had none. Delays of up to 0.1, 0.3, 0.6 and 0.8 s made none even before. This was measured by hand, and no test holds it.
+- **The seven seconds of exclusion began again with each leader.** The joint simulation found it: a peer was dead for ten seconds and still blocked a restart. The counts now travel in appends.
+- **A checkpoint that found no room did not make the disk count as full**, so the reserve could be held while the log used up the rest. Two older tests of full disks failed in 2 of 8 runs on a crowded machine
+  before any of this work, each with one replica out of room. They passed in 16 of 16 with that mended. A full replica can still be outrun by two that have room.
+
+## Limits
+
+- A sound replica that is excluded, and comes back while one of the other two cannot save, is not readmitted. The shard waits for that disk. Readmitting it on a promise that is only in memory could lose
+  commits to one old disk and a power cut.
+- A replica that is stuck for so long that it takes no more blocks cannot help to exclude a dead peer. Its store is then not replaced before that peer is back or replaced.
+- Only the log is probed. A disk that hangs on reads alone, or a store on a disk of its own, is noticed when there is something to apply.
+- No test hangs the calls that the monitor makes to ask for free space. If those hang, the node's HTTP port does too, and it shows as down.

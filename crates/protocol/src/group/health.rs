@@ -11,7 +11,7 @@
 //! | It has waited | It is | So it |
 //! | --- | --- | --- |
 //! | Less than `quorum_us` | `Ready`, `Able` or `Behind` | May be handed the lead |
-//! | Longer | `Unfit` | Is not handed the lead, and stands for election only if nobody else has won. A leader that cannot commit gives way |
+//! | Longer | `Unfit` | Is not handed the lead, and stands for election only if nobody else has won. A leader that cannot save or serve gives way |
 //! | Three times as long | `Unfit`, and [stalled](Stall) | Tells the operator. Any leader gives way |
 //!
 //! A leader whose store is late serves from memory meanwhile, which is why it gets more time: on a disk that is only slow,
