@@ -126,19 +126,14 @@ impl<'a, V: View> Draft<'a, V> {
         if self.is_exhausted { Err(Fault::TooExpensive) } else { Ok(()) }
     }
 
-    #[inline]
-    pub fn prepare(&mut self, part: &Part) {
+    /// Runs the steps other than conditions, as far as the first that fails.
+    pub fn run(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
         let writing = part.steps.iter().filter(|step| step.op.writes()).count();
         self.written.writes.reserve_exact(writing + usize::from(part.token.is_some()));
         self.findings.is_whole = part.ration_bytes.is_none();
-    }
-
-    /// Runs the steps other than conditions, as far as the first that fails.
-    pub fn run(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
         if part.has_expectations() {
-            return self.validate(part);
+            return self.validate(&part.steps);
         }
-        self.prepare(part);
         let mut outputs = Vec::new();
         for Step { position, key, op } in &part.steps {
             let failed = |fault| Rejection::Failed { position: *position, fault };

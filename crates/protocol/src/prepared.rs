@@ -16,6 +16,8 @@ use crate::fetched::Fetched;
 #[derive(Clone, Debug)]
 pub struct Prepared {
     pub(crate) shares: SmallVec<[(ShardId, Arc<Share>); 2]>,
+    /// The request, if it is a script of several shards. That of one shard is in its share.
+    pub(crate) program: Option<Arc<Transaction>>,
     pub(crate) writes: bool,
     pub(crate) bytes: usize,
     pub(crate) is_sparse: bool,
@@ -31,6 +33,7 @@ impl Prepared {
         let shares = transaction.cut(slots).into_iter().map(|(shard, part)| (shard, Arc::new(part.into())));
         Self {
             shares: shares.collect(),
+            program: None,
             writes,
             bytes,
             is_sparse: false,
@@ -39,12 +42,23 @@ impl Prepared {
         }
     }
 
-    /// Sends along the request whose scripts have left this transaction, which must have one shard. Its leader may then
-    /// replace the steps with those of a later run, so it counts as a write.
+    /// Sends along the request whose scripts have left this transaction. A leader may then replace the steps with those of a
+    /// later run, so it counts as a write.
     pub fn attach_program(&mut self, program: Arc<Transaction>) {
-        let [(_, share)] = &mut self.shares[..] else { panic!("only one shard can run a script again") };
         (self.writes, self.bytes) = (true, self.bytes + program.size_bytes());
-        Arc::make_mut(share).program = Some(program);
+        match &mut self.shares[..] {
+            [(_, share)] => Arc::make_mut(share).program = Some(program),
+            _ => self.program = Some(program),
+        }
+    }
+
+    /// Takes the parts that a later run of its scripts has left, if they are for the same shards and write too.
+    pub(crate) fn replace_parts(&mut self, parts: SmallVec<[(ShardId, Part); 2]>) {
+        if parts.iter().map(|(shard, _)| *shard).eq(self.shards()) && !parts[0].1.is_cross_shard_read {
+            for ((_, share), (_, part)) in self.shares.iter_mut().zip(parts) {
+                *share = Arc::new(share.with_steps_of(part));
+            }
+        }
     }
 
     /// Encodes its shares, which is otherwise left to whoever first needs that. A command of kilobytes that repeats a long

@@ -72,7 +72,7 @@ pub enum Next {
 pub struct Attempt {
     /// It has no scripts left.
     pub transaction: Transaction,
-    /// The request as it came. If there is one, the transaction has one shard, whose leader may [`rerun`] it.
+    /// The request as it came. If there is one, the scripts read only one shard, whose leader may [`rerun`] them.
     pub program: Option<Arc<Transaction>>,
 }
 
@@ -191,9 +191,11 @@ impl Execution {
         }
         let may_write = || self.program.scripts().any(|eval| eval.has_written && !eval.is_read_only);
         let is_for_leader = !self.is_slow
-            && run.has_read()
-            && (!only_reads || (self.has_guessed && may_write()))
-            && run.has_one_shard(self.program.token.as_ref(), slots);
+            && run.reads_one_shard(slots)
+            && match only_reads {
+                true => self.has_guessed && may_write(),
+                false => run.writes() || self.program.token.is_some() || run.has_one_shard(slots),
+            };
         // Rather than validate a read, which a hot key would fail every time, fetch all its keys at one instant.
         if only_reads && !is_for_leader && !self.knowledge.is_truncated {
             run.steps.retain(|step| !matches!(step.op, Op::Return(_) | Op::Fail(_)));

@@ -151,6 +151,12 @@ fn evaluate(
     }
 }
 
+fn are_on_one_shard<'a>(steps: impl Iterator<Item = &'a Step>, slots: &SlotMap) -> bool {
+    let mut shards =
+        steps.map(|Step { key, .. }| (key.space != Space::All).then(|| slots.shard_of(&key.name)));
+    shards.next().flatten().is_some_and(|first| shards.all(|shard| shard == Some(first)))
+}
+
 impl Run {
     /// A run that does nothing but fail.
     pub fn failed(program: &Transaction, error: Error) -> Self {
@@ -171,8 +177,8 @@ impl Run {
         self
     }
 
-    pub fn has_read(&self) -> bool {
-        self.steps.iter().any(|step| matches!(step.op, Op::Expect(_)))
+    pub fn writes(&self) -> bool {
+        self.steps.iter().any(|step| step.op.writes())
     }
 
     pub fn has_failed(&self) -> bool {
@@ -180,12 +186,13 @@ impl Run {
     }
 
     /// Whether all its keys are on one shard.
-    pub fn has_one_shard(&self, token: Option<&Token>, slots: &SlotMap) -> bool {
-        let keys = self.steps.iter().filter(|step| step.op.uses_key()).map(|step| &step.key);
-        let mut shards = keys
-            .chain(token.map(|token| &token.key))
-            .map(|key| (key.space != Space::All).then(|| slots.shard_of(&key.name)));
-        shards.next().flatten().is_some_and(|first| shards.all(|shard| shard == Some(first)))
+    pub fn has_one_shard(&self, slots: &SlotMap) -> bool {
+        are_on_one_shard(self.steps.iter().filter(|step| step.op.uses_key()), slots)
+    }
+
+    /// Whether the scripts have read any keys, and all on one shard.
+    pub fn reads_one_shard(&self, slots: &SlotMap) -> bool {
+        are_on_one_shard(self.steps.iter().filter(|step| matches!(step.op, Op::Expect(_))), slots)
     }
 
     /// Asks for these keys as well, as far as there is room. The run is then stale.

@@ -16,6 +16,16 @@ impl Part {
         self.steps.iter().any(|step| matches!(step.op, Op::Expect(_)))
     }
 
+    /// Whether a script saw other results than it would on `view`. It runs no more steps than that takes, and says no if it
+    /// gives up for the allowance.
+    pub fn is_stale(&self, time: ShardTime, budget: Budget, view: &impl View) -> bool {
+        let checked =
+            self.steps.iter().rposition(|step| matches!(step.op, Op::Expect(_))).map_or(0, |last| last + 1);
+        let mut draft = Draft::new(view, Stamp::default(), time, budget);
+        _ = draft.validate(&self.steps[..checked]);
+        !draft.is_exhausted && !draft.stale.is_empty()
+    }
+
     /// The records that the steps on `keys` read, and what it cost to find them. `None` if it gives up for the allowance.
     #[cold]
     pub(crate) fn snapshot(
@@ -85,15 +95,14 @@ impl<V: View> Draft<'_, V> {
     /// As [`Draft::run`], and notes the keys whose results are not the expected ones.
     ///
     /// It goes on after a failure. That may be reported only if the whole run was right, so every expectation must be checked.
-    pub(crate) fn validate(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
-        self.prepare(part);
+    pub(crate) fn validate(&mut self, steps: &[Step]) -> Result<Vec<(u32, Output)>, Rejection> {
         let (mut outputs, mut failure) = (Vec::new(), None);
-        for (at, Step { position, key, op }) in part.steps.iter().enumerate() {
+        for (at, Step { position, key, op }) in steps.iter().enumerate() {
             // No further value from a stale key can change the verdict.
             if op.outputs_value() && !op.writes() && self.stale.contains(key) {
                 continue;
             }
-            let next = part.steps.get(at + 1).map(|next| &next.op);
+            let next = steps.get(at + 1).map(|next| &next.op);
             let result = match next {
                 _ if self.is_exhausted => Err(Fault::TooExpensive),
                 Some(Op::Expect(_)) => self.observed_step(key, op),

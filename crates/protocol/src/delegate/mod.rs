@@ -105,7 +105,7 @@ impl Job {
     #[inline]
     fn new(
         asker: Asker,
-        Prepared { shares: parts, writes, bytes, is_sparse, is_last, is_impatient }: Prepared,
+        Prepared { shares: parts, writes, bytes, is_sparse, is_last, is_impatient, .. }: Prepared,
         cx: &Context,
     ) -> Self {
         let load = Load::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);

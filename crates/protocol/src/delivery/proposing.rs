@@ -158,9 +158,13 @@ impl Scheduler {
         let window = self.timekeeper.window_for(part.token.as_ref().and_then(|token| token.sent_ms), env.cx);
         let (mut part, mut ran) = (part, None);
         let mut program = part.program().filter(|_| destinations.len() == 1).cloned();
-        match program.as_ref().map(|program| self.refresh(&part, program, (window, stamp), store, env)) {
+        match program
+            .as_ref()
+            .map(|program| self.refresh_arrival(&part, program, (window, stamp), store, env))
+        {
             None => {}
             Some(Refreshed::Fresh(fresh, applied)) => (part, ran) = (fresh, Some(applied)),
+            Some(Refreshed::Predicted(predicted)) => part = predicted,
             Some(Refreshed::Stale(applied)) => (program, ran) = (None, Some(applied)),
             Some(Refreshed::Throttled) => return self.defer_part(id, destinations, part, env),
         }

@@ -1,42 +1,57 @@
-//! Scripts of one shard take turns at its leader.
+//! A leader runs stale scripts again, which is how those of one shard take turns.
 //!
-//! Optimistic runs on a hot key would all read the same value, and all but one would be stale. So the part of such a script
-//! brings the script along, and if the part is stale the leader runs the script again on its own data. Only the resulting
-//! steps are logged, and they are certified like any others.
+//! Optimistic runs on a hot key would all read the same value, and all but one would be stale. So a script that reads only one
+//! shard is sent along with its steps, and if those are stale that shard's leader runs it again on its own data. Only the
+//! resulting steps are logged, and they are certified like any others. The leader does this
 //!
-//! The leader does that when the part arrives. Mostly nothing is in its way, and it is delivered at once. Otherwise it is
-//! proposed and waits, and may be stale again when its turn comes. It is then **amended**: the log gets its new steps and
-//! its delivery together.
+//! - before it multicasts a script of several shards for its own client;
+//! - when a script of its shard alone arrives. Mostly nothing is in its way, and it is delivered at once;
+//! - when the turn of such a script comes, if it had to wait. It is then **amended**: the log gets its new steps and its
+//!   delivery together.
 //!
-//! Such a transaction never gets a vote, because its steps may still change. Its outcome is told only once a majority holds the
-//! delivery, and until then it keeps its keys. Otherwise a transaction whose proposal is committed already could be
-//! decided on a write that is then lost. Other scripts may pass it, as their own deliveries lie behind its own in the log.
+//! An amended script has no vote, which a successor could not repeat. Its outcome is told only once a majority holds the
+//! delivery, and until then it keeps its keys. Otherwise a transaction whose proposal is committed already could be decided
+//! on a write that is then lost. Other scripts may pass it if they are delivered in the same way, behind it in the log.
 
 use std::cell::Cell;
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
 use skein_data::script::{Rerun, Source};
-use skein_data::{Applied, Claim, Key, Record, ShardId, ShardTime, SlotMap, Transaction, Verdict, View};
-use skein_data::{Stamp, TokenWindow};
+use skein_data::{Applied, Claim, Key, Op, Part, Record, ShardId, ShardTime, SlotMap, Stamp, TokenWindow};
+use skein_data::{Transaction, Value, Verdict, Version, View};
+use smallvec::SmallVec;
 
 use super::overlay::{Layered, RowId};
-use super::{Entry, Env, Open, Scheduler};
-use crate::{Mark, Share, TxnId};
+use super::{Entry, Env, Holder, Open, Scheduler};
+use crate::{Mark, Prepared, Share, TxnId};
+
+/// A longer part is not searched for a value that it will write.
+const MAX_PREDICTED_STEPS: usize = 16;
 
 /// What came of making sure that a script's part is not stale.
 pub(super) enum Refreshed {
     /// This part is, and this is what it does.
     Fresh(Arc<Share>, Applied),
+    /// This part will be, once the writes that it must wait for are delivered.
+    Predicted(Arc<Share>),
     /// The script needs another shard, the disk, or more time than a leader has. Its delegate must run it again.
     Stale(Applied),
     /// It needs more than the throttle allows just now.
     Throttled,
 }
 
+/// Why a leader has no new steps for a script.
+enum NoRerun {
+    Impossible,
+    Throttled,
+}
+
 /// The leader's data, as far as that is in memory.
 struct Cached<'a, V> {
     view: Layered<'a, V>,
+    /// If it is to show the values that waiting writes will leave.
+    predictor: Option<&'a Scheduler>,
     slots: SlotMap,
     shard: ShardId,
     time: ShardTime,
@@ -45,8 +60,9 @@ struct Cached<'a, V> {
 
 impl<V: View> Source for Cached<'_, V> {
     fn lookup(&self, key: &Key) -> Option<Option<Record>> {
-        let found =
-            (self.slots.shard_of(key.owner()) == self.shard).then(|| self.view.get_if_cached(key)).flatten();
+        let predicted = || self.predictor?.next_record(key).map(Some);
+        let is_own = self.slots.shard_of(key.owner()) == self.shard;
+        let found = is_own.then(|| predicted().or_else(|| self.view.get_if_cached(key))).flatten();
         self.has_missed.update(|so_far| so_far || found.is_none());
         found
     }
@@ -57,8 +73,40 @@ impl<V: View> Source for Cached<'_, V> {
 }
 
 impl Scheduler {
+    /// Gives a request of several shards, from this node's own client, new steps if they are bound to be stale here.
+    pub fn refresh_request(&mut self, request: &mut Prepared, store: &impl View, env: &mut Env) {
+        let Some(program) = request.program.take() else { return };
+        let Some(part) = request.share(env.cx.me.shard) else { return };
+        let (time, predicts) = (self.timekeeper.window(env.cx).time(), self.awaits_write(part));
+        let (shortcut, limits) = (self.overlay.shortcut(part, store), &env.cx.settings.limits);
+        if self.takes_requests(env.cx)
+            && (predicts
+                || part.is_stale(time, limits.budget(limits.cheap_bytes), &self.overlay.over(&shortcut)))
+            && let Ok(parts) = self.rerun(&program, time, predicts, store, env)
+        {
+            request.replace_parts(parts);
+        }
+    }
+
+    /// Makes sure that a script of this shard alone, which has just arrived, will not be stale.
+    pub(super) fn refresh_arrival(
+        &mut self,
+        part: &Arc<Share>,
+        program: &Transaction,
+        (window, stamp): (TokenWindow, Stamp),
+        store: &impl View,
+        env: &mut Env,
+    ) -> Refreshed {
+        if self.awaits_write(part)
+            && let Ok(fresh) = self.rerun_alone(part, program, window.time(), true, store, env)
+        {
+            return Refreshed::Predicted(fresh);
+        }
+        self.refresh(part, program, (window, stamp), store, env)
+    }
+
     /// Runs a script's part, and if that is stale, the script.
-    pub(super) fn refresh(
+    fn refresh(
         &mut self,
         part: &Arc<Share>,
         program: &Transaction,
@@ -70,48 +118,115 @@ impl Scheduler {
         let Some(old) = self.run_alone(part, window, stamp, allowance, store, env) else {
             return Refreshed::Throttled;
         };
-        let (Verdict::Stale(_), Some(run_scripts)) = (&old.verdict, env.cx.settings.run_scripts) else {
+        if !matches!(old.verdict, Verdict::Stale(_)) {
             return Refreshed::Fresh(part.clone(), old);
-        };
-        let (slots, shard) = (env.cx.settings.slots, env.cx.me.shard);
-        let view = self.overlay.over(store);
-        let source = Cached { view, slots, shard, time: window.time(), has_missed: false.into() };
-        let Rerun { steps, work_bytes } = run_scripts(program, &source, env.cx.wall_us, allowance);
-        let is_over_budget = steps.is_none();
-        let parts = steps.map(|steps| Transaction { steps, token: part.token.clone() }.cut(&slots));
-        let fresh =
-            parts.and_then(|mut parts| parts.pop().filter(|_| parts.is_empty())).filter(|(owner, part)| {
-                // Nobody has fetched the keys that the earlier run did not use, and the leader must not wait for its disk.
-                *owner == shard
-                    && !part.flushes()
-                    && part.lookups().all(|(_, key)| source.lookup(key).is_some())
-            });
-        let fresh =
-            fresh.filter(|_| !source.has_missed.get()).map(|(_, fresh)| Arc::new(part.with_steps_of(fresh)));
-        self.throttle.charge(old.cost.total_bytes() + work_bytes, env.cx);
-        match fresh {
-            None if is_over_budget && allowance < u64::MAX => Refreshed::Throttled,
-            None => Refreshed::Stale(old),
-            Some(fresh) => {
-                env.cx.mark(Mark::ScriptRanAtLeader);
+        }
+        self.throttle.charge(old.cost.total_bytes(), env.cx);
+        match self.rerun_alone(part, program, window.time(), false, store, env) {
+            Err(NoRerun::Throttled) => Refreshed::Throttled,
+            Err(NoRerun::Impossible) => Refreshed::Stale(old),
+            Ok(fresh) => {
                 let applied = self.run_alone(&fresh, window, stamp, allowance, store, env);
                 applied.map_or(Refreshed::Throttled, |applied| Refreshed::Fresh(fresh, applied))
             }
         }
     }
 
-    /// Delivers a script whose turn has come.
+    fn rerun_alone(
+        &mut self,
+        part: &Share,
+        program: &Transaction,
+        time: ShardTime,
+        predicts: bool,
+        store: &impl View,
+        env: &mut Env,
+    ) -> Result<Arc<Share>, NoRerun> {
+        let mut parts = self.rerun(program, time, predicts, store, env)?;
+        match parts.pop() {
+            Some((shard, fresh)) if shard == env.cx.me.shard && parts.is_empty() => {
+                Ok(Arc::new(part.with_steps_of(fresh)))
+            }
+            _ => Err(NoRerun::Impossible),
+        }
+    }
+
+    /// Runs a request's scripts on this leader's data, and cuts what they leave into parts.
+    fn rerun(
+        &mut self,
+        program: &Transaction,
+        time: ShardTime,
+        predicts: bool,
+        store: &impl View,
+        env: &mut Env,
+    ) -> Result<SmallVec<[(ShardId, Part); 2]>, NoRerun> {
+        let run_scripts = env.cx.settings.run_scripts.ok_or(NoRerun::Impossible)?;
+        let (slots, shard, allowance) = (env.cx.settings.slots, env.cx.me.shard, self.allowance(env));
+        let (view, predictor) = (self.overlay.over(store), predicts.then_some(&*self));
+        let source = Cached { view, predictor, slots, shard, time, has_missed: false.into() };
+        let Rerun { steps, work_bytes } = run_scripts(program, &source, env.cx.wall_us, allowance);
+        let parts = steps.map(|steps| Transaction { steps, token: program.token.clone() }.cut(&slots));
+        // Nobody has fetched the keys that the earlier run did not use, and the leader must not wait for its disk.
+        let is_cached = |part: &Part| part.lookups().all(|(_, key)| source.lookup(key).is_some());
+        let mut own = parts.iter().flatten().filter(|(owner, _)| *owner == shard);
+        let is_usable = !source.has_missed.get() && own.all(|(_, part)| !part.flushes() && is_cached(part));
+        self.throttle.charge(work_bytes, env.cx);
+        match parts {
+            Some(parts) if is_usable => {
+                env.cx.mark(Mark::ScriptRanAtLeader);
+                Ok(parts)
+            }
+            None if allowance < u64::MAX => Err(NoRerun::Throttled),
+            _ => Err(NoRerun::Impossible),
+        }
+    }
+
+    /// Whether a script has read a key that a waiting transaction will overwrite before it.
+    fn awaits_write(&self, part: &Part) -> bool {
+        part.steps
+            .iter()
+            .any(|step| matches!(step.op, Op::Expect(_)) && self.next_record(&step.key).is_some())
+    }
+
+    /// What the last transaction in a key's queue will write there, if that is a plain `SET` or `MSET`.
+    fn next_record(&self, key: &Key) -> Option<Record> {
+        let Holder::Transaction(id) = self.conflicts.last_writer(self.overlay.find(key)?)? else {
+            return None;
+        };
+        let open = self
+            .open
+            .get(&id)
+            .filter(|open| !open.is_ending && open.part.steps.len() <= MAX_PREDICTED_STEPS)?;
+        let mut written = None;
+        for step in &open.part.steps {
+            let Op::Set(value) = &step.op else { return None };
+            written = (step.key == *key).then_some(value).or(written);
+        }
+        Some(Record {
+            value: Value::String(written?.clone()),
+            version: Version::default(),
+            deadline_ms: None,
+        })
+    }
+
+    /// Votes on a script whose turn has come, or else amends and delivers it.
     pub(super) fn run_in_turn(&mut self, id: TxnId, store: &impl View, env: &mut Env) {
         if self.throttle.holds(id) {
             return;
         }
-        let Open { proposed, part, program, .. } = &self.open[&id];
+        let &Open { ref proposed, ref part, ref program, place, .. } = &self.open[&id];
         let (part, program) = (part.clone(), program.clone().expect("only a script is run in its turn"));
         let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
         let (stamp, token_delay_ms) =
             (proposed.stamp, window.token_clock_ms - proposed.window.token_clock_ms);
         let ran = match self.refresh(&part, &program, (window, stamp), store, env) {
-            Refreshed::Fresh(fresh, applied) if Arc::ptr_eq(&fresh, &part) => Some(applied),
+            Refreshed::Fresh(fresh, applied) if Arc::ptr_eq(&fresh, &part) => {
+                // A vote is quicker, and lets go of its keys sooner. But it may pass no script that is delivered.
+                if self.conflicts.may_pass_as_plain(place, stamp, &self.overlay, store, env.cx) {
+                    self.open.get_mut(&id).expect("it was just seen").program = None;
+                    return self.vote(id, stamp, store, env);
+                }
+                Some(applied)
+            }
             Refreshed::Fresh(fresh, applied)
                 if self.has_claimed(id, &fresh) || planted(Bug::AmendmentExceedsClaims) =>
             {
@@ -119,7 +234,9 @@ impl Scheduler {
                 env.log(Entry::Amend(id, fresh.packed().clone()));
                 Some(applied)
             }
-            Refreshed::Fresh(..) => self.run_alone(&part, window, stamp, self.allowance(env), store, env),
+            Refreshed::Fresh(..) | Refreshed::Predicted(_) => {
+                self.run_alone(&part, window, stamp, self.allowance(env), store, env)
+            }
             Refreshed::Stale(applied) => Some(applied),
             Refreshed::Throttled => None,
         };

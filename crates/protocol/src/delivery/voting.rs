@@ -139,7 +139,7 @@ impl Scheduler {
         applied
     }
 
-    fn vote(&mut self, id: TxnId, stamp: Stamp, store: &impl View, env: &mut Env) {
+    pub(super) fn vote(&mut self, id: TxnId, stamp: Stamp, store: &impl View, env: &mut Env) {
         let Some(run) = self.run_or_defer(id, stamp, None, store, env) else { return };
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
         self.throttle.charge(open.part.run_bytes(&run), env.cx);

@@ -222,7 +222,7 @@ impl Replica {
         self.cx.store_lags = unapplied_bytes > self.cx.settings.limits.backlog_bytes / 32;
         self.applying.report_progress(&mut self.group, &self.cx);
         while let Some(input) = self.inbox.pop_front() {
-            self.take_in(input);
+            self.take_in(input, store);
         }
         FullDisks::advance(&mut self.cx);
         self.group.tick(&mut self.cx);

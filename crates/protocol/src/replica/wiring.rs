@@ -10,10 +10,17 @@ use crate::multicast::Learned;
 use crate::{GroupHeader, GroupMessage, Message, NodeId, Request};
 
 impl Replica {
-    pub(super) fn take_in(&mut self, input: Input) {
+    pub(super) fn take_in(&mut self, input: Input, store: &impl View) {
         let cx = &mut self.cx;
         match input {
-            Input::Submit(ticket, transaction) => {
+            Input::Submit(ticket, mut transaction) => {
+                if let Self {
+                    scheduler: Some(scheduler), group, written, applying, learner, directory, ..
+                } = self
+                {
+                    let mut env = Env { group, written, ledger: applying.ledger(), learner, directory, cx };
+                    scheduler.refresh_request(&mut transaction, store, &mut env);
+                }
                 self.delegate.submit(ticket, transaction, &mut self.directory, cx)
             }
             Input::Message(from, message) => self.receive(from, message),

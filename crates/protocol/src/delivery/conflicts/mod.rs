@@ -13,7 +13,7 @@ mod obstacles;
 mod queue;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, Map, Stamp, Swing, View};
+use skein_data::{Claim, Map, ShardId, Stamp, Swing, View};
 use slab::Slab;
 
 use self::queue::Queue;
@@ -153,6 +153,20 @@ impl Conflicts {
         self.places[id].is_script = true;
     }
 
+    /// Makes a script's place one like any other, if that could go ahead too.
+    pub fn may_pass_as_plain(
+        &mut self,
+        id: PlaceId,
+        stamp: Stamp,
+        overlay: &Overlay,
+        store: &impl View,
+        cx: &mut Context,
+    ) -> bool {
+        self.places[id].is_script = false;
+        self.places[id].is_script = self.find_blocker(id, stamp, overlay, store, cx).is_some();
+        !self.places[id].is_script
+    }
+
     /// Swaps a script's place for one that only other scripts may pass. Not even an add may, for the counter that it would
     /// be judged by already shows the script's own.
     pub fn keep_for_delivered_script(&mut self, id: PlaceId, overlay: &mut Overlay) -> PlaceId {
@@ -216,6 +230,12 @@ impl Conflicts {
         }
         self.everyone.iter_mut().chain(place.flushes.then_some(&mut self.flushes)).for_each(reorder);
         self.release_waiters(id);
+    }
+
+    /// Who stands last among those that write a key.
+    pub fn last_writer(&self, row: RowId) -> Option<Holder> {
+        let last = Stamp { counter: u64::MAX, shard: ShardId::MAX };
+        self.queues.get(row)?.writers.up_to(last).next().map(|id| self.holder(id))
     }
 
     pub fn has_flush(&self) -> bool {
