@@ -114,7 +114,7 @@ pub enum Answer {
     /// It changed nothing, because one of its scripts failed.
     ScriptFailed(Box<ScriptFailure>),
     /// It changed nothing, not even its token. Its scripts are to run again, on these records; no client sees this.
-    Stale(Vec<Snapshot>),
+    Stale(Box<[Snapshot]>),
 }
 
 /// Why an attempt could not be judged.
@@ -241,7 +241,7 @@ impl Answer {
         }
         // Whatever else a stale run did or failed to do, it might not have on fresh data.
         if !snapshots.is_empty() && (failure.is_none() || !planted(Bug::StaleRunsErrorCounts)) {
-            return Self::Stale(snapshots);
+            return Self::Stale(snapshots.into());
         }
         if let Some(refusal) = rejection.map(Self::Rejected).or(failure.map(Self::ScriptFailed)) {
             return refusal;

@@ -31,7 +31,7 @@ struct Known {
 }
 
 impl Knowledge {
-    pub fn learn(&mut self, snapshots: Vec<Snapshot>) {
+    pub fn learn(&mut self, snapshots: Box<[Snapshot]>) {
         self.answers += 1;
         for snapshot in snapshots {
             self.is_truncated |= snapshot.is_truncated;
