@@ -18,7 +18,6 @@ pub struct Prepared {
     pub(crate) shares: SmallVec<[(ShardId, Arc<Share>); 2]>,
     /// The request, if it is a script of several shards. That of one shard is in its share.
     pub(crate) program: Option<Arc<Transaction>>,
-    pub(crate) delay_us: u64,
     pub(crate) writes: bool,
     pub(crate) bytes: usize,
     pub(crate) is_sparse: bool,
@@ -35,7 +34,6 @@ impl Prepared {
         Self {
             shares: shares.collect(),
             program: None,
-            delay_us: 0,
             writes,
             bytes,
             is_sparse: false,
@@ -52,11 +50,6 @@ impl Prepared {
             [(_, share)] => Arc::make_mut(share).program = Some(program),
             _ => self.program = Some(program),
         }
-    }
-
-    /// Has the delegate wait this long before it sends it.
-    pub fn delay(&mut self, delay_us: u64) {
-        self.delay_us = delay_us;
     }
 
     /// Takes the parts that a later run of its scripts has left, if they are for the same shards and write too.

@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 use skein_data::script::{Cause, Expected, ScriptFailure};
 use skein_data::{Answer, Key, Op, Record, Rejection, SlotMap, Step, Transaction};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::cache::ScriptCache;
 use self::knowledge::Knowledge;
@@ -21,12 +20,8 @@ use self::run::{Limits, Run, split_position};
 use crate::error::Error;
 use crate::limits::{MAX_SCRIPT_FETCH_BYTES, MAX_SCRIPT_RUNS, SCRIPT_RETRY_US};
 
-/// From this many conflicts on, a request backs off after each. It is refused for its age only after one more.
-const QUICK_CONFLICTS: u32 = 2;
-
-/// The longest wait after the first of those, and after any.
-const FIRST_BACKOFF_US: u64 = 16_000;
-const MAX_BACKOFF_US: u64 = 400_000;
+/// A run that takes long is still tried this often.
+const MIN_CONFLICTS: u32 = 3;
 
 /// What a script needs of the node that runs it.
 pub trait ScriptHost {
@@ -79,13 +74,11 @@ pub struct Attempt {
     pub transaction: Transaction,
     /// The request as it came. If there is one, the scripts read only one shard, whose leader may [`rerun`] them.
     pub program: Option<Arc<Transaction>>,
-    /// How long to wait before sending it.
-    pub delay_us: u64,
 }
 
 impl From<Transaction> for Attempt {
     fn from(transaction: Transaction) -> Self {
-        Self { transaction, program: None, delay_us: 0 }
+        Self { transaction, program: None }
     }
 }
 
@@ -163,14 +156,13 @@ impl Execution {
             self.is_slow = true;
             return Next::RunSlow;
         };
-        let has_lost = self.conflicts >= QUICK_CONFLICTS && !self.has_guessed;
         let is_confirmed = source.is_confirmed() && !run.has_missed;
         self.has_guessed = source.has_missed() || run.has_missed;
         self.runs += 1;
         let only_reads = self.only_reads(&run);
         let is_spent = self.runs > MAX_SCRIPT_RUNS || self.knowledge.fetched_bytes > MAX_SCRIPT_FETCH_BYTES;
         let is_late =
-            self.conflicts > QUICK_CONFLICTS && self.time_us.abs_diff(self.began_us) > SCRIPT_RETRY_US;
+            self.conflicts >= MIN_CONFLICTS && self.time_us.abs_diff(self.began_us) > SCRIPT_RETRY_US;
         if only_reads && is_confirmed {
             Next::Answer(in_programs_terms(run.into_answer()))
         } else if is_spent && self.has_guessed {
@@ -178,8 +170,6 @@ impl Execution {
             Next::Commit(self.transaction(run).into())
         } else if is_spent || is_late {
             Next::GiveUp
-        } else if has_lost && !only_reads && run.has_read() {
-            Next::Commit(self.back_off(run))
         } else {
             Next::Commit(self.attempt(run, only_reads, &host.slot_map()))
         }
@@ -215,24 +205,7 @@ impl Execution {
                 }
             }
         }
-        Attempt {
-            transaction: self.transaction(run),
-            program: is_for_leader.then(|| self.program.clone()),
-            delay_us: 0,
-        }
-    }
-
-    /// Many runs that try at once on the same keys are nearly all stale, and each takes a turn at them. So this one waits for
-    /// a random time, and then fetches its keys anew.
-    fn back_off(&mut self, run: Run) -> Attempt {
-        let longest_us = (FIRST_BACKOFF_US << (self.conflicts - QUICK_CONFLICTS).min(8)).min(MAX_BACKOFF_US);
-        let delay_us = xxh3_64_with_seed(&self.began_us.to_le_bytes(), self.time_us) % longest_us;
-        let mut fetch = Run::default();
-        fetch.fetch(
-            run.steps.into_iter().filter(|step| matches!(step.op, Op::Expect(_))).map(|step| step.key),
-        );
-        self.has_guessed = true;
-        Attempt { delay_us, ..Transaction { steps: fetch.steps, token: None }.into() }
+        Attempt { transaction: self.transaction(run), program: is_for_leader.then(|| self.program.clone()) }
     }
 
     fn transaction(&self, run: Run) -> Transaction {

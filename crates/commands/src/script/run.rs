@@ -177,10 +177,6 @@ impl Run {
         self
     }
 
-    pub fn has_read(&self) -> bool {
-        self.steps.iter().any(|step| matches!(step.op, Op::Expect(_)))
-    }
-
     pub fn writes(&self) -> bool {
         self.steps.iter().any(|step| step.op.writes())
     }

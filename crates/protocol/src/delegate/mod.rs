@@ -105,7 +105,7 @@ impl Job {
     #[inline]
     fn new(
         asker: Asker,
-        Prepared { shares: parts, writes, bytes, is_sparse, is_last, is_impatient, delay_us, .. }: Prepared,
+        Prepared { shares: parts, writes, bytes, is_sparse, is_last, is_impatient, .. }: Prepared,
         cx: &Context,
     ) -> Self {
         let load = Load::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
@@ -117,7 +117,7 @@ impl Job {
             is_last,
             is_impatient,
             came_us: cx.now_us,
-            not_before_us: cx.now_us + delay_us,
+            not_before_us: 0,
             parked_us: None,
             refusals: 0,
         }

@@ -189,10 +189,9 @@ impl Door {
             self.node.insight.key_samples.note(transaction, self.node.config.slot_map(), now_us);
         }
         let slots = self.node.config.slot_map();
-        let prepare = |(ticket, Attempt { transaction, program, delay_us })| {
+        let prepare = |(ticket, Attempt { transaction, program })| {
             let mut prepared = Prepared::new(transaction, &slots);
             program.into_iter().for_each(|program| prepared.attach_program(program));
-            prepared.delay(delay_us);
             self.clients.classify(ticket, &mut prepared, now_us);
             self.clients.keep(ticket, prepared.clone());
             (ticket, prepared)

@@ -65,16 +65,11 @@ impl World {
         }
     }
 
-    fn submit_attempt(
-        &mut self,
-        node: NodeId,
-        request: Ticket,
-        Attempt { transaction, program, delay_us }: Attempt,
-    ) {
+    fn submit_attempt(&mut self, node: NodeId, request: Ticket, Attempt { transaction, program }: Attempt) {
         let role = Role::Attempt { request, has_program: program.is_some() };
         let ticket = self.record_request(node, &transaction, role);
         self.narrate(node, Topic::Transaction, || narration::attempt(request, ticket, &transaction));
-        self.input(delay_us, node, Input::Request(ticket, transaction));
+        self.input(0, node, Input::Request(ticket, transaction));
     }
 
     /// The request that goes along with an attempt, for its leader to run again.
