@@ -177,3 +177,25 @@ fn impatient_clients_are_refused_sooner() -> Outcome {
     }
     Ok(())
 }
+
+/// Its proposal is committed, but no majority has saved a clock at the final stamp. So its successor may have let writes in
+/// below that, and the vote that counted gives only sizes.
+#[test]
+fn a_deposed_leader_does_not_answer_a_read_with_the_values_that_it_withheld() -> Outcome {
+    let mut stage = Stage::new(skein_protocol::Settings { reservation_us: 0, ..settings(2) })?;
+    stage.ask("s0a", &format!("set x0 {}", "a".repeat(1_000)))?;
+    stage.run(20 * DELAY_US)?;
+    let (old, peers) = (node("s0a")?, [node("s0b")?, node("s0c")?]);
+    stage.world.hold(node("s1b")?, node("s1a")?, 10 * DELAY_US);
+    let read = stage.ask("s1b", "get x0, get x1")?;
+    stage.run(8 * DELAY_US)?;
+    for peer in peers {
+        stage.world.cut(old, peer, 900 * DELAY_US);
+        stage.world.cut(peer, old, 900 * DELAY_US);
+    }
+    stage.run(600 * DELAY_US)?;
+    stage.committed_after_us(read)?;
+    let said: Vec<_> =
+        stage.lines.iter().map(|line| &line.text).filter(|text| text.contains("from s0a: read ")).collect();
+    ensure(!said.is_empty() && said.iter().all(|text| text.contains("Bulky")), said)
+}
