@@ -89,6 +89,8 @@ pub(crate) struct Scheduler {
     /// Transactions whose end it has logged, until the ledger has that too.
     ending: Map<TxnId, Ending>,
     ending_in_order: VecDeque<(Index, TxnId)>,
+    /// How many at the front of that a majority holds.
+    ending_held: usize,
     /// Who is to be told of those of them that were never proposed here.
     chasers: Map<TxnId, BTreeSet<NodeId>>,
     reads: Reads,
@@ -102,7 +104,7 @@ pub(crate) struct Scheduler {
 /// A logged end that the ledger does not have yet.
 #[derive(Clone, Debug)]
 enum Ending {
-    /// The evidence proves it, whatever becomes of the entry.
+    /// The evidence proves it, whatever becomes of the entry, or else a majority holds that.
     Proven(Outcome),
     /// The entry itself makes it so. Nobody is told before a majority holds that.
     IfHeld(Outcome),
@@ -151,6 +153,7 @@ impl Scheduler {
             overlay: Overlay::new(start, env.cx.wall_us),
             ending: Map::default(),
             ending_in_order: VecDeque::new(),
+            ending_held: 0,
             chasers: Map::default(),
             reads: Reads::default(),
             legs: Vec::new(),
@@ -237,7 +240,18 @@ impl Scheduler {
         let absorbed = env.ledger.position.index;
         self.overlay.prune(if planted(Bug::OverlayPrunedEarly) { absorbed } else { applied });
         while let Some((_, id)) = self.ending_in_order.pop_front_if(|(index, _)| *index <= absorbed) {
+            self.ending_held = self.ending_held.saturating_sub(1);
             if let Some(Ending::IfHeld(outcome)) = self.ending.remove(&id) {
+                self.announce(id, outcome, env);
+            }
+        }
+        // The ledger goes at the pace of the store, and no client needs to wait for that.
+        while let Some(&(_, id)) =
+            self.ending_in_order.get(self.ending_held).filter(|(index, _)| *index <= env.group.commit())
+        {
+            self.ending_held += 1;
+            if let Some(Ending::IfHeld(outcome)) = self.ending.get(&id).cloned() {
+                self.ending.insert(id, Ending::Proven(outcome.clone()));
                 self.announce(id, outcome, env);
             }
         }

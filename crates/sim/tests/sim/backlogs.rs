@@ -199,3 +199,18 @@ fn a_deposed_leader_does_not_answer_a_read_with_the_values_that_it_withheld() ->
         stage.lines.iter().map(|line| &line.text).filter(|text| text.contains("from s0a: read ")).collect();
     ensure(!said.is_empty() && said.iter().all(|text| text.contains("Bulky")), said)
 }
+
+/// The ledger takes in the log only as fast as the store applies it.
+#[test]
+fn a_leaders_own_clients_do_not_wait_for_its_store() -> Outcome {
+    let mut settings = settings(1);
+    settings.limits.block_bytes = 100;
+    let mut stage = Stage::new(settings)?;
+    stage.world.stall(node("s0a")?, Device::Applier, 500 * DELAY_US);
+    for _ in 0..20 {
+        let write = stage.ask("s0a", &format!("set x0 {}", "a".repeat(100)))?;
+        stage.run(10 * DELAY_US)?;
+        stage.committed_after_us(write)?;
+    }
+    Ok(())
+}
