@@ -27,6 +27,7 @@ A few words come up everywhere:
 - [A backlog must drain](backlogs.md)
 - [Retry storms](retry-storms.md)
 - [What a transaction may cost](cost-limits.md)
+- [Short commands with long replies](replies.md)
 - [A logged verdict stands](logged-verdicts.md)
 - [A token's lifetime counts from its outcome](token-lifetimes.md)
 - [Verifying a leader before a write](verifying-leaders.md)
@@ -90,6 +91,7 @@ A few words come up everywhere:
 
 - [The simulator](simulator.md)
 - [Overload in the simulator](simulated-load.md)
+- [Racing commands at the limits](races.md)
 - [Checking real processes under faults](fault-check.md)
 - [An independent check](independent-check.md)
 - [Auditing millions of bookings](booking-audit.md)
@@ -100,6 +102,7 @@ A few words come up everywhere:
 
 - [Running a cluster on one machine](local-cluster.md)
 - [Placing replicas on hosts](placement.md)
+- [One budget for clients' memory](client-memory.md)
 - [Who gets in](who-gets-in.md)
 - [TLS on threads that have no runtime](tls.md)
 - [Seeing what a cluster does](seeing-it.md)
