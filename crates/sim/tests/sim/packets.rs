@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use skein_sim::world::Weather;
+
 use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
 
 /// Keeps both shards busy with transactions of their own for so many delays.
@@ -49,6 +51,23 @@ pub fn a_vote_that_comes_after_the_summary_goes_at_once() -> Outcome {
     bustle(&mut stage, 40)?;
     let wait_us = stage.committed_after_us(second)?;
     ensure(wait_us <= 7 * DELAY_US, wait_us)
+}
+
+#[test]
+fn on_slow_links_busy_leaders_commit_in_three_delays() -> Outcome {
+    const SLOW_DELAY_US: u64 = 5 * DELAY_US;
+    let mut stage = busy_stage()?;
+    stage.world.set_weather(Weather::exact(SLOW_DELAY_US));
+    // The least round trip is remembered for a while.
+    stage.run(11_000_000)?;
+    // After so long a silence, a leader is first asked whether it still leads.
+    stage.ask("s0a", "set x0 a, set x1 a")?;
+    bustle(&mut stage, 50)?;
+    let ticket = stage.ask("s0a", "append x0 a, append x1 a")?;
+    bustle(&mut stage, 50)?;
+    // Each leader's entry may wait for its round.
+    let wait_us = stage.committed_after_us(ticket)?;
+    ensure(wait_us <= 3 * SLOW_DELAY_US + 2 * DELAY_US, wait_us)
 }
 
 #[test]

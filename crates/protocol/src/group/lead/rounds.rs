@@ -23,7 +23,8 @@
 //!
 //! # Whether it is quiet or busy
 //!
-//! A round is **busy** if [`BUSY_ROUND`] waited for it, or if it follows a busy one and rounds still overlap.
+//! A round is **busy** if [`BUSY_ROUND`] waited for it, or if it follows a busy one and rounds still overlap. On slow
+//! links none is: see [`SLOW_ROUND_TRIP_US`].
 //!
 //! | | Quiet | Busy |
 //! | --- | --- | --- |
@@ -58,6 +59,9 @@ pub(super) const FULL_ROUND: u32 = 32;
 /// When this many wait for a round, the shard is busy enough for packets to matter more than one message delay. Its
 /// listeners then get one summary from the leader, instead of an ack from every replica.
 const BUSY_ROUND: u32 = 3;
+
+/// From this round trip on, a message delay is worth more than the packets, however many wait.
+const SLOW_ROUND_TRIP_US: u64 = 5_000;
 
 /// Rounds that follow each other as fast as they can keep a shared disk saturated, however light the load, and then
 /// every save queues. So they are at least this many saves' time apart.
@@ -125,8 +129,9 @@ impl Group {
         leader.sent_us = cx.now_us;
         let waiting = std::mem::take(&mut leader.waiting);
         // One thin round does not end a busy spell, as long as rounds overlap.
-        leader.busy =
+        let is_crowded =
             waiting >= BUSY_ROUND || (leader.busy && leader.confirmed_round(cx) < leader.urgent_round);
+        leader.busy = is_crowded && cx.round_trip_us() < SLOW_ROUND_TRIP_US;
         if waiting > 0 {
             leader.urgent_round = leader.round;
         }
