@@ -60,7 +60,7 @@ pub enum Op {
     /// Overwrites the key. No output.
     Set(Blob),
     /// Overwrites the key if the condition holds. Outputs 1 if it did, else 0.
-    SetIf(Condition, Blob),
+    SetIf(Box<Condition>, Blob),
     /// Removes the key. Outputs 1 if it existed, else 0.
     Delete,
     /// Outputs the string's new length.

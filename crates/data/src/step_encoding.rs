@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{Blob, Key, Op, Space, Step};
 
-/// Shorter keys are always written out.
+/// Shorter keys are written out, unless their step only comments on the one before it.
 const LONG_KEY_BYTES: usize = 64;
 
 #[derive(Serialize, Deserialize)]
@@ -22,7 +22,12 @@ enum StepKey<N, K> {
 pub(crate) fn serialize<S: Serializer>(steps: &[Step], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_seq(steps.iter().enumerate().map(|(at, Step { position, key, op })| {
         let key = match key.space {
-            _ if key.name.len() >= LONG_KEY_BYTES && at > 0 && steps[at - 1].key == *key => StepKey::Repeated,
+            _ if (key.name.len() >= LONG_KEY_BYTES || !op.uses_key())
+                && at > 0
+                && steps[at - 1].key == *key =>
+            {
+                StepKey::Repeated
+            }
             Space::Data => StepKey::Data(&key.name),
             _ => StepKey::Other(key),
         };

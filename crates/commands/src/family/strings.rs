@@ -37,7 +37,7 @@ pub fn set(plan: &mut Plan, args: Args) -> Planned {
     let (value, shape) = (value(args[1]), if condition.is_some() { Shape::OkIfSet } else { Shape::Ok });
     let op = match condition {
         _ if keeps_deadline || deadline.is_some() => LifetimeOp::Set { value, condition, deadline }.into(),
-        Some(condition) => Op::SetIf(condition, value),
+        Some(condition) => Op::SetIf(condition.into(), value),
         None => Op::Set(value),
     };
     plan.push(args[0], op)?;
@@ -89,7 +89,7 @@ pub(super) fn set_condition<'a>(option: &[u8], rest: Args<'a>) -> Option<(Condit
 }
 
 pub fn setnx(plan: &mut Plan, args: Args) -> Planned {
-    one(plan, args, Op::SetIf(Condition::Absent, value(args[1])))
+    one(plan, args, Op::SetIf(Condition::Absent.into(), value(args[1])))
 }
 
 pub fn getset(plan: &mut Plan, args: Args) -> Planned {

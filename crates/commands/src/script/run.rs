@@ -168,7 +168,7 @@ impl Run {
 
     /// Sends the replies and the error to a shard that the transaction needs anyway.
     fn anchored(mut self, token: Option<&Token>) -> Self {
-        let used = self.steps.iter().find(|step| step.op.uses_key()).map(|step| &step.key);
+        let used = self.steps.iter().rfind(|step| step.op.uses_key()).map(|step| &step.key);
         let name = used.or(token.map(|token| &token.key)).map(|key| key.name.clone());
         let key = Key::data(name.unwrap_or_default());
         for step in self.steps.iter_mut().filter(|step| matches!(step.op, Op::Return(_) | Op::Fail(_))) {

@@ -103,6 +103,6 @@ proptest! {
 /// Every transaction's keys pass through these, on a thread that is bound by cache misses.
 #[test]
 fn what_a_leader_holds_for_each_key_stays_small() {
-    assert!(size_of::<Op>() <= 88 && size_of::<skein_data::Record>() <= 88 && size_of::<Output>() <= 48);
+    assert!(size_of::<Op>() <= 56 && size_of::<skein_data::Record>() <= 88 && size_of::<Output>() <= 48);
     assert!(size_of::<skein_data::Verdict>() <= 24 && size_of::<Answer>() <= 24);
 }

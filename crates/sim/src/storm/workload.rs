@@ -306,7 +306,7 @@ impl Workload {
             (Kind::Count, 1 | 2) => vec![bound, add],
             (Kind::Count, _) | (_, 0) => vec![add],
             (_, 1) => vec![Op::Increment(1)],
-            (_, 2) => vec![Op::SetIf(Condition::Absent, value)],
+            (_, 2) => vec![Op::SetIf(Condition::Absent.into(), value)],
             (_, 3) => vec![Op::Require(Condition::Absent), Op::Set(value)],
             (_, 4) => vec![Op::Get, Op::Set(value)],
             _ => vec![Op::Get],
