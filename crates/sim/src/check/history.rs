@@ -1,7 +1,8 @@
 //! What clients asked and were told. A request is answered once, takes effect at most once, and never if it was
 //! refused. For a request with scripts that holds of each attempt, and of all its attempts together.
 
-use skein_data::{Answer, Map, Op, Stamp, Step, Transaction};
+use skein_data::script::Expected;
+use skein_data::{Answer, Map, Op, Output, Stamp, Step, Transaction};
 use skein_protocol::{Decision, Delivery, NodeId, Refusal, Ticket, TxnId};
 
 use super::{Invariant, Verdict, ensure};
@@ -196,8 +197,15 @@ impl History {
             let (missing, steps) =
                 self.applied.entry(request).or_insert((decision.verdicts.len(), Vec::new()));
             *missing -= 1;
-            let mut own = proposed.part.unpack().steps;
-            own.retain(|step| step.op.writes());
+            let (mut logged, mut own) = (proposed.part.unpack().steps.into_iter().peekable(), Vec::new());
+            while let Some(step) = logged.next() {
+                // Run alone, a step of `MSETNX` would not know that another has found its key taken.
+                let is_idle = matches!(step.op, Op::Joint(_))
+                    && logged
+                        .peek()
+                        .is_some_and(|next| next.op == Op::Expect(Expected::Output(Output::Integer(0))));
+                own.extend((step.op.writes() && !is_idle).then_some(step));
+            }
             // Every shard has each flush. One flush of them all, before everything else, comes to the same.
             if let Some(last) = own.iter().rposition(|step| step.op == Op::Flush) {
                 steps.insert(0, own.drain(..=last).next_back().expect("the flush was just found"));

@@ -143,6 +143,14 @@ impl Host for Machine<'_> {
         self.call = Some(self.call.map_or(0, |call| call + 1));
         let words: Vec<_> =
             words.iter().map(|word| str::from_utf8(word).expect("scripts use text")).collect();
+        if let ["MSETNX", first, one, second, other] = words[..] {
+            let is_free = [first, second].iter().all(|name| !self.state.contains_key(&Key::data(*name)));
+            for (name, value) in [(first, one), (second, other)].into_iter().filter(|_| is_free) {
+                self.step_or_reject(&Key::data(name), &Op::Set(value.into()));
+            }
+            reply.extend_from_slice(if is_free { b":1\r\n" } else { b":0\r\n" });
+            return Ok(());
+        }
         let (key, op) = (words.get(1).map_or(Key::all(), |name| Key::data(*name)), operation(&words));
         let text = match words[0] {
             "ADD" | "REQUIRE" | "FLUSHALL" => {

@@ -207,7 +207,8 @@ const CLASSICS: &[fn() -> Plot] = &[
     },
     // Scripts take turns behind others, and their leader goes before a majority holds what it has delivered.
     || {
-        let plot = Plot::new(&[Script, Script, Append, Count]).staged(slow_votes).ask(Step::Voted, Script);
+        let plot =
+            Plot::new(&[Script, Script, Append, Write, Count]).staged(slow_votes).ask(Step::Voted, Script);
         plot.ask(Mark::Waited, Append).strike(Mark::ScriptAmended, Depose)
     },
     || {

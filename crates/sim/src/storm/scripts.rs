@@ -94,6 +94,12 @@ const WRITERS: &[Source] = &[
          if value and (#value + ARGV[2]) % 3 == 0 then return value end
          return value and redis.call('DEL', KEYS[#KEYS]) or redis.call('SET', KEYS[#KEYS], ARGV[1])",
     ),
+    // What it does on one shard depends on a key of another, which only the shards can settle.
+    (
+        Takes::All,
+        "if redis.call('MSETNX', KEYS[1], ARGV[1], KEYS[#KEYS], ARGV[3]) == 1 then return redis.call('GET', KEYS[2]) end
+         return redis.call('DEL', KEYS[ARGV[2] % 2 == 0 and 1 or #KEYS])",
+    ),
     // A lock, and a limiter.
     (
         Takes::Any,

@@ -348,7 +348,7 @@ fn draw_mix(dice: &mut Dice) -> Vec<Kind> {
         3 => &[Flush, Write, Read],
         4 => &[Walk, Write],
         5 => &[Joint, Joint, Write],
-        6 => &[Script, ReadScript],
+        6 => &[Script, Script, ReadScript, Write],
         7 => &[Script, Script, ReadScript, Count, Append, Resend],
         8 => &[Script, Script, ReadScript, Limit, Fields],
         _ => return dice.mix(&Kind::ALL[..PLAIN_KINDS]),
