@@ -61,8 +61,15 @@ The fuzzer still had an unrelated wait of over 250 ms in 2% of its rounds. I wen
 I could not measure what the last two gain. The machine was at a load of 60 to 110 on 32 cores, where a turn of 30 ms of processor time took up to 117 ms, and eight seeds before and after the bulk link differed by less than
 the noise.
 
+## Nine minutes of the fuzzer
+
+From seed 2000, before the first of those three changes, on 16 cores of that machine at a load of 60 to 90: 50 rounds, 98 GiB sent, no crash, no wrong result of a race, and a peak of 1,027 MiB. **It failed on time**: seven
+rounds had a wait of over 250 ms, and there were eight elections. I looked at the first six. None followed a timeout: five leaders handed over, and one gave the lead back. The counters do not say why one hands over. It does so if its loop is starved of a core, or
+if its store has stalled for 3 s, which fits one of them. With the change, seed 2003 had waits of 246 and 406 ms in two runs, and one election. A machine with free cores has yet to show what is left.
+
 ## What is not solved
 
+- A flood can outrun the store's flushes on a slow disk, and after 3 s of that the leader hands over. I did not make expensive work wait for checkpoints: a leader whose flush hangs would then never count as stalled.
 - Transactions of 7 MiB still make turns of 25 to 50 ms of processor time, and an unrelated write needs several turns.
 - No test holds the limit on repeated votes and outcomes.
 - I did not see seed 1301's refusals of a sparse request again, and so have not found their cause.
