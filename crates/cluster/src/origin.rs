@@ -58,8 +58,11 @@ impl<'a> Vouching<'a> {
         let origin = origin_of(said(named)?);
         let mut origins = shard.nodes.iter().filter_map(|node| origin_of(node.status.as_ref()?));
         let origin = origin.or_else(|| origins.next().filter(|&first| origins.all(|other| other == first)));
+        // A disk that was empty then has only that new origin, and so has one whose log has changed since.
+        let wanted = [origin, said(named)?.origin];
+        let is_wanted = |origin: Option<Origin>| origin.is_some() && wanted.contains(&origin);
         let fits = |status: &NodeStatus| {
-            status.origin.is_none() || status.origin == origin || origin_of(status) == origin
+            status.origin.is_none() || is_wanted(status.origin) || is_wanted(status.former_origin)
         };
         let (mut kept, left_out): (Vec<_>, Vec<_>) =
             shard.nodes.iter().partition(|node| said(node).is_ok_and(fits));

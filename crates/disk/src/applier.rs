@@ -74,6 +74,7 @@ fn apply(store: &Store, writer: &mut Writer, force_apply: &ForceApply, deliverie
 
 pub(super) fn run(store: &Store, mut writer: Writer, force_apply: &ForceApply, jobs: &mpsc::Receiver<Job>) {
     let node = &store.node;
+    node.state().forces_all.store(force_apply.covers_all(), Relaxed);
     while let Ok(first) = jobs.recv() {
         for job in std::iter::once(first).chain(jobs.try_iter()) {
             match job {

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use skein_data::{Due, Walked};
@@ -97,6 +97,8 @@ pub struct DiskState {
     pub save_us: AtomicU64,
     /// How many transactions the store has applied since the start.
     pub transactions_applied: AtomicU64,
+    /// An operator has told it to stop at no verdict mismatch.
+    pub forces_all: AtomicBool,
 }
 
 /// Something that a disk thread tells the replica.

@@ -30,6 +30,11 @@ impl ForceApply {
         }
     }
 
+    /// Whether it turns the check off.
+    pub(crate) fn covers_all(&self) -> bool {
+        self.0.iter().any(|word| word == "all")
+    }
+
     /// The writes to make, or a description of the mismatch at which to stop.
     #[cold]
     pub(crate) fn resolve(
@@ -39,7 +44,7 @@ impl ForceApply {
         mismatch: VerdictMismatch,
     ) -> Result<Vec<Write>, String> {
         let (id, description) = (format!("{:?}", delivery.id), describe(delivery, part, &mismatch.found));
-        if !self.0.iter().any(|word| *word == id || word == "all") {
+        if !self.covers_all() && !self.0.contains(&id) {
             return Err(description);
         }
         let keys_written = mismatch.forced_writes.iter().filter(|(key, _)| key.space == Space::Data);

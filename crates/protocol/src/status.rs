@@ -134,8 +134,8 @@ impl Waiting {
             Self::Operator => {
                 "most of this shard's disks were lost, and commits may be with them; restore one, or see `skein vouch`".into()
             }
-            Self::Initialization => "all of this shard's data folders are empty; if it has ever served, put them back \
-                (is a volume not mounted?); if the cluster is new, run `skein bootstrap`"
+            Self::Initialization => "all of this shard's data folders are empty; if it has ever served, stop its nodes and \
+                put them back (is a volume not mounted?); if the cluster is new, run `skein bootstrap`"
                 .into(),
             Self::Foreign(peers) => format!(
                 "its data comes from another initialization or unsafe recovery of this shard than that of {}, and \

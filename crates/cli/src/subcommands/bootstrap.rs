@@ -32,8 +32,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let status = cluster.status(PATIENCE)?;
         let shard = status.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
         ensure!(
+            !shard.is_serving(),
+            "shard {id} serves, so nothing was done; `skein status` shows which shards do not"
+        );
+        ensure!(
             cluster.initialize_again(shard)?,
-            "shard {id} still has data on some replica; go on from that with `skein vouch`, or move its folder aside"
+            "shard {id} still has data on some replica, or this command was interrupted before; check the shard's \
+             number with `skein status`, and go on from what that replica has with `skein vouch`"
         );
         say!("Shard {id} starts again with no data. `skein status` shows when it serves.");
         return Ok(());

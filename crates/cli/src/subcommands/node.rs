@@ -46,6 +46,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
     crate::allocator::give_back_in_the_background(config.memory.as_u64())?;
     let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
+    // The server leaves it, and the arguments may be relative to it.
+    let first_folder = std::env::current_dir().unwrap_or_else(|_| "/".into());
     match skein_server::run(config, &args.id, &args.data, args.keys.map_or(unlocked, Security::Locked)) {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
         Err(error) if error.needs_restart() => {
@@ -54,6 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let failure = Command::new(std::env::current_exe()?)
                 .arg0(words.next().unwrap_or_default())
                 .args(words)
+                .current_dir(first_folder)
                 .exec();
             Err(failure).context("cannot restart; start the node again, and it will catch up with its peers")
         }

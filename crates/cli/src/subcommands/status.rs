@@ -74,10 +74,7 @@ fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
 fn note(shard: &ShardStatus, node: &NodeReport) -> String {
     let problem = node.problem.clone().unwrap_or_default();
     let Some(leader) = shard.leader().and_then(|leader| leader.status.as_ref()) else { return problem };
-    let origin = node.status.as_ref().and_then(|status| status.origin);
-    if problem.is_empty() && origin.is_some() && origin != leader.origin {
-        "was left out by `skein vouch`; stop it, move its data folder aside, and start it empty".to_owned()
-    } else if !problem.is_empty() && leader.excluded.contains(&node.id) {
+    if !problem.is_empty() && leader.excluded.contains(&node.id) {
         problem + " (excluded, so its peers can restart without it)"
     } else {
         problem

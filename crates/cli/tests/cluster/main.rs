@@ -9,6 +9,7 @@ mod bootstrap;
 mod commands;
 mod disks;
 mod failover;
+mod folders;
 mod foreign;
 #[cfg(target_os = "linux")]
 mod full_disks;

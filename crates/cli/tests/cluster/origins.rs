@@ -14,7 +14,7 @@ use crate::harness::{Cluster, PATIENCE, SKEIN, eventually, fails_saying, ok, ske
 const SHARD: [&str; 3] = ["s0a", "s0b", "s0c"];
 
 impl Cluster {
-    fn aside(&self, id: &str) -> PathBuf {
+    pub fn aside(&self, id: &str) -> PathBuf {
         self.scratch.path().join(id)
     }
 
@@ -146,6 +146,26 @@ fn an_interrupted_vouching_can_be_repeated() {
     cluster.wait_until_waiting("s0b");
     succeeds(&mut skein(cluster.local.dir(), "vouch s0b --accept-data-loss"));
     assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
+}
+
+/// The empty disk has only the new origin, and the full one still goes by its former.
+#[test]
+fn a_vouching_that_has_reached_an_empty_disk_can_be_repeated() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    cluster.make_leader("s0c");
+    cluster.fault(Fault::Kill, "s0c");
+    cluster.unmount(&["s0a", "s0b"]);
+    cluster.fault(Fault::Restart, "s0c");
+    let (status, place) = (cluster.wait_until_started(), cluster.local.config().find("s0c").unwrap().0);
+    let mut half = Vouching::plan(&status, place).unwrap();
+    half.kept.truncate(2);
+    cluster.local.remote().vouch(&half).unwrap();
+    cluster.wait_until_waiting("s0c");
+    let said = succeeds(&mut skein(cluster.local.dir(), "vouch s0c --accept-data-loss"));
+    assert!(!said.contains("and without"), "{said}");
+    cluster.wait_until(ClusterStatus::is_whole);
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
 }
 
 #[test]

@@ -49,7 +49,7 @@ pub struct NodeReport {
     /// Its name.
     pub id: String,
     /// `None` if it did not answer. A leader that has been deposed, and does not know it, is a follower here, and
-    /// a follower that has stalled, or that its leader has yet to readmit, is recovering.
+    /// a follower that has stalled, has another origin, or that its leader has yet to readmit, is recovering.
     #[serde(serialize_with = "role_or_down")]
     pub role: Option<Role>,
     /// Where it speaks RESP.
@@ -102,7 +102,7 @@ impl ClusterStatus {
             let nodes = nodes.map(|(node, answer)| NodeReport::new(config.cluster, node, answer)).collect();
             let mut shard = ShardStatus { id, slots: vec![[*slots.start(), *slots.end()]], nodes };
             shard.demote_deposed_leaders();
-            shard.demote_excluded_followers();
+            shard.demote_followers_that_do_not_count();
             shard
         });
         Self { cluster: config.cluster, shards: shards.collect() }
@@ -155,15 +155,20 @@ impl ShardStatus {
         self.leader().is_some() && taking_part > self.nodes.len() / 2
     }
 
-    /// One that is back after a long silence cannot stand in for another before it has been readmitted.
-    fn demote_excluded_followers(&mut self) {
-        let Some(excluded) = self.leader().and_then(|leader| Some(leader.status.as_ref()?.excluded.clone()))
-        else {
-            return;
-        };
-        for node in self.nodes.iter_mut().filter(|node| node.takes_part() && excluded.contains(&node.id)) {
-            node.role = Some(Role::Recovering);
-            node.problem = Some("waiting to be readmitted; if that lasts, check its network".to_owned());
+    /// One of another origin never hears the leader. One that is back after a long silence cannot stand in for another
+    /// before it has been readmitted.
+    fn demote_followers_that_do_not_count(&mut self) {
+        let Some(leader) = self.leader().and_then(|leader| leader.status.clone()) else { return };
+        for node in self.nodes.iter_mut().filter(|node| node.takes_part()) {
+            let problem = if node.status.as_ref().is_some_and(|status| status.origin != leader.origin) {
+                "its data comes from another initialization or unsafe recovery of this shard than the leader's; stop \
+                 it, and move the folder that you do not want aside"
+            } else if leader.excluded.contains(&node.id) {
+                "waiting to be readmitted; if that lasts, check its network"
+            } else {
+                continue;
+            };
+            (node.role, node.problem) = (Some(Role::Recovering), Some(problem.to_owned()));
         }
     }
 

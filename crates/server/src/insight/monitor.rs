@@ -1,6 +1,6 @@
 //! The task that looks a node over twice a second.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use super::concerns::{Concern, Concerns, Remark};
 use super::stuck;
 use crate::door::ClientTraffic;
 use crate::node::Node;
+use crate::run::DataFolder;
 use crate::{Follower, Recent};
 
 const ROUND: Duration = Duration::from_millis(500);
@@ -53,17 +54,17 @@ pub(crate) struct Findings {
 struct Monitor {
     node: Arc<Node>,
     reader: Reader,
-    data: PathBuf,
+    folder: DataFolder,
     quarantine: Quarantine,
     concerns: Concerns,
     /// The counts at the last round, and its time.
     last: (ClientTraffic, u64, u64),
 }
 
-pub(crate) async fn run(node: Arc<Node>, reader: Reader, data: PathBuf, quarantine: Quarantine) {
+pub(crate) async fn run(node: Arc<Node>, reader: Reader, folder: DataFolder, quarantine: Quarantine) {
     let last = (ClientTraffic::default(), 0, node.clock.monotonic_us());
     let mut monitor =
-        Monitor { node: node.clone(), reader, data, quarantine, concerns: Concerns::default(), last };
+        Monitor { node: node.clone(), reader, folder, quarantine, concerns: Concerns::default(), last };
     let mut inspection = Inspection::default();
     loop {
         let mut answer = stuck::inspect(&node, STUCK_US + 12 * node.round_trip_us());
@@ -96,13 +97,14 @@ impl Monitor {
             stuck_count: inspection.stuck_count as u64,
             oldest_stuck_us: inspection.stuck.first().map_or(0, |oldest| oldest.age_us),
             store_bytes: self.reader.disk_bytes(),
-            disk_free_bytes: free_bytes(&self.data),
+            disk_free_bytes: free_bytes(Path::new(DataFolder::HERE)),
             quarantined: self.quarantine.copies().unwrap_or_default(),
             damaged_tables: self.reader.damage().len() as u64,
             concerns: Vec::new(),
         };
+        findings.quarantined.iter_mut().for_each(|copy| copy.path = self.folder.full_path(&copy.path));
         let mut present = of_shard(&self.node, &findings);
-        present.extend(of_machine(&self.node, &findings));
+        present.extend(of_machine(&self.node, &self.folder, &findings));
         let (lasting, remarks) = self.concerns.update(present, self.node.clock.monotonic_us());
         for remark in remarks {
             match remark {
@@ -171,7 +173,7 @@ fn of_shard(node: &Node, findings: &Findings) -> Vec<Concern> {
     concerns
 }
 
-fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
+fn of_machine(node: &Node, folder: &DataFolder, findings: &Findings) -> Vec<Concern> {
     let mut concerns = Vec::new();
     let mut note = |kind, text| concerns.push(Concern { kind, text });
     if findings.stalled {
@@ -179,6 +181,16 @@ fn of_machine(node: &Node, findings: &Findings) -> Vec<Concern> {
     }
     if let Some(stall) = node.insight.readings.lock().status.as_ref().and_then(|status| status.stall) {
         note(if stall == Stall::Log { "log_stalled" } else { "store_stalled" }, stall.to_string());
+    }
+    if folder.is_displaced() {
+        let path = folder.path.display();
+        let what =
+            "its own has been mounted over, moved or deleted; restart it once the right folder is there";
+        note("folder_displaced", format!("does not run on the folder that is now at {path}, for {what}"));
+    }
+    if node.disk.forces_all.load(Relaxed) {
+        let advice = "once its shard serves, take `all` out of its `force-apply` file, and restart it";
+        note("verdicts_unchecked", format!("stops at no verdict mismatch; {advice}"));
     }
     // An idle node's last saves may be long past.
     let save_us = node.disk.save_us.load(Relaxed);

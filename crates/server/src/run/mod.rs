@@ -1,5 +1,6 @@
 //! Starting and stopping a node.
 
+mod folder;
 mod ports;
 mod stopping;
 
@@ -12,6 +13,7 @@ use skein_storage::{DataDir, Loaded};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::unbounded_channel;
 
+pub(crate) use self::folder::DataFolder;
 use self::ports::listen;
 use crate::event_loop::EventLoop;
 use crate::insight::monitor;
@@ -24,6 +26,8 @@ const BLOCKING_THREADS: usize = 32;
 
 /// Runs the node `id` on the folder `data`, until it gets SIGTERM or SIGINT or cannot go on. The process must end
 /// when this returns: the node's threads stop where they are, as in a crash, which it is built to survive.
+///
+/// It makes `data` the process's working directory.
 pub fn run(config: Config, id: &str, data: &Path, security: Security) -> Result<(), Error> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -37,7 +41,7 @@ pub fn run(config: Config, id: &str, data: &Path, security: Security) -> Result<
 async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Result<(), Error> {
     let (place, own) = config.find(id)?;
     let keys = security.keys(place, own)?;
-    let dir = DataDir::open(data, &config.cluster.to_string(), place.shard, id)?;
+    let (folder, dir) = DataFolder::enter(data, &config, place)?;
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
     stopping::ignore_other_signals()?;
@@ -48,6 +52,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let (ending, mut ended) = unbounded_channel();
     let node = Arc::new(Node::new(config, place, &dir, keys, mailbox, ending));
 
+    folder.check_place(&node, &dir)?;
     roster::check_own_place(&node)?;
 
     let reserve = dir.reserve(node.config.memory.as_u64());
@@ -56,12 +61,13 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         loaded = load(&dir, &node) => loaded?,
         () = stopping::signalled(&mut signals) => return Ok(()),
     };
-    tracing::info!(id, checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), "started");
+    tracing::info!(id, data = %folder.path.display(), checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), "started");
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
     let replica = Replica::new(node.me, node.settings(), stored, checkpoint, nonce, node.clock.now());
-    let path = data.join(ForceApply::FILE);
-    let force_apply = ForceApply::read(&path).map_err(|cause| Error::OperatorFile { path, cause })?;
+    let path = Path::new(ForceApply::FILE);
+    let force_apply = ForceApply::read(path)
+        .map_err(|cause| Error::OperatorFile { path: folder.full_path(path), cause })?;
     let disk = Disk::start(
         &(node.clone() as Arc<dyn Host>),
         &dir,
@@ -75,7 +81,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     EventLoop::start(&node, replica, disk, poller, inbox)?;
 
     let accepting = tokio::spawn(ports::accept_clients(node.clone(), clients));
-    tokio::spawn(monitor::run(node.clone(), reader.clone(), data.to_owned(), dir.quarantine()));
+    tokio::spawn(monitor::run(node.clone(), reader.clone(), folder, dir.quarantine()));
     tokio::spawn(ports::accept_peers(node.clone(), peers, reader));
     tokio::spawn(interrupts::watch(node.clone()));
     tokio::spawn(http::serve(node.clone(), http));

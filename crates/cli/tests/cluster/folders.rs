@@ -1,0 +1,100 @@
+//! An operator changes a data folder, or the config that goes with it, at the wrong time.
+
+use std::fs;
+
+use skein_cluster::{ClusterStatus, Fault, Role};
+
+use crate::harness::{Cluster, eventually, fails_saying, ok, skein, succeeds, text};
+
+const SHARD: [&str; 3] = ["s0a", "s0b", "s0c"];
+
+impl Cluster {
+    /// Sets `seat` to ada, and starts the shard again on empty folders.
+    fn with_stand_ins() -> Self {
+        let cluster = Self::start(1);
+        assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+        cluster.unmount(&SHARD);
+        cluster.wait_until_started();
+        succeeds(&mut skein(cluster.local.dir(), "bootstrap --lost-shard 0 --accept-data-loss"));
+        cluster.wait_until(ClusterStatus::is_whole);
+        cluster
+    }
+
+    fn wait_until_status_says(&self, words: &str) {
+        eventually(words, || succeeds(&mut skein(self.local.dir(), "status")).contains(words));
+    }
+}
+
+/// To a running process, the two renames are what a late `mount` is.
+#[test]
+fn volumes_that_are_mounted_under_running_nodes_are_not_written_to() {
+    let cluster = Cluster::with_stand_ins();
+    for id in SHARD {
+        let data = cluster.local.data_dir(id);
+        fs::rename(&data, data.with_extension("hidden")).unwrap();
+        fs::rename(cluster.aside(id), data).unwrap();
+    }
+    let layouts = || SHARD.map(|id| fs::read(cluster.local.data_dir(id).join("store/layout")).unwrap());
+    let real = layouts();
+    // Enough for new segments and tables.
+    let value = || std::iter::repeat_with(fastrand::alphanumeric).take(100_000).collect::<String>();
+    (0..100).for_each(|key| assert_eq!(cluster.ask("s0a", &[format!("SET {key} {}", value())]), ok()));
+    assert!(layouts() == real, "a stand-in has listed its tables in the real folder");
+    for id in SHARD {
+        cluster.wait_until_status_says(&format!("{id} does not run on the folder that is now at"));
+    }
+    SHARD.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    SHARD.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
+    assert!(SHARD.iter().all(|id| !cluster.local.data_dir(id).join("quarantine").exists()));
+}
+
+#[test]
+fn a_stand_in_that_still_runs_is_no_follower_of_the_real_folders() {
+    let cluster = Cluster::with_stand_ins();
+    let dir = cluster.local.dir();
+    fails_saying(&mut skein(dir, "bootstrap --lost-shard 0 --accept-data-loss"), "shard 0 serves");
+    cluster.mount("s0a");
+    cluster.mount("s0b");
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
+    let is_reported = |status: &ClusterStatus| {
+        let stand_in = &status.shards[0].nodes[2];
+        assert!(!status.is_whole());
+        stand_in.role == Some(Role::Recovering)
+            && stand_in.problem.as_ref().is_some_and(|problem| problem.contains("another initialization"))
+    };
+    cluster.wait_until(is_reported);
+    let is_excluded = |status: &ClusterStatus| {
+        status.leader(0).and_then(|leader| leader.status.as_ref()).is_some_and(|it| !it.excluded.is_empty())
+    };
+    cluster.wait_until(|status| is_excluded(status) && is_reported(status));
+}
+
+#[test]
+fn a_node_refuses_a_config_in_which_its_shard_or_its_place_has_changed() {
+    let cluster = Cluster::start(2);
+    let key = cluster.key(1, "seat");
+    assert_eq!(cluster.ask("s0a", &[format!("SET {key} ada")]), ok());
+    cluster.wait_for_origin_notes();
+    cluster.local.stop().unwrap();
+
+    let path = cluster.local.dir().join("cluster.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    let one_shard = &config[..config.rfind("[[shards]]").unwrap()];
+    let reordered = config.replace("s0a", "first").replace("s0b", "s0a").replace("first", "s0b");
+    for edited in [one_shard, &reordered] {
+        fs::write(&path, edited).unwrap();
+        fails_saying(&mut skein(cluster.local.dir(), "up --detach"), "put back the cluster.toml");
+    }
+    fs::write(&path, config).unwrap();
+    cluster.local.start().unwrap();
+    assert_eq!(cluster.ask("s0a", &[format!("GET {key}")]), text("ada"));
+}
+
+#[test]
+fn the_status_shows_that_verdicts_are_not_checked() {
+    let cluster = Cluster::start(1);
+    fs::write(cluster.local.data_dir("s0b").join("force-apply"), "all\n").unwrap();
+    cluster.fault(Fault::Restart, "s0b");
+    cluster.wait_until_status_says("s0b stops at no verdict mismatch");
+}

@@ -1,0 +1,79 @@
+//! The data folder, as the process sees it.
+//!
+//! A path can come to name another folder while the node runs, as when a volume is mounted late. A node that went on
+//! writing by that path would overwrite files that it has never read. So it makes the folder its working directory, which
+//! stays the same folder whatever happens to the path, and names all its files relative to that.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use skein_storage::DataDir;
+
+use crate::node::Node;
+use crate::{Config, Error, Place};
+
+/// The note that says where in the cluster the folder has served.
+const PLACE_NOTE: &str = "place";
+
+/// The process's working directory.
+pub(crate) struct DataFolder {
+    /// The absolute path that it had at the start.
+    pub path: PathBuf,
+}
+
+impl DataFolder {
+    pub const HERE: &str = ".";
+
+    /// Makes the folder at `path` if need be, changes to it, and opens it for the node at `place`.
+    pub fn enter(path: &Path, config: &Config, place: Place) -> Result<(Self, DataDir), Error> {
+        use skein_storage::Error::{Io, Refused};
+
+        let entered = fs::create_dir_all(path).and_then(|()| {
+            let absolute = std::path::absolute(path)?;
+            env::set_current_dir(path).map(|()| absolute)
+        });
+        let path = entered.map_err(|source| Io { path: path.to_owned(), source })?;
+        let (cluster, id) = (config.cluster.to_string(), &config.node(place).id);
+        match DataDir::open(Path::new(Self::HERE), &cluster, place.shard, id) {
+            Ok(dir) => Ok((Self { path }, dir)),
+            Err(Refused { why, .. }) => Err(Refused { path, why }.into()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Whether its path now leads to another folder, or to none.
+    pub fn is_displaced(&self) -> bool {
+        let inode = |path: &Path| fs::metadata(path).map(|folder| (folder.dev(), folder.ino())).ok();
+        inode(&self.path) != inode(Path::new(Self::HERE))
+    }
+
+    /// How an operator would name a file in it.
+    pub fn full_path(&self, file: &Path) -> PathBuf {
+        self.path.join(file.strip_prefix(Self::HERE).unwrap_or(file))
+    }
+
+    /// Fails if the folder has served under a config of another shape. The number of shards decides which keys it has, and
+    /// the log knows replicas by their positions, so its data would be misread. Peers only compare their configs, which
+    /// does not help if all have the same wrong one.
+    pub fn check_place(&self, node: &Node, dir: &DataDir) -> Result<(), Error> {
+        let (shards, replicas) = (node.config.shards.len(), node.config.replicas());
+        let place =
+            format!("number {} in a shard of {replicas}, with {shards} shards in all", node.me.replica + 1);
+        match dir.note(PLACE_NOTE) {
+            Some(noted) if noted == place => Ok(()),
+            Some(noted) if node.enrollment.had_origin => {
+                let why = format!(
+                    "it has served as {noted}, and the config has this node as {place}; shards and replicas cannot be \
+                     added, removed or reordered, so put back the cluster.toml that it ran with"
+                );
+                Err(skein_storage::Error::Refused { path: self.path.clone(), why }.into())
+            }
+            _ => match dir.keep_note(PLACE_NOTE, &place) {
+                // The next start tries again.
+                Err(skein_storage::Error::DiskFull { .. }) => Ok(()),
+                kept => Ok(kept?),
+            },
+        }
+    }
+}
