@@ -107,6 +107,8 @@ listed! {
         DamageBeforePeerDies,
         /// All replicas crash, and the damaged ones come back with the others.
         PowerCutAndDamage,
+        /// A crash and damage, with no room for a repair or a copy.
+        DamageAndFull,
     }
 }
 

@@ -160,13 +160,20 @@ impl Trial<'_> {
             self.serve(Traffic::Writes, self.exclusion_us())?;
         }
         crashed.iter().for_each(|&node| self.kill(node));
-        if matches!(fault, LastingFault::CrashAndDamage | LastingFault::DamageBeforePeerDies) {
+        if matches!(
+            fault,
+            LastingFault::CrashAndDamage | LastingFault::DamageAndFull | LastingFault::DamageBeforePeerDies
+        ) {
             // Their peers move on meanwhile, and may no longer have what a repair needs.
             let for_us = self.dice.pick(&[0, 1, 3]) * self.world.settings.timing.quorum_us;
             self.serve(Traffic::Writes, for_us)?;
         }
         for &victim in &self.victims {
             (0..self.dice.pick(&[1, 2])).for_each(|_| self.world.damage(victim));
+        }
+        if fault == LastingFault::DamageAndFull {
+            let trouble = Trouble::Fill(self.dice.pick(&[Fill::Leaving(0), Fill::Greedy]));
+            self.victims.iter().for_each(|&victim| self.world.trouble(victim, trouble, u64::MAX));
         }
         let started_us = self.world.now_us();
         crashed.iter().for_each(|&node| self.world.start(node));
