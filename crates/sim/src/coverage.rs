@@ -56,13 +56,18 @@ listed! {
         ReplacedByOperator,
         /// A shard has answered every request while a minority of its disks stayed bad.
         ServedThroughout,
-        /// It has waited instead, for a silent peer that was not yet excluded.
-        WaitedForPeer,
-        /// Or for a member that cannot save the readmission of an excluded replica.
-        WaitedForMember,
-        /// Or for a dead replica, because another was empty and the third had restarted.
-        WaitedForDisk,
     }
+}
+
+/// Why a shard has waited instead. A sweep need not reach these.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Excuse {
+    /// A replica has restarted, and a silent peer was not yet excluded.
+    SilentPeer,
+    /// A member cannot save the readmission of an excluded replica.
+    NoReadmission,
+    /// One replica is dead, another was emptied, and the third has restarted.
+    TooFewDisks,
 }
 
 /// What the simulated file systems must count in a sweep of joint runs.
@@ -101,6 +106,10 @@ impl Counted for Provocation {
 
 impl Counted for Outcome {
     const TITLE: &str = "What came of them";
+}
+
+impl Counted for Excuse {
+    const TITLE: &str = "Waits that the promises allow";
 }
 
 impl Sight {

@@ -3,16 +3,16 @@
 use skein_protocol::{NodeId, Stall, Waiting};
 
 use super::Trial;
-use crate::coverage::Outcome;
+use crate::coverage::Excuse;
 
 impl Trial<'_> {
     /// Why the shard may be out of service now, if it may.
-    pub(super) fn excuse(&self) -> Option<Outcome> {
+    pub(super) fn excuse(&self) -> Option<Excuse> {
         let mut replicas = self.world.replicas_of(self.shard);
         let excuses = [
-            (replicas.any(|node| self.waits_for_silent_peer(node)), Outcome::WaitedForPeer),
-            (self.cannot_readmit(), Outcome::WaitedForMember),
-            (self.lacks_disks(), Outcome::WaitedForDisk),
+            (replicas.any(|node| self.waits_for_silent_peer(node)), Excuse::SilentPeer),
+            (self.cannot_readmit(), Excuse::NoReadmission),
+            (self.lacks_disks(), Excuse::TooFewDisks),
         ];
         excuses.into_iter().find_map(|(holds, excuse)| holds.then_some(excuse))
     }

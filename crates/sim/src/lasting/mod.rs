@@ -8,19 +8,21 @@ mod excuses;
 
 use std::collections::BTreeMap;
 
-use skein_data::{Answer, ShardId};
+use skein_data::{Answer, ShardId, Transaction};
 use skein_env::sim::{Fill, Hang};
 use skein_protocol::NodeId;
 
 use crate::check::{Invariant, Verdict, Violation, ensure};
-use crate::coverage::Outcome;
+use crate::coverage::{Excuse, Outcome};
 use crate::dice::Dice;
 use crate::fault::{LastingFault, Provocation};
 use crate::storm::Storm;
 use crate::world::{Topic, Trouble, World};
 
-/// What the disk threads' own timers may add to an outage: a few of their timeouts of 5 s, and a restart.
-const DISK_TIMERS_US: u64 = 20_000_000;
+/// What the disk threads' own timers may add to an outage. A transfer from a hung peer takes 5 s to fail.
+const TRANSFERS_US: u64 = 10_000_000;
+/// And a repair is tried for 5 s before the store is replaced, which takes a restart.
+const REPAIRS_US: u64 = 10_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Traffic {
@@ -44,7 +46,7 @@ struct Trial<'a> {
     /// The end of the last outage that was longer than a failover.
     serving_since_us: u64,
     /// Once the shard is waiting as it is allowed to, nothing more is asked of it.
-    excused: Option<Outcome>,
+    excused: Option<Excuse>,
 }
 
 /// Plays that on one shard, and ends the fault.
@@ -108,7 +110,10 @@ impl Trial<'_> {
         let for_us = self.dice.pick(&[quorum_us, 4 * quorum_us]);
         self.serve(Traffic::Writes, for_us)?;
         self.serve(Traffic::Reads, 0)?;
-        self.world.coverage.count(self.excused.unwrap_or(Outcome::ServedThroughout), 1);
+        match self.excused {
+            Some(excuse) => self.world.coverage.count(excuse, 1),
+            None => self.world.coverage.count(Outcome::ServedThroughout, 1),
+        }
         self.check_stalls()
     }
 
@@ -133,7 +138,11 @@ impl Trial<'_> {
 
     /// How long a client may have to try.
     fn patience_us(&self) -> u64 {
-        DISK_TIMERS_US + 10 * self.world.settings.timing.quorum_us + self.exclusion_us()
+        let is_damaged = self.victims.iter().any(|&victim| self.world.machine(victim).has_bad_disk());
+        let repairs_us = if is_damaged { REPAIRS_US } else { 0 };
+        // A store is not replaced before a dead peer is excluded.
+        let exclusion_us = self.dead.map_or(0, |_| self.exclusion_us());
+        10 * self.world.settings.timing.quorum_us + TRANSFERS_US + repairs_us + exclusion_us
     }
 
     fn strike(&mut self, fault: LastingFault) -> Verdict {
@@ -159,17 +168,21 @@ impl Trial<'_> {
             self.kill_for_good();
             self.serve(Traffic::Writes, self.exclusion_us())?;
         }
+        if !crashed.is_empty() && self.dice.percent(50) {
+            self.part_checkpoints()?;
+        }
         crashed.iter().for_each(|&node| self.kill(node));
         if matches!(
             fault,
             LastingFault::CrashAndDamage | LastingFault::DamageAndFull | LastingFault::DamageBeforePeerDies
         ) {
             // Their peers move on meanwhile, and may no longer have what a repair needs.
-            let for_us = self.dice.pick(&[0, 1, 3]) * self.world.settings.timing.quorum_us;
-            self.serve(Traffic::Writes, for_us)?;
+            for _ in 0..self.dice.pick(&[0, 1, 3]) {
+                self.serve(Traffic::Writes, self.world.settings.timing.quorum_us)?;
+            }
         }
         for &victim in &self.victims {
-            (0..self.dice.pick(&[1, 2])).for_each(|_| self.world.damage(victim));
+            (0..self.dice.pick(&[1, 2, 6])).for_each(|_| self.world.damage(victim));
         }
         if fault == LastingFault::DamageAndFull {
             let trouble = Trouble::Fill(self.dice.pick(&[Fill::Leaving(0), Fill::Greedy]));
@@ -192,6 +205,23 @@ impl Trial<'_> {
             }
             self.serve(Traffic::Writes, 0)?;
             self.kill_for_good();
+        }
+        Ok(())
+    }
+
+    /// Leaves the victims with keys in their newest tables that their replay must read, and that their peers have only as they
+    /// were later. No peer can repair those.
+    fn part_checkpoints(&mut self) -> Verdict {
+        let request = self.storm.workload.probe(self.shard, true, &mut self.dice);
+        for are_victims in [true, false] {
+            self.insist(&request)?;
+            self.world.run_until(self.world.now_us() + self.world.settings.timing.election_us)?;
+            for node in
+                self.world.replicas_of(self.shard).filter(|node| self.victims.contains(node) == are_victims)
+            {
+                self.world.request_checkpoint(node);
+            }
+            self.world.run_until(self.world.now_us() + 10 * self.storm.tick_us)?;
         }
         Ok(())
     }
@@ -251,7 +281,9 @@ impl Trial<'_> {
         let (until_us, requests) = (self.world.now_us() + for_us, self.dice.pick(&[3, 8, 20]));
         loop {
             if traffic != Traffic::None && self.excused.is_none() {
-                self.insist(traffic == Traffic::Writes)?;
+                let request =
+                    self.storm.workload.probe(self.shard, traffic == Traffic::Writes, &mut self.dice);
+                self.insist(&request)?;
             }
             if self.excused.is_some() || self.world.now_us() >= until_us {
                 return Ok(());
@@ -260,9 +292,9 @@ impl Trial<'_> {
         }
     }
 
-    fn insist(&mut self, writes: bool) -> Verdict {
+    fn insist(&mut self, request: &Transaction) -> Verdict {
         let (began_us, retry_us) = (self.world.now_us(), self.world.settings.timing.retry_us);
-        let request = self.storm.workload.probe(self.shard, writes, &mut self.dice);
+        let mut patience_us = 0;
         let mut ticket = None;
         loop {
             if ticket.is_none() {
@@ -280,7 +312,8 @@ impl Trial<'_> {
                 return Ok(());
             }
             ticket = ticket.filter(|_| reply.is_none());
-            if waited_us >= self.patience_us() {
+            patience_us = self.patience_us().max(patience_us);
+            if waited_us >= patience_us {
                 self.excused = self.excuse();
                 ensure!(
                     self.excused.is_some(),

@@ -107,6 +107,11 @@ impl World {
             unfinished.inspect(|save| machine.write(save));
             let (found, saved) = (&stored, &machine.disk.log);
             ensure!(
+                *found != Stored::default(),
+                Invariant::Storage,
+                "{node:?} has a sound disk, and starts empty"
+            );
+            ensure!(
                 found == saved,
                 Invariant::Storage,
                 "{node:?} finds the log {found:?}, but saved {saved:?}"

@@ -139,9 +139,9 @@ impl World {
 
     /// Flips a bit in one of the node's files, or makes a sector unreadable. Most often it is the newest table.
     pub(crate) fn damage(&mut self, node: NodeId) {
-        let part = if self.dice.percent(20) { "log" } else { "store" };
+        let part = if self.dice.percent(10) { "log" } else { "store" };
         let mut paths = self.volume(node).files.files_in(&data_folder().join(part));
-        if part == "store" && self.dice.percent(90) {
+        if part == "store" && self.dice.percent(95) {
             paths.retain(|path| path.extension().is_some_and(|extension| extension == "table"));
         }
         let Some(last) = paths.len().checked_sub(1) else { return };
