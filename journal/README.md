@@ -90,6 +90,7 @@ A few words come up everywhere:
 ## Testing
 
 - [The simulator](simulator.md)
+- [The real log and store inside the simulator](joint-simulation.md)
 - [Overload in the simulator](simulated-load.md)
 - [Racing commands at the limits](races.md)
 - [Checking real processes under faults](fault-check.md)

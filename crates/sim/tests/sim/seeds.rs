@@ -15,6 +15,14 @@ fn no_seed_fails_and_every_rare_branch_is_reached() {
 }
 
 #[test]
+fn no_seed_with_real_storage_fails() {
+    let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let summary =
+        skein_sim::sweep(3_000..3_100, NonZeroUsize::new(jobs).unwrap(), skein_sim::run_storage, |_| {});
+    assert_eq!(summary.failures, []);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_replays(0..100, skein_sim::run, skein_sim::trace);
 }
