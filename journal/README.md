@@ -92,6 +92,7 @@ A few words come up everywhere:
 - [The simulator](simulator.md)
 - [The real log and store inside the simulator](joint-simulation.md)
 - [Overload in the simulator](simulated-load.md)
+- [Testing scripts](testing-scripts.md)
 - [Racing commands at the limits](races.md)
 - [Checking real processes under faults](fault-check.md)
 - [An independent check](independent-check.md)
