@@ -232,7 +232,7 @@ impl Scheduler {
             }
             ran = true;
         }
-        self.start_released_reads(store, env) || ran || self.serve_throttled(store, env)
+        ran || self.serve_throttled(store, env)
     }
 
     /// Acts on what the majority, the ledger and the store have taken in since the last call.
@@ -294,7 +294,6 @@ impl Scheduler {
 
     fn close(&mut self, id: TxnId) -> Option<Open> {
         let open = self.open.remove(&id)?;
-        self.reads.on_closed(id);
         self.conflicts.leave(open.place, &mut self.overlay);
         Some(open)
     }

@@ -30,9 +30,6 @@ pub(super) struct Reads {
     /// The keys and the stamp of each party that has a place.
     placed: Map<PlaceId, (Vec<Key>, Stamp)>,
     waiting_count: usize,
-    /// Reads of a key that a waiting write is about to change, by that write.
-    behind_write: Map<TxnId, Vec<(TxnId, Arc<Share>)>>,
-    released: Vec<(TxnId, Arc<Share>)>,
     /// Evaluated reads, each with the poll that confirms it.
     evaluated: VecDeque<(u64, Evaluated)>,
     /// Confirmed reads that have seen a write which no majority holds yet.
@@ -68,12 +65,6 @@ impl Reads {
         self.confirmed.push(Evaluated { id, verdict, needs });
     }
 
-    pub fn on_closed(&mut self, writer: TxnId) {
-        if !self.behind_write.is_empty() {
-            self.released.extend(self.behind_write.remove(&writer).into_iter().flatten());
-        }
-    }
-
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
@@ -84,28 +75,7 @@ impl Reads {
 }
 
 impl Scheduler {
-    /// A value that is about to change would only make its reader's transaction fail and start again, which takes longer than
-    /// waiting for the change. A read waits so only once, and only for a write of this shard alone.
     pub(super) fn on_read(&mut self, id: TxnId, part: Arc<Share>, store: &impl View, env: &mut Env) {
-        let writer = part
-            .steps
-            .iter()
-            .find_map(|step| self.conflicts.write_behind_readers(self.overlay.find(&step.key)?));
-        match writer.map(|writer| self.reads.behind_write.entry(writer).or_default()) {
-            Some(reads) if reads.len() < env.cx.settings.limits.open / 16 => reads.push((id, part)),
-            _ => self.start_read(id, part, store, env),
-        }
-    }
-
-    /// Starts the reads whose write has ended, and returns whether there were any.
-    pub(super) fn start_released_reads(&mut self, store: &impl View, env: &mut Env) -> bool {
-        let released = std::mem::take(&mut self.reads.released);
-        let has_any = !released.is_empty();
-        released.into_iter().for_each(|(id, part)| self.start_read(id, part, store, env));
-        has_any
-    }
-
-    fn start_read(&mut self, id: TxnId, part: Arc<Share>, store: &impl View, env: &mut Env) {
         // The delegate asks again, or refuses.
         if self.reads.waiting_count.max(self.reads.evaluated.len() + self.reads.confirmed.len())
             >= env.cx.settings.limits.open

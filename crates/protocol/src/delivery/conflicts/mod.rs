@@ -238,14 +238,6 @@ impl Conflicts {
         self.queues.get(row)?.writers.up_to(last).next().map(|id| self.holder(id))
     }
 
-    /// The first write of a key, if it has one shard and waits for transactions that read the key.
-    pub fn write_behind_readers(&self, row: RowId) -> Option<TxnId> {
-        let queue = self.queues.get(row).filter(|queue| !queue.readers.is_empty())?;
-        let place = &self.places[queue.writers.places().next()?];
-        let Holder::Transaction(id) = place.holder else { return None };
-        (!place.is_cross_shard && place.blocker.is_some_and(|blocker| blocker.row == Some(row))).then_some(id)
-    }
-
     pub fn has_flush(&self) -> bool {
         !self.flushes.is_empty()
     }
