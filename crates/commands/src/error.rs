@@ -93,9 +93,7 @@ pub(crate) enum Error {
         Recorder::MAX_COST_BYTES
     )]
     ScriptTooExpensive,
-    #[error(
-        "ERR script reads too much from other shards, or in too many rounds; declare its keys, or split it"
-    )]
+    #[error("ERR script reads too much, or in too many rounds; declare its keys, or split it")]
     ScriptReadsTooMuch,
     #[error("ERR call {call} of the script failed: {}", cause.to_string().trim_start_matches("ERR "))]
     InCall { call: u32, cause: Box<Error> },

@@ -201,7 +201,9 @@ fn execute(
     let mut cost = draft.cost() + token_cost;
     let mut snapshot = None;
     if !draft.stale.is_empty() {
-        let (records, more) = part.snapshot(&draft.stale, window.time(), budget, view)?;
+        let (mut records, more) = part.snapshot(&draft.stale, window.time(), budget, view)?;
+        records.truncated_at =
+            records.truncated_at.or(draft.stale.first().filter(|_| draft.is_exhausted).cloned());
         (snapshot, cost) = (Some(Box::new(records)), cost + more);
     }
     Some(conclude(part, ran, snapshot, cost, draft))

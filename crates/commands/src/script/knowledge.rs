@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use skein_data::planted::{Bug, planted};
 use skein_data::script::{Snapshot, Source};
-use skein_data::{Key, Record, ShardTime, Space};
+use skein_data::{Cost, Key, Record, ShardTime, Space, Value};
 
 use super::ScriptHost;
 
@@ -17,6 +17,8 @@ pub(super) struct Knowledge {
     answers: u32,
     /// One of them has left some records out.
     pub is_truncated: bool,
+    /// A key has been seen to change.
+    pub has_changed: bool,
     /// The size of them all.
     pub fetched_bytes: usize,
 }
@@ -25,26 +27,64 @@ pub(super) struct Knowledge {
 struct Known {
     record: Option<Record>,
     pages: BTreeMap<Key, Option<Record>>,
+    /// The size of the pages that came with all answers.
+    fetched_bytes: u64,
     time: ShardTime,
     /// Which answer it came with.
     answer: u32,
 }
 
+/// How far one answer has brought a request.
+#[derive(Default)]
+pub(super) struct Progress {
+    /// It has a key or a page that was unknown.
+    pub has_new_records: bool,
+    /// A snapshot ends at this key, and has nothing that was not known. The same attempt would get the same again.
+    pub stuck_at: Option<Key>,
+}
+
 impl Knowledge {
-    pub fn learn(&mut self, snapshots: Box<[Snapshot]>) {
+    pub fn learn(&mut self, snapshots: Box<[Snapshot]>) -> Progress {
+        let mut progress = Progress::default();
         self.answers += 1;
         for snapshot in snapshots {
-            self.is_truncated |= snapshot.is_truncated;
+            let records = || snapshot.records.iter().map(|(key, record)| (self.find(key), record));
+            let is_new = records().any(|(known, _)| known.is_none());
+            let differs = records().any(|(known, record)| known.is_some_and(|known| known != record));
+            progress.has_new_records |= is_new;
+            self.has_changed |= differs;
+            self.is_truncated |= snapshot.truncated_at.is_some();
             self.fetched_bytes += snapshot.size_bytes();
+            progress.stuck_at = progress.stuck_at.or(snapshot.truncated_at.filter(|_| !is_new && !differs));
             for (key, record) in snapshot.records {
                 if key.space == Space::Data {
                     let (time, answer) = (snapshot.time, self.answers);
-                    self.keys.insert(key, Known { record, pages: BTreeMap::new(), time, answer });
+                    let fetched_bytes = self.keys.get(&key).map_or(0, |old| old.fetched_bytes);
+                    self.keys
+                        .insert(key, Known { record, pages: BTreeMap::new(), fetched_bytes, time, answer });
                 } else if let Some(owner) = self.keys.get_mut(&Key::data(key.owner())) {
+                    owner.fetched_bytes += Cost::of(&key, record.as_ref()).bytes;
                     owner.pages.insert(key, record);
                 }
             }
         }
+        progress
+    }
+
+    fn find(&self, key: &Key) -> Option<&Option<Record>> {
+        let owner = self.keys.get(&Key::data(key.owner()))?;
+        if key.space == Space::Data { Some(&owner.record) } else { owner.pages.get(key) }
+    }
+
+    /// Whether it has already taken more to fetch parts of this hash than to fetch all of it. Each round brings all the pages
+    /// that the script has used so far, so one that finds them one by one would otherwise fetch a quadratic amount.
+    pub fn is_better_fetched_whole(&self, key: &Key) -> bool {
+        let Some(Known { record: Some(Record { value: Value::Hash(hash), .. }), fetched_bytes, .. }) =
+            self.keys.get(key)
+        else {
+            return false;
+        };
+        hash.output_bytes() < *fetched_bytes
     }
 
     pub fn has(&self, key: &Key) -> bool {

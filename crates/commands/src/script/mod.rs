@@ -11,7 +11,7 @@ mod run;
 use std::sync::Arc;
 
 use skein_data::script::{Cause, Expected, ScriptFailure};
-use skein_data::{Answer, Key, Op, Record, Rejection, SlotMap, Step, Transaction};
+use skein_data::{Answer, HashOp, Key, Op, Record, Rejection, SlotMap, Step, Transaction};
 
 pub use self::cache::ScriptCache;
 use self::knowledge::Knowledge;
@@ -41,10 +41,16 @@ pub struct Execution {
     program: Arc<Transaction>,
     knowledge: Knowledge,
     runs: u32,
-    /// The runs that knew all they read, and were stale all the same.
+    /// The stale runs that had nothing to fetch.
     conflicts: u32,
     /// Whether the last run had to guess.
     has_guessed: bool,
+    /// It had to, and its answer has brought records that were unknown. A right guess brings none.
+    is_fetching: bool,
+    /// See [`Progress::stuck_at`](knowledge::Progress::stuck_at).
+    stuck_at: Option<Key>,
+    /// The last attempt went only to the shard that was stuck before it.
+    was_narrowed: bool,
     /// No run has passed the quick limits.
     is_quick: bool,
     /// It takes too long for a thread that has others to serve.
@@ -91,6 +97,9 @@ impl Execution {
             runs: 0,
             conflicts: 0,
             has_guessed: false,
+            is_fetching: false,
+            stuck_at: None,
+            was_narrowed: false,
             is_quick: true,
             is_slow: false,
             began_us: unix_us,
@@ -135,8 +144,9 @@ impl Execution {
     /// Takes the answer to a [`Next::Commit`]. Returns the request's own answer, or else `None`, and then wants another run.
     pub fn on_answer(&mut self, answer: Answer) -> Option<Answer> {
         let Answer::Stale(snapshots) = answer else { return Some(in_programs_terms(answer)) };
-        self.knowledge.learn(snapshots);
-        self.conflicts += u32::from(!self.has_guessed);
+        let progress = self.knowledge.learn(snapshots);
+        (self.is_fetching, self.stuck_at) = (self.has_guessed && progress.has_new_records, progress.stuck_at);
+        self.conflicts += u32::from(!self.is_fetching && self.stuck_at.is_none());
         self.unknown_script()
     }
 
@@ -145,10 +155,10 @@ impl Execution {
             // A resend gets its saved answer even from a node that lacks the script. Otherwise this attempt is stale.
             let Some(token) = &self.program.token else { return Next::Answer(answer) };
             let mut run = Run::default();
-            run.fetch([Key::data(token.key.name.clone())]);
+            run.fetch(Op::Exists, [Key::data(token.key.name.clone())]);
             return Next::Commit(self.transaction(run).into());
         }
-        if self.runs > 0 && !self.has_guessed {
+        if self.runs > 0 && !self.is_fetching {
             self.time_us = host.unix_us();
         }
         let source = self.knowledge.over(host);
@@ -163,9 +173,10 @@ impl Execution {
         let is_spent = self.runs > MAX_SCRIPT_RUNS || self.knowledge.fetched_bytes > MAX_SCRIPT_FETCH_BYTES;
         let is_late =
             self.conflicts >= MIN_CONFLICTS && self.time_us.abs_diff(self.began_us) > SCRIPT_RETRY_US;
+        let is_stuck = self.was_narrowed && self.stuck_at.is_some();
         if only_reads && is_confirmed {
             Next::Answer(in_programs_terms(run.into_answer()))
-        } else if is_spent && self.has_guessed {
+        } else if is_stuck || (is_spent && !self.knowledge.has_changed) {
             let run = Run::failed(&self.program, Error::ScriptReadsTooMuch);
             Next::Commit(self.transaction(run).into())
         } else if is_spent || is_late {
@@ -183,11 +194,23 @@ impl Execution {
             && run.steps.iter().all(is_read)
     }
 
-    fn attempt(&self, mut run: Run, only_reads: bool, slots: &SlotMap) -> Attempt {
+    fn attempt(&mut self, mut run: Run, only_reads: bool, slots: &SlotMap) -> Attempt {
+        if run.has_missed && self.runs > 1 {
+            let hashes =
+                run.missed_keys().into_iter().filter(|key| self.knowledge.is_better_fetched_whole(key));
+            run.fetch(HashOp::All.into(), hashes);
+        }
+        self.was_narrowed = self.stuck_at.take().is_some_and(|key| run.narrow_to(&key, slots));
+        if self.was_narrowed {
+            return Transaction { steps: run.steps, token: None }.into();
+        }
         // A run that fails on a guess finds only one more key each time. The declared keys are likely to come next.
         if self.has_guessed && self.runs > 1 && run.has_failed() {
             let declared = self.program.scripts().flat_map(|eval| &eval.words[..eval.keys]);
-            run.fetch(declared.map(|name| Key::data(name.clone())).filter(|key| !self.knowledge.has(key)));
+            run.fetch(
+                Op::Exists,
+                declared.map(|name| Key::data(name.clone())).filter(|key| !self.knowledge.has(key)),
+            );
         }
         let may_write = || self.program.scripts().any(|eval| eval.has_written && !eval.is_read_only);
         let is_for_leader = !self.is_slow

@@ -1,5 +1,7 @@
 //! One run of a request's scripts.
 
+use std::collections::BTreeSet;
+
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS};
 use skein_data::script::{Cause, Eval, Expected, Recorder, Rerun, Source};
 use skein_data::{Answer, Blob, Fault, Key, Op, Output, SlotMap, Space, Step, Token, Transaction};
@@ -195,8 +197,25 @@ impl Run {
         are_on_one_shard(self.steps.iter().filter(|step| matches!(step.op, Op::Expect(_))), slots)
     }
 
-    /// Asks for these keys as well, as far as there is room. The run is then stale.
-    pub fn fetch(&mut self, keys: impl IntoIterator<Item = Key>) {
+    /// The keys of which the scripts lacked a page or the time.
+    pub fn missed_keys(&self) -> BTreeSet<Key> {
+        let missed = self.steps.iter().filter(|step| step.op == Op::Expect(Expected::Unknown));
+        missed.map(|step| step.key.clone()).collect()
+    }
+
+    /// Turns it into a run that is stale on `key` and has no other shard, so that the snapshot need not share the limit on
+    /// outputs. Returns false, having done nothing, unless the scripts have read `key`.
+    pub fn narrow_to(&mut self, key: &Key, slots: &SlotMap) -> bool {
+        let is_expectation = |step: &&mut Step| step.key == *key && matches!(step.op, Op::Expect(_));
+        let Some(step) = self.steps.iter_mut().find(is_expectation) else { return false };
+        step.op = Op::Expect(Expected::Unknown);
+        let shard = slots.shard_of(&key.name);
+        self.steps.retain(|step| step.key.space != Space::All && slots.shard_of(&step.key.name) == shard);
+        true
+    }
+
+    /// Asks for what `read` finds of these keys as well, as far as there is room. The run is then stale.
+    pub fn fetch(&mut self, read: Op, keys: impl IntoIterator<Item = Key>) {
         const MAX_NAME_BYTES: usize = 64 * MAX_KEY_BYTES;
         let (mut steps, mut name_bytes) = (Vec::new(), 0);
         for key in keys.into_iter().filter(|key| key.name.len() <= MAX_KEY_BYTES) {
@@ -204,7 +223,7 @@ impl Run {
             if self.steps.len() + steps.len() + 2 > MAX_STEPS || name_bytes > MAX_NAME_BYTES {
                 break;
             }
-            let ops = [Op::Exists, Op::Expect(Expected::Unknown)];
+            let ops = [read.clone(), Op::Expect(Expected::Unknown)];
             steps.extend(ops.map(|op| Step { position: 0, key: key.clone(), op }));
         }
         self.steps.splice(..0, steps);

@@ -1,6 +1,7 @@
 //! Sessions, driven through their public interface against a database in memory.
 
 mod bounds;
+mod fetching;
 mod memory;
 mod pipelines;
 mod transcripts;

@@ -24,6 +24,10 @@ pub struct Memory {
 
 impl Memory {
     pub fn run(&mut self, transaction: Transaction) -> Result<Answer, &'static str> {
+        self.run_with(transaction, &[])
+    }
+
+    fn run_with(&mut self, transaction: Transaction, rations: &[u32]) -> Result<Answer, &'static str> {
         assert_within_limits(&transaction);
         self.transactions += 1;
         let mut parts = transaction.clone().cut(&self.slot_map());
@@ -34,8 +38,8 @@ impl Memory {
             let walked = self.records.walk(walk, cursor_at(SLOTS), self.window.now_ms);
             return Ok(Answer::Committed(vec![(0, Output::Walked(Box::new(walked)))]));
         }
-        for (_, part) in &mut parts {
-            part.ration_bytes = part.ration_bytes.map(|_| u32::MAX);
+        for ((_, part), &ration_bytes) in parts.iter_mut().zip(rations) {
+            part.ration_bytes = Some(ration_bytes);
         }
         let stamp = Stamp { counter: self.transactions, shard: 0 };
         let verdicts: Vec<_> =
@@ -53,7 +57,7 @@ impl Memory {
                     whole.correct(&guesses);
                     self.run(Transaction { steps: whole.steps, token: whole.token })
                 }
-                Hitch::Rations(_) => panic!("no ration is too small"),
+                Hitch::Rations(rations) => self.run_with(transaction, &rations),
             },
             answer => Ok(answer),
         }

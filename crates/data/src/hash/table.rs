@@ -64,6 +64,11 @@ impl Hash {
         Ok(number.checked_sub(FIRST_SLOT).map_or(number < hash.pages, |slot| slot < hash.slots))
     }
 
+    /// What all its fields count for as an output.
+    pub fn output_bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub(crate) fn inline_bytes(&self) -> usize {
         self.inline.size_bytes()
     }

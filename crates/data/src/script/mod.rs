@@ -110,8 +110,8 @@ pub struct Snapshot {
     pub time: ShardTime,
     /// The pages of a hash come after its key.
     pub records: Vec<(Key, Option<Record>)>,
-    /// Some records were left out, because they would pass the limit on outputs.
-    pub is_truncated: bool,
+    /// A key that has not been dealt with in full, because of the shard's ration or the cost limit.
+    pub truncated_at: Option<Key>,
 }
 
 impl Snapshot {

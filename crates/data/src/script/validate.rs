@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Expected, Snapshot};
+use super::{Expected, Recorder, Snapshot};
 use crate::draft::Draft;
 use crate::limits::MAX_OUTPUT_BYTES;
 use crate::{Budget, Cost, Fault, Key, LifetimeOp, Op, Output, Part, Record, Rejection, Space, Stamp};
@@ -35,6 +35,8 @@ impl Part {
         budget: Budget,
         view: &impl View,
     ) -> Option<(Snapshot, Cost)> {
+        // A script could not get any further with them.
+        let budget = Budget { limit_bytes: budget.limit_bytes.min(Recorder::MAX_COST_BYTES), ..budget };
         let view = Watched { view, seen: RefCell::default() };
         let mut draft = Draft::new(&view, Stamp::default(), time, budget);
         let mut last_ops = BTreeMap::new();
@@ -62,7 +64,9 @@ impl Part {
             rest_bytes.map(|rest_bytes| room_bytes = rest_bytes).is_some()
         };
         let records = std::iter::from_fn(|| seen.next_if(&mut fits)).collect();
-        Some((Snapshot { time, records, is_truncated: is_exhausted || seen.peek().is_some() }, cost))
+        let omitted = seen.next().map(|(key, _)| Key::data(key.owner()));
+        let truncated_at = omitted.or_else(|| keys.first().filter(|_| is_exhausted).cloned());
+        Some((Snapshot { time, records, truncated_at }, cost))
     }
 }
 

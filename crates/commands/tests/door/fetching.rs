@@ -1,0 +1,99 @@
+//! However much a script must fetch, it ends: with its reply, with `TRYAGAIN` if others are to blame, or else with an error.
+//!
+//! Keys with the tags `{b}`, `{c}` and `{a}` lie on shards 0, 1 and 2.
+
+use skein_commands::Session;
+use skein_data::limits::MAX_VALUE_BYTES;
+
+use crate::memory::Memory;
+use crate::pipelines::encode;
+
+/// Returns the first line of the reply. `meanwhile` is called before each request is answered.
+fn ask_while(memory: &mut Memory, words: &[&str], mut meanwhile: impl FnMut(&mut Memory)) -> String {
+    let mut session = Session::new(1);
+    session.receive(&encode(words));
+    while let Some((id, request)) = session.poll_request(memory) {
+        meanwhile(memory);
+        memory.answer(&mut session, id, request);
+    }
+    String::from_utf8_lossy(session.output()).lines().next().unwrap().into()
+}
+
+fn ask(memory: &mut Memory, words: &[&str]) -> String {
+    ask_while(memory, words, |_| {})
+}
+
+fn eval(memory: &mut Memory, script: &str) -> String {
+    ask(memory, &["EVAL", script, "0"])
+}
+
+fn with_large_fields(count: usize) -> Memory {
+    let (mut memory, value) = (Memory::default(), "x".repeat(MAX_VALUE_BYTES - 1_000));
+    (1..=count).for_each(|field| _ = ask(&mut memory, &["HSET", "{a}", &field.to_string(), &value]));
+    memory
+}
+
+#[test]
+fn a_key_that_is_larger_than_its_shards_ration_is_fetched_alone() {
+    for others in ["redis.call('MSET', '{b}', 1, '{c}', 1)", "redis.call('MGET', '{b}', '{c}')"] {
+        let script = format!("{others} return #redis.call('HVALS', '{{a}}')");
+        assert_eq!(eval(&mut with_large_fields(4), &script), ":4");
+    }
+}
+
+#[test]
+fn a_fetch_from_one_shard_commits_nothing() {
+    let mut memory = with_large_fields(4);
+    let script =
+        "redis.call('ADD', '{a}n', 1) redis.call('MSET', '{b}', 1, '{c}', 1) redis.call('HVALS', '{a}')";
+    eval(&mut memory, script);
+    assert_eq!(ask(&mut memory, &["INCRBY", "{a}n", "0"]), ":1");
+}
+
+#[test]
+fn a_script_can_scan_a_whole_hash() {
+    let mut memory = Memory::default();
+    for first in (0..20_000).step_by(2_000) {
+        eval(&mut memory, &format!("for i = 1, 2000 do redis.call('HSET', 'hash', {first} + i, 1) end"));
+    }
+    let script = "local cursor, count = '0', 0 repeat
+        local page = redis.call('HSCAN', 'hash', cursor) cursor, count = page[1], count + #page[2] / 2
+        until cursor == '0' return count";
+    assert_eq!(eval(&mut memory, script), ":20000");
+}
+
+#[test]
+fn what_no_answer_can_hold_is_an_error_after_a_few_rounds() {
+    let mut memory = with_large_fields(9);
+    let before = memory.transactions;
+    let reply = eval(&mut memory, "for i = 1, 9 do redis.call('HEXISTS', '{a}', i) end");
+    assert!(reply.starts_with("-ERR script reads too much"), "{reply}");
+    assert!(memory.transactions - before < 6);
+}
+
+#[test]
+fn writes_that_are_too_expensive_are_an_error_and_no_conflict() {
+    let (mut memory, value) = (Memory::default(), "x".repeat(MAX_VALUE_BYTES));
+    (1..=40).for_each(|key| _ = ask(&mut memory, &["SET", &format!("{{a}}{key}"), &value]));
+    let reply = eval(
+        &mut memory,
+        "for i = 1, 40 do redis.call('SETEX', '{a}' .. i, 9, 1) end redis.call('GET', '{a}')",
+    );
+    assert!(reply.starts_with("-ERR script"), "{reply}");
+}
+
+#[test]
+fn lost_conflicts_are_no_error_even_if_the_script_guesses() {
+    let rightly_guessed =
+        "redis.call('SET', 'copy', redis.call('GET', 'absent') or redis.call('GET', 'hot') or 0)";
+    let never_the_same = "return redis.call('GET', redis.call('GET', 'hot') or '')";
+    for (script, most_rounds) in [(rightly_guessed, 20), (never_the_same, 2_000)] {
+        let (mut memory, mut rounds) = (Memory::default(), 0);
+        let reply = ask_while(&mut memory, &["EVAL", script, "0"], |memory| {
+            ask(memory, &["INCR", "hot"]);
+            memory.window.now_ms += 100;
+            rounds += 1;
+        });
+        assert!(reply.starts_with("-TRYAGAIN") && rounds < most_rounds, "{reply} after {rounds} rounds");
+    }
+}
