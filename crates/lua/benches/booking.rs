@@ -45,7 +45,7 @@ fn main() {
             for words in inputs.iter().cycle().take(RUNS as usize) {
                 let invocation =
                     Invocation { sha1, source, keys: &words[..2], args: &words[2..], random_seed: 0 };
-                let mut budget = Budget { steps: 100_000, memory_bytes: 1 << 20 };
+                let mut budget = Budget { steps: 100_000, memory_bytes: 1 << 20, is_hurried: false };
                 reply.clear();
                 skein_lua::run(&invocation, &mut Canned, &mut budget, &mut reply).expect("the script runs");
                 steps = 100_000 - budget.steps;

@@ -26,6 +26,9 @@ pub struct Budget {
     pub steps: u64,
     /// The limit on the script's heap, including its code and garbage that is not yet collected.
     pub memory_bytes: usize,
+    /// The run gets 0.1 ms of CPU time instead of the 6 ms. That is for a first try with few steps, which can be repeated
+    /// with more.
+    pub is_hurried: bool,
 }
 
 /// A script and its inputs.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::Failure;
+use crate::{Budget, Failure};
 
 /// How many bytes can be copied, scanned or allocated in one step.
 const BYTES_PER_STEP: usize = 8;
@@ -13,6 +13,8 @@ const CPU_NANOS_PER_RUN: u64 = 6_000_000;
 const CPU_NANOS_PER_STEP: u64 = 20;
 /// A run this short never reads the CPU clock, which takes a system call.
 const UNTIMED: Duration = Duration::from_micros(500);
+/// What a [hurried](Budget::is_hurried) run has in place of both that and [`CPU_NANOS_PER_RUN`].
+const HURRIED: Duration = Duration::from_micros(100);
 
 pub fn steps_for_bytes(bytes: usize) -> u64 {
     (bytes / BYTES_PER_STEP) as u64
@@ -51,6 +53,7 @@ enum Clock {
 #[derive(Default)]
 pub struct Meter {
     granted: Cell<u64>,
+    is_hurried: Cell<bool>,
     left: Cell<u64>,
     /// The clock is checked when `left` falls below this.
     next_check: Cell<u64>,
@@ -60,11 +63,11 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn start(&self, steps: u64) {
+    pub fn start(&self, &Budget { steps, is_hurried, .. }: &Budget) {
         self.granted.set(steps);
         self.left.set(steps);
-
-        self.clock.set(Clock::Unread);
+        self.is_hurried.set(is_hurried);
+        self.clock.set(if is_hurried { Clock::Started(Instant::now()) } else { Clock::Unread });
         self.abort.set(None);
     }
 
@@ -80,7 +83,8 @@ impl Meter {
     }
 
     pub fn cpu_limit_nanos(&self) -> u64 {
-        self.granted.get().saturating_mul(CPU_NANOS_PER_STEP).saturating_add(CPU_NANOS_PER_RUN)
+        let per_run = if self.is_hurried.get() { HURRIED.as_nanos() as u64 } else { CPU_NANOS_PER_RUN };
+        self.granted.get().saturating_mul(CPU_NANOS_PER_STEP).saturating_add(per_run)
     }
 
     pub fn left(&self) -> u64 {
@@ -123,7 +127,7 @@ impl Meter {
         let now = Instant::now();
         match self.clock.get() {
             Clock::Unread => self.clock.set(Clock::Started(now)),
-            Clock::Started(start) if now - start > UNTIMED => {
+            Clock::Started(start) if now - start > if self.is_hurried.get() { HURRIED } else { UNTIMED } => {
                 let limit = Duration::from_nanos(self.cpu_limit_nanos());
                 self.clock.set(Clock::Timed { next_read: now + limit, cpu_deadline: cpu_time() + limit });
             }

@@ -54,7 +54,7 @@ pub struct Sandbox {
 impl Sandbox {
     fn new() -> Self {
         let mut vm = Vm::new();
-        let unlimited = Budget { steps: u64::MAX, memory_bytes: usize::MAX };
+        let unlimited = Budget { steps: u64::MAX, memory_bytes: usize::MAX, is_hurried: false };
         let base = vm.prepare(None, unlimited, |stack| {
             library::install(stack)?;
             stack.push_function(&Function::InPlace(note_error_line));
@@ -101,7 +101,7 @@ impl Sandbox {
         if let Some(script) = self.scripts.get(sha1) {
             return spend(budget, script.compile_steps).map(|()| script.clone());
         }
-        let (granted, compile_steps) = (*budget, source::compile_steps(text));
+        let (granted, compile_steps) = (Budget { is_hurried: false, ..*budget }, source::compile_steps(text));
         spend(budget, compile_steps)?;
         let body = source::parse(text)?.body;
         let prepared = self.vm.prepare(Some(&self.base), granted, |stack| {

@@ -10,7 +10,7 @@ use crate::error::Error;
 use crate::limits::MAX_SCRIPT_BYTES;
 use crate::plan::{Plan, integer, is};
 use crate::reply::Shape;
-use crate::script::ScriptCache;
+use crate::script::{STEPS_PER_US, ScriptCache};
 
 const SCRIPT: Subcommands = Subcommands {
     parent: "SCRIPT",
@@ -66,9 +66,12 @@ pub fn script(Context { client, node, out, work_bytes }: &mut Context, args: Arg
     match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
         (b"load", [source]) => {
             let sha1 = sha1_of(source)?;
-            let mut budget = Budget { steps: CHECK_STEPS, memory_bytes: CHECK_MEMORY_BYTES };
+            let mut budget =
+                Budget { steps: CHECK_STEPS, memory_bytes: CHECK_MEMORY_BYTES, is_hurried: false };
+            let began_us = node.cpu_us();
             let checked = skein_lua::check(&sha1, source, &mut budget);
-            **work_bytes += Eval::work_bytes(CHECK_STEPS - budget.steps) as usize;
+            let timed_steps = node.cpu_us().saturating_sub(began_us) * STEPS_PER_US;
+            **work_bytes += Eval::work_bytes(timed_steps.max(CHECK_STEPS - budget.steps)) as usize;
             if let Err(Failure::Error(text)) = checked {
                 return Err(Error::Script(String::from_utf8_lossy(&text).into_owned()));
             }
@@ -94,6 +97,12 @@ pub fn script(Context { client, node, out, work_bytes }: &mut Context, args: Arg
         _ => return SCRIPT.fall_back(args[0], out),
     }
     Ok(())
+}
+
+/// Whether a request may have the node compile for milliseconds.
+pub fn may_compile_long(words: Args) -> bool {
+    const QUICK_SOURCE_BYTES: usize = 2 << 10;
+    matches!(words, [name, _, source] if source.len() > QUICK_SOURCE_BYTES && is(name, "SCRIPT"))
 }
 
 fn sha1_of(source: &[u8]) -> Result<[u8; 20], Error> {

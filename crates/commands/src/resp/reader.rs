@@ -108,6 +108,11 @@ impl Reader {
         Ok(Some(Frame { words: self.words.iter().map(|word| &text[word.clone()]).collect(), oversized }))
     }
 
+    /// Has the request that was just found be found again.
+    pub fn put_back(&mut self) {
+        (self.cursor, self.state) = (0, State::BetweenRequests);
+    }
+
     fn find(&mut self) -> Result<Option<Found>, ProtocolError> {
         loop {
             let advanced = match self.state {

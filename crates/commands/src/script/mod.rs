@@ -15,8 +15,9 @@ use skein_data::{Answer, HashOp, Key, Op, Record, Rejection, SlotMap, Step, Tran
 
 pub use self::cache::ScriptCache;
 use self::knowledge::Knowledge;
-pub use self::run::rerun;
+pub(crate) use self::run::STEPS_PER_US;
 use self::run::{Limits, Run, split_position};
+pub use self::run::{rerun, rerun_by};
 use crate::error::Error;
 use crate::limits::{MAX_SCRIPT_FETCH_BYTES, MAX_SCRIPT_RUNS, SCRIPT_RETRY_US};
 
@@ -29,6 +30,10 @@ pub trait ScriptHost {
     fn slot_map(&self) -> SlotMap;
     /// The wall clock.
     fn unix_us(&self) -> u64;
+    /// The CPU time that the calling thread has used. A host whose time is not real has none.
+    fn cpu_us(&self) -> u64 {
+        0
+    }
     /// What the node's own store has under `key`, if that is its shard's and can be had at once. It may be out of date.
     fn stored(&self, _key: &Key) -> Option<Option<Record>> {
         None
@@ -162,7 +167,8 @@ impl Execution {
             self.time_us = host.unix_us();
         }
         let source = self.knowledge.over(host);
-        let Some(run) = run::run(&self.program, &source, self.time_us, limits, work) else {
+        let Some(run) = run::run(&self.program, &source, (self.time_us, &|| host.cpu_us()), limits, work)
+        else {
             self.is_slow = true;
             return Next::RunSlow;
         };

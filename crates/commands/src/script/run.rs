@@ -16,6 +16,12 @@ use crate::limits::{MAX_SCRIPT_MEMORY_BYTES, MAX_SCRIPT_STEPS};
 const CALL_BITS: u32 = 14;
 const _: () = assert!(MAX_STEPS < 1 << CALL_BITS);
 
+/// A few instructions take thousands of times as long as others, so a run counts as at least this many steps for its CPU time.
+pub(crate) const STEPS_PER_US: u64 = 50;
+
+/// Reads the thread's CPU time, in microseconds.
+pub(super) type CpuClock<'a> = &'a dyn Fn() -> u64;
+
 /// The request's step, and the call of its script from 0.
 pub(super) fn split_position(position: u32) -> (u32, Option<u32>) {
     (position >> CALL_BITS, (position % (1 << CALL_BITS)).checked_sub(1))
@@ -32,18 +38,22 @@ pub(super) struct Limits {
     steps: u64,
     memory_bytes: usize,
     cost_bytes: u64,
+    /// See [`Budget::is_hurried`].
+    is_hurried: bool,
 }
 
 impl Limits {
     /// What a connection that asks for little gets of a turn.
-    pub const QUICK: Self = Self { steps: 4_000, cost_bytes: 16 << 10, ..Self::INLINE };
+    pub const QUICK: Self = Self { steps: 4_000, cost_bytes: 16 << 10, is_hurried: true, ..Self::INLINE };
     /// About a millisecond's work. A run that needs more gives up, and is made again elsewhere.
-    pub const INLINE: Self = Self { steps: 150_000, memory_bytes: 1 << 20, cost_bytes: 512 << 10 };
+    pub const INLINE: Self =
+        Self { steps: 150_000, memory_bytes: 1 << 20, cost_bytes: 512 << 10, is_hurried: false };
     /// A run that needs more fails.
     pub const FULL: Self = Self {
         steps: MAX_SCRIPT_STEPS,
         memory_bytes: MAX_SCRIPT_MEMORY_BYTES,
         cost_bytes: Recorder::MAX_COST_BYTES,
+        is_hurried: false,
     };
 }
 
@@ -82,9 +92,22 @@ impl From<Fault> for Stopped {
 
 /// Runs a request's scripts for its shard's leader; see [`RunScripts`](skein_data::script::RunScripts).
 pub fn rerun(program: &Transaction, source: &dyn Source, unix_us: u64, allowance_bytes: u64) -> Rerun {
+    rerun_by(None, program, source, unix_us, allowance_bytes)
+}
+
+/// As [`rerun`], for a host whose time is real. With its CPU clock the work is at least what the time was worth, and a
+/// small allowance is a short time too.
+pub fn rerun_by(
+    clock: Option<CpuClock>,
+    program: &Transaction,
+    source: &dyn Source,
+    unix_us: u64,
+    allowance_bytes: u64,
+) -> Rerun {
     let steps = (allowance_bytes / Eval::work_bytes(1)).min(Limits::INLINE.steps);
-    let (limits, mut work) = (Limits { steps, ..Limits::INLINE }, 0);
-    let run = run(program, source, unix_us, limits, &mut work);
+    let is_hurried = clock.is_some() && steps < Limits::INLINE.steps;
+    let (limits, mut work) = (Limits { steps, is_hurried, ..Limits::INLINE }, 0);
+    let run = run(program, source, (unix_us, clock.unwrap_or(&|| 0)), limits, &mut work);
     Rerun { steps: run.map(|run| run.steps), work_bytes: Eval::work_bytes(work) }
 }
 
@@ -92,12 +115,14 @@ pub fn rerun(program: &Transaction, source: &dyn Source, unix_us: u64, allowance
 pub(super) fn run(
     program: &Transaction,
     source: &dyn Source,
-    unix_us: u64,
+    (unix_us, clock): (u64, CpuClock),
     limits: Limits,
     work: &mut u64,
 ) -> Option<Run> {
     let mut recorder = Recorder::new(&source, unix_us / 1_000, limits.cost_bytes);
-    let mut budget = Budget { steps: limits.steps, memory_bytes: limits.memory_bytes };
+    let mut budget =
+        Budget { steps: limits.steps, memory_bytes: limits.memory_bytes, is_hurried: limits.is_hurried };
+    let (began_us, mut timed_steps) = (clock(), 0);
     let mut failure = None;
     for step in &program.steps {
         let position = step.position << CALL_BITS;
@@ -105,7 +130,13 @@ pub(super) fn run(
             // Conditions are about the state before the transaction, and outrank a failure wherever they stand.
             Op::Guard(_) | Op::Require(_) => Ok(Step { position, ..step.clone() }),
             _ if failure.is_some() => continue,
-            Op::Eval(eval) => evaluate(eval, position, &mut recorder, unix_us, &mut budget),
+            Op::Eval(eval) => {
+                let reply = evaluate(eval, position, &mut recorder, unix_us, &mut budget);
+                // Otherwise each script of a transaction would have all the time again.
+                timed_steps = clock().saturating_sub(began_us) * STEPS_PER_US;
+                budget.steps = budget.steps.min(limits.steps.saturating_sub(timed_steps));
+                reply
+            }
             _ => Ok(Step { position, ..step.clone() }),
         };
         let kept = step.and_then(|step| match recorder.has_room(std::slice::from_ref(&step)) {
@@ -114,7 +145,7 @@ pub(super) fn run(
         });
         failure = failure.or(kept.err().map(|stopped| (position, stopped)));
     }
-    *work += limits.steps - budget.steps + recorder.cost_bytes() / Eval::work_bytes(1);
+    *work += timed_steps.max(limits.steps - budget.steps) + recorder.cost_bytes() / Eval::work_bytes(1);
     let mut run = Run { has_missed: recorder.has_missed(), steps: recorder.finish() };
     if let Some((position, stopped)) = failure {
         let text = match stopped {

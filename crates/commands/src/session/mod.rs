@@ -10,10 +10,11 @@ use skein_data::{Answer, Map};
 
 use self::ordered::Ordered;
 pub use self::scripts::SlowScript;
-use self::scripts::{Need, Scripts};
+use self::scripts::{AMPLE_BUDGET_BYTES, Need, Scripts};
 use crate::NodeInfo;
 use crate::error::{Error, ProtocolError};
 use crate::family::cluster::Chart;
+use crate::family::scripts::may_compile_long;
 use crate::interpreter::{Interpreter, Unit, Work};
 use crate::limits::{
     MAX_ASYNC_MAPS, MAX_ASYNC_UNITS, MAX_PENDING_BYTES, MAX_REQUEST_BYTES_BEFORE_LOGIN,
@@ -342,7 +343,16 @@ impl Session {
             if *budget_bytes <= 0 {
                 return None;
             }
-            let unit = match self.reader.next() {
+            let next = self.reader.next();
+            if *budget_bytes < AMPLE_BUDGET_BYTES
+                && matches!(&next, Ok(Some(frame)) if may_compile_long(&frame.words))
+            {
+                drop(next);
+                self.reader.put_back();
+                *budget_bytes = 0;
+                return None;
+            }
+            let unit = match next {
                 Ok(Some(frame)) => {
                     let work_bytes = frame.work_bytes();
                     let unit = self.interpreter.interpret(frame, node);

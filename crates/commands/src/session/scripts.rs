@@ -12,7 +12,7 @@ use crate::script::{Execution, Next, ScriptHost};
 
 /// With less than this left of its budget, a connection runs only quick scripts. For any other it uses the budget up, and so
 /// waits among the busy connections. Else each of thousands could take a millisecond in the queue of the quiet ones.
-const AMPLE_BUDGET_BYTES: isize = 64 << 10;
+pub(super) const AMPLE_BUDGET_BYTES: isize = 64 << 10;
 
 /// A run that takes too long for a thread that has others to serve.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -255,3 +255,33 @@ fn a_script_pays_for_each_read_of_the_same_value() {
     let reply = door.ask(&encode(&["EVAL", script, "0", "100"]));
     assert!(reply[0].starts_with("-ERR script"), "{reply:?}");
 }
+
+#[test]
+fn scripts_pay_for_their_time_however_few_their_steps() {
+    let memory = Memory { cpu_tick_us: 5_000, ..Memory::default() };
+    for command in [&["EVAL", "return 1", "0"][..], &["SCRIPT", "LOAD", "return 1"]] {
+        let mut session = Session::new(1);
+        session.receive(&[encode(&["ASYNC", "1"]), encode(command)].concat().repeat(10));
+        assert_eq!(session.poll_request_within(&memory, &mut (512 << 10)), None);
+        assert_eq!(session.output().iter().filter(|&&byte| byte == b'*').count(), 1);
+    }
+}
+
+#[test]
+fn the_scripts_of_a_block_share_their_time() {
+    let memory = Memory { cpu_tick_us: 1_000_000, ..Memory::default() };
+    let block = [encode(&["MULTI"]), encode(&["EVAL", "return 1", "0"]).repeat(10), encode(&["EXEC"])];
+    let reply = Door { memory, ..Door::default() }.ask(&block.concat()).pop().unwrap();
+    assert!(reply.contains("command 2 failed: script ran for too long"), "{reply}");
+}
+
+#[test]
+fn a_long_script_is_not_loaded_on_a_small_budget() {
+    let (memory, mut session) = (Memory::default(), Session::new(1));
+    session.receive(&[encode(&["SCRIPT", "LOAD", &"x = 1 ".repeat(1_000)]), encode(&["PING"])].concat());
+    let mut budget_bytes = 16 << 10;
+    assert_eq!(session.poll_request_within(&memory, &mut budget_bytes), None);
+    assert!(session.output().is_empty() && budget_bytes == 0);
+    assert_eq!(session.poll_request_within(&memory, &mut (512 << 10)), None);
+    assert!(session.output().starts_with(b"$40\r\n") && session.output().ends_with(b"+PONG\r\n"));
+}

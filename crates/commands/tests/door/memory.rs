@@ -2,6 +2,7 @@
 //!
 //! The fuzzer includes this file too.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
@@ -20,6 +21,9 @@ pub struct Memory {
     pub down: BTreeSet<ShardId>,
     pub transactions: u64,
     pub scripts: ScriptCache,
+    /// Its CPU clock goes on by this much whenever it is read.
+    pub cpu_tick_us: u64,
+    pub cpu_us: Cell<u64>,
 }
 
 impl Memory {
@@ -96,6 +100,10 @@ impl ScriptHost for Memory {
 
     fn unix_us(&self) -> u64 {
         self.window.now_ms * 1_000
+    }
+
+    fn cpu_us(&self) -> u64 {
+        self.cpu_us.replace(self.cpu_us.get() + self.cpu_tick_us)
     }
 }
 

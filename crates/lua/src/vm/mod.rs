@@ -31,6 +31,8 @@ use crate::meter::{Abort, Meter, steps_for_bytes};
 
 /// The most VM instructions between two calls of the hook.
 const HOOK_INTERVAL: u64 = 128;
+/// The same for a hurried run. Even with small blocks, so many instructions can take all of its time.
+const HURRIED_HOOK_INTERVAL: u64 = 32;
 /// What one instruction can take for each byte of the largest block, with a margin.
 const WORST_NANOS_PER_BYTE: u64 = 12;
 /// The size of a slot in a table's hash part.
@@ -222,10 +224,15 @@ impl Vm {
         context.with_heap(|heap| heap.restore(&from.image));
         context.session.set(ptr::from_ref(&session).cast());
         context.memory_limit.set(budget.memory_bytes.min(MAX_MEMORY_BYTES));
-        context.meter.start(budget.steps);
-        context.set_hook(HOOK_INTERVAL);
+        context.meter.start(budget);
         context.largest_block.set(0);
-        context.note_block(from.largest_block);
+        if budget.is_hurried {
+            // A few steps pay only for a short source, whose blocks are small.
+            context.set_hook(HURRIED_HOOK_INTERVAL);
+        } else {
+            context.set_hook(HOOK_INTERVAL);
+            context.note_block(from.largest_block);
+        }
         _ = context
             .check_memory(0)
             .and(context.meter.charge(HOOK_INTERVAL + steps_for_bytes(from.size()) / 16));

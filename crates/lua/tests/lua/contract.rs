@@ -205,3 +205,12 @@ fn only_the_flag_makes_a_script_read_only() {
     assert!(!skein_lua::is_read_only(b"#!lua flags=allow-stale\nreturn 'no-writes'"));
     assert!(!skein_lua::is_read_only(b"-- #!lua flags=no-writes\n"));
 }
+
+#[test]
+fn a_hurried_run_ends_soon_however_few_its_steps() {
+    // Lua compares strings piece by piece between their zero bytes, so this takes a few milliseconds.
+    let source = "local zeros = string.rep('\\0', 2000) local a, b, less = zeros .. 'a', zeros .. 'b'
+        for i = 1, 300 do less = a < b end return less";
+    assert_eq!(outcome(source, LARGE), ":1");
+    assert_eq!(outcome(source, Budget { steps: 4_000, is_hurried: true, ..SMALL }), "OutOfSteps");
+}

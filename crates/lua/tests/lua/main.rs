@@ -9,8 +9,8 @@ mod like_redis;
 use skein_lua::{Budget, Failure, Host, Invocation, Stop};
 
 /// What a node grants a script on its event loop, and then on a worker thread.
-const SMALL: Budget = Budget { steps: 100_000, memory_bytes: 1 << 20 };
-const LARGE: Budget = Budget { steps: 100_000_000, memory_bytes: 32 << 20 };
+const SMALL: Budget = Budget { steps: 100_000, memory_bytes: 1 << 20, is_hurried: false };
+const LARGE: Budget = Budget { steps: 100_000_000, memory_bytes: 32 << 20, is_hurried: false };
 
 /// Answers `STOP` by stopping the run, `RAW x` with x as it is, and anything else with `OK`.
 #[derive(Default)]

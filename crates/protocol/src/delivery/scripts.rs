@@ -169,7 +169,8 @@ impl Scheduler {
         let is_cached = |part: &Part| part.lookups().all(|(_, key)| source.lookup(key).is_some());
         let mut own = parts.iter().flatten().filter(|(owner, _)| *owner == shard);
         let is_usable = !source.has_missed.get() && own.all(|(_, part)| !part.flushes() && is_cached(part));
-        self.throttle.charge(work_bytes, env.cx);
+        // Work beyond a small allowance would count as expensive, which does not end the turn.
+        self.throttle.charge(work_bytes.min(allowance), env.cx);
         match parts {
             Some(parts) if is_usable => {
                 env.cx.mark(Mark::ScriptRanAtLeader);

@@ -71,7 +71,7 @@ impl Doors {
             opening: Mutex::default(),
             seats: Arc::default(),
             memory: Account::new(memory_bytes),
-            slow_scripts: SlowScripts::default(),
+            slow_scripts: SlowScripts::new(memory_bytes),
         }
     }
 

@@ -5,7 +5,7 @@ use skein_commands::{Member, NodeInfo};
 use skein_data::{Key, Record, Rights, ShardId, SlotMap};
 
 use super::Node;
-use crate::clock::unix_us;
+use crate::clock::{rough_thread_cpu_us, unix_us};
 
 impl ScriptHost for Node {
     fn slot_map(&self) -> SlotMap {
@@ -14,6 +14,10 @@ impl ScriptHost for Node {
 
     fn unix_us(&self) -> u64 {
         unix_us()
+    }
+
+    fn cpu_us(&self) -> u64 {
+        rough_thread_cpu_us()
     }
 
     /// An error is left for the replica to find.

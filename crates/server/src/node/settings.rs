@@ -1,8 +1,10 @@
 //! From the config to the timers and bounds of this node's replica.
 
+use skein_commands::script::rerun_by;
 use skein_protocol::{Limits, Settings};
 
 use super::Node;
+use crate::clock::rough_thread_cpu_us;
 
 impl Node {
     pub fn settings(&self) -> Settings {
@@ -19,7 +21,9 @@ impl Node {
             generation: self.own().generation,
             order: self.config.delivery,
             limits,
-            run_scripts: Some(skein_commands::script::rerun),
+            run_scripts: Some(|program, source, unix_us, allowance_bytes| {
+                rerun_by(Some(&rough_thread_cpu_us), program, source, unix_us, allowance_bytes)
+            }),
             keep_tokens_ms: self.config.keep_tokens.as_millis() as u64,
             trace: tracing::enabled!(target: "skein::transactions", tracing::Level::TRACE),
             ..usual

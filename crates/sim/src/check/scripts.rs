@@ -109,7 +109,8 @@ impl<'a> Machine<'a> {
         let (keys, args) = eval.words.split_at(eval.keys);
         let source = eval.source.as_ref().expect("a request with an unknown script does not run");
         let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: 0 };
-        let (mut budget, mut reply) = (Budget { steps: 10_000_000, memory_bytes: 8 << 20 }, Vec::new());
+        let (mut budget, mut reply) =
+            (Budget { steps: 10_000_000, memory_bytes: 8 << 20, is_hurried: false }, Vec::new());
         match skein_lua::run(&invocation, self, &mut budget, &mut reply) {
             Ok(()) => Ok(Output::String(reply.into())),
             Err(Failure::Error(text)) => Err(text.into()),
