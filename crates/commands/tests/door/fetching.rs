@@ -16,7 +16,7 @@ fn ask_while(memory: &mut Memory, words: &[&str], mut meanwhile: impl FnMut(&mut
         meanwhile(memory);
         memory.answer(&mut session, id, request);
     }
-    String::from_utf8_lossy(session.output()).lines().next().unwrap().into()
+    String::from_utf8_lossy(session.output()).lines().next().expect("there is a reply").into()
 }
 
 fn ask(memory: &mut Memory, words: &[&str]) -> String {
