@@ -44,6 +44,17 @@ pub enum Error {
         /// Its address.
         at: Address,
     },
+    /// Another process runs as the same node.
+    #[error(
+        "{id} already runs at {at}, and two of one node can lose commits; check --id and the host. To move a node to \
+         another server, use `skein replace`"
+    )]
+    AlreadyRuns {
+        /// The node.
+        id: String,
+        /// Its peer address.
+        at: Address,
+    },
     /// Its data contradicts its shard's log.
     #[error(
         "verdict mismatch: {0}. It has stopped before applying it, and will stop there at every start. If the shard \

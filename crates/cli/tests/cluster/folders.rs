@@ -1,10 +1,11 @@
 //! An operator changes a data folder, or the config that goes with it, at the wrong time.
 
 use std::fs;
+use std::process::Command;
 
 use skein_cluster::{ClusterStatus, Fault, Role};
 
-use crate::harness::{Cluster, eventually, fails_saying, ok, skein, succeeds, text};
+use crate::harness::{Cluster, SKEIN, eventually, fails_saying, ok, skein, succeeds, text};
 
 const SHARD: [&str; 3] = ["s0a", "s0b", "s0c"];
 
@@ -89,6 +90,16 @@ fn a_node_refuses_a_config_in_which_its_shard_or_its_place_has_changed() {
     fs::write(&path, config).unwrap();
     cluster.local.start().unwrap();
     assert_eq!(cluster.ask("s0a", &[format!("GET {key}")]), text("ada"));
+}
+
+/// On another host its ports would be free, so this is all that would stop it.
+#[test]
+fn a_node_does_not_start_while_another_process_answers_in_its_name() {
+    let cluster = Cluster::start(1);
+    let mut twin = Command::new(SKEIN);
+    twin.args(["node", "--id", "s0a", "--config"]).arg(cluster.local.dir().join("cluster.toml"));
+    fails_saying(twin.arg("--data").arg(cluster.aside("twin")), "s0a already runs at");
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
 }
 
 #[test]

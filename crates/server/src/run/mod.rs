@@ -42,8 +42,6 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let (place, own) = config.find(id)?;
     let keys = security.keys(place, own)?;
     let (folder, dir) = DataFolder::enter(data, &config, place)?;
-    let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
-    let http = listen("http", &own.http)?;
     stopping::ignore_other_signals()?;
     let mut signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
@@ -52,6 +50,10 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let (ending, mut ended) = unbounded_channel();
     let node = Arc::new(Node::new(config, place, &dir, keys, mailbox, ending));
 
+    ports::check_is_alone(&node).await?;
+    let own = node.own();
+    let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
+    let http = listen("http", &own.http)?;
     folder.check_place(&node, &dir)?;
     roster::check_own_place(&node)?;
 

@@ -14,10 +14,21 @@ use tokio::time::timeout;
 use crate::insight::overview;
 use crate::mail::Mail;
 use crate::net::Errand;
-use crate::net::handshake::{PATIENCE, Purpose, greet, is_replaced, ready};
+use crate::net::handshake::{PATIENCE, Purpose, greet, is_replaced, open, ready};
 use crate::net::lobby;
 use crate::node::Node;
 use crate::{Address, Error};
+
+/// Fails if another process answers as this node at its peer address, which this one must not be listening on yet.
+///
+/// A node listens on every interface, so it also starts on the wrong host. To its peers it is then the same node with an empty
+/// disk, and they let it ack. But the first process has not restarted, and would later vote without those acks.
+pub(super) async fn check_is_alone(node: &Arc<Node>) -> Result<(), Error> {
+    match open(node, node.me, Purpose::News).await {
+        Ok(_) => Err(Error::AlreadyRuns { id: node.own().id.clone(), at: node.own().peer.clone() }),
+        Err(_) => Ok(()),
+    }
+}
 
 /// `setting` is the address's name in the config.
 pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpListener, Error> {
