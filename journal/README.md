@@ -97,6 +97,7 @@ A few words come up everywhere:
 - [Checking real processes under faults](fault-check.md)
 - [An independent check](independent-check.md)
 - [A hostile client](client-check.md)
+- [A review from the operator's chair](operator-check.md)
 - [Auditing millions of bookings](booking-audit.md)
 - [A load generator that shares the machine](load-generator.md)
 - [Workloads that find convoys](transfer-workloads.md)

@@ -46,8 +46,8 @@ pub enum Error {
     },
     /// Another process runs as the same node.
     #[error(
-        "{id} already runs at {at}, and two of one node can lose commits; check --id and the host. To move a node to \
-         another server, use `skein replace`"
+        "{id} already runs at {at}, and two of one node can lose commits; check --id and the host, and disable this \
+         service, or it will start when the other restarts. To move a node to another server, use `skein replace`"
     )]
     AlreadyRuns {
         /// The node.
