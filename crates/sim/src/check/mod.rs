@@ -145,7 +145,11 @@ impl Checkers {
                     true_wall_us,
                 )?;
             }
-            self.lifetimes.on_answer(ticket, asked, answer)?;
+            // If its leader has run the request again, the outputs name that run's steps. They are checked in the client's answer.
+            let may_have_rerun = matches!(call.role, Role::Attempt { has_program: true, .. });
+            if !(may_have_rerun && matches!(answer, Answer::Committed(_))) {
+                self.lifetimes.on_answer(ticket, asked, answer)?;
+            }
             if let Some(id) = self.history.last_attempt(ticket).filter(|&id| self.is_read(id)) {
                 self.agreement.on_read_answered(id)?;
             }
