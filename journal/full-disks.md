@@ -72,3 +72,6 @@ No store of many gigabytes was tried.
 - **On a shared disk, the replica that still had its reserve reclaimed nothing.** It now does whenever most of its shard is full.
 - **With one replica away, a flood of large `DEL`s used up the reserve**, in two runs of nine of an independent check. Its peers kept up to 256 MiB of log for
   it. A full disk now keeps 1 MiB, and the replica that was away copies a snapshot. That copy can only finish once the deletes slow down or the disk has room.
+- **One of three equal disks ran out while the others had room**, in 3 of 18 runs of `nothing_that_a_full_shard_accepts_uses_up_its_reserve` on a crowded machine. In the two that we looked into, that replica had been
+  merging. A merge could tie up half of the free space, and frees small inputs only at its end. If writes filled the disk first, the replica was some 12 MiB fuller than its peers, which went on taking data until its
+  reserve was gone. Now a merge may take an eighth, unless it is for garbage, and 40 of 40 runs passed. Making the leader wait for a full follower was the other option, but one disk must not stop its shard.

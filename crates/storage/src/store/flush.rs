@@ -27,6 +27,11 @@ use crate::files;
 const MAX_MERGES_PER_SPACE: usize = 3;
 /// In a space this crowded, flushes wait for merges, so that reads cannot slow down without end.
 const MAX_CROWDING: usize = 2 * policy::CROWD;
+/// The part of the free space, as a divisor, that a merge may tie up until it ends. If writes fill the disk before that,
+/// this replica is so much fuller than its peers, which go on taking data until its reserve is gone.
+const MERGE_SHARE: u64 = 8;
+/// One that gives space back may take more.
+const GARBAGE_MERGE_SHARE: u64 = 2;
 /// About what a table adds to a row: lengths, and a share of the locator and of a checksum.
 const ROW_OVERHEAD_BYTES: usize = 9;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(if cfg!(test) { 5 } else { 500 });
@@ -205,8 +210,14 @@ impl Flusher<'_> {
     }
 
     /// As many of the newest of the `chosen` runs as there is room to merge. Fewer than all are worth merging only in a crowd.
-    fn affordable(&self, runs: &[Run], mut chosen: Range<usize>, is_crowded: bool) -> Option<Range<usize>> {
-        let room_bytes = self.free_bytes() / 2;
+    fn affordable(
+        &self,
+        runs: &[Run],
+        mut chosen: Range<usize>,
+        is_crowded: bool,
+        is_for_garbage: bool,
+    ) -> Option<Range<usize>> {
+        let room_bytes = self.free_bytes() / if is_for_garbage { GARBAGE_MERGE_SHARE } else { MERGE_SHARE };
         let largest_bytes = |run: &Run| run.tables.iter().map(|table| table.bytes()).max().unwrap_or(0);
         while runs[chosen.clone()].iter().map(largest_bytes).sum::<u64>() > room_bytes {
             chosen.end -= 1;
@@ -300,7 +311,9 @@ impl Flusher<'_> {
                 _ if merges >= MAX_MERGES_PER_SPACE => continue,
                 _ => (self.choose(space, runs, groups), false),
             };
-            if let Some(chosen) = chosen.and_then(|chosen| self.affordable(runs, chosen, is_crowded)) {
+            if let Some(chosen) =
+                chosen.and_then(|chosen| self.affordable(runs, chosen, is_crowded, is_for_garbage))
+            {
                 let bytes: u64 = runs[chosen.clone()].iter().map(Run::bytes).sum();
                 tracing::debug!(?space, runs = ?chosen, of = runs.len(), bytes, is_for_garbage, "merging");
                 self.start(space, Merge::new(&layout, space, chosen), is_for_garbage)?;
