@@ -15,10 +15,18 @@ use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, Fitness, GroupMessage, Mark, NodeId, Position, Promise, Replicas};
 
+/// A promise waits for the save that is under way and for the next, and a disk that does not count as hung may take
+/// `quorum_us` for each. A candidate that gave up sooner would only ask again under a new ballot, and wait as long. One that
+/// hears from nobody does give up sooner, for it may be cut off from peers that hear it and stay loyal.
+const SAVES_PER_PROMISE: u64 = 2;
+
 #[derive(Clone, Debug)]
 pub(super) struct Candidate {
+    /// When its ballot was saved, and so first sent.
     since_us: u64,
     prepare_us: u64,
+    /// Some peer has promised its ballot, whether that counts or not.
+    is_answered: bool,
     promises: Promises,
 }
 
@@ -118,16 +126,22 @@ impl Group {
         self.hard.promised = self.hard.promised.next_for(cx.me.replica, excluded);
         self.hard.membership.on_promised(self.hard.promised);
         let promises = Promises::new(self.life);
-        self.phase = Phase::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, promises });
+        self.phase =
+            Phase::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, is_answered: false, promises });
         self.tick_candidate(cx);
     }
 
     pub(super) fn tick_candidate(&mut self, cx: &mut Context) {
+        let (is_saved, log_hangs) = (self.saving.saved().promised >= self.hard.promised, self.log_hangs(cx));
         let Phase::Candidate(candidate) = &mut self.phase else { return };
+        if !is_saved {
+            candidate.since_us = cx.now_us;
+        }
+        let patience_us = cx.timing.quorum_us * if candidate.is_answered { SAVES_PER_PROMISE } else { 1 };
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
-        if candidate.promises.is_complete(cx) && self.saving.saved().promised >= self.hard.promised {
+        if candidate.promises.is_complete(cx) && is_saved {
             self.lead(cx);
-        } else if cx.now_us - candidate.since_us > cx.timing.quorum_us {
+        } else if log_hangs || cx.now_us - candidate.since_us > patience_us {
             self.step_down(cx);
         } else if cx.now_us >= candidate.prepare_us {
             candidate.prepare_us = cx.now_us + cx.timing.heartbeat_us;
@@ -166,11 +180,13 @@ impl Group {
 
     pub(super) fn on_promise(&mut self, from: NodeId, promise: Promise, cx: &mut Context) {
         let Promise { ballot, clock, tail, call, life } = promise;
-        if self.non_voters().contains(from.replica) {
-            return;
-        }
+        let is_voter = !self.non_voters().contains(from.replica);
         let Phase::Candidate(candidate) = &mut self.phase else { return };
-        if ballot == self.hard.promised && (tail <= self.log.tail() || planted(Bug::IgnorePromisedLogs)) {
+        candidate.is_answered |= ballot == self.hard.promised;
+        if is_voter
+            && ballot == self.hard.promised
+            && (tail <= self.log.tail() || planted(Bug::IgnorePromisedLogs))
+        {
             if candidate.promises.note(from, life, call, cx) {
                 candidate.prepare_us = 0;
             }

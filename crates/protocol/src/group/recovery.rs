@@ -21,9 +21,9 @@
 //! So every round must be answered in the same [lives](crate::Life), and the fence is asked for twice: as in an
 //! election's [second call](super::promises), that shows that those who answer have held it all at once.
 //!
-//! A peer whose log hangs, or has no room, answers from memory, which has all that its disk has. Should it crash, it recovers
-//! like one whose disk is old. But the fence must outlast a power cut, so such an answer counts only once a majority
-//! has saved it.
+//! A peer whose log is slow, hangs or has no room also answers from memory, which has all that its disk has. Should it crash,
+//! it recovers like one whose disk is old. But the fence must outlast a power cut, so such an answer counts only once a
+//! majority has saved it.
 
 use skein_data::planted::{Bug, planted};
 
@@ -338,12 +338,19 @@ impl Group {
     pub(super) fn on_recover(&mut self, from: NodeId, nonce: u64, fence: Option<Ballot>, cx: &mut Context) {
         self.observe(fence.filter(|_| !planted(Bug::RestartWithoutFence)).unwrap_or_default(), cx);
         let recovered = !matches!(self.phase, Phase::Recovering(_));
-        let (saved, on_disk) = (!self.log_hangs(cx), self.saving.saved());
-        let is_whole_on_disk = on_disk.whole && on_disk.origin == self.hard.origin;
-        let hard = HardState { whole: self.hard.whole && (saved || is_whole_on_disk), ..self.hard };
-        let standing = Standing { hard, tail: self.log.tail(), life: self.life, recovered, saved };
-        let answer = GroupMessage::Standing { nonce, standing: Box::new(standing) };
-        if saved { self.saving.send_after(from, answer) } else { cx.send(from, answer) }
+        let standing =
+            Standing { hard: self.hard, tail: self.log.tail(), life: self.life, recovered, saved: true };
+        let answer = |standing| GroupMessage::Standing { nonce, standing: Box::new(standing) };
+        self.saving.send_after(from, answer(standing));
+        // That answer waits for this save and the next, and the asker starts over after `quorum_us`.
+        if self.saving.wait_us(cx) > cx.timing.quorum_us / 4 {
+            let on_disk = self.saving.saved();
+            let whole = self.hard.whole && on_disk.whole && on_disk.origin == self.hard.origin;
+            cx.send(
+                from,
+                answer(Standing { hard: HardState { whole, ..self.hard }, saved: false, ..standing }),
+            );
+        }
     }
 
     pub(super) fn on_standing(&mut self, from: NodeId, nonce: u64, standing: Standing, cx: &Context) {

@@ -131,7 +131,7 @@ pub struct Standing {
     pub life: Life,
     /// It is not recovering itself, so it has forgotten nothing that counts, whatever disk it started from.
     pub recovered: bool,
-    /// All this is on its disk. One whose log hangs answers from memory.
+    /// All this is on its disk. One whose log is slow or hangs answers from memory first.
     pub saved: bool,
 }
 

@@ -142,6 +142,23 @@ fn a_restart_does_not_wait_for_a_peer_whose_log_hangs() -> Outcome {
     Ok(())
 }
 
+/// An answer waits for two saves, which may be too long although neither is long enough to count as hung.
+#[test]
+fn nor_for_one_whose_log_is_slow() -> Outcome {
+    for (slow, restarted) in [("s0a", "s0b"), ("s0c", "s0a"), ("s0c", "s0b")] {
+        for save_ms in (100..1_600).step_by(50) {
+            let mut stage = Stage::new(settings(1))?;
+            stage.world.slow_down(node(slow)?, save_ms * 1_000);
+            stage.ask("s0b", "set x0 a")?;
+            stage.run(3 * SECOND_US)?;
+            restart(&mut stage, restarted)?;
+            stage.run(5 * SECOND_US)?;
+            write(&mut stage, 1).map_err(|error| format!("{slow} takes {save_ms} ms to save: {error}"))?;
+        }
+    }
+    Ok(())
+}
+
 /// Otherwise only its own disk would keep its next incarnation above this one.
 #[test]
 fn but_it_waits_until_a_majority_has_saved_its_fence() -> Outcome {
@@ -151,4 +168,25 @@ fn but_it_waits_until_a_majority_has_saved_its_fence() -> Outcome {
     stage.run(20 * SECOND_US)?;
     let status = stage.world.status(node("s0b")?).ok_or("it is down")?;
     ensure(status.waiting.is_some(), status)
+}
+
+/// Until the third replica is readmitted, every election needs a promise from a slow disk.
+#[test]
+fn elections_end_although_saves_take_most_of_a_second() -> Outcome {
+    for slow in [&["s0b"][..], &["s0a", "s0b", "s0c"]] {
+        for save_ms in (400..1_000).step_by(100) {
+            let mut stage = Stage::new(settings(1))?;
+            for name in slow {
+                stage.world.slow_down(node(name)?, save_ms * 1_000);
+            }
+            stage.world.crash(node("s0a")?, 0);
+            stage.run(20 * SECOND_US)?;
+            stage.world.start(node("s0a")?);
+            stage.run(15 * SECOND_US)?;
+            let ticket = stage.ask("s0c", "set x0 a")?;
+            stage.run(5 * SECOND_US)?;
+            stage.committed_after_us(ticket).map_err(|error| format!("{slow:?}, {save_ms} ms: {error}"))?;
+        }
+    }
+    Ok(())
 }
