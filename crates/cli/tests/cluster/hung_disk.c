@@ -1,6 +1,8 @@
 /* Preloaded into a node: while the folder HUNG_DISKS has a file named after its pid, its writes and syncs wait.
- * If that file is not empty, only those of the thread that it names do. */
+ * If that file is not empty, only those of the thread that it names do.
+ * While it has the file PID.unreadable, its reads fail. */
 #define _GNU_SOURCE
+#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -24,6 +26,14 @@ static void wait_for_disk(void) {
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     wait_for_disk();
     return syscall(SYS_pwrite64, file, bytes, length, offset);
+}
+
+ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/%d.unreadable", getenv("HUNG_DISKS"), getpid());
+    if (access(path, F_OK) != 0) return syscall(SYS_pread64, file, bytes, length, offset);
+    errno = EIO;
+    return -1;
 }
 
 int fsync(int file) {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
+use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use crate::disks::{archive_value, check_archive};
@@ -79,6 +80,26 @@ fn a_snapshot_is_taken_from_whichever_peer_is_sound() {
     }
     cluster.make_leader("s0a");
     check_archive(&cluster, "s0a");
+}
+
+#[test]
+fn a_disk_that_cannot_read_back_a_new_table_stops_its_node_and_costs_no_data() {
+    let cluster = start();
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let pid = cluster.local.pid("s0c").unwrap();
+    fs::write(cluster.scratch.path().join(format!("{pid}.unreadable")), "").unwrap();
+    // This makes every replica write a table.
+    assert_eq!(
+        cluster.ask("s0a", &["MULTI", "FLUSHALL", "SET seat bob", "EXEC"]),
+        Reply::Array(vec![ok(), ok()])
+    );
+    let quarantine = cluster.local.data_dir("s0c").join("quarantine");
+    eventually("it to end", || cluster.local.pid("s0c").is_none() || quarantine.exists());
+    assert!(!quarantine.exists(), "its log and its store were sound");
+    cluster.fault(Fault::Restart, "s0c");
+    cluster.make_leader("s0c");
+    assert_eq!(cluster.ask("s0c", &["GET seat"]), text("bob"));
+    assert!(!quarantine.exists(), "its log and its store were sound");
 }
 
 /// Kills `ids`, and leaves them a log that they cannot apply: it reads a key that is damaged there, and of which their

@@ -149,7 +149,7 @@ impl Reader {
             {
                 return Err(Error::Transfer(garbled("a table is garbled")));
             }
-            Table::open(table, facts).inspect(|table| table.load_locator())
+            Table::open_new(table, facts)
         })?;
         layout.load_filters(|| true);
         Ok(Staged { layout: layout.into(), shelf })

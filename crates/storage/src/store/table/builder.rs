@@ -138,7 +138,7 @@ impl Builder {
             trailer,
             salt: self.salt,
         };
-        Table::open(self.file, facts).inspect(|table| table.load_locator())
+        Table::open_new(self.file, facts)
     }
 
     fn end_block(&mut self) {

@@ -132,6 +132,18 @@ impl Table {
         }))
     }
 
+    /// Opens a table that has just been written. It is not part of the store yet, so if it cannot be read back the disk
+    /// has failed, but nothing is damaged, and a rebuild would only fail in the same way.
+    pub fn open_new(file: TableFile, facts: Facts) -> Result<Arc<Self>, Error> {
+        Self::open(file, facts).inspect(|table| table.load_locator()).map_err(|error| match error {
+            Error::Corrupt { path, what } | Error::Foreign { path, what } => Error::Io {
+                path,
+                source: std::io::Error::other(format!("it has just been written, but {what}")),
+            },
+            error => error,
+        })
+    }
+
     /// Brings the locator into memory, if there is room. A failure leaves the table marked as damaged.
     pub fn load_locator(&self) {
         if self.has_room_for_locator
