@@ -12,6 +12,7 @@ use skein_protocol::{
 };
 use skein_storage::Error;
 
+use crate::reads::Reads;
 use crate::{DiskSpace, Repairing};
 
 /// A [`Stream`] that stands still for this long fails. A snapshot is then begun again, with another peer.
@@ -97,6 +98,7 @@ pub struct DiskState {
     pub save_us: AtomicU64,
     /// How many transactions the store has applied since the start.
     pub transactions_applied: AtomicU64,
+    pub(crate) reads: Reads,
     /// An operator has told it to stop at no verdict mismatch.
     pub forces_all: AtomicBool,
 }
@@ -111,6 +113,8 @@ pub enum Event {
     CheckpointWanted,
     /// The disk has become full, or has room again.
     DiskFull(bool),
+    /// Reads for requests have stopped making progress, or go on again.
+    ReadsStuck(bool),
     /// A snapshot has been installed, or its transfer has failed.
     Snapshot(Option<Checkpoint>),
     /// A peer's message whose keys have been fetched from the disk.
@@ -134,6 +138,7 @@ impl Event {
             Self::Checkpointed(index) => replica.handle_checkpointed(index),
             Self::CheckpointWanted => replica.request_checkpoint(),
             Self::DiskFull(is_full) => replica.set_disk_full(is_full),
+            Self::ReadsStuck(are_stuck) => replica.set_reads_stuck(are_stuck),
             Self::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
             Self::Warmed(from, message) => replica.handle_message(from, message),
             Self::Due { due, has_deadlines } => replica.handle_due(due, has_deadlines),

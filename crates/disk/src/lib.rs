@@ -11,6 +11,7 @@ mod host;
 mod load;
 mod mismatch;
 mod quarantine;
+mod reads;
 mod repair;
 mod replace;
 mod saver;
@@ -72,7 +73,7 @@ impl Store {
 
     /// Returns the record's size, unless it is still damaged at `until_us`.
     fn warm(&self, key: &Key, until_us: u64) -> Option<usize> {
-        patiently_until(&self.node, until_us, || self.reader.warm(key))
+        patiently_until(&self.node, until_us, || self.node.state().reads.count(|| self.reader.warm(key)))
     }
 
     fn get_if_cached(&self, key: &Key) -> Result<Option<Record>, Skipped> {
@@ -81,7 +82,8 @@ impl Store {
 
     /// Waits for the disk, but not for a repair.
     fn get_if_sound(&self, key: &Key) -> Result<Option<Record>, Skipped> {
-        self.reader.get_if_small(key).unwrap_or_else(|error| self.node.halt(error))
+        let found = self.node.state().reads.count(|| self.reader.get_if_small(key));
+        found.unwrap_or_else(|error| self.node.halt(error))
     }
 }
 

@@ -1,4 +1,5 @@
 //! The thread that watches the disk's free space, and has it reclaimed when the disk is [full](skein_storage::Reserve).
+//! It also looks whether [reads](crate::reads) are stuck.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -42,7 +43,12 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
         &node.state().space;
     let (mut full_at, mut checkpoint_at) = (None, Instant::now());
     let (mut unsaved_bytes, mut written_at) = (0, Instant::now());
+    let (mut reads_ended, mut were_stuck) = (0, false);
     loop {
+        let are_stuck = node.state().reads.are_stuck(&mut reads_ended);
+        if std::mem::replace(&mut were_stuck, are_stuck) != are_stuck {
+            node.post(Event::ReadsStuck(are_stuck));
+        }
         let has_failed = write_failed.swap(false, Relaxed) | store.take_write_failure();
         // A disk that cannot even be asked will soon fail a save, which says why.
         let full = reserve.review(store.reclaim_bytes(), has_failed).unwrap_or(false);

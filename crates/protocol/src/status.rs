@@ -84,7 +84,7 @@ impl fmt::Display for Role {
 pub enum Stall {
     /// A save of the log. The replica is in no quorum meanwhile.
     Log,
-    /// Applying the log, or a checkpoint that is urgent. The replica acks until its log is too far ahead.
+    /// Reading, applying the log, or a checkpoint that is urgent. The replica acks until its log is too far ahead.
     Store,
 }
 
@@ -93,7 +93,7 @@ impl fmt::Display for Stall {
         f.write_str(match self {
             Self::Log => "cannot save: its log has stalled; check whether its disk is full or hung",
             Self::Store => {
-                "cannot apply or checkpoint: its store has stalled; check whether its disk is full, hung or damaged"
+                "cannot read, apply or checkpoint: its store has stalled; check whether its disk is full, hung or damaged"
             }
         })
     }

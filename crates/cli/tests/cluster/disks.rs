@@ -59,7 +59,7 @@ fn an_old_disk_and_a_sleeper_wait_for_the_leader() {
 }
 
 /// Enough for several checkpoints, so that most of it is in tables and no longer in any log.
-const ARCHIVE_KEYS: u64 = 256;
+pub const ARCHIVE_KEYS: u64 = 256;
 
 pub fn archive_value(number: u64) -> String {
     let mut rng = fastrand::Rng::with_seed(number);

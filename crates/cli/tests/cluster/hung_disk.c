@@ -1,6 +1,6 @@
 /* Preloaded into a node: while the folder HUNG_DISKS has a file named after its pid, its writes and syncs wait.
  * If that file is not empty, only those of the thread that it names do.
- * While it has the file PID.unreadable, its reads fail. */
+ * While it has the file PID.unreadable, its reads fail. While it has PID.reads, those of the thread that this names wait. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -11,9 +11,9 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static void wait_for_disk(void) {
+static void wait_while(const char *suffix) {
     char path[4096], own[17] = "", hung[17] = "";
-    snprintf(path, sizeof path, "%s/%d", getenv("HUNG_DISKS"), getpid());
+    snprintf(path, sizeof path, "%s/%d%s", getenv("HUNG_DISKS"), getpid(), suffix);
     int file = open(path, O_RDONLY | O_CLOEXEC);
     if (file < 0) return;
     ssize_t length = read(file, hung, sizeof hung - 1);
@@ -24,11 +24,12 @@ static void wait_for_disk(void) {
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
-    wait_for_disk();
+    wait_while("");
     return syscall(SYS_pwrite64, file, bytes, length, offset);
 }
 
 ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
+    wait_while(".reads");
     char path[4096];
     snprintf(path, sizeof path, "%s/%d.unreadable", getenv("HUNG_DISKS"), getpid());
     if (access(path, F_OK) != 0) return syscall(SYS_pread64, file, bytes, length, offset);
@@ -37,11 +38,11 @@ ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
 }
 
 int fsync(int file) {
-    wait_for_disk();
+    wait_while("");
     return syscall(SYS_fsync, file);
 }
 
 int fdatasync(int file) {
-    wait_for_disk();
+    wait_while("");
     return syscall(SYS_fdatasync, file);
 }

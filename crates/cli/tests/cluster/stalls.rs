@@ -8,7 +8,7 @@ use std::time::Duration;
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
-use crate::disks::{archive_value, check_archive};
+use crate::disks::{ARCHIVE_KEYS, archive_value, check_archive};
 use crate::harness::{Cluster, eventually, ok, preloading, text};
 use crate::quarantine::{Damage, archive, archive_on};
 
@@ -25,7 +25,16 @@ struct Hang(PathBuf);
 impl Hang {
     /// Those of one thread, or of all if its name is empty.
     fn new(cluster: &Cluster, id: &str, thread: &str) -> Self {
-        let path = cluster.scratch.path().join(cluster.local.pid(id).unwrap().to_string());
+        Self::named(cluster, id, "", thread)
+    }
+
+    /// One thread's reads wait instead.
+    fn of_reads(cluster: &Cluster, id: &str, thread: &str) -> Self {
+        Self::named(cluster, id, ".reads", thread)
+    }
+
+    fn named(cluster: &Cluster, id: &str, suffix: &str, thread: &str) -> Self {
+        let path = cluster.scratch.path().join(format!("{}{suffix}", cluster.local.pid(id).unwrap()));
         fs::write(path.with_extension("new"), thread).unwrap();
         fs::rename(path.with_extension("new"), &path).unwrap();
         Self(path)
@@ -49,6 +58,20 @@ fn a_hung_disk_is_noticed_on_a_shard_that_is_only_read() {
     cluster.wait_until(|status| status.leader(0).is_some_and(|leader| leader.id != "s0a"));
     cluster.wait_until_stalled("s0a", "its log has stalled");
     assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
+    drop(hang);
+    cluster.wait_until(ClusterStatus::is_whole);
+}
+
+#[test]
+fn a_leader_whose_reads_hang_gives_way_although_it_can_save() {
+    let cluster = archive_on(start());
+    cluster.make_leader("s0a");
+    // So many keys are fetched by this thread, whatever the system has cached.
+    let keys: Vec<_> = (0..ARCHIVE_KEYS).map(|number| format!("past:{number}")).collect();
+    let hang = Hang::of_reads(&cluster, "s0a", "bulk-warmer");
+    let reply = cluster.ask("s0b", &[format!("EXISTS {}", keys.join(" "))]);
+    assert_eq!(reply, Reply::Integer(ARCHIVE_KEYS as i64));
+    cluster.wait_until_stalled("s0a", "its store has stalled");
     drop(hang);
     cluster.wait_until(ClusterStatus::is_whole);
 }

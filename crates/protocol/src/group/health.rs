@@ -4,7 +4,8 @@
 //! how long it has waited for its host:
 //!
 //! - for a save of the **log**. An idle replica makes one anyway, to [probe](super::saving) its disk.
-//! - for the **store** to apply the next blocks, or to finish a checkpoint without which the log cannot go on.
+//! - for the **store** to apply the next blocks, to finish a checkpoint without which the log cannot go on, or to end any
+//!   of the reads that requests wait for.
 //!
 //! All decisions about the lead follow from that wait, through the replica's [`Fitness`]:
 //!
@@ -33,6 +34,8 @@ pub(super) struct StoreProgress {
     applying_since_us: Option<u64>,
     /// Since when the log has needed a checkpoint to go on.
     blocked_since_us: Option<u64>,
+    /// Since when reads have been under way, and none has ended.
+    reading_since_us: Option<u64>,
 }
 
 impl Group {
@@ -48,6 +51,10 @@ impl Group {
         store.blocked_since_us = since(store.blocked_since_us, is_blocked);
     }
 
+    pub fn watch_reads(&mut self, are_stuck: bool, cx: &Context) {
+        self.store.reading_since_us = are_stuck.then_some(cx.now_us);
+    }
+
     /// A checkpoint is progress, unless the log is still too far ahead.
     pub fn on_store_saved(&mut self, index: Index, cx: &Context) {
         self.on_checkpointed(index);
@@ -61,8 +68,8 @@ impl Group {
     }
 
     fn store_wait_us(&self, cx: &Context) -> u64 {
-        let since_us =
-            [self.store.applying_since_us, self.store.blocked_since_us].into_iter().flatten().min();
+        let StoreProgress { applying_since_us, blocked_since_us, reading_since_us, .. } = self.store;
+        let since_us = [applying_since_us, blocked_since_us, reading_since_us].into_iter().flatten().min();
         since_us.map_or(0, |since_us| cx.now_us - since_us)
     }
 

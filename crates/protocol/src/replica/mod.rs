@@ -177,6 +177,11 @@ impl Replica {
         self.cx.full_disks.own = is_full;
     }
 
+    /// Says whether the host's reads of the store, which requests wait for, have stopped making progress.
+    pub fn set_reads_stuck(&mut self, are_stuck: bool) {
+        self.group.watch_reads(are_stuck, &self.cx);
+    }
+
     /// Whether most of its shard's disks are full.
     pub fn is_shard_full(&self) -> bool {
         self.cx.full_disks.are_most_full(&self.cx)
