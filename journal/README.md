@@ -71,6 +71,7 @@ A few words come up everywhere:
 - [Stalls of the disk in long runs](long-runs.md)
 - [Keeping a damaged copy](quarantine.md)
 - [Judging health by progress](progress.md)
+- [A review: failing disks during elections](disk-check.md)
 - [Every file says whose it is](file-labels.md)
 
 ## Commands and clients
