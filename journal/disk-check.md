@@ -13,7 +13,7 @@ value had to be intact, no older than the last acknowledged one, and no newer th
 real-time order. Every key was read at the end. While a minority of the disks was bad, the shard had to serve within 25 s: the machine was crowded, so no
 smaller delay was judged. The driver was a script for this one use. The tests named below are what remains.
 
-Some 450 trials with over five million answered requests showed no lost write, no wrong answer and no panic.
+Some 450 trials with 4.7 million answered requests showed no lost write, no wrong answer and no panic.
 
 ## What was found
 
@@ -67,5 +67,4 @@ That is a new guard, so it was made to fire wrongly, with the reads of all three
 | A full, hung, slow or damaged disk at either end of a snapshot | 16 | Served, but for two whose disk hung while the node opened its files |
 | Damaged tables on replicas that lag, with a crash, restart, pause, hang or full disk during their return | 54 | Served |
 | Random mixes of all these, with disks that flap, wipes, handovers and pauses | About 30, of 30 to 70 s | Only the findings above |
-
-Stores were rarely replaced in these trials, so they say little about that path.
+| Repairs held back for 10 s so that stores must be replaced, then a crash, restart, hang or full disk, in 23 runs as the replacement began | 30 | Served. 26 stores were replaced, and no replica was emptied. |
