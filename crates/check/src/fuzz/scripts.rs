@@ -57,6 +57,17 @@ const SOURCES: &[(&[u64], &str)] = &[
     (BYTES, "return string.find(string.rep('a', n), string.rep('a', n / 2) .. 'b', 1, true)"),
     (BYTES, "local s = string.rep('(', n) return #string.gsub(s, '%b()', s)"),
     (BYTES, "local a, b = string.rep('x', n) .. 1, string.rep('x', n) .. 2 while a < b do end"),
+    // Few steps, and much time: Lua compares strings piece by piece between their zero bytes.
+    (
+        &[120, 500],
+        "local z = string.rep('\\0', 2000) local a, b = z .. 1, z .. 2 for i = 1, n do z = a < b end",
+    ),
+    (
+        &[120, 500],
+        "if redis.call('INCR', hot) > 1 then
+            local z = string.rep('\\0', 2000) local a, b = z .. 1, z .. 2 for i = 1, n do z = a < b end
+        end",
+    ),
     (BYTES, "local s = string.rep('1', n) while true do redis.sha1hex(s) tonumber(s) end"),
     (BYTES, "return cjson.decode(string.rep('[', n))"),
     (BYTES, "return cmsgpack.unpack(string.rep('\\221\\255', n / 2))"),

@@ -138,3 +138,21 @@ fn a_restarted_node_lacks_its_scripts_but_gives_their_saved_answers() {
     let second = Reply::Array(vec![ok(), Reply::Integer(2)]);
     assert_eq!(cluster.ask("s0b", &once("unused", &format!("EVAL {COUNT} 1 count"))), second);
 }
+
+#[test]
+fn a_script_of_several_shards_can_read_more_than_its_share_from_one() {
+    let cluster = Cluster::start(3);
+    let ([hash, b, c], value) = ([0, 1, 2].map(|shard| cluster.key(shard, "key")), "x".repeat(1_000_000));
+    let answer = |command: String, expected| {
+        eventually("an answer", || match cluster.ask("s1a", std::slice::from_ref(&command)) {
+            refusal if refusal.is_error("TRYAGAIN") => false,
+            reply => {
+                assert_eq!(reply, Reply::Integer(expected));
+                true
+            }
+        });
+    };
+    (0..4).for_each(|field| answer(format!("HSET {hash} {field} {value}"), 1));
+    let script = "redis.call('MSET',KEYS[2],1,KEYS[3],1)\treturn#redis.call('HVALS',KEYS[1])";
+    answer(format!("EVAL {script} 3 {hash} {b} {c}"), 4);
+}
