@@ -66,6 +66,7 @@ election. That had just been mended when these runs ended, and we confirmed it. 
   keys by earlier replies, and used `MSETNX`, lifetimes and `FLUSHALL`.
 - **Under 24 kills, pauses and cuts** aimed at leaders, 2,185 transfers by script under tokens, a fifth of them sent twice at once, were each applied once. 1,311 sums over all accounts were right,
   whether told as a reply, as an error, by a write or by a `REQUIRE`. A hot counter whose script sometimes needed a page or another shard gave each of 31,157 counts once.
+- **On a full disk** (one node), scripts that only read were answered, and so was a resend under a saved token. Any other was refused, even one that only deletes, or that has written before and would not now.
 - **The sandbox.** We read all of its unsafe code, and tried 45 scripts with extreme arguments, weak tables, forged proxies and recursion through C. None crashed a node or ran a command that it may not.
 - 16,000 scripts in flight that each fetch or write megabytes, and 3,000 connections that hung up on slow scripts, gave waits under 150 ms.
 
@@ -76,4 +77,3 @@ election. That had just been mended when these runs ended, and we confirmed it. 
   514 MiB. Our guess is the clients' budget of 256 MiB, which counts neither the part of a buffer that was sent nor what the allocator keeps.
 - Two to eight connections with runaway scripts take all the threads for slow ones, and other slow scripts get `TRYAGAIN`.
 - A call's number in a `DECLINED` stops at 16,382.
-- Scripts on full disks were only read about, not run.
