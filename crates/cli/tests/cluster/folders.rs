@@ -83,9 +83,12 @@ fn a_node_refuses_a_config_in_which_its_shard_or_its_place_has_changed() {
     let config = fs::read_to_string(&path).unwrap();
     let one_shard = &config[..config.rfind("[[shards]]").unwrap()];
     let reordered = config.replace("s0a", "first").replace("s0b", "s0a").replace("first", "s0b");
-    for edited in [one_shard, &reordered] {
+    for (refusals, edited) in (1..).zip([one_shard, &reordered]) {
         fs::write(&path, edited).unwrap();
-        fails_saying(&mut skein(cluster.local.dir(), "up --detach"), "put back the cluster.toml");
+        // It may have ended before this returns.
+        drop(cluster.local.fault(Fault::Restart, "s0a"));
+        eventually("the node to end", || cluster.local.pid("s0a").is_none());
+        assert_eq!(cluster.log("s0a").matches("put back the cluster.toml").count(), refusals);
     }
     fs::write(&path, config).unwrap();
     cluster.local.start().unwrap();
