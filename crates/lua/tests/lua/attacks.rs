@@ -30,6 +30,9 @@ fn hostile_sources() -> Vec<(&'static str, String)> {
         ("OutOfSteps", format!("local a return a{}", " or a".repeat(50_000))),
         ("OutOfSteps", format!("local a if a then {} end", "elseif a then ".repeat(40_000))),
         ("OutOfSteps", format!("local a while a do {} end", "do break end ".repeat(40_000))),
+        // The longest chains that fit in a script of 256 KiB. A fast machine compiles them within its time.
+        ("OutOfSteps or _", format!("local a if a then {} end", "elseif a then ".repeat(18_000))),
+        ("OutOfSteps or _", format!("local a while a do {} end", "do break end ".repeat(20_000))),
         (
             "OutOfSteps or _",
             format!("{locals} return function() ").repeat(60) + &"x=x ".repeat(5000) + &"end ".repeat(60),
