@@ -32,7 +32,7 @@ pub mod world;
 pub use check::{Invariant, Violation};
 pub use coverage::Coverage;
 pub use disk::Disk;
-pub use load::Report;
+pub use load::{Family, Report};
 pub use run::{Run, STORAGE_RUNS_LEAK, run, run_load, run_storage, trace, trace_storage};
 pub use storm::eval;
 pub use sweep::{Summary, sweep};

@@ -8,7 +8,7 @@ use std::sync::Once;
 
 use crate::check::{Invariant, Verdict, Violation};
 use crate::coverage::Coverage;
-use crate::load::{Load, Report};
+use crate::load::{Family, Load, Report};
 use crate::storm::{Disks, Storm};
 use crate::world::{Line, World};
 
@@ -48,9 +48,9 @@ fn run_on(disks: Disks, seed: u64) -> Run {
     play(seed, &mut world, |world| weather_out(storm, world))
 }
 
-/// Plays the load run of `seed`. There is a report unless it failed before its end.
-pub fn run_load(seed: u64) -> (Run, Option<Report>) {
-    let (mut world, mut load) = Load::draw(seed);
+/// Plays the load run of `seed` in `family`. There is a report unless it failed before its end.
+pub fn run_load(family: Family, seed: u64) -> (Run, Option<Report>) {
+    let (mut world, mut load) = Load::draw(family, seed);
     (play(seed, &mut world, |world| load.play(world)), load.report)
 }
 

@@ -5,9 +5,10 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 
-use crate::{Coverage, Run, Violation};
+use crate::{Coverage, Invariant, Run, Violation};
 
-/// A sweep stops once this many seeds have failed. More would only be more of the same.
+/// A sweep stops once this many seeds have failed. More would only be more of the same. Load runs that miss a bound on
+/// speed do not count, for their number is the result.
 const MAX_FAILURES: usize = 20;
 
 /// What came of many seeds.
@@ -39,14 +40,14 @@ impl Summary {
 pub fn sweep(
     seeds: Range<u64>,
     jobs: NonZeroUsize,
-    run: fn(u64) -> Run,
+    run: impl Fn(u64) -> Run + Sync,
     mut progress: impl FnMut(&Summary),
 ) -> Summary {
     let (next, mut summary) = (AtomicU64::new(seeds.start), Summary::default());
     std::thread::scope(|scope| {
         let (sender, runs) = mpsc::sync_channel(64 * jobs.get());
         for _ in 0..jobs.get() {
-            let (sender, next) = (sender.clone(), &next);
+            let (sender, next, run) = (sender.clone(), &next, &run);
             let take = move || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&seed| seed < seeds.end);
             scope.spawn(move || {
                 std::iter::from_fn(take).try_for_each(|seed| sender.send((seed, run(seed))).ok())
@@ -56,7 +57,10 @@ pub fn sweep(
         for (seed, run) in runs {
             summary.add(seed, run);
             progress(&summary);
-            if summary.failures.len() >= MAX_FAILURES {
+            let is_slow = |it: &Violation| {
+                matches!(it.invariant, Invariant::Recovery | Invariant::Goodput | Invariant::Bystanders)
+            };
+            if summary.failures.iter().filter(|(_, violation)| !is_slow(violation)).count() >= MAX_FAILURES {
                 break;
             }
         }

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use anyhow::{bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use skein_sim::Family;
 
 use crate::options::parse_range;
 
@@ -20,9 +21,11 @@ pub struct Args {
     /// Play the seeds from A up to, but not including, B
     #[arg(long, group = "which", value_name = "A..B", value_parser = parse_range)]
     seeds: Option<Range<u64>>,
-    /// Play load runs: steady traffic and one fault, after which the backlog must drain in time
-    #[arg(long, conflicts_with_all = ["trace", "reach_all"])]
-    load: bool,
+    /// Play load runs: steady traffic and one fault, after which the backlog must drain in time. The families are
+    /// transfers (the default), large, hot-key and crowd
+    #[arg(long, conflicts_with_all = ["trace", "reach_all"], value_name = "FAMILY")]
+    #[arg(num_args = 0..=1, default_missing_value = "transfers", value_parser = parse_family)]
+    load: Option<(&'static str, Family)>,
     /// Play joint runs: nodes have the real log and store, on disks that fill up, hang and are damaged
     #[arg(long, conflicts_with = "load")]
     storage: bool,
@@ -37,14 +40,22 @@ pub struct Args {
     reach_all: bool,
 }
 
+fn parse_family(name: &str) -> Result<(&'static str, Family), String> {
+    let names = || Family::NAMED.map(|(name, _)| name).join(", ");
+    Family::NAMED
+        .into_iter()
+        .find(|(known, _)| *known == name)
+        .ok_or_else(|| format!("choose from {}", names()))
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
-    match args.seeds.clone() {
-        Some(seeds) => {
+    match (args.seeds.clone(), args.load) {
+        (Some(seeds), _) => {
             let jobs = args.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
             play_many(seeds, jobs, &args)
         }
-        None if args.load => play_load(args.seed.unwrap_or_default()),
-        None => play_one(args.seed.unwrap_or_default(), args.storage, args.trace),
+        (None, Some((_, family))) => play_load(family, args.seed.unwrap_or_default()),
+        (None, None) => play_one(args.seed.unwrap_or_default(), args.storage, args.trace),
     }
 }
 
@@ -66,8 +77,8 @@ fn play_one(seed: u64, storage: bool, trace: bool) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn play_load(seed: u64) -> anyhow::Result<()> {
-    let (run, report) = skein_sim::run_load(seed);
+fn play_load(family: Family, seed: u64) -> anyhow::Result<()> {
+    let (run, report) = skein_sim::run_load(family, seed);
     report.inspect(|report| say!("{report}"));
     match run.violation {
         Some(violation) => bail!("load seed {seed} breaks {violation}"),
@@ -85,10 +96,19 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} seeds, {eta} left")?;
     let bar = ProgressBar::new(seeds.end - seeds.start).with_style(style);
     let began = Instant::now();
-    let (run, options): (fn(u64) -> skein_sim::Run, _) = match (load, storage) {
-        (true, _) => (|seed| skein_sim::run_load(seed).0, "--load"),
-        (_, true) => (skein_sim::run_storage, "--storage --trace"),
-        _ => (skein_sim::run, "--trace"),
+    let run = |seed| match load {
+        Some((_, family)) => {
+            let (run, report) = skein_sim::run_load(family, seed);
+            report.inspect(|report| bar.suspend(|| say!("seed {seed}: {}", report.summary())));
+            run
+        }
+        None if storage => skein_sim::run_storage(seed),
+        None => skein_sim::run(seed),
+    };
+    let options = match load {
+        Some((name, _)) => format!("--load {name}"),
+        None if storage => "--storage --trace".into(),
+        None => "--trace".into(),
     };
     let summary = skein_sim::sweep(seeds, jobs, run, |so_far| bar.set_position(so_far.seeds));
     bar.finish_and_clear();

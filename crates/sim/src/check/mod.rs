@@ -56,6 +56,10 @@ pub enum Invariant {
     BoundedMemory,
     /// Soon after a fault under load, the backlog has drained and latency is back within its bound.
     Recovery,
+    /// Under overload the cluster goes on answering at nearly its capacity, and it does not refuse a fixed crowd.
+    Goodput,
+    /// Requests that need no failed shard, no key in doubt and no hot key are answered promptly.
+    Bystanders,
     /// No leader is replaced merely because there is too much to do.
     StableLeaders,
     /// The work in one turn of an event loop, and for one request, does not grow with the backlog.

@@ -1,10 +1,12 @@
 //! Open-loop clients. Requests arrive at random, however the cluster fares. After a refusal, a broken connection or a
 //! timeout, a client sends the same token to another node.
+//!
+//! Only the members of a [crowd](super::scenario::Fault::Crowd) are closed-loop.
 
-use skein_data::{Answer, Condition, Key, Op, Output, Token, TokenUse, Transaction};
+use skein_data::{Answer, Condition, Key, Op, Output, ShardId, SlotMap, Token, TokenUse, Transaction};
 use skein_protocol::{NodeId, Ticket};
 
-use super::scenario::{SECOND, Scenario, Skew, Workload};
+use super::scenario::{Hot, SECOND, Scenario, Skew, Workload};
 use crate::agenda::Agenda;
 use crate::check::Verdict;
 use crate::dice::Dice;
@@ -16,6 +18,9 @@ pub(super) struct Clients {
     nodes: Vec<NodeId>,
     /// Each holds its balance less the opening one, so that none needs to be set up.
     accounts: Vec<Key>,
+    /// One on shard 0, and one on shard 1.
+    hot_keys: [Key; 2],
+    hot_traffic: Option<HotTraffic>,
     /// For each account, its weight and those of all before it.
     weights: Vec<u64>,
     dice: Dice,
@@ -24,8 +29,8 @@ pub(super) struct Clients {
     pub rate: u64,
     /// In the order of their arrival.
     pub requests: Vec<Request>,
-    /// By ticket, the request that it was a try of.
-    tries: Vec<usize>,
+    /// By ticket.
+    pub tries: Vec<Try>,
     /// The requests that are neither answered nor given up.
     pub backlog: usize,
     max_backlog: usize,
@@ -33,11 +38,33 @@ pub(super) struct Clients {
     pub refusals: u64,
 }
 
+#[derive(Clone, Copy)]
+enum HotTraffic {
+    /// At this rate.
+    Open(Hot, u64),
+    Closed(Hot),
+}
+
+/// One copy of a request.
+pub(super) struct Try {
+    pub request: usize,
+    node: NodeId,
+    pub writes: bool,
+    pub sent_us: u64,
+    /// When its node replied, even if the client had stopped waiting.
+    pub replied_us: Option<u64>,
+}
+
 pub(super) struct Request {
     pub arrived_us: u64,
     /// `None` for good if it was shed or given up.
     pub answered_us: Option<u64>,
-    accounts: Vec<usize>,
+    /// The account `n` is on shard `n % shards`.
+    pub accounts: Vec<usize>,
+    pub is_hot: bool,
+    /// The clients had too many others to work on, and never sent it.
+    pub is_shed: bool,
+    pub first_node: NodeId,
     /// What is sent, until it is answered.
     transaction: Transaction,
     /// That is the read with which an optimistic transfer begins.
@@ -49,18 +76,37 @@ pub(super) struct Request {
 
 enum Timer {
     Arrival,
+    HotArrival,
     Timeout(Ticket),
     Resend(usize),
+}
+
+impl Request {
+    fn new(transaction: Transaction, node: NodeId, arrived_us: u64) -> Self {
+        Self {
+            arrived_us,
+            answered_us: None,
+            accounts: Vec::new(),
+            is_hot: false,
+            is_shed: false,
+            first_node: node,
+            transaction,
+            writes_next: false,
+            node,
+            awaited: None,
+        }
+    }
+
+    /// `u64::MAX` if it was never answered.
+    pub fn wait_us(&self) -> u64 {
+        self.answered_us.map_or(u64::MAX, |at_us| at_us - self.arrived_us)
+    }
 }
 
 impl Clients {
     pub fn new(scenario: &Scenario, rate: u64, world: &World, seed: u64) -> Self {
         let (workload, slots) = (scenario.workload.clone(), world.settings.slots);
-        let account = |number: usize| {
-            let shard = (number % usize::from(scenario.shards)) as u16;
-            let mut names = (0..).map(|salt| format!("{{{number}.{salt}}}"));
-            Key::data(names.find(|name| slots.shard_of(name.as_bytes()) == shard).expect("names never end"))
-        };
+        let account = |number: usize| key_on(scenario.shard_of(number), &number.to_string(), &slots);
         let weight = |rank: u64| match workload.skew {
             Skew::Even => 1,
             Skew::SquareRoot => (1_000_000_000_000 / rank).isqrt(),
@@ -76,6 +122,8 @@ impl Clients {
         Self {
             nodes: world.nodes().collect(),
             accounts: (0..workload.accounts).map(account).collect(),
+            hot_keys: [0, 1].map(|shard| key_on(shard, "hot", &slots)),
+            hot_traffic: None,
             weights: weights.collect(),
             workload,
             dice: Dice::new(seed),
@@ -102,6 +150,7 @@ impl Clients {
             }
             match self.agenda.pop_due(next_us) {
                 Some((_, Timer::Arrival)) => self.arrive(world),
+                Some((_, Timer::HotArrival)) => self.arrive_hot(world),
                 Some((_, Timer::Timeout(ticket))) => {
                     self.close(ticket).into_iter().for_each(|number| self.resend(number, world))
                 }
@@ -121,36 +170,82 @@ impl Clients {
         }
     }
 
+    pub fn start_hot_traffic(&mut self, hot: Hot, rate: u64, now_us: u64) {
+        self.hot_traffic = Some(HotTraffic::Open(hot, rate));
+        self.agenda.add(now_us, Timer::HotArrival);
+    }
+
+    pub fn start_crowd(&mut self, hot: Hot, clients: usize, world: &mut World) {
+        self.hot_traffic = Some(HotTraffic::Closed(hot));
+        for _ in 0..clients {
+            let node = self.first_node(0);
+            self.ask_hot(hot, node, world);
+        }
+    }
+
+    pub fn stop_hot_traffic(&mut self) {
+        self.hot_traffic = None;
+    }
+
+    fn plan_arrival(&mut self, timer: Timer, rate: u64, now_us: u64) {
+        // A geometric distribution stands in for the exponential one, for it needs no floating point.
+        let tenths =
+            1 + std::iter::repeat_with(|| self.dice.percent(90)).take_while(|&more| more).count() as u64;
+        self.agenda.add(now_us + (tenths * SECOND / 10 + rate / 2) / rate, timer);
+    }
+
+    fn first_node(&mut self, shard: ShardId) -> NodeId {
+        if self.workload.to_leader { NodeId { shard, replica: 0 } } else { self.dice.pick(&self.nodes) }
+    }
+
+    fn arrive_hot(&mut self, world: &mut World) {
+        let Some(HotTraffic::Open(hot, rate)) = self.hot_traffic else { return };
+        self.plan_arrival(Timer::HotArrival, rate, world.now_us());
+        let node = self.first_node(0);
+        self.ask_hot(hot, node, world);
+    }
+
+    fn ask_hot(&mut self, hot: Hot, node: NodeId, world: &mut World) {
+        let (number, [first, second]) = (self.requests.len(), self.hot_keys.clone());
+        let steps = match hot {
+            Hot::Pair => [first, second].map(|key| (key, Op::Set(number.to_string().into()))),
+            Hot::Counter => {
+                let shards = self.nodes.last().expect("a cluster has nodes").shard;
+                let shard = 1 + self.dice.index(shards.into()) as ShardId;
+                let wallet = key_on(shard, &format!("wallet{number}"), &world.settings.slots);
+                [(first, Op::Increment(1)), (wallet, Op::Add(-1))]
+            }
+        };
+        let request = Request::new(once(number, steps.into()), node, world.now_us());
+        self.begin(Request { is_hot: true, ..request }, world);
+    }
+
     fn arrive(&mut self, world: &mut World) {
         if self.rate == 0 {
             return;
         }
-        // A geometric distribution stands in for the exponential one, for it needs no floating point.
-        let tenths =
-            1 + std::iter::repeat_with(|| self.dice.percent(90)).take_while(|&more| more).count() as u64;
-        self.agenda.add(world.now_us() + (tenths * SECOND / 10 + self.rate / 2) / self.rate, Timer::Arrival);
-
+        self.plan_arrival(Timer::Arrival, self.rate, world.now_us());
         let (number, accounts) = (self.requests.len(), self.draw_accounts());
         let reads = self.dice.percent(self.workload.reads_percent);
         let writes_next = !reads && self.dice.percent(self.workload.optimistic_percent);
         let shard = world.settings.slots.shard_of(&self.accounts[accounts[0]].name);
-        let node =
-            if self.workload.to_leader { NodeId { shard, replica: 0 } } else { self.dice.pick(&self.nodes) };
+        let node = self.first_node(shard);
         let transaction =
             if reads || writes_next { self.read(&accounts) } else { self.transfer(number, &accounts) };
-        let (arrived_us, answered_us, awaited) = (world.now_us(), None, None);
-        self.requests.push(Request {
-            arrived_us,
-            answered_us,
-            accounts,
-            transaction,
-            writes_next,
-            node,
-            awaited,
-        });
-        if self.backlog < self.max_backlog {
+        self.begin(
+            Request { accounts, writes_next, ..Request::new(transaction, node, world.now_us()) },
+            world,
+        );
+    }
+
+    fn begin(&mut self, request: Request, world: &mut World) {
+        // Hot requests leave room for the others, as if they had their own pool of connections.
+        let has_room =
+            self.backlog < if request.is_hot { self.max_backlog * 3 / 4 } else { self.max_backlog };
+        self.requests.push(Request { is_shed: !has_room, ..request });
+        if has_room {
             self.backlog += 1;
-            self.send(number, world);
+            self.send(self.requests.len() - 1, world);
         }
     }
 
@@ -214,18 +309,30 @@ impl Clients {
         let request = &mut self.requests[number];
         request.awaited = world.submit(request.node, request.transaction.clone());
         let Some(ticket) = request.awaited else { return self.back_off(number, world.now_us()) };
-        self.tries.push(number);
-        self.agenda.add(world.now_us() + self.workload.timeout_us, Timer::Timeout(ticket));
+        let writes = request.transaction.writes();
+        self.tries.push(Try {
+            request: number,
+            node: request.node,
+            writes,
+            sent_us: world.now_us(),
+            replied_us: None,
+        });
+        if !(request.is_hot && matches!(self.hot_traffic, Some(HotTraffic::Closed(_)))) {
+            self.agenda.add(world.now_us() + self.workload.timeout_us, Timer::Timeout(ticket));
+        }
     }
 
     /// Stops waiting for a try. Returns its request, if the client was still waiting.
     fn close(&mut self, ticket: Ticket) -> Option<usize> {
-        let number = self.tries[ticket as usize];
+        let number = self.tries[ticket as usize].request;
         self.requests[number].awaited.take_if(|awaited| *awaited == ticket).map(|_| number)
     }
 
     fn on_reply(&mut self, ticket: Ticket, world: &mut World) {
-        let Some(number) = self.close(ticket) else { return };
+        self.tries[ticket as usize].replied_us = Some(world.now_us());
+        let Some(number) = self.close(ticket) else {
+            return world.note_timeout(self.tries[ticket as usize].node);
+        };
         let next = match (world.reply(ticket), self.requests[number].writes_next) {
             (Some(Ok(Answer::Committed(read))), true) => self.overwrite(number, read),
             (Some(Ok(_)), _) => None,
@@ -241,6 +348,15 @@ impl Clients {
         }
         (request.answered_us, request.transaction) = (Some(world.now_us()), Transaction::default());
         (self.backlog, self.answers) = (self.backlog - 1, self.answers + 1);
+        self.ask_again_in_crowd(number, world);
+    }
+
+    /// If the request that has just ended was one of a crowd's, its client sends the next.
+    fn ask_again_in_crowd(&mut self, ended: usize, world: &mut World) {
+        let Request { is_hot, first_node, .. } = self.requests[ended];
+        if let (true, Some(HotTraffic::Closed(hot))) = (is_hot, self.hot_traffic) {
+            self.ask_hot(hot, first_node, world);
+        }
     }
 
     fn back_off(&mut self, number: usize, now_us: u64) {
@@ -252,7 +368,7 @@ impl Clients {
         let request = &mut self.requests[number];
         if self.workload.give_up_us.is_some_and(|after_us| world.now_us() - request.arrived_us >= after_us) {
             self.backlog -= 1;
-            return;
+            return self.ask_again_in_crowd(number, world);
         }
         let last = request.node;
         while request.node == last {
@@ -260,6 +376,11 @@ impl Clients {
         }
         self.send(number, world);
     }
+}
+
+fn key_on(shard: ShardId, name: &str, slots: &SlotMap) -> Key {
+    let mut names = (0..).map(|salt| format!("{{{name}.{salt}}}"));
+    Key::data(names.find(|name| slots.shard_of(name.as_bytes()) == shard).expect("names never end"))
 }
 
 /// A transaction with a token, which lives with its first key.

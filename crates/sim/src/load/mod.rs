@@ -6,6 +6,7 @@
 mod clients;
 mod report;
 mod scenario;
+mod service;
 
 use skein_data::ShardId;
 use skein_protocol::NodeId;
@@ -13,7 +14,9 @@ use skein_protocol::NodeId;
 use self::clients::Clients;
 pub use self::report::Report;
 use self::report::{LATENCY_US, Period};
+pub use self::scenario::Family;
 use self::scenario::{DELAY_US, Fault, MS, SECOND, Scenario};
+use self::service::{Outage, Service};
 use crate::calm::settled;
 use crate::check::{Invariant, Verdict, Violation, ensure, serializability};
 use crate::dice::Dice;
@@ -52,28 +55,34 @@ struct Bench<'a> {
 
 impl Load {
     /// The cluster is a stand-in until [`Load::play`] has found the scale.
-    pub fn draw(seed: u64) -> (World, Self) {
+    pub fn draw(family: Family, seed: u64) -> (World, Self) {
         // Generators whose seeds are close begin with related numbers.
         let mut dice = Dice::new(Dice::new(seed).any());
-        let scenario = Scenario::draw(seed, &mut dice);
+        let scenario = Scenario::draw(family, seed, &mut dice);
         (scenario.cluster(0), Self { scenario, dice, report: None })
     }
 
     pub fn play(&mut self, world: &mut World) -> Verdict {
-        let rate = match self.scenario.rate {
-            Some(rate) => rate,
-            None => self.find_capacity()? * 7 / 10,
+        let (rate, capacity) = match self.scenario.rate {
+            Some(rate) => (rate, None),
+            None => self.find_capacity().map(|capacity| (capacity * 7 / 10, Some(capacity)))?,
         };
         *world = self.scenario.cluster(self.dice.any());
         let Scenario { fault, fault_us, .. } = self.scenario;
         let mut bench = Bench::start(&self.scenario, rate, world, self.dice.any())?;
         bench.run_period(SECOND, false)?;
-        bench.begin_fault(fault, fault_us);
+        let struck_us = bench.world.now_us();
+        let nodes = bench.begin_fault(fault, fault_us);
         bench.run(fault_us, true)?;
         bench.end_fault(fault);
         let healed_us = bench.world.now_us();
         bench.clients.rate = rate;
         bench.run(fault.recovery_us() + SECOND, false)?;
+        let now_us = bench.world.now_us();
+        if !report::is_prompt(&bench.clients.requests, now_us - SECOND, now_us - LATENCY_US) {
+            // It has missed its bound. Go on, to see whether it also outlasts the clients' own backlog.
+            bench.run(self.scenario.backlog_us().unwrap_or(0).saturating_sub(fault.recovery_us()), false)?;
+        }
         let last_arrival_us = bench.world.now_us();
         bench.clients.rate = 0;
         while bench.world.now_us() < last_arrival_us + DRAIN_US
@@ -87,21 +96,32 @@ impl Load {
             period.p99_us = report::p99_us(&clients.requests, period.began_us, period.ended_us);
         }
         let recovery_us = report::recovery_us(&clients.requests, healed_us, last_arrival_us);
-        let report =
-            self.report.insert(Report { scenario: self.scenario.clone(), rate, periods, recovery_us });
+        let refusals = periods.iter().map(|period| period.refusals).sum();
+        let outage = Outage { span_us: struck_us..healed_us, nodes, refusals };
+        let service = Service::of(&self.scenario, capacity, &clients, &outage);
+        let report = self.report.insert(Report {
+            scenario: self.scenario.clone(),
+            rate,
+            periods,
+            recovery_us,
+            service,
+        });
         serializability::check_without_search(&world.checkers.history)?;
         report.check_work()?;
         report.check_leaders()?;
         report.check_recovery()?;
         check_drained(&clients, world)?;
-        settled::check_converged(world)
+        settled::check_converged(world)?;
+        report.service.check()
     }
 
     /// The highest rate at which p99 is within its bound without a fault, to within a fifth.
     fn find_capacity(&mut self) -> Verdict<u64> {
-        let mut rate = HIGH_RATE;
+        let mut rate = HIGH_RATE.min(self.scenario.max_rate);
         while self.holds(rate)? {
-            if self.scenario.scale < MAX_SCALE {
+            if rate == self.scenario.max_rate {
+                return Ok(rate);
+            } else if self.scenario.scale < MAX_SCALE {
                 self.scenario.scale *= 2;
             } else {
                 rate = rate * 5 / 4;
@@ -128,7 +148,7 @@ impl Load {
                 return Ok(false);
             }
         }
-        Ok(report::p99_us(&clients.requests, BOOT_US, ends_us).is_some_and(|p99_us| p99_us <= LATENCY_US))
+        Ok(report::is_prompt(&clients.requests, BOOT_US, ends_us))
     }
 }
 
@@ -171,13 +191,19 @@ impl<'a> Bench<'a> {
         Ok(())
     }
 
-    fn begin_fault(&mut self, fault: Fault, for_us: u64) {
+    /// Returns the nodes that fail, if they are of one shard.
+    fn begin_fault(&mut self, fault: Fault, for_us: u64) -> Vec<NodeId> {
         let world = &mut *self.world;
+        let failed = match fault {
+            Fault::ShardDown(shard) | Fault::ShardPause(shard) => world.replicas_of(shard).collect(),
+            Fault::Cut(shard) => vec![world.leader(shard).unwrap_or(NodeId { shard, replica: 0 })],
+            _ => Vec::new(),
+        };
         match fault {
             Fault::ShardDown(shard) => world.replicas_of(shard).for_each(|node| self.kill(node)),
             Fault::ShardPause(shard) => self.pause(shard, for_us),
-            Fault::Cut(shard) => {
-                let leader = world.leader(shard).unwrap_or(NodeId { shard, replica: 0 });
+            Fault::Cut(_) => {
+                let leader = failed[0];
                 for node in world.nodes() {
                     world.hold(leader, node, for_us);
                     world.hold(node, leader, for_us);
@@ -189,10 +215,14 @@ impl<'a> Bench<'a> {
                 self.pause(shard, for_us);
                 self.clients.rate *= 3;
             }
+            Fault::HotKey(hot, rate) => self.clients.start_hot_traffic(hot, rate, world.now_us()),
+            Fault::Crowd(hot, clients) => self.clients.start_crowd(hot, clients, world),
         }
+        failed
     }
 
     fn end_fault(&mut self, fault: Fault) {
+        self.clients.stop_hot_traffic();
         if matches!(fault, Fault::CrashAll(_)) {
             self.world.nodes().for_each(|node| self.kill(node));
         }
@@ -216,13 +246,20 @@ mod tests {
 
     /// No planted bug has these effects, so they are staged.
     fn staged(change: fn(&mut Bench)) -> Verdict<Report> {
-        let scenario = Scenario { fault: Fault::Overload(1), ..Scenario::draw(0, &mut Dice::new(0)) };
+        let scenario =
+            Scenario { fault: Fault::Overload(1), ..Scenario::draw(Family::Transfers, 0, &mut Dice::new(0)) };
         let world = &mut scenario.cluster(0);
         let mut bench = Bench::start(&scenario, 2_000, world, 0)?;
         bench.run(PERIOD_US, false)?;
         change(&mut bench);
         bench.run(PERIOD_US, true)?;
-        Ok(Report { scenario, rate: 2_000, periods: bench.periods, recovery_us: None })
+        Ok(Report {
+            scenario,
+            rate: 2_000,
+            periods: bench.periods,
+            recovery_us: None,
+            service: Service::default(),
+        })
     }
 
     #[test]

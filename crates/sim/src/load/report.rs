@@ -6,6 +6,7 @@ use skein_protocol::Mark;
 
 use super::clients::Request;
 use super::scenario::{Fault, MS, SECOND, Scenario};
+use super::service::Service;
 use crate::check::{Invariant, Verdict, ensure};
 use crate::world::Meter;
 
@@ -27,6 +28,7 @@ pub struct Report {
     pub(super) periods: Vec<Period>,
     /// From the fault's end until p99 is within its bound in every later second. `None` if it is not in the last.
     pub(super) recovery_us: Option<u64>,
+    pub(super) service: Service,
 }
 
 #[derive(Clone, Debug)]
@@ -48,20 +50,19 @@ pub(super) struct Period {
 /// Of the requests that arrived in this span.
 pub(super) fn p99_us(requests: &[Request], from_us: u64, to_us: u64) -> Option<u64> {
     let [from, to] = [from_us, to_us].map(|at_us| requests.partition_point(|one| one.arrived_us < at_us));
-    let wait_us =
-        |request: &Request| request.answered_us.map_or(u64::MAX, |at_us| at_us - request.arrived_us);
-    let mut waits: Vec<_> = requests[from..to].iter().map(wait_us).collect();
+    let mut waits: Vec<_> = requests[from..to].iter().map(Request::wait_us).collect();
     waits.sort_unstable();
     Some(waits.iter().rev().nth(waits.len() / 100).copied().unwrap_or(0)).filter(|&p99_us| p99_us < u64::MAX)
+}
+
+pub(super) fn is_prompt(requests: &[Request], from_us: u64, to_us: u64) -> bool {
+    p99_us(requests, from_us, to_us).is_some_and(|us| us <= LATENCY_US)
 }
 
 /// Windows of a second start every 100 ms from `healed_us`, up to the one that ends with the arrivals.
 pub(super) fn recovery_us(requests: &[Request], healed_us: u64, last_arrival_us: u64) -> Option<u64> {
     let starts = (0..=(last_arrival_us - SECOND - healed_us) / (100 * MS)).rev().map(|step| step * 100 * MS);
-    let holds = |start_us: &u64| {
-        p99_us(requests, healed_us + start_us, healed_us + start_us + SECOND)
-            .is_some_and(|us| us <= LATENCY_US)
-    };
+    let holds = |start_us: &u64| is_prompt(requests, healed_us + start_us, healed_us + start_us + SECOND);
     starts.take_while(holds).last()
 }
 
@@ -98,14 +99,23 @@ impl Period {
 }
 
 impl Report {
+    /// The figures that have bounds, on one line.
+    pub fn summary(&self) -> String {
+        let patience = self.scenario.backlog_us().map(|us| format!(" (backlog {})", us / MS));
+        let (fault, recovery) = (self.scenario.fault, ms(self.recovery_us));
+        format!("{fault:?}, recovery ms {recovery}{}{}", patience.unwrap_or_default(), self.service)
+    }
+
     pub(super) fn check_recovery(&self) -> Verdict {
         let (fault, bound_us) = (self.scenario.fault, self.scenario.fault.recovery_us());
+        let is_backlog = self.recovery_us.is_some() && self.recovery_us <= self.scenario.backlog_us();
         ensure!(
             self.recovery_us.is_some_and(|took_us| took_us <= bound_us),
             Invariant::Recovery,
-            "p99 is not back within {} ms {} s after {fault:?}",
+            "p99 is not back within {} ms {} s after {fault:?}, {} when the clients' own backlog can have cleared",
             LATENCY_US / MS,
-            bound_us / SECOND
+            bound_us / SECOND,
+            if is_backlog { "but it is" } else { "nor" }
         );
         Ok(())
     }
@@ -142,9 +152,12 @@ impl Report {
     }
 }
 
+fn ms(us: Option<u64>) -> String {
+    us.map_or("never".into(), |us| (us / MS).to_string())
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let ms = |us: Option<u64>| us.map_or("never".into(), |us| (us / MS).to_string());
         writeln!(f, "{:?}\n{} requests a second", self.scenario, self.rate)?;
         writeln!(
             f,
@@ -170,6 +183,6 @@ impl fmt::Display for Report {
                 period.commonest_marks(),
             )?;
         }
-        write!(f, "recovery ms: {}", ms(self.recovery_us))
+        f.write_str(&self.summary())
     }
 }

@@ -16,12 +16,37 @@ pub(super) const DELAY_US: u64 = MS;
 /// No sound run comes near this.
 const MAX_EVENTS: u64 = 200_000_000;
 
+/// A kind of load run. Each has seeds of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    /// Transfers on 2 to 4 shards, and one fault.
+    Transfers,
+    /// The same on 60 shards, where a key has 180 delegates.
+    Large,
+    /// Cold transfers, and for a while more requests for a hot key than it can serve.
+    HotKey,
+    /// Cold transfers, and for a while a fixed number of clients that each keep one request for a hot key under way.
+    Crowd,
+}
+
+impl Family {
+    /// Each with its name on the command line.
+    pub const NAMED: [(&str, Self); 4] = [
+        ("transfers", Self::Transfers),
+        ("large", Self::Large),
+        ("hot-key", Self::HotKey),
+        ("crowd", Self::Crowd),
+    ];
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Scenario {
     pub shards: u16,
     pub scale: usize,
     /// Requests a second. If not given, it is 70% of the capacity.
     pub rate: Option<u64>,
+    /// The search for the capacity stops here, to keep the run short.
+    pub max_rate: u64,
     pub workload: Workload,
     pub fault: Fault,
     pub fault_us: u64,
@@ -66,17 +91,43 @@ pub(super) enum Fault {
     Overload(u64),
     /// The shard is paused under three times the rate, and at the end every node is killed and restarted.
     CrashAll(ShardId),
+    /// This many hot requests arrive each second, beside the workload.
+    HotKey(Hot, u64),
+    /// This many clients each send a hot request as soon as their last is answered. They never time out.
+    Crowd(Hot, usize),
+}
+
+/// A request for keys that the workload does not use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Hot {
+    /// `MSET` of the same two keys, on shards 0 and 1. Such requests commit one message delay apart at best.
+    Pair,
+    /// `INCR` of one key on shard 0, and an `ADD` to a cold wallet on another shard. Only processors limit these.
+    Counter,
+}
+
+impl Hot {
+    /// How many of them a cluster must answer in a second, if it is asked for more.
+    pub fn least_rate(self, scale: usize) -> u64 {
+        match self {
+            Self::Pair => SECOND / DELAY_US / 2,
+            Self::Counter => 16_000 / scale as u64,
+        }
+    }
 }
 
 impl Scenario {
-    /// Of every twenty seeds, the first two are the benchmark's named workloads, and the next two are fixed too.
-    pub fn draw(seed: u64, dice: &mut Dice) -> Self {
-        match seed % 20 {
-            0 => Self::tight_accounts(),
-            1 => Self::cross_shard_reads(),
-            2 => Self::busy_leaders(),
-            3 => Self::overloaded_leaders(),
-            _ => Self::random(dice),
+    /// Of every twenty seeds of transfers, the first two are the benchmark's named workloads, and the next two are fixed too.
+    pub fn draw(family: Family, seed: u64, dice: &mut Dice) -> Self {
+        match (family, seed % 20) {
+            (Family::Transfers, 0) => Self::tight_accounts(),
+            (Family::Transfers, 1) => Self::cross_shard_reads(),
+            (Family::Transfers, 2) => Self::busy_leaders(),
+            (Family::Transfers, 3) => Self::overloaded_leaders(),
+            (Family::Transfers, _) => Self::random(dice),
+            (Family::Large, _) => Self::large(dice),
+            (Family::HotKey, _) => Self::hot_key(seed),
+            (Family::Crowd, _) => Self::crowd(seed),
         }
     }
 
@@ -98,6 +149,7 @@ impl Scenario {
             shards: 4,
             scale: 2,
             rate: Some(2_400),
+            max_rate: u64::MAX,
             workload,
             fault: Fault::ShardDown(1),
             fault_us: SECOND,
@@ -119,6 +171,42 @@ impl Scenario {
 
     fn overloaded_leaders() -> Self {
         Self { fault: Fault::Overload(10), ..Self::busy_leaders() }
+    }
+
+    /// Light traffic on cold keys. Successive seeds go through the sizes of cluster, and both ways of choosing a node.
+    fn beside(fault: Fault, seed: u64) -> Self {
+        let tight = Self::tight_accounts();
+        let to_leader = seed % 2 == 1;
+        let workload = Workload {
+            accounts: 3_000,
+            balance: 1_000_000,
+            to_leader,
+            give_up_us: Some(500 * MS),
+            ..tight.workload
+        };
+        let shards = [2, 8, 60][(seed / 2 % 3) as usize];
+        Self { shards, scale: 1, rate: Some(1_000), workload, fault, fault_us: 3 * SECOND, ..tight }
+    }
+
+    fn hot_key(seed: u64) -> Self {
+        let (hot, rate) = [(Hot::Pair, 3_000), (Hot::Counter, 25_000)][(seed / 6 % 2) as usize];
+        Self { fault_us: 2 * SECOND, ..Self::beside(Fault::HotKey(hot, rate), seed) }
+    }
+
+    fn crowd(seed: u64) -> Self {
+        Self::beside(Fault::Crowd(Hot::Pair, [256, 64][(seed / 6 % 2) as usize]), seed)
+    }
+
+    /// Keys are few, so that they limit the rate.
+    fn large(dice: &mut Dice) -> Self {
+        let small = Self::random(dice);
+        let workload = Workload {
+            accounts: dice.pick(&[60, 120]),
+            balance: dice.pick(&[10, 20, 100]),
+            ..small.workload
+        };
+        let fault_us = small.fault_us.min(2 * SECOND);
+        Self { shards: 60, scale: 4, max_rate: 2_000, workload, fault_us, ..small }
     }
 
     fn random(dice: &mut Dice) -> Self {
@@ -148,10 +236,27 @@ impl Scenario {
         let lengths_ms: &[u64] = match fault {
             Fault::ShardDown(_) | Fault::ShardPause(_) => &[200, 1_000, 1_000, 3_000, 8_000],
             Fault::Cut(_) | Fault::PauseAll => &[200, 1_000, 3_000],
-            Fault::Overload(_) | Fault::CrashAll(_) => &[1_000, 2_000],
+            _ => &[1_000, 2_000],
         };
         let fault_us = dice.pick(lengths_ms) * MS;
-        Self { shards, scale: dice.pick(&[4, 8, 16]), rate: None, workload, fault, fault_us }
+        Self {
+            shards,
+            scale: dice.pick(&[4, 8, 16]),
+            rate: None,
+            max_rate: u64::MAX,
+            workload,
+            fault,
+            fault_us,
+        }
+    }
+
+    /// How long the clients' own backlog takes to clear at 70% of the capacity: 2.33 times the time for which they persist.
+    pub fn backlog_us(&self) -> Option<u64> {
+        self.workload.give_up_us.map(|give_up_us| give_up_us * 7 / 3)
+    }
+
+    pub fn shard_of(&self, account: usize) -> ShardId {
+        (account % usize::from(self.shards)) as ShardId
     }
 
     /// The most requests that the clients work on. They shed any more.

@@ -90,6 +90,7 @@ pub(crate) struct Process {
     pub store: Image,
     /// Clients' requests that wait for a turn of the event loop.
     pub(super) admission: Admission,
+    pub(super) impatient_until_us: u64,
     /// All else that does.
     pub(super) inputs: VecDeque<Input>,
     /// What the replica has been given in the turn that it works on, its steps before, and the true time at which that began.
@@ -176,6 +177,7 @@ impl World {
             replica: Rc::new(RefCell::new(replica)),
             store: store.unwrap_or_default(),
             admission,
+            impatient_until_us: 0,
             inputs: VecDeque::new(),
             work: None,
             turn: None,

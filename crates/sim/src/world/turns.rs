@@ -74,6 +74,12 @@ impl World {
         self.begin_turn(node)
     }
 
+    /// The node has found that a client hung up on a request. As a server does, it expects others to for a while.
+    pub(crate) fn note_timeout(&mut self, node: NodeId) {
+        let until_us = self.now_us + 2_000_000;
+        self.machine_mut(node).process.iter_mut().for_each(|process| process.impatient_until_us = until_us);
+    }
+
     /// Puts a client's request in line for the event loop, if there is room.
     fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) -> bool {
         let (mut request, now_us) = (Prepared::new(transaction, &self.settings.slots), self.now_us);
@@ -81,7 +87,7 @@ impl World {
         if self.dice.percent(self.weather.sparse_percent) {
             request.mark_sparse(true);
         }
-        if self.weather.are_clients_impatient {
+        if self.weather.are_clients_impatient || now_us < self.process(node).impatient_until_us {
             request.mark_impatient();
         }
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));

@@ -1,9 +1,11 @@
 //! The load runs whose workloads are fixed, and what a slow leader is spared.
 
+use skein_sim::Family;
+
 use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
 
-fn play(seed: u64) -> Outcome {
-    let (run, report) = skein_sim::run_load(seed);
+fn play(family: Family, seed: u64) -> Outcome {
+    let (run, report) = skein_sim::run_load(family, seed);
     let Some(violation) = run.violation else { return Ok(()) };
     report.inspect(|report| println!("{report}"));
     Err(violation.into())
@@ -11,27 +13,27 @@ fn play(seed: u64) -> Outcome {
 
 #[test]
 fn tight_accounts_recover() -> Outcome {
-    play(0)
+    play(Family::Transfers, 0)
 }
 
 #[test]
 fn reads_across_shards_recover() -> Outcome {
-    play(1)
+    play(Family::Transfers, 1)
 }
 
 #[test]
 fn busy_leaders_recover_from_a_pause() -> Outcome {
-    play(2)
+    play(Family::Transfers, 2)
 }
 
 #[test]
 fn busy_leaders_outlast_an_overload() -> Outcome {
-    play(3)
+    play(Family::Transfers, 3)
 }
 
 #[test]
 fn a_load_seed_replays_exactly() {
-    let played = || format!("{:?}", skein_sim::run_load(20));
+    let played = || format!("{:?}", skein_sim::run_load(Family::Transfers, 20));
     assert_eq!(std::thread::spawn(played).join().unwrap(), played());
 }
 
