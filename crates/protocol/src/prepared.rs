@@ -24,6 +24,8 @@ pub struct Prepared {
     /// It is sparse, and no command of its client waits behind it.
     pub(crate) is_last: bool,
     pub(crate) is_impatient: bool,
+    /// How long it stood in [line](crate::Admission), which counts towards its deadline.
+    pub(crate) waited_us: u64,
 }
 
 impl Prepared {
@@ -39,6 +41,7 @@ impl Prepared {
             is_sparse: false,
             is_last: false,
             is_impatient: false,
+            waited_us: 0,
         }
     }
 
@@ -113,8 +116,10 @@ pub struct Share {
     packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
     flushes: bool,
-    /// These two are sent, but not logged.
+    /// These three are sent, but not logged.
     is_sparse: bool,
+    /// Its request has spent half of the time to its deadline, and waited for a hot key.
+    pub(crate) is_urgent: bool,
     program: Option<Arc<Transaction>>,
     /// It means something only on this node, and is not sent.
     fetched: OnceLock<Fetched>,
@@ -157,6 +162,7 @@ impl Share {
             part,
             packed,
             is_sparse: false,
+            is_urgent: false,
             program: None,
             fetched: OnceLock::new(),
         }
@@ -228,15 +234,15 @@ impl Deref for Share {
 
 impl Serialize for Share {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.is_sparse, &self.program, self.packed()).serialize(serializer)
+        (self.is_sparse, self.is_urgent, &self.program, self.packed()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Share {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (is_sparse, program, packed) = <(bool, _, Packed)>::deserialize(deserializer)?;
+        let (is_sparse, is_urgent, program, packed) = <(bool, bool, _, Packed)>::deserialize(deserializer)?;
         let part = postcard::from_bytes(&packed.0).map_err(de::Error::custom)?;
-        Ok(Self { is_sparse, program, ..Self::new(part, packed.into()) })
+        Ok(Self { is_sparse, is_urgent, program, ..Self::new(part, packed.into()) })
     }
 }
 

@@ -12,6 +12,9 @@ pub const MAX_REPLICAS: usize = 5;
 
 const MS: u64 = 1_000;
 
+/// The usual [`Timing::refuse_us`].
+pub(crate) const DEADLINE_US: u64 = 700 * MS;
+
 /// Which transactions wait for one another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
@@ -108,7 +111,7 @@ pub struct Timing {
     /// The least time that a transaction may wait on another shard before it is got out of others' way. The bounds on a
     /// key's queue are multiples of it.
     pub patience_us: u64,
-    /// How long a request is held and retried before it is refused.
+    /// A request's deadline: how long after its arrival it may still wait or be tried again, before it is refused.
     pub refuse_us: u64,
     /// How often waiting transactions are looked over.
     pub sweep_us: u64,
@@ -139,7 +142,7 @@ impl Default for Timing {
             probe_us: 10 * MS,
             retry_us: 50 * MS,
             patience_us: 12 * MS,
-            refuse_us: 700 * MS,
+            refuse_us: DEADLINE_US,
             sweep_us: 3 * MS,
             forget_us: 1_000 * MS,
             reap_us: 500 * MS,

@@ -97,6 +97,7 @@ impl EventLoop {
         self.hear_peers(events);
         let requests = &mut self.requests;
         self.node.admission.lock().take(
+            now_us,
             |shard| self.replica.is_saturated(shard),
             |ticket, request| requests.push((ticket, request)),
         );

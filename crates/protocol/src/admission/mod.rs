@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use skein_data::ShardId;
 
-use self::line::{Line, Room};
+use self::line::Line;
 use crate::{Prepared, Ticket};
 
 /// The most requests, and about the most bytes, that the event loop takes in one turn: a few milliseconds' work.
@@ -56,43 +56,39 @@ impl Admission {
 
     /// Takes out the requests for which there is no room.
     pub fn refuse(&mut self, requests: &mut Vec<(Ticket, Prepared)>, now_us: u64) -> Vec<(Ticket, Prepared)> {
-        let Self { by_shard, bytes, .. } = self;
         let is_refused = |(_, request): &mut (_, Prepared)| {
-            let line = by_shard
-                .entry(Self::line_of(self.own, request))
-                .or_insert_with(|| Line::new(self.turn_requests));
+            let line = self.by_shard.entry(Self::line_of(self.own, request)).or_default();
             let is_reserved = request.is_sparse() && line.bytes < SPARSE_BYTES;
-            match line.room(now_us) {
-                _ if *bytes + line.bytes > MAX_BYTES && !is_reserved => true,
-                Room::Everything => false,
-                Room::Writes => !request.writes(),
-                Room::Nothing => true,
-            }
+            line.is_full(now_us) || (self.bytes + line.bytes > MAX_BYTES && !is_reserved)
         };
         requests.extract_if(.., is_refused).collect()
     }
 
     /// Puts requests in line.
     pub fn push(&mut self, requests: Vec<(Ticket, Prepared)>, now_us: u64) {
-        let Self { by_shard, turns, bytes, .. } = self;
         for (ticket, request) in requests {
             let id = Self::line_of(self.own, &request);
-            let line = by_shard.entry(id).or_insert_with(|| Line::new(self.turn_requests));
-            turns.extend(line.is_empty().then_some(id));
-            *bytes += request.size_bytes();
+            let line = self.by_shard.entry(id).or_default();
+            self.turns.extend(line.is_empty().then_some(id));
+            self.bytes += request.size_bytes();
             line.push(ticket, request, now_us);
         }
     }
 
     /// Gives up one turn's requests.
-    pub fn take(&mut self, is_saturated: impl Fn(ShardId) -> bool, mut take: impl FnMut(Ticket, Prepared)) {
+    pub fn take(
+        &mut self,
+        now_us: u64,
+        is_saturated: impl Fn(ShardId) -> bool,
+        mut take: impl FnMut(Ticket, Prepared),
+    ) {
         let Self { by_shard, turns, bytes, .. } = self;
         let (floor_bytes, mut taken, mut skipped) = (bytes.saturating_sub(TURN_BYTES), 0, 0);
         while taken < self.turn_requests && *bytes >= floor_bytes && skipped < turns.len() {
             let id = turns.pop_front().expect("some line has not been skipped");
             let line = by_shard.get_mut(&id).expect("only a line has turns");
             if may_move(line, &is_saturated) {
-                let (ticket, request) = line.pop().expect("an empty line has no turn");
+                let (ticket, request) = line.pop(now_us).expect("an empty line has no turn");
                 (*bytes, taken, skipped) = (*bytes - request.size_bytes(), taken + 1, 0);
                 take(ticket, request);
             } else {
@@ -109,7 +105,7 @@ impl Admission {
         turns.retain(|id| {
             let line = by_shard.get_mut(id).expect("only a line has turns");
             while expired.len() < TURN_REFUSALS && line.is_overdue(now_us) && !may_move(line, &is_saturated) {
-                let (ticket, request) = line.pop().expect("an empty line is not overdue");
+                let (ticket, request) = line.pop(now_us).expect("an empty line is not overdue");
                 *bytes -= request.size_bytes();
                 expired.push(ticket);
             }
@@ -120,8 +116,7 @@ impl Admission {
 
     /// Whether [`take`](Self::take) would give up any.
     pub fn has_more(&self, is_saturated: impl Fn(ShardId) -> bool) -> bool {
-        let Self { by_shard, turns, .. } = self;
-        turns.iter().any(|id| may_move(&by_shard[id], &is_saturated))
+        self.turns.iter().any(|id| may_move(&self.by_shard[id], &is_saturated))
     }
 }
 
@@ -153,7 +148,7 @@ mod tests {
         sparse[0].1.mark_sparse(true);
         admission
             .push([requests(0, &[1], 3), requests(0, &[0, 1], 3), sparse, requests(2, &[2], 1)].concat(), 0);
-        admission.take(|shard| shard == 1, |ticket, _| taken.push(ticket));
+        admission.take(0, |shard| shard == 1, |ticket, _| taken.push(ticket));
         assert_eq!(taken, [1, 2]);
         assert!(!admission.has_more(|shard| shard == 1) && admission.has_more(|_| false));
 
@@ -173,7 +168,7 @@ mod tests {
     }
 
     #[test]
-    fn work_for_other_shards_passes_a_hot_shards_standing_line() {
+    fn work_for_other_shards_passes_a_hot_shards_overdue_line() {
         for (own, hot, sound) in [(1, &[0, 1][..], &[0, 2][..]), (0, &[1], &[2]), (0, &[1], &[0])] {
             let (admission, now_us) = (&mut Admission::new(own, TURN_REQUESTS), 10_000_000);
             admission.push(requests(0, hot, 100 * TURN_REQUESTS), 0);
@@ -183,7 +178,7 @@ mod tests {
 
             admission.push(more, now_us);
             let mut taken = Vec::new();
-            admission.take(|_| false, |ticket, _| taken.push(ticket));
+            admission.take(now_us, |_| false, |ticket, _| taken.push(ticket));
             assert!(admission.has_more(|_| false));
             assert_eq!((&taken[..3], taken.len()), (&[0, 1, 0][..], TURN_REQUESTS));
         }

@@ -16,11 +16,11 @@ impl Delegate {
             return None;
         }
         let Attempt { job, sent_us, stranded, hot_keys, contended, .. } = self.sent.remove(&id.sequence)?;
-        self.hot_keys.on_ended(hot_keys, answered && !contended, cx);
+        self.hot_keys.on_ended(&hot_keys, answered && !contended, &self.queues, cx);
+        self.queues.wake(job.windows(&hot_keys));
         if !stranded {
-            // That a few sparse requests got past a flood does not show that the flood is being served.
-            let is_telling = !(job.load.is_sparse && self.is_one_of_few(&job, cx));
-            let sample = (answered && is_telling).then_some(Sample { sent_us, is_logged: !job.is_read() });
+            let met_hot_key = contended || !hot_keys.is_empty();
+            let sample = answered.then_some(Sample { sent_us, is_logged: !job.is_read(), met_hot_key });
             job.shards().for_each(|shard| self.windows.on_ended(shard, job.load, sample, cx));
             self.resumed |= job.load.bulk_bytes() > 0 && !self.held.is_empty();
         }
@@ -94,11 +94,11 @@ impl Delegate {
     pub fn on_contended(&mut self, id: TxnId, shard: ShardId, contention: Contention, cx: &mut Context) {
         let Some(Attempt { job, contended, resend, .. }) = self.attempt_mut(id, cx) else { return };
         let Some((_, part)) = job.parts.iter().find(|(other, _)| *other == shard).cloned() else { return };
-        let is_read = job.is_read();
+        let (is_read, width) = (job.is_read(), job.parts.len());
         // It has arrived, and is known to take long.
         (*contended, *resend) = (true, Backoff::new(cx.now_us, cx.timing.failover_us()));
         if !planted(Bug::DelegateIgnoresHotKeys) {
-            self.hot_keys.on_complaint(&part, contention, [id.sequence, self.next_sequence], cx);
+            self.hot_keys.on_complaint(&part, width, contention, [id.sequence, self.next_sequence], cx);
         }
         if is_read {
             self.on_outcome(id, &Outcome::Refused, cx);

@@ -1,8 +1,8 @@
 //! How much a delegate may have under way for a key of which a leader has complained.
 //!
 //! A leader [refuses](crate::delivery) what would wait too long at a key, but even a refused attempt costs log entries, and
-//! holds its other keys for a round trip. So the delegate gives such a key a **window**, for the kind of claim that was
-//! refused, and the requests beyond it wait here. The window halves with each complaint and grows with each answer. Below
+//! holds its other keys for a round trip. So the delegate gives such a key a **window**, for the [`Class`] of request that was
+//! refused, and the requests beyond it [wait](super::waiting). The window halves with each complaint and grows with answers. Below
 //! one request it turns into a pause between them, so that any number of delegates can share a key, and only an
 //! occasional probe goes to one that is held by a transaction in doubt.
 
@@ -11,34 +11,38 @@ use std::mem::{Discriminant, discriminant};
 use skein_data::{Claim, Key, Map};
 
 use super::Job;
-use super::queue::Queue;
-use super::refusals::HOLD_US;
+use super::waiting::Queues;
 use crate::context::Context;
 use crate::{Contention, Mark, Share};
 
-/// A window grows by one request for this many answers.
+/// A window grows by one request for this many answers, or more.
 const ANSWERS_PER_STEP: u32 = 4;
 
 /// The longest pause, in `patience_us`.
 const LONGEST_PAUSE: u64 = 4;
 
-/// A key, the way in which it is claimed, and whether across shards. Transactions of one shard take far less time there.
-pub(super) type Use = (Key, Discriminant<Claim>, bool);
+/// What has a window: a key, and one class of the requests for it.
+pub(super) type Use = (Key, Class);
+
+/// Transactions of one shard take far less time at a key than others, and reads and adds less than writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Class {
+    OneShard(Discriminant<Claim>),
+    TwoShards(Discriminant<Claim>),
+    /// Each holds so many keys that one of every kind from every delegate would be too many.
+    Wide,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct HotKeys {
     windows: Map<Use, Window>,
-    /// How many requests wait in them all.
-    waiting: usize,
-    /// The windows that may have room for one of those.
-    opened: Vec<Use>,
-    review_us: u64,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Window {
-    /// In answers; see [`ANSWERS_PER_STEP`].
     size: u32,
+    /// Since it last changed.
+    answers: u32,
     under_way: u32,
     pause_us: u64,
     resume_us: u64,
@@ -47,67 +51,55 @@ struct Window {
     complained_us: u64,
     /// Since when the key has been held by a transaction in doubt, if it is.
     stalled_since_us: Option<u64>,
-    /// When it last stopped being so.
-    freed_us: u64,
-    queue: Queue,
-}
-
-/// What is to be done with a request.
-pub(super) enum Admission {
-    /// It may go, and then counts in these windows.
-    Send(Vec<Use>),
-    Wait(Use),
-    Refuse,
 }
 
 impl Window {
     fn has_room(&self, cx: &Context) -> bool {
-        self.under_way < self.size / ANSWERS_PER_STEP && cx.now_us >= self.resume_us
+        self.under_way < self.size && cx.now_us >= self.resume_us
     }
 
-    /// Which requests have waited long enough. A wait for a transaction in doubt counts from the start of the doubt.
-    fn expiry(&self, cx: &Context) -> impl Fn(&Job) -> bool + use<> {
-        let (now_us, freed_us) = (cx.now_us, self.freed_us);
-        let patience_us = if self.queue.is_overloaded(cx) { HOLD_US } else { cx.timing.failover_us() };
-        let is_lost = self.stalled_since_us.map(|since_us| now_us - since_us > cx.timing.failover_us());
-        move |job| {
-            let patience_us = if job.is_impatient { HOLD_US } else { patience_us };
-            is_lost.unwrap_or(job.parked_us.is_some_and(|at_us| now_us - at_us.max(freed_us) > patience_us))
+    /// While the key is congested it grows by one request in a round trip, for only then do all delegates come to equal shares.
+    fn grow(&mut self, cx: &Context) {
+        let is_congested = cx.now_us - self.complained_us < cx.timing.failover_us();
+        self.answers += 1;
+        if self.answers >= ANSWERS_PER_STEP && (self.answers >= self.size || !is_congested) {
+            (self.size, self.answers) = (self.size + 1, 0);
         }
     }
 }
 
-fn uses(part: &Share) -> impl Iterator<Item = Use> {
-    let is_cross_shard = part.ration_bytes.is_some();
-    part.claims().into_iter().map(move |(key, claim)| (key, discriminant(&claim), is_cross_shard))
+/// Those of a part of a transaction with `width` shards.
+fn uses(part: &Share, width: usize) -> impl Iterator<Item = Use> {
+    let class = move |claim: &Claim| match width {
+        1 => Class::OneShard(discriminant(claim)),
+        2 => Class::TwoShards(discriminant(claim)),
+        _ => Class::Wide,
+    };
+    part.claims().into_iter().map(move |(key, claim)| (key, class(&claim)))
 }
 
 impl HotKeys {
-    pub fn waiting(&self) -> usize {
-        self.waiting
-    }
-
-    #[inline]
-    pub fn admit(&self, job: &Job, cx: &Context) -> Admission {
-        if self.windows.is_empty() { Admission::Send(Vec::new()) } else { self.look_up(job, cx) }
-    }
-
-    fn look_up(&self, job: &Job, cx: &Context) -> Admission {
-        let (mut open, mut shut) = (Vec::new(), None);
-        for usage in job.parts.iter().flat_map(|(_, part)| uses(part)) {
-            match self.windows.get(&usage) {
-                None => {}
-                Some(window) if window.has_room(cx) => open.push(usage),
-                Some(window) if window.expiry(cx)(job) => return Admission::Refuse,
-                Some(_) => shut = shut.or(Some(usage)),
-            }
+    /// The windows in which a request would count, or else one that has no room for it.
+    pub fn admit(&self, job: &Job, queues: &Queues, cx: &Context) -> Result<Vec<Use>, Use> {
+        if self.windows.is_empty() {
+            return Ok(Vec::new());
         }
-        shut.map_or(Admission::Send(open), Admission::Wait)
+        let all = job.parts.iter().flat_map(|(_, part)| uses(part, job.parts.len()));
+        let hot: Vec<_> = all.filter(|usage| self.windows.contains_key(usage)).collect();
+        let shut = hot.iter().filter(|usage| !self.has_room(usage, cx));
+        // Requests for the same keys must share a queue, or those in one could keep passing those in the other.
+        let worst = shut.min_by_key(|usage| (!self.is_lost(usage, cx), !queues.has_any_for(usage)));
+        worst.cloned().map_or(Ok(hot), Err)
     }
 
-    pub fn park(&mut self, usage: &Use, job: Job, cx: &Context) {
-        self.windows.get_mut(usage).expect("a request waits for a window that exists").queue.push(job, cx);
-        self.waiting += 1;
+    pub fn has_room(&self, usage: &Use, cx: &Context) -> bool {
+        self.windows.get(usage).is_none_or(|window| window.has_room(cx))
+    }
+
+    /// Whether a transaction in doubt has held the key for longer than a failover takes.
+    pub fn is_lost(&self, usage: &Use, cx: &Context) -> bool {
+        let since_us = self.windows.get(usage).and_then(|window| window.stalled_since_us);
+        since_us.is_some_and(|since_us| cx.now_us - since_us > cx.timing.failover_us())
     }
 
     pub fn on_sent(&mut self, uses: &[Use]) {
@@ -117,24 +109,19 @@ impl HotKeys {
     }
 
     /// `answered` says that the attempt has had its turn at all its keys.
-    pub fn on_ended(&mut self, uses: Vec<Use>, answered: bool, cx: &Context) {
+    pub fn on_ended(&mut self, uses: &[Use], answered: bool, queues: &Queues, cx: &Context) {
         for usage in uses {
             // The window may have been dropped since, and even made anew.
-            let Some(window) = self.windows.get_mut(&usage) else { continue };
-            if let Some(since_us) = window.stalled_since_us.take_if(|_| answered) {
-                // Behind a longer doubt nobody has been waiting, and an add that passes it must not extend the others' waits.
-                if cx.now_us - since_us <= cx.timing.failover_us() {
-                    window.freed_us = cx.now_us;
-                }
+            let Some(window) = self.windows.get_mut(usage) else { continue };
+            if window.stalled_since_us.take_if(|_| answered).is_some() {
                 window.pause_us = 0;
             } else if answered && window.pause_us > 0 {
                 window.pause_us = (window.pause_us / 2).saturating_sub(cx.timing.patience_us / 2);
                 window.resume_us = cx.now_us + window.pause_us;
-            } else if answered && !window.has_room(cx) {
-                window.size += 1;
+            } else if answered && (queues.has_any_for(usage) || !window.has_room(cx)) {
+                window.grow(cx);
             }
             window.under_way = window.under_way.saturating_sub(1);
-            self.opened.extend((!window.queue.is_empty()).then_some(usage));
         }
     }
 
@@ -142,70 +129,36 @@ impl HotKeys {
     pub fn on_complaint(
         &mut self,
         part: &Share,
+        width: usize,
         Contention { at, stalled_us }: Contention,
         [sequence, next_sequence]: [u64; 2],
         cx: &mut Context,
     ) {
         let key =
             part.steps.get(at as usize).map(|step| &step.key).or(part.token.as_ref().map(|token| &token.key));
-        let Some(usage) = uses(part).find(|(other, ..)| Some(other) == key) else { return };
-        let window = self
-            .windows
-            .entry(usage)
-            .or_insert_with(|| Window { size: 4 * ANSWERS_PER_STEP, ..Window::default() });
+        let Some(usage) = uses(part, width).find(|(other, ..)| Some(other) == key) else { return };
+        let window = self.windows.entry(usage).or_insert_with(|| Window { size: 4, ..Window::default() });
         window.complained_us = cx.now_us;
         if sequence < window.narrowed_before {
             return;
         }
         cx.mark(Mark::KeyWindowNarrowed);
-        window.narrowed_before = next_sequence;
+        (window.narrowed_before, window.answers) = (next_sequence, 0);
         window.stalled_since_us = stalled_us.map(|stalled_us| cx.now_us.saturating_sub(stalled_us));
-        if stalled_us.is_none() && window.size >= 2 * ANSWERS_PER_STEP {
+        if stalled_us.is_none() && window.size >= 2 {
             window.size /= 2;
         } else {
             let patience_us = cx.timing.patience_us;
-            window.size = ANSWERS_PER_STEP;
+            window.size = 1;
             window.pause_us = (2 * window.pause_us).clamp(patience_us, LONGEST_PAUSE * patience_us);
             window.resume_us = cx.now_us + window.pause_us;
         }
     }
 
-    /// The next request whose window has room for it. It may yet have to wait for another.
-    pub fn poll(&mut self, cx: &Context) -> Option<Job> {
-        while let Some(usage) = self.opened.last() {
-            let window = self.windows.get_mut(usage).filter(|window| window.has_room(cx));
-            if let Some(job) = window.and_then(|window| window.queue.pop(cx)) {
-                self.waiting -= 1;
-                return Some(job);
-            }
-            self.opened.pop();
-        }
-        None
-    }
-
-    /// Ends pauses, drops the windows of keys that have cooled, and gives back the requests that should wait no longer.
-    pub fn sweep(&mut self, cx: &mut Context) -> Vec<Job> {
-        let reviews = cx.now_us >= self.review_us;
+    /// Drops the windows of keys that have cooled. One with a queue stays, or all of that would go out at once.
+    pub fn sweep(&mut self, queues: &Queues, cx: &mut Context) {
         cx.count_steps(self.windows.len());
-        let (now_us, refuse_us, mut released) = (cx.now_us, cx.timing.refuse_us, Vec::new());
-        if reviews {
-            self.review_us = now_us + cx.timing.patience_us;
-        }
-        self.windows.retain(|usage, window| {
-            if now_us - window.complained_us > refuse_us {
-                released.extend(window.queue.take_all());
-                return false;
-            }
-            if reviews {
-                let has_expired = window.expiry(cx);
-                released.extend(
-                    window.queue.expire(|job| has_expired(job) || now_us - job.came_us > refuse_us, cx),
-                );
-            }
-            self.opened.extend((window.has_room(cx) && !window.queue.is_empty()).then(|| usage.clone()));
-            true
-        });
-        self.waiting -= released.len();
-        released
+        let is_hot = |window: &Window| cx.now_us - window.complained_us <= cx.timing.refuse_us;
+        self.windows.retain(|usage, window| is_hot(window) || queues.has_any_for(usage));
     }
 }

@@ -5,14 +5,16 @@
 //! of its parts provably never left this node. Until then the delegate asks again, for as long as it takes.
 //! What it can do for a client whose shard is down is not to send at all: it **holds** the request for as long
 //! as a failover takes, and then refuses it. Requests also wait here for the windows of their shards ([`windows`]) and of
-//! their [`hot_keys`], because here they hold nothing.
+//! their [`hot_keys`], because here they hold nothing. [`waiting`] has all the reasons to wait, and the deadline.
 
 mod endings;
 mod hot_keys;
-mod queue;
 mod refusals;
 mod room;
 mod sequels;
+#[cfg(test)]
+mod tests;
+mod waiting;
 mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,10 +24,11 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Answer, Map, Part, ShardId, Verdict, Walked};
 use smallvec::{SmallVec, smallvec};
 
-use self::hot_keys::{Admission, HotKeys, Use};
-use self::refusals::Refusals;
+use self::hot_keys::{HotKeys, Use};
+use self::refusals::{HOLD_US, Refusals};
 use self::room::{Load, Room};
 use self::sequels::{Asker, Walker};
+use self::waiting::{Queues, Wait};
 use self::windows::Windows;
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::multicast::Directory;
@@ -49,7 +52,8 @@ pub(crate) struct Delegate {
     sent: Map<u64, Attempt>,
     windows: Windows,
     hot_keys: HotKeys,
-    /// Requests that wait for a shard, or for their next attempt.
+    queues: Queues,
+    /// Requests that wait for anything but a window. Each sweep looks at them again.
     held: Vec<Job>,
     /// One of those can go at once.
     resumed: bool,
@@ -71,12 +75,12 @@ struct Job {
     load: Load,
     /// Its client waits for nothing else.
     is_last: bool,
-    is_impatient: bool,
+    /// When it reached this node.
     came_us: u64,
+    /// After this it is not kept waiting or sent, but refused.
+    deadline_us: u64,
     /// It is not sent before then.
     not_before_us: u64,
-    /// When it first had to wait for a window.
-    parked_us: Option<u64>,
     refusals: u32,
 }
 
@@ -103,24 +107,14 @@ struct Attempt {
 
 impl Job {
     #[inline]
-    fn new(
-        asker: Asker,
-        Prepared { shares: parts, writes, bytes, is_sparse, is_last, is_impatient, .. }: Prepared,
-        cx: &Context,
-    ) -> Self {
+    fn new(asker: Asker, request: Prepared, cx: &Context) -> Self {
+        let Prepared { shares: parts, writes, bytes, is_sparse, is_last, is_impatient, .. } = request;
         let load = Load::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
-        Self {
-            asker,
-            parts,
-            writes,
-            load,
-            is_last,
-            is_impatient,
-            came_us: cx.now_us,
-            not_before_us: 0,
-            parked_us: None,
-            refusals: 0,
-        }
+        let came_us = cx.now_us.saturating_sub(request.waited_us);
+        // A timeout costs a client with one request its connection, which is worse for everybody than a refusal.
+        let allowed_us = if is_impatient && is_sparse { HOLD_US } else { u64::MAX };
+        let deadline_us = came_us + allowed_us.min(cx.timing.refuse_us);
+        Self { asker, parts, writes, load, is_last, came_us, deadline_us, not_before_us: 0, refusals: 0 }
     }
 
     /// A read of one shard needs no place in the log. A read of several is a transaction like any other.
@@ -128,8 +122,17 @@ impl Job {
         !self.writes && self.parts.len() == 1
     }
 
+    fn is_overdue(&self, cx: &Context) -> bool {
+        cx.now_us > self.deadline_us
+    }
+
     fn shards(&self) -> impl Iterator<Item = ShardId> {
         self.parts.iter().map(|(shard, _)| *shard)
+    }
+
+    /// Those in which an attempt counts.
+    fn windows(&self, hot_keys: &[Use]) -> impl Iterator<Item = Wait> {
+        self.shards().map(Wait::Shard).chain(hot_keys.iter().cloned().map(Wait::Key))
     }
 
     /// Whether it is harmless, or all its shards are known to have leaders. Those that are not are all asked at once.
@@ -154,9 +157,12 @@ impl Job {
         Ok(())
     }
 
-    /// The shard that has been in doubt for longest, and for how long.
-    fn doubted(&self, directory: &Directory, cx: &Context) -> Option<(u64, ShardId)> {
-        self.shards().filter_map(|shard| Some((directory.doubted_us(shard, cx)?, shard))).max()
+    /// The shard that has been in doubt for longest.
+    fn doubted(&self, directory: &Directory, cx: &Context) -> Option<ShardId> {
+        self.shards()
+            .filter_map(|shard| Some((directory.doubted_us(shard, cx)?, shard)))
+            .max()
+            .map(|(_, shard)| shard)
     }
 }
 
@@ -195,11 +201,7 @@ impl Attempt {
 
 impl Delegate {
     pub fn requests(&self) -> usize {
-        self.sent.len()
-            + self.held.len()
-            + self.hot_keys.waiting()
-            + self.windows.waiting()
-            + self.refusals.waiting()
+        self.sent.len() + self.held.len() + self.queues.len() + self.refusals.waiting()
     }
 
     /// The attempts under way for requests that came before `before_us`.
@@ -219,7 +221,7 @@ impl Delegate {
     }
 
     pub fn is_saturated(&self, shard: ShardId) -> bool {
-        self.windows.is_saturated(shard)
+        self.windows.is_saturated(shard, self.queues.len_of(&Wait::Shard(shard)))
     }
 
     pub fn set_incarnation(&mut self, incarnation: Option<u32>, cx: &Context) {
@@ -235,14 +237,8 @@ impl Delegate {
         TxnId { delegate: cx.me, incarnation: self.incarnation.unwrap_or(0), sequence }
     }
 
-    pub fn submit(
-        &mut self,
-        ticket: Ticket,
-        transaction: Prepared,
-        directory: &mut Directory,
-        cx: &mut Context,
-    ) {
-        let mut job = Job::new(Asker::Client(ticket), transaction, cx);
+    pub fn submit(&mut self, ticket: Ticket, request: Prepared, directory: &mut Directory, cx: &mut Context) {
+        let mut job = Job::new(Asker::Client(ticket), request, cx);
         if !self.room.admits(job.load, &cx.settings.limits) {
             return cx.emit(Effect::Reply(ticket, Err(Refusal::Overloaded)));
         }
@@ -258,67 +254,11 @@ impl Delegate {
         self.dispatch(job, directory, cx);
     }
 
-    /// Sends, holds or refuses a request of which no attempt is under way.
-    fn dispatch(&mut self, mut job: Job, directory: &mut Directory, cx: &mut Context) {
-        if let Err(shard) = job.fit_full_shards(directory, cx) {
-            return self.reply(job, Err(Refusal::DiskFull(shard)), cx);
+    fn attempt(&mut self, mut job: Job, hot_keys: Vec<Use>, directory: &mut Directory, cx: &mut Context) {
+        // A leader favours these, which evens out the waits at all the delegates that share a key.
+        if !hot_keys.is_empty() && cx.now_us - job.came_us > cx.timing.refuse_us / 2 {
+            job.parts.iter_mut().for_each(|(_, part)| Arc::make_mut(part).is_urgent = true);
         }
-        let refuse_us = cx.timing.refuse_us;
-        let overdue = cx.now_us - job.came_us > refuse_us;
-        match job.doubted(directory, cx) {
-            _ if self.incarnation.is_none() && (overdue || cx.now_us > refuse_us) => {
-                self.reply(job, Err(Refusal::Recovering), cx);
-            }
-            Some((doubted_us, shard)) if overdue || doubted_us > cx.timing.failover_us() => {
-                self.reply(job, Err(Refusal::Unreachable(shard)), cx);
-            }
-            None if overdue => self.reply(job, Err(Refusal::Blocked), cx),
-            None if self.incarnation.is_none() || cx.now_us < job.not_before_us => self.held.push(job),
-            None if job.refusals > 0 && job.needs_silent_shard(directory, cx) => self.held.push(job),
-            None if !job.may_be_sent(directory, cx) => self.held.push(job),
-            // Before its keys are looked at, for it may have thousands, and comes by here at every sweep.
-            None if self.waits_for_bulk(&job) && self.held.len() < cx.settings.limits.held => {
-                self.held.push(job)
-            }
-            None => match self.hot_keys.admit(&job, cx) {
-                Admission::Refuse => self.reply(job, Err(Refusal::Blocked), cx),
-                Admission::Wait(usage) => self.hot_keys.park(&usage, job, cx),
-                Admission::Send(uses) => self.send_or_queue(job, uses, directory, cx),
-            },
-            Some(_) => self.held.push(job),
-        }
-    }
-
-    fn send_or_queue(&mut self, job: Job, hot_keys: Vec<Use>, directory: &mut Directory, cx: &mut Context) {
-        let full = job.shards().find(|&shard| !self.windows.has_room(shard));
-        // A shard's window may be full of requests that wait for other shards. So that it can open again, a few that need
-        // no other shard always go.
-        let full = full.filter(|_| !self.is_one_of_few(&job, cx) || planted(Bug::WindowShutsOutItsOwnShard));
-        let refused = match full {
-            Some(shard) => self.windows.park(shard, job, cx),
-            None if job.load.bulk_bytes() == 0
-                || job.shards().all(|shard| self.windows.has_room_for_bulk(shard)) =>
-            {
-                return self.attempt(job, hot_keys, directory, cx);
-            }
-            None if self.held.len() < cx.settings.limits.held => return self.held.push(job),
-            None => Some(job),
-        };
-        refused.into_iter().for_each(|job| self.reply(job, Err(Refusal::Overloaded), cx));
-    }
-
-    /// Whether it is bulky, and its shards' windows have room for all but its bytes.
-    fn waits_for_bulk(&self, job: &Job) -> bool {
-        job.load.bulk_bytes() > 0
-            && job.shards().all(|shard| self.windows.has_room(shard))
-            && !job.shards().all(|shard| self.windows.has_room_for_bulk(shard))
-    }
-
-    fn is_one_of_few(&self, job: &Job, cx: &Context) -> bool {
-        job.parts.len() == 1 && self.room.requests_like(job.load) <= cx.settings.limits.least_window
-    }
-
-    fn attempt(&mut self, job: Job, hot_keys: Vec<Use>, directory: &mut Directory, cx: &mut Context) {
         let id = self.id(self.next_sequence, cx);
         self.next_sequence += 1;
         cx.trace(|| job.sent_as(id));
@@ -330,6 +270,7 @@ impl Delegate {
         let resend = Backoff::new(cx.now_us, 2 * cx.timing.retry_us + sending_us);
         let copies = job.parts.iter().map(|_| 0).collect();
         self.hot_keys.on_sent(&hot_keys);
+        self.queues.on_sent(job.windows(&hot_keys), cx);
         let mut attempt = Attempt {
             copies,
             origins: job.shards().map(|shard| directory.origin(shard, cx)).collect(),
@@ -357,22 +298,6 @@ impl Delegate {
 
     pub fn on_leader_verified(&mut self) {
         self.resumed |= !self.held.is_empty();
-    }
-
-    /// Sends what has become ready since the last call.
-    pub fn advance(&mut self, directory: &mut Directory, cx: &mut Context) {
-        if self.resumed {
-            self.dispatch_held(directory, cx);
-        }
-        while let Some(job) = self.hot_keys.poll(cx).or_else(|| self.windows.poll(cx)) {
-            self.dispatch(job, directory, cx);
-        }
-    }
-
-    fn dispatch_held(&mut self, directory: &mut Directory, cx: &mut Context) {
-        self.resumed = false;
-        cx.count_steps(self.held.len());
-        std::mem::take(&mut self.held).into_iter().for_each(|job| self.dispatch(job, directory, cx));
     }
 
     /// Whether anything is waiting that [`Delegate::sweep`] should look at.
@@ -423,14 +348,9 @@ impl Delegate {
         while let Some((job, refusal)) = self.refusals.poll(cx) {
             self.answer(job, Err(refusal), cx);
         }
-        self.held.extend(self.hot_keys.sweep(cx));
-        self.windows.review(directory, cx);
-        for job in self.windows.expire(directory, cx) {
-            match job.doubted(directory, cx) {
-                Some(_) => self.held.push(job),
-                None => self.reply(job, Err(Refusal::Overloaded), cx),
-            }
-        }
+        self.hot_keys.sweep(&self.queues, cx);
+        self.windows.review(|shard| self.queues.len_of(&Wait::Shard(shard)) > 0, directory, cx);
+        self.sweep_queues(directory, cx);
         self.dispatch_held(directory, cx);
         let due = cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch;
         if due && !planted(Bug::NeverReleases) {

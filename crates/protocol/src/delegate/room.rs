@@ -30,12 +30,8 @@ pub(super) struct Load {
 impl Load {
     pub fn new(shards: impl ExactSizeIterator<Item = ShardId>, bytes: usize, is_sparse: bool) -> Self {
         let width = shards.len();
-        Self {
-            route: shards.fold(0, |route, shard| route << 16 | (u64::from(shard) + 1)),
-            is_sparse,
-            width,
-            bytes,
-        }
+        let route = shards.fold(0, |route, shard| route << 16 | (u64::from(shard) + 1));
+        Self { route, is_sparse, width, bytes }
     }
 
     fn key(self) -> (u64, bool) {

@@ -2,7 +2,7 @@
 //!
 //! A node's own admission control notices only when that node is the bottleneck. If another shard, a disk or the network
 //! is, work piles up behind it until all of it is overdue, is abandoned and comes back as retries, and nothing ever
-//! finishes. So each shard has a **window**, which follows the delay, and the requests beyond it wait here:
+//! finishes. So each shard has a **window**, which follows the delay, and the requests beyond it [wait](super::waiting):
 //!
 //! - It grows with each answer that took little longer than the quickest of late.
 //! - It halves when most answers take much longer, or none come.
@@ -21,9 +21,6 @@ use std::collections::BTreeMap;
 use skein_data::ShardId;
 use skein_data::planted::{Bug, planted};
 
-use super::Job;
-use super::queue::Queue;
-use super::refusals::HOLD_US;
 use super::room::Load;
 use crate::Mark;
 use crate::context::Context;
@@ -43,14 +40,10 @@ const HEADROOM: usize = 4;
 pub(super) struct Windows {
     /// Only the shards that have been used lately.
     shards: BTreeMap<ShardId, Window>,
-    /// How many requests wait in them all.
-    waiting: usize,
-    /// The windows that may have room for one of those.
-    opened: Vec<ShardId>,
     review_us: u64,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct Window {
     size: usize,
     under_way: usize,
@@ -68,9 +61,6 @@ struct Window {
     late: usize,
     /// Some answer was late, if only one from before the last narrowing.
     was_slow: bool,
-    queue: Queue,
-    /// Since when no review has found the queue empty.
-    standing_since_us: Option<u64>,
 }
 
 /// How an attempt ended.
@@ -79,42 +69,25 @@ pub(super) struct Sample {
     pub sent_us: u64,
     /// It went through the log, and so was not quicker than others can be.
     pub is_logged: bool,
+    /// Its delay is that key's, which has a window of its own. It must not narrow the shard's for cold traffic.
+    pub met_hot_key: bool,
 }
 
 impl Window {
     fn new(cx: &Context) -> Self {
-        Self {
-            size: HEADROOM * cx.settings.limits.least_window,
-            under_way: 0,
-            small_bytes: 0,
-            bulk_bytes: 0,
-            peak: 0,
-            base_us: None,
-            sized_us: 0,
-            was_empty: true,
-            prompt: 0,
-            late: 0,
-            was_slow: false,
-            queue: Queue::default(),
-            standing_since_us: None,
-        }
+        Self { size: HEADROOM * cx.settings.limits.least_window, was_empty: true, ..Self::default() }
     }
 
     fn has_room(&self) -> bool {
         self.under_way < self.size || planted(Bug::WindowsStartWideOpen)
     }
 
-    /// A burst is worth waiting for. A queue that does not clear is not, and would only make every answer late.
-    fn is_standing(&self, cx: &Context) -> bool {
-        self.standing_since_us.is_some_and(|since_us| cx.now_us - since_us > cx.timing.failover_us())
-    }
-
-    fn measure(&mut self, Sample { sent_us, is_logged }: Sample, width: usize, cx: &Context) {
+    fn measure(&mut self, Sample { sent_us, is_logged, met_hot_key }: Sample, width: usize, cx: &Context) {
         let (timing, took_us) = (&cx.timing, cx.now_us - sent_us);
         if is_logged {
             self.base_us = Some(self.base_us.unwrap_or(2 * timing.retry_us).min(took_us));
         }
-        let queued_us = took_us.saturating_sub(self.base_us.unwrap_or(0));
+        let queued_us = if met_hot_key { 0 } else { took_us.saturating_sub(self.base_us.unwrap_or(0)) };
         self.size += width * usize::from(queued_us < timing.patience_us && self.size < HEADROOM * self.peak);
         if queued_us < 2 * timing.patience_us {
             self.prompt += 1;
@@ -124,7 +97,7 @@ impl Window {
         }
     }
 
-    fn resize(&mut self, cx: &mut Context) {
+    fn resize(&mut self, has_queue: bool, cx: &mut Context) {
         let least = cx.settings.limits.least_window;
         let stands_still =
             self.prompt + self.late == 0 && !self.was_empty && cx.now_us - self.sized_us > 2 * period_us(cx);
@@ -134,7 +107,7 @@ impl Window {
         {
             (self.size, self.sized_us) = (least.max(self.size.min(self.under_way) / 2), cx.now_us);
             cx.mark(Mark::Narrowed);
-        } else if !self.was_slow && (self.prompt > 0 || self.was_empty) && self.queue.is_empty() {
+        } else if !self.was_slow && (self.prompt > 0 || self.was_empty) && !has_queue {
             self.size = (self.size + least).min(HEADROOM * least.max(self.peak));
         }
     }
@@ -145,37 +118,23 @@ fn period_us(cx: &Context) -> u64 {
 }
 
 impl Windows {
-    pub fn waiting(&self) -> usize {
-        self.waiting
-    }
-
     pub fn has_room(&self, shard: ShardId) -> bool {
         self.shards.get(&shard).is_none_or(Window::has_room)
     }
 
-    pub fn is_saturated(&self, shard: ShardId) -> bool {
+    pub fn is_saturated(&self, shard: ShardId, queued: usize) -> bool {
         let is_full = |window: &Window| {
-            window.under_way + window.queue.len() >= SATURATED_REQUESTS
-                || window.small_bytes >= SATURATED_BYTES
+            window.under_way + queued >= SATURATED_REQUESTS || window.small_bytes >= SATURATED_BYTES
         };
         self.shards.get(&shard).is_some_and(is_full)
     }
 
-    pub fn has_room_for_bulk(&self, shard: ShardId) -> bool {
-        self.shards.get(&shard).is_none_or(|window| window.bulk_bytes < BULK_BYTES)
+    pub fn has_room_for_bytes(&self, shard: ShardId, load: Load) -> bool {
+        load.bulk_bytes() == 0 || self.shards.get(&shard).is_none_or(|window| window.bulk_bytes < BULK_BYTES)
     }
 
-    /// Has a request wait for a window that has no room, or gives it back if it should be refused.
-    pub fn park(&mut self, shard: ShardId, job: Job, cx: &Context) -> Option<Job> {
-        let window = self.shards.get_mut(&shard).expect("only a window that exists has no room");
-        let is_narrow = window.size <= cx.settings.limits.least_window;
-        if (is_narrow || window.is_standing(cx)) && window.queue.len() >= cx.settings.limits.held {
-            return Some(job);
-        }
-        window.standing_since_us.get_or_insert(cx.now_us);
-        window.queue.push(job, cx);
-        self.waiting += 1;
-        None
+    pub fn is_narrowest(&self, shard: ShardId, cx: &Context) -> bool {
+        self.shards.get(&shard).is_some_and(|window| window.size <= cx.settings.limits.least_window)
     }
 
     pub fn on_sent(&mut self, shard: ShardId, load: Load, cx: &Context) {
@@ -194,47 +153,9 @@ impl Windows {
         window.small_bytes -= load.small_bytes();
         window.bulk_bytes -= load.bulk_bytes();
         sample.into_iter().for_each(|sample| window.measure(sample, load.width, cx));
-        self.opened.extend((!window.queue.is_empty()).then_some(shard));
     }
 
-    /// The next request whose window has room for it. It may yet have to wait for another.
-    pub fn poll(&mut self, cx: &Context) -> Option<Job> {
-        while let Some(shard) = self.opened.last() {
-            let window = self.shards.get_mut(shard).filter(|window| window.has_room());
-            if let Some(job) = window.and_then(|window| window.queue.pop(cx)) {
-                self.waiting -= 1;
-                return Some(job);
-            }
-            self.opened.pop();
-        }
-        None
-    }
-
-    /// The requests that have waited too long for a window. Those for a shard that is in doubt are given back too.
-    pub fn expire(&mut self, directory: &Directory, cx: &mut Context) -> Vec<Job> {
-        let (now_us, mut expired) = (cx.now_us, Vec::new());
-        for (&shard, window) in self.shards.iter_mut().filter(|_| self.waiting > 0) {
-            let pipelined_us = if window.is_standing(cx) { cx.timing.retry_us } else { cx.timing.refuse_us };
-            // A client that waits for this alone would only ask again, at the cost of those who are being served.
-            let sparse_us = cx.timing.failover_us();
-            let has_expired = |job: &Job| {
-                let longest_us = match job.load.is_sparse {
-                    true if job.is_impatient => HOLD_US,
-                    true => sparse_us,
-                    false => pipelined_us,
-                };
-                job.parked_us.is_some_and(|at_us| now_us - at_us > longest_us)
-            };
-            expired.extend(match directory.doubted_us(shard, cx) {
-                Some(_) => window.queue.take_all(),
-                None => window.queue.expire(has_expired, cx),
-            });
-        }
-        self.waiting -= expired.len();
-        expired
-    }
-
-    pub fn review(&mut self, directory: &Directory, cx: &mut Context) {
+    pub fn review(&mut self, has_queue: impl Fn(ShardId) -> bool, directory: &Directory, cx: &mut Context) {
         if cx.now_us < self.review_us {
             return;
         }
@@ -242,20 +163,15 @@ impl Windows {
         self.shards.retain(|&shard, window| {
             if directory.doubted_us(shard, cx).is_some() {
                 // A failover is no overload, and the answers that come after it are late for another reason.
-                (window.sized_us, window.standing_since_us) = (cx.now_us, None);
+                window.sized_us = cx.now_us;
             } else {
-                window.resize(cx);
+                window.resize(has_queue(shard), cx);
             }
             (window.was_empty, window.was_slow) = (window.under_way == 0, false);
             (window.prompt, window.late) = (0, 0);
             window.peak = window.under_way.max(window.peak - window.peak.div_ceil(16));
             window.base_us = window.base_us.map(|base_us| (base_us + base_us / 64).min(2 * period_us(cx)));
-            if window.queue.is_empty() {
-                window.standing_since_us = None;
-            } else {
-                self.opened.push(shard);
-            }
-            window.peak > 0 || !window.queue.is_empty()
+            window.peak > 0 || has_queue(shard)
         });
     }
 }

@@ -9,6 +9,8 @@
 //! 3. A key is **congested** while some transaction has waited there too long. New ones are then let in with a warning, as
 //!    by TCP's explicit congestion notification, and refused only if the queue is far too old or too long. Those in the
 //!    queue stay, for the first have votes on other shards, and refusing them would leave those keys idle.
+//!    An **urgent** one, which is halfway to its deadline, gets no warning, and is refused only at twice those limits.
+//!    So the delegates whose clients have waited least are the ones that slow down.
 //!
 //! With each warning or refusal the delegate is told the key, and then [limits](crate::delegate) what it sends for that.
 
@@ -18,7 +20,7 @@ use skein_data::{Claim, Part, View};
 use super::overlay::RowId;
 use super::{Env, Holder, Open, Scheduler};
 use crate::context::Context;
-use crate::{Contention, Mark, Message, TxnId};
+use crate::{Contention, Mark, Message, Share, TxnId};
 
 /// How long a key's queue may be before it is congested, in [`Patience`]s.
 const LONGEST_WAIT: u64 = 3;
@@ -84,7 +86,7 @@ impl Open {
 
 impl Scheduler {
     /// What a part that has just come would have to wait for too long, if anything.
-    pub(super) fn obstacle(&self, part: &Part, store: &impl View, cx: &Context) -> Option<Obstacle> {
+    pub(super) fn obstacle(&self, part: &Share, store: &impl View, cx: &Context) -> Option<Obstacle> {
         if !self.conflicts.has_obstacles() {
             return None;
         }
@@ -92,9 +94,11 @@ impl Scheduler {
             part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_obstructed(row)));
         let congestion = |&(row, _): &(RowId, Claim)| {
             let slow_us = self.conflicts.slow_us(row);
-            let refuses = self.conflicts.is_full(row, &self.overlay, store)
-                || slow_us > Some(CLOSING_WAIT * self.patience.us(cx));
-            (refuses || slow_us.is_some()).then_some(Obstacle { row, stalled_since_us: None, refuses })
+            let times = if part.is_urgent { 2 } else { 1 };
+            let refuses = self.conflicts.is_full(row, times, &self.overlay, store, cx)
+                || slow_us > Some(u64::from(times) * CLOSING_WAIT * self.patience.us(cx));
+            let warns = slow_us.is_some() && !part.is_urgent;
+            (warns || refuses).then_some(Obstacle { row, stalled_since_us: None, refuses })
         };
         let worst = || claims.iter().filter_map(congestion).max_by_key(|obstacle| obstacle.refuses);
         self.doubt_in_the_way(&claims, store)

@@ -164,7 +164,7 @@ impl Scheduler {
         let Some(mut applied) = self.run_or_defer(id, decision.stamp, Some(&decision), store, env) else {
             return;
         };
-        let Open { proposed, part, .. } = &self.open[&id];
+        let Open { ref proposed, ref part, place, .. } = self.open[&id];
         // Any other contradiction means that data is wrong, and stops each replica that finds it as it applies the entry.
         let spans_origins = decision.spans_origins || proposed.origin != env.cx.origin();
         if spans_origins && applied.verdict != *proposed.own_verdict(&decision) {
@@ -185,6 +185,7 @@ impl Scheduler {
         self.throttle.charge(part.run_bytes(&applied) + LOGGING_FACTOR * decision.size_bytes(), env.cx);
         env.cx.trace(|| Event::Delivered(id, decision.stamp));
         self.log_delivery(id, decision, Ending::Proven, (applied.writes, applied.cost), token_delay_ms, env);
+        self.conflicts.note_delivered(place, env.cx);
         self.close(id);
     }
 

@@ -146,11 +146,11 @@ impl World {
             }
         }
         self.meter.most_unread = self.process(node).inputs.len().max(self.meter.most_unread);
-        let true_wall_us = self.true_wall_us();
+        let (now_us, true_wall_us) = (self.now_us, self.true_wall_us());
         let is_full = self.now_us < self.machine(node).full_until_us;
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         let mut replica = process.replica.borrow_mut();
-        process.admission.take(is_saturated, |ticket, request| {
+        process.admission.take(now_us, is_saturated, |ticket, request| {
             work.requests += 1;
             replica.handle_request(ticket, request)
         });

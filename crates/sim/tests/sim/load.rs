@@ -31,6 +31,28 @@ fn busy_leaders_outlast_an_overload() -> Outcome {
     play(Family::Transfers, 3)
 }
 
+/// Requests that were refused in the leader's line came back through other nodes, which cost it more, and kept the line long.
+#[test]
+fn a_busy_leaders_refusals_do_not_outlast_their_cause() -> Outcome {
+    play(Family::Transfers, 166)
+}
+
+/// 256 clients with one `MSET` each: spread over 6 nodes, all at one leader, and spread over 24 nodes.
+#[test]
+fn a_fixed_crowd_is_not_refused() -> Outcome {
+    (0..3).try_for_each(|seed| play(Family::Crowd, seed))
+}
+
+#[test]
+fn cold_traffic_passes_an_overloaded_pair_of_keys() -> Outcome {
+    play(Family::HotKey, 0)
+}
+
+#[test]
+fn a_key_that_is_hot_on_one_shard_only_is_not_held_to_a_short_chain() -> Outcome {
+    play(Family::HotKey, 7)
+}
+
 #[test]
 fn a_load_seed_replays_exactly() {
     let played = || format!("{:?}", skein_sim::run_load(Family::Transfers, 20));

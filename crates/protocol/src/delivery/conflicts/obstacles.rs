@@ -4,17 +4,34 @@
 use skein_data::{Claim, View};
 
 use super::{Conflicts, MAX_SUMMED_COUNTERS, Place, PlaceId};
+use crate::context::Context;
 use crate::delivery::counters::{Escrow, Reach};
 use crate::delivery::overlay::{Overlay, RowId};
 
+/// A key may queue as many writers as it has delivered in this time.
+fn delivery_period_us(cx: &Context) -> u64 {
+    2 * cx.timing.patience_us
+}
+
 impl Conflicts {
+    /// Counts a transaction's delivery at the keys that it writes, if others are queued there.
+    pub fn note_delivered(&mut self, id: PlaceId, cx: &Context) {
+        let place = &self.places[id];
+        for (row, claim) in place.claims.iter().filter(|_| place.is_cross_shard) {
+            let queue = &mut self.queues[*row];
+            if *claim == Claim::Write && *queue.cross_shard.of(claim) > 1 {
+                queue.delivered.add(cx.now_us, delivery_period_us(cx));
+            }
+        }
+    }
+
     /// Notes that a place which has just been entered is held by a transaction of several shards.
     pub fn note_cross_shard(&mut self, id: PlaceId) {
         self.places[id].is_cross_shard = true;
         for (row, claim) in &self.places[id].claims {
             let queue = &mut self.queues[*row];
             *queue.cross_shard.of(claim) += 1;
-            if queue.is_too_long(Reach::has_thresholds) {
+            if queue.is_too_long(1, 0, Reach::has_thresholds) {
                 self.congested.entry(*row).or_default();
             }
         }
@@ -55,7 +72,7 @@ impl Conflicts {
     pub fn set_slow(&mut self, waits: Vec<(RowId, u64)>) {
         self.congested.retain(|&row, longest_us| {
             *longest_us = 0;
-            self.queues[row].is_too_long(Reach::has_thresholds)
+            self.queues[row].is_too_long(1, 0, Reach::has_thresholds)
         });
         for (row, waited_us) in waits {
             let longest_us = self.congested.entry(row).or_default();
@@ -68,10 +85,19 @@ impl Conflicts {
         self.congested.get(&row).copied().filter(|&waited_us| waited_us > 0 && self.queues[row].waiting > 0)
     }
 
-    pub fn is_full(&self, row: RowId, overlay: &Overlay, store: &impl View) -> bool {
+    /// Whether the key's queue is over `times` its limit.
+    pub fn is_full(
+        &self,
+        row: RowId,
+        times: u32,
+        overlay: &Overlay,
+        store: &impl View,
+        cx: &Context,
+    ) -> bool {
         let near_a_bound =
             |reach: &Reach| !overlay.record(row, store).is_some_and(|record| reach.is_clear(record));
-        self.congested.contains_key(&row) && self.queues[row].is_too_long(near_a_bound)
+        let delivered = || self.queues[row].delivered.get(cx.now_us, delivery_period_us(cx));
+        self.congested.contains_key(&row) && self.queues[row].is_too_long(times, delivered(), near_a_bound)
     }
 
     /// Whether any key is congested, or is claimed by a transaction in doubt.

@@ -4,9 +4,11 @@ use skein_data::{Claim, Record};
 
 use crate::delivery::counters::Reach;
 use crate::delivery::line::Line;
+use crate::time::RecentCount;
 
 /// A key's queue is full if its transactions of several shards may have to go one after another this many times. Each turn
-/// takes a message delay, and a new leader could refuse none of them.
+/// takes a message delay, and a new leader could refuse none of them. But where this key is their only hot one, their other votes
+/// are in before their turn comes, and most are only being ordered. So the limit rises to what the key has lately delivered.
 const LONGEST_CHAIN: u32 = 64;
 
 /// All claims on one key.
@@ -25,6 +27,8 @@ pub(super) struct Queue {
     /// How many places wait at this key.
     pub waiting: u32,
     pub cross_shard: Tally,
+    /// The writers of several shards that it has delivered.
+    pub delivered: RecentCount,
 }
 
 /// How many claims there are of each kind.
@@ -47,10 +51,12 @@ impl Tally {
 
 impl Queue {
     /// Reads and adds go in batches, unless the adds are `near_a_bound`.
-    pub fn is_too_long(&self, near_a_bound: impl FnOnce(&Reach) -> bool) -> bool {
+    pub fn is_too_long(&self, times: u32, delivered: u64, near_a_bound: impl FnOnce(&Reach) -> bool) -> bool {
         let Tally { readers, counters, writers } = self.cross_shard;
-        writers + readers.min(counters) > LONGEST_CHAIN
-            || (writers + counters > LONGEST_CHAIN && self.reach.as_deref().is_some_and(near_a_bound))
+        u64::from(writers + readers.min(counters)) > u64::from(times) * delivered.max(LONGEST_CHAIN.into())
+            || (counters > 0
+                && writers + counters > times * LONGEST_CHAIN
+                && self.reach.as_deref().is_some_and(near_a_bound))
     }
 
     /// Whether its adds are so far from any bound that they all pass each other.

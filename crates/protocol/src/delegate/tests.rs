@@ -1,0 +1,247 @@
+//! A delegate alone. The tests play its leaders, and set its clock.
+
+use skein_data::{Key, Op, SlotMap, Step, Transaction};
+
+use super::*;
+use crate::{Contention, NodeId, Now, Outcome, Settings};
+
+const MS: u64 = 1_000;
+const SHARDS: u16 = 3;
+
+struct Rig {
+    delegate: Delegate,
+    directory: Directory,
+    cx: Context,
+    next_ticket: Ticket,
+}
+
+/// `op` on the key `name` of each of these shards.
+fn request(name: &str, op: Op, shards: &[ShardId]) -> Prepared {
+    let slots = SlotMap::even(SHARDS);
+    let step = |&shard| {
+        let name =
+            (0..).map(|salt| format!("{name}{salt}")).find(|it| slots.shard_of(it.as_bytes()) == shard);
+        Step { position: 0, key: Key::data(name.unwrap()), op: op.clone() }
+    };
+    Prepared::new(Transaction { steps: shards.iter().map(step).collect(), token: None }, &slots)
+}
+
+fn hot_pair() -> Prepared {
+    request("hot", Op::Delete, &[0, 1])
+}
+
+impl Rig {
+    /// A second after its start, with every shard's leader known.
+    fn new() -> Self {
+        let settings = Settings::new(SlotMap::even(SHARDS), 3);
+        let mut cx = Context::new(NodeId { shard: 0, replica: 1 }, settings, Now::default());
+        (cx.now_us, cx.timing) = (1_000 * MS, cx.settings.timing.clone());
+        let (mut delegate, mut directory) = (Delegate::default(), Directory::new(SHARDS));
+        delegate.set_incarnation(Some(1), &cx);
+        (0..SHARDS).for_each(|shard| directory.saw_leading(NodeId { shard, replica: 0 }, &cx));
+        Self { delegate, directory, cx, next_ticket: 0 }
+    }
+
+    /// The same, after a leader has warned of `request`'s first key. That has a window of two.
+    fn warned_of(request: Prepared) -> Self {
+        let mut rig = Self::new();
+        let ticket = rig.submit(request);
+        rig.complain(ticket, None);
+        rig.commit(ticket);
+        rig
+    }
+
+    fn submit(&mut self, request: Prepared) -> Ticket {
+        self.next_ticket += 1;
+        self.delegate.submit(self.next_ticket, request, &mut self.directory, &mut self.cx);
+        self.next_ticket
+    }
+
+    fn submit_many(&mut self, request: Prepared, count: usize) -> Vec<Ticket> {
+        (0..count).map(|_| self.submit(request.clone())).collect()
+    }
+
+    /// In the order in which they were sent.
+    fn attempts(&self) -> Vec<(TxnId, Ticket)> {
+        let attempt = |(&sequence, attempt): (_, &Attempt)| match attempt.job.asker {
+            Asker::Client(ticket) => (self.delegate.id(sequence, &self.cx), ticket),
+            _ => unreachable!("only clients ask"),
+        };
+        let mut attempts: Vec<_> = self.delegate.sent.iter().map(attempt).collect();
+        attempts.sort_unstable();
+        attempts
+    }
+
+    fn under_way(&self) -> Vec<Ticket> {
+        self.attempts().into_iter().map(|(_, ticket)| ticket).collect()
+    }
+
+    fn id(&self, ticket: Ticket) -> TxnId {
+        self.attempts().into_iter().find(|(_, other)| *other == ticket).expect("it is under way").0
+    }
+
+    fn complain(&mut self, ticket: Ticket, stalled_us: Option<u64>) {
+        self.delegate.on_contended(self.id(ticket), 0, Contention { at: 0, stalled_us }, &mut self.cx);
+    }
+
+    fn send_back(&mut self, ticket: Ticket) {
+        self.delegate.on_outcome(self.id(ticket), &Outcome::Refused, &mut self.cx);
+    }
+
+    fn commit(&mut self, ticket: Ticket) {
+        let job = self.delegate.finish(self.id(ticket), true, &self.cx).unwrap();
+        self.delegate.conclude(job, Answer::Committed(Vec::new()), &mut self.cx);
+        self.delegate.advance(&mut self.directory, &mut self.cx);
+    }
+
+    fn pass(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.cx.now_us += MS;
+            (0..SHARDS).for_each(|shard| self.directory.saw_leading(NodeId { shard, replica: 0 }, &self.cx));
+            self.delegate.sweep(&mut self.directory, &mut self.cx);
+            self.delegate.advance(&mut self.directory, &mut self.cx);
+        }
+    }
+
+    fn deadline_ms(&self) -> u64 {
+        self.cx.timing.refuse_us / MS
+    }
+
+    /// Those since the last call.
+    fn refusals(&mut self) -> Vec<(Ticket, Refusal)> {
+        let refusal =
+            |effect| if let Effect::Reply(ticket, Err(why)) = effect { Some((ticket, why)) } else { None };
+        self.cx.effects.drain(..).filter_map(refusal).collect()
+    }
+}
+
+#[test]
+fn the_wait_in_line_and_the_wait_for_a_window_share_one_deadline() {
+    let mut rig = Rig::warned_of(hot_pair());
+    rig.submit_many(hot_pair(), 2);
+    let fresh = rig.submit(hot_pair());
+    let queued = rig.submit(Prepared { waited_us: 500 * MS, ..hot_pair() });
+    rig.pass(rig.deadline_ms() - 501);
+    assert_eq!(rig.refusals(), []);
+    rig.pass(3);
+    assert_eq!(rig.refusals(), [(queued, Refusal::Blocked)]);
+    // That one has missed its deadline does not shorten another's.
+    rig.pass(497);
+    assert_eq!(rig.refusals(), []);
+    rig.pass(3);
+    assert_eq!(rig.refusals(), [(fresh, Refusal::Blocked)]);
+    assert_eq!(rig.delegate.requests(), 2);
+}
+
+#[test]
+fn a_request_that_has_waited_in_vain_for_a_shard_is_told_of_overload() {
+    let mut rig = Rig::new();
+    let tickets = rig.submit_many(request("cold", Op::Delete, &[1, 2]), 100);
+    let sent = rig.under_way().len();
+    assert!(sent < 100);
+    rig.pass(rig.deadline_ms() + 2);
+    assert!(rig.refusals().into_iter().eq(tickets[sent..].iter().map(|&it| (it, Refusal::Overloaded))));
+}
+
+#[test]
+fn an_impatient_client_shortens_the_wait_of_those_before_it() {
+    let (mut rig, mut sparse) = (Rig::warned_of(hot_pair()), hot_pair());
+    sparse.mark_sparse(true);
+    let earlier = rig.submit_many(sparse.clone(), 3)[2];
+    rig.submit(hot_pair());
+    rig.pass(200);
+    sparse.mark_impatient();
+    let impatient = rig.submit(sparse);
+    rig.pass(1);
+    assert_eq!(rig.refusals(), [(earlier, Refusal::Blocked)]);
+    rig.pass(HOLD_US / MS);
+    assert_eq!(rig.refusals(), [(impatient, Refusal::Blocked)]);
+}
+
+#[test]
+fn a_request_that_is_sent_back_keeps_its_place() {
+    let mut rig = Rig::warned_of(hot_pair());
+    let first = rig.submit(hot_pair());
+    rig.pass(1);
+    let others = rig.submit_many(hot_pair(), 5);
+    rig.complain(first, None);
+    rig.send_back(first);
+    rig.pass(1);
+    assert_eq!(rig.under_way(), [others[0]]);
+    rig.commit(others[0]);
+    assert_eq!(rig.under_way(), [first]);
+}
+
+#[test]
+fn the_oldest_go_first_unless_the_queue_is_far_too_long() {
+    for (count, next) in [(20, 3), (2_000, 1_999)] {
+        let mut rig = Rig::warned_of(hot_pair());
+        let tickets = rig.submit_many(hot_pair(), count);
+        rig.commit(tickets[0]);
+        rig.pass(10);
+        rig.commit(tickets[1]);
+        assert_eq!(rig.under_way(), [tickets[2], tickets[next]]);
+    }
+}
+
+#[test]
+fn a_request_is_urgent_once_it_has_waited_half_its_time() {
+    let mut rig = Rig::warned_of(hot_pair());
+    for (waited_us, is_urgent) in [(300 * MS, false), (400 * MS, true)] {
+        let ticket = rig.submit(Prepared { waited_us, ..hot_pair() });
+        let parts = &rig.delegate.sent[&rig.id(ticket).sequence].job.parts;
+        assert!(parts.iter().all(|(_, part)| part.is_urgent == is_urgent));
+    }
+}
+
+#[test]
+fn only_wide_transactions_share_a_window_whatever_their_claims() {
+    for (shards, sent) in [(&[0, 1][..], 10), (&[0, 1, 2], 2)] {
+        let mut rig = Rig::warned_of(request("hot", Op::Delete, shards));
+        rig.submit_many(request("hot", Op::Add(1), shards), 10);
+        assert_eq!(rig.under_way().len(), sent);
+    }
+}
+
+#[test]
+fn a_window_grows_although_its_answers_come_in_batches() {
+    let mut rig = Rig::warned_of(hot_pair());
+    rig.submit_many(hot_pair(), 200);
+    rig.pass(400);
+    for _ in 0..12 {
+        rig.attempts().into_iter().for_each(|(id, _)| drop(rig.delegate.finish(id, true, &rig.cx)));
+        rig.delegate.advance(&mut rig.directory, &mut rig.cx);
+    }
+    assert!(rig.under_way().len() > 10, "{}", rig.under_way().len());
+}
+
+#[test]
+fn a_key_that_has_long_been_in_doubt_is_not_waited_for() {
+    for (stalled_ms, is_refused) in [(100, false), (400, true)] {
+        let mut rig = Rig::new();
+        let ticket = rig.submit(hot_pair());
+        rig.complain(ticket, Some(stalled_ms * MS));
+        rig.send_back(ticket);
+        rig.pass(2);
+        assert_eq!((rig.under_way().len(), rig.refusals().len()), (0, usize::from(is_refused)));
+    }
+}
+
+#[test]
+fn slow_answers_narrow_a_shards_window_unless_they_met_a_hot_key() {
+    for is_hot in [false, true] {
+        let mut rig = Rig::new();
+        let quick = rig.submit(request("cold", Op::Delete, &[0, 1]));
+        rig.commit(quick);
+        rig.pass(1);
+        let tickets: Vec<_> =
+            (0..60).map(|n| rig.submit(request(&format!("{n}-"), Op::Delete, &[0, 1]))).collect();
+        rig.pass(40);
+        for &ticket in &tickets[..10] {
+            is_hot.then(|| rig.complain(ticket, None));
+            rig.commit(ticket);
+        }
+        rig.pass(20);
+        assert_eq!(rig.cx.marks[Mark::Narrowed as usize] > 0, !is_hot);
+    }
+}
