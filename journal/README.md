@@ -26,6 +26,7 @@ A few words come up everywhere:
 - [Overload](overload.md)
 - [A backlog must drain](backlogs.md)
 - [Retry storms](retry-storms.md)
+- [One age and one deadline](deadlines.md)
 - [What a transaction may cost](cost-limits.md)
 - [Short commands with long replies](replies.md)
 - [A logged verdict stands](logged-verdicts.md)

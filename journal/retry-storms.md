@@ -66,3 +66,5 @@ found that a burst of clients who only half-close was dropped, when the queue wa
 - *A cut leader.* The requests that gather during the failover make 1 to 25% of the bystanders late.
 
 With clients that never give up, `tight-accounts` at 70% of its capacity had not recovered 5 s after ten times the capacity. It served 22,000 to 24,000 a second under the retries, and 22,400 were offered.
+
+[One age and one deadline](deadlines.md) replaces the waits of 0.36 s above, and the rule that new requests pass those that a failover held.

@@ -1,0 +1,73 @@
+# One age and one deadline
+
+**Problem.** A healthy cluster refused a fixed crowd: 256 clients that each had one `MSET` of the same two keys under way. A hot `INCR` beside a cold wallet stopped at a third of what the
+leader could do. And some load runs never recovered. A request had three clocks (in the line, at a window, at the leader), and three rules each decided whether a queue was standing.
+
+All figures are from `skein sim --load`, which is deterministic, unless they say otherwise. None is a timed run of real nodes.
+
+## First, runs that can see it
+
+Load runs judged only recovery. They now judge goodput and bystanders too, and have three more [families](../docs/simulator.md#a-load-run). Two things in the model were wrong at first.
+
+- Bystanders counted requests that the clients had shed for want of connections, and never sent. That gave 17 misses in 35 runs, with figures near 40%, which no server could have changed. Without them it is 4 in 33.
+- Simulated nodes never noticed that clients hang up, as servers do. The old code hardly depends on that (8 misses of recovery in 121 seeds without it, 6 with it). **The new code does**: an early version missed 18 of 101 without it and 5 with it.
+
+| | Before | After |
+| --- | --- | --- |
+| `transfers` 0 to 119 and 166: seeds that keep every bound | 111 | 115 |
+| that miss the 2 s for recovery | 35, 38, 75, 76, 93, 166 | 35, 76, 115 |
+| mean recovery, with "never" as 3 s; mean goodput | 722 ms; 111% | 688 ms; 113% |
+| `transfers` 120 to 239, on which nothing was tuned: seeds that keep every bound | 112 | 111; no miss outlasts the clients' backlog |
+| Crowd of 256 on 2, 8 and 60 shards, through any node: refusals in 3 s | 1,118; 889; 1,054 | 0; 0; 0 |
+| through the leader | 704; 224; 0 | 0; 0; 0 |
+| Hot `INCR` and a cold wallet, answers a second, of 25,000 | 7,200 to 10,600 | 22,000 to 24,900 |
+| Hot pair at three times its capacity, answers a second | 942 to 978 | 934 to 968, and **805 and 839** on 60 shards |
+| Lines of queueing code, without tests; without comments too | 2,036 (bcd9f09); 1,560 | 2,034; 1,528 |
+
+The lines are those of `admission`, `delegate`, `lanes.rs`, `shedding.rs`, `conflicts/queue.rs` and `conflicts/obstacles.rs`, and now of `RecentCount`. Changing only the dice of a run moves the misses by about four in a hundred, so smaller differences below mean little.
+
+## The design
+
+`delegate/waiting.rs` lists all that a request can wait for, and holds the queues of all windows. A request's age counts from its arrival at the node, and its deadline is 0.7 s, or 150 ms where clients hang up.
+The deadline does not reach an attempt that is under way. A leader that gave one up would waste work on every shard, and its queues are short anyway. Its own 0.7 s is only a last resort for a transaction that is stuck.
+
+| Step | Refusals of the crowd on 2; 8; 60 shards | What we learned |
+| --- | --- | --- |
+| One deadline, queues in order of age, newest first only if the queue cannot be served in time | 106; 0; 353 | Enough for one delegate. Several get unequal shares of the key. |
+| Additive increase while the key is congested | 83; 12; 353 | **We expected this to make the shares equal.** Windows are 1 to 4, where it changes nothing. It still helped later (0 against 20). |
+| A leader refuses a request that is halfway to its deadline only at twice its limits | 0; 6; 7 | The age has to reach the leader, for only that sees all the delegates. |
+| Newest first only at twice the length that can be served | 0; 3; 3 | A delegate whose window had just shrunk took its crowd for an overload, and starved the oldest. |
+| Those urgent requests get no warnings | 0; 0; 1 | |
+| Requests for the same keys join the same queue | 0; 0; 0 | One had waited at the second key's window while others kept passing it at the first. |
+
+Other choices, with the misses of recovery in 101 seeds at fixed rates:
+
+| Variant | Result |
+| --- | --- |
+| Always newest first | 9 misses without the hang-ups, against 18. It must starve a crowd. |
+| Newest first only after a request has expired | Good for the crowd, but the hot pair's goodput fell from about 920 to 800. |
+| An attempt that met a hot key does not count as late in its shards' windows (chosen) | 3 misses against 5, and bystanders of a hot pair 100% against 98 to 99.6%. Leaving such attempts out altogether gave 5. |
+| An impatient request shortens the deadlines of those queued before it (chosen) | Goodput 115% against 112% in 26 overloads. |
+| One key window above two shards (chosen) | No difference on up to 4 shards. On 60, goodput was 3,630 and 4,499 against 2,432 and 3,462 (`large` 1 and 10), and the same in two others. |
+
+## The chain limit
+
+A key may queue 64 cross-shard writers, or as many as it has delivered in the last two patiences (about 30 ms) if that is more. A pair that is hot on two shards delivers about 30 in that time, and so keeps its limit.
+That gave 24,000 a second through many delegates, but **2,900 through one**. A key's window grew only on an answer that found it full, which is one in each batch, and was dropped after 0.7 s with thousands behind it. Now it grows while it has a queue, and stays until that is empty.
+
+## Rules that went, and one that did not
+
+- **The standing line** had no effect on most seeds, and was *the cause* of seeds 93 and 166. A busy leader refused its own clients, who came back through other nodes. That costs the leader more, so the line never cleared.
+  They now recover in 1.4 and 0.7 s. A line is full only when its first request has missed the deadline.
+- The standing queue of a shard's window, `is_telling`, the separate wait behind a doubt, and letting new requests pass those that a failover held (no change in 20 runs with bystanders). A minute of `skein fuzz --untimed` was clean without them, and refused no bystander.
+- **`needs_silent_shard` stays.** The load runs cannot see it, but the transcript `letting_go` does: without it a refusal comes after 759 ms instead of 423, and half a second is promised.
+
+## What is still missed
+
+- **A crowd whose mean wait is over half the deadline is still refused a little, if it uses several nodes.** All its requests are then urgent. With 400 clients on 2, 8 and 60 shards there were 92, 17 and 4 refusals in 2,900 answers.
+  Real nodes show it too. A debug build on a busy machine served 660 to 740 a second, and 256 clients got no refusal through one node, but 8% through six. Urgency relative to the mean gave 90, 15 and 4, and faster growth for urgent answers 263 and 5.
+  Narrowing by a quarter, with newest first only at four times, gave 80, 0 and 4, and cost the hot pair 5%. None was kept.
+- **Seed 35** recovers in 2.3 s, just within its clients' backlog, but its goodput is 69%. Its leaders' processors are full, and its clients time out after 250 ms. We have not found where that work goes.
+- **Seed 115** takes about 2.4 s, a little over its 2.33. Its capacity now measures a quarter higher, and the old code misses at that rate too.
+- Behind a leader that is cut off, 2 to 6% of the bystanders are late (seeds 17, 26 and 73), as before.
+- A client that times out in less than 0.7 s gets late answers under overload until its node has seen it hang up, and the node forgets that after 2 s.
