@@ -36,7 +36,7 @@ The faulty disk used to keep a real folder beside its image of what a power cut 
 The map did not go away. It takes each delivery as the replica hands it over, so all the old checkers work unchanged, and it is what the real log must equal at each start and the real store after each calm.
 
 The new check is that a shard serves *while* a minority of its disks stay bad. The hard part was to say when it need not. There are three excuses, each a sentence of the promises, and each as narrow as we could make it: a replica that restarts
-of its own accord has none, and nor has one that waits for a peer whose disk has hung for 10 s. In 8,000 seeds the shard served throughout 7,232 lasting faults. It waited for a silent peer in 397, and for the other two reasons in 3 each.
+of its own accord beside a silent peer has none, and nor has one that waits for a peer whose disk has hung for 10 s. In 8,000 seeds the shard served throughout 7,232 lasting faults. It waited for a silent peer in 397, and for the other two reasons in 3 each.
 
 The bound on a wait is generous: 20 s with real timers. It tells a shard that has stopped from one that has not, and is no test of speed. In 6,000 seeds the longest wait with real timers was 5.2 s.
 
@@ -79,6 +79,7 @@ that was taken in between, by up to the second for which a leader logs without a
 - Random damage almost never left a store that no peer could repair: 8 seeds in 6,000, and 7 with more flipped bits. With few keys and frequent checkpoints, peers nearly always have the version that is needed.
   Having the victim checkpoint between two writes of the same keys, and its peers after the second, made it 45 in 8,000.
 - The first excuse counted a peer's silence from its death. One seed had the shard out of service for most of that time, while the other replica copied a snapshot, and the promise says "while the shard served".
+  Three more in 66,000 were the checker's fault too: an outage that no client saw, a replica killed again while it was already waiting, and a peer that died just after a replica had restarted to replace its store.
 
 ## Not covered
 

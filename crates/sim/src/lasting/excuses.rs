@@ -18,22 +18,37 @@ impl Trial<'_> {
     }
 
     /// A restarted replica waits for its peers, but not for one that had been silent for 10 s while the shard served. A hung
-    /// disk counts as silence. A replica that has restarted of its own accord has no excuse.
+    /// disk counts as silence. A replica that restarts of its own accord must not do so while a peer is silent.
     fn waits_for_silent_peer(&self, node: NodeId) -> bool {
-        let waiting = self.world.status(node).and_then(|status| status.waiting);
-        let (Some(Waiting::Peers(peers)), Some(&killed_us)) = (waiting, self.killed_us.get(&node)) else {
+        let Some(Waiting::Peers(peers)) = self.world.status(node).and_then(|status| status.waiting) else {
             return false;
         };
-        let quorum_us = self.world.settings.timing.quorum_us;
+        let (machine, quorum_us) = (self.world.machine(node), self.world.settings.timing.quorum_us);
         let may_be_awaited = |peer: &NodeId| {
             let spoke_us = self.world.machine(*peer).last_turn_us;
             // An idle replica probes its disk once in `quorum_us`.
             let hung_us = self.hung_us.filter(|_| self.victims.contains(peer)).map(|at_us| at_us + quorum_us);
             let silent_since_us = spoke_us.min(hung_us.unwrap_or(u64::MAX));
-            spoke_us + 2 * quorum_us < self.world.now_us()
-                && silent_since_us.max(self.serving_since_us) + self.exclusion_us() > killed_us
+            let was_too_soon = match self.killed_since_recovery_us(node) {
+                Some(killed_us) => {
+                    silent_since_us.max(self.serving_since_us) + self.exclusion_us() > killed_us
+                }
+                None => {
+                    machine.last_recovered_us <= machine.last_exit_us
+                        && spoke_us + quorum_us > machine.last_exit_us
+                }
+            };
+            spoke_us + 2 * quorum_us < self.world.now_us() && was_too_soon
         };
-        self.world.machine(node).last_recovered_us <= killed_us && peers.iter().any(may_be_awaited)
+        peers.iter().any(may_be_awaited)
+    }
+
+    /// When the replica was first killed, if it has not recovered since.
+    pub(super) fn killed_since_recovery_us(&self, node: NodeId) -> Option<u64> {
+        self.killed_us
+            .get(&node)
+            .copied()
+            .filter(|&at_us| self.world.machine(node).last_recovered_us <= at_us)
     }
 
     /// An excluded replica cannot stand in for another until the rest have heard it again, and saved that. Only one that was

@@ -40,11 +40,13 @@ struct Trial<'a> {
     victims: Vec<NodeId>,
     /// A replica with a sound disk that has been killed, and stays down.
     dead: Option<NodeId>,
-    /// When each replica was last killed, and when the victims' disks began to hang.
+    /// When each replica was killed, and when the victims' disks began to hang.
     killed_us: BTreeMap<NodeId, u64>,
     hung_us: Option<u64>,
     /// The end of the last outage that was longer than a failover.
     serving_since_us: u64,
+    /// When the shard was last seen to have a leader.
+    led_us: u64,
     /// Once the shard is waiting as it is allowed to, nothing more is asked of it.
     excused: Option<Excuse>,
 }
@@ -71,6 +73,7 @@ pub(crate) fn play(world: &mut World, storm: &Storm) -> Verdict {
         killed_us: BTreeMap::new(),
         hung_us: None,
         serving_since_us: 0,
+        led_us: 0,
         excused: None,
     };
     trial.play(fault, traffic, provocation).map_err(|violation| Violation {
@@ -261,7 +264,7 @@ impl Trial<'_> {
     }
 
     fn kill(&mut self, node: NodeId) {
-        self.killed_us.insert(node, self.world.now_us());
+        self.killed_us.insert(node, self.killed_since_recovery_us(node).unwrap_or(self.world.now_us()));
         self.world.crash(node, 0);
         self.world.nodes().for_each(|other| self.world.hint_lost(other, node, self.storm.tick_us));
     }
@@ -288,8 +291,22 @@ impl Trial<'_> {
             if self.excused.is_some() || self.world.now_us() >= until_us {
                 return Ok(());
             }
-            self.world.run_until(self.world.now_us() + for_us / requests)?;
+            self.idle(for_us / requests)?;
         }
+    }
+
+    /// Lets time pass without requests, and takes note of an outage that no client sees.
+    fn idle(&mut self, for_us: u64) -> Verdict {
+        let (until_us, quorum_us) = (self.world.now_us() + for_us, self.world.settings.timing.quorum_us);
+        while self.world.now_us() < until_us {
+            self.world.run_until(until_us.min(self.world.now_us() + quorum_us / 4))?;
+            if self.world.leader(self.shard).is_some() {
+                self.led_us = self.world.now_us();
+            } else if self.led_us + quorum_us < self.world.now_us() {
+                self.serving_since_us = self.world.now_us();
+            }
+        }
+        Ok(())
     }
 
     fn insist(&mut self, request: &Transaction) -> Verdict {
@@ -306,6 +323,7 @@ impl Trial<'_> {
                 .run_until(self.world.now_us() + (waited_us / 8).clamp(self.storm.tick_us, 8 * retry_us))?;
             let reply = ticket.and_then(|ticket| self.world.reply(ticket)).cloned();
             if matches!(reply, Some(Ok(Answer::Committed(_)))) {
+                self.led_us = self.world.now_us();
                 if waited_us > self.world.settings.timing.quorum_us {
                     self.serving_since_us = self.world.now_us();
                 }

@@ -27,6 +27,8 @@ pub(crate) struct Machine {
     /// When its event loop last finished a turn, and when its replica last recovered.
     pub last_turn_us: u64,
     pub last_recovered_us: u64,
+    /// When its process last ended by itself.
+    pub last_exit_us: u64,
     /// The disk may lack something that the replica has acked or promised. That ends with the first save after it
     /// has recovered.
     pub suspect: bool,

@@ -145,6 +145,7 @@ impl World {
     pub(super) fn on_exit(&mut self, node: NodeId) {
         let has_started = self.machine(node).process.is_some();
         self.coverage.count(if has_started { Outcome::StoppedByItself } else { Outcome::FailedToStart }, 1);
+        self.machine_mut(node).last_exit_us = self.now_us;
         self.crash(node, 0);
         if self.replica_on(node) != node {
             return;
