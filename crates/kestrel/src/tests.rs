@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use skein_client::stand_in::{REPLICAS, Response, StandIn, Store};
 use skein_cluster::{Address, Config, NodeConfig, RemoteCluster, Target};
-use skein_data::{Answer, Condition, Op, Output, Rejection, Step, Transaction};
+use skein_data::{Answer, Condition, Op, Rejection, Step, Transaction};
 use skein_server::{ClusterId, ShardConfig};
 
 use crate::*;
 
-fn plan() -> Plan {
+pub(crate) fn plan() -> Plan {
     Plan::new(1_000, Duration::from_millis(1_500))
 }
 
@@ -46,7 +46,7 @@ pub(crate) fn correct(store: &mut Store, transaction: Transaction) -> Response {
     Response::Answer(store.run(&transaction))
 }
 
-fn on(step: &Step, kind: &str) -> bool {
+pub(crate) fn on(step: &Step, kind: &str) -> bool {
     str::from_utf8(&step.key.name).unwrap().contains(kind)
 }
 
@@ -220,36 +220,6 @@ fn one_false_decline_is_found_whatever_its_reason() {
 #[test]
 fn one_declined_booking_that_was_applied_is_found() {
     assert_finds(&once(|store, booking| (store.run(&booking), declined(3)).1), Violation::PartialBooking);
-}
-
-/// A cluster that serves the riders' reads of one kind of key from a replica that stopped at its first read.
-fn stale(kind: &'static str, traffic: Traffic) -> Report {
-    let mut first_seen = std::collections::HashMap::new();
-    run(4, Plan { traffic, ..plan() }, move |store, transaction| {
-        let mut answer = store.run(&transaction);
-        if let (Answer::Committed(outputs), None, 1 | 2) =
-            (&mut answer, &transaction.token, transaction.steps.len())
-        {
-            for (step, (_, output)) in
-                transaction.steps.iter().zip(outputs).filter(|(step, _)| on(step, kind))
-            {
-                *output = Output::clone(first_seen.entry(step.key.clone()).or_insert(output.clone()));
-            }
-        }
-        Response::Answer(answer)
-    })
-}
-
-#[test]
-fn stale_reads_are_found_on_every_kind_of_key() {
-    let cases = [
-        (":fare:", Traffic::Standard),
-        (":seat:", Traffic::Standard),
-        (":seat:", Traffic::ReadHeavy),
-        (":total:", Traffic::HotCounters),
-        (":stock:", Traffic::HotCounters),
-    ];
-    each(cases, |(kind, traffic)| assert_finds(&stale(kind, traffic), Violation::StaleRead));
 }
 
 #[test]

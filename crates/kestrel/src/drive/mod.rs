@@ -9,6 +9,8 @@ mod peer;
 mod pool;
 mod script;
 mod side;
+#[cfg(test)]
+mod tests;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;

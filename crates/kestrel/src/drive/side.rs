@@ -58,21 +58,24 @@ impl<C: Database> Lane<C> {
                 continue;
             }
             self.clock.reach(due_us).await;
-            let change = FareChange {
-                fare: railway.fare(train, changes),
-                sent_us: self.clock.now(),
-                acknowledged_us: NEVER,
-            };
-            self.with_train(train, |record| record.fares.push(change));
-            let saved =
-                self.client.set_fare(railway, train, change.fare).await.map_err(|error| self.refusal(error));
-            self.with_train(train, |record| {
-                record.fares.pop();
-                record
-                    .fares
-                    .extend(saved.map(|()| FareChange { acknowledged_us: self.clock.now(), ..change }));
-            });
+            self.change_fare(train, changes).await;
         }
+    }
+
+    pub(super) async fn change_fare(&self, train: usize, changes: u64) {
+        let railway = &self.railway;
+        let change = FareChange {
+            fare: railway.fare(train, changes),
+            sent_us: self.clock.now(),
+            acknowledged_us: NEVER,
+        };
+        self.with_train(train, |record| record.fares.push(change));
+        let saved =
+            self.client.set_fare(railway, train, change.fare).await.map_err(|error| self.refusal(error));
+        self.with_train(train, |record| {
+            record.fares.pop();
+            record.fares.extend(saved.map(|()| FareChange { acknowledged_us: self.clock.now(), ..change }));
+        });
     }
 }
 

@@ -4,7 +4,7 @@
 //! what the plan says, and [`monitor`] notes what the nodes use. Several machines share a run as [`workers`].
 
 pub(crate) mod faults;
-mod load;
+pub(crate) mod load;
 mod monitor;
 mod workers;
 

@@ -1,0 +1,100 @@
+//! Stale reads, with a run's requests sent in an order that does not depend on the machine's speed.
+//!
+//! An old value is wrong only if the read was sent after the new one had been acknowledged. In an open loop on a slow
+//! machine all such requests may overlap, and then the audit rightly finds nothing. So here each waits for the one before.
+
+use std::collections::HashMap;
+
+use skein_client::stand_in::{Response, StandIn};
+use skein_data::{Answer, Output};
+
+use super::*;
+use crate::Plan;
+use crate::audit::audit;
+use crate::record::Findings;
+use crate::run::load::load;
+use crate::tests::{each, on, plan, target};
+use crate::threads::block_on;
+
+const SHARDS: u16 = 4;
+
+/// A cluster that serves the riders' reads of one kind of key from a replica that stopped at its first read.
+fn stale(kind: &'static str) -> StandIn {
+    let mut first_seen = HashMap::new();
+    let cluster = StandIn::start(SHARDS.into(), move |_, store, transaction| {
+        let mut answer = store.run(&transaction);
+        if let (Answer::Committed(outputs), None, 1 | 2) =
+            (&mut answer, &transaction.token, transaction.steps.len())
+        {
+            for (step, (_, output)) in
+                transaction.steps.iter().zip(outputs).filter(|(step, _)| on(step, kind))
+            {
+                *output = Output::clone(first_seen.entry(step.key.clone()).or_insert(output.clone()));
+            }
+        }
+        Response::Answer(answer)
+    });
+    cluster.unwrap()
+}
+
+impl Lane {
+    async fn read_counters(self: &Rc<Self>) {
+        side::start_reads(self);
+        while self.open_tasks.get() > 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// The train's bookings one after another, with a change of fare before the last.
+    async fn book_in_turn(&self, train: usize) {
+        let mut arrivals = Arrivals::new(&self.railway, train..train + 1).peekable();
+        while let Some((_, booking)) = arrivals.next() {
+            if arrivals.peek().is_none() && train.is_multiple_of(TRAINS_PER_SHARD) {
+                self.change_fare(train, 1).await;
+            }
+            self.pace(booking.due_us).await;
+            self.book(train, booking).await;
+        }
+    }
+}
+
+fn run_in_turn(cluster: &StandIn, traffic: Traffic) -> Findings {
+    let target = target(cluster, SHARDS.into());
+    let seeds = target.remote().config.nodes().map(|(_, node)| node.client.to_string());
+    let map = block_on(async { Ok(Map::fetch_as(seeds, None).await?) }).unwrap();
+    let railway = Arc::new(Railway::new(Plan { traffic, ..plan() }, SHARDS, 0).unwrap());
+    load(&railway, &map, &Vec::from_iter(0..SHARDS), &|_| ()).unwrap();
+    let record = LocalSet::new().block_on(&runtime().build().unwrap(), async {
+        let (client, clock) = (Client::new(map.clone()), Clock::starting_in(Duration::ZERO));
+        let lane =
+            Rc::new(Lane::new(railway.clone(), client, clock, Arc::default(), 0..railway.trains.len()));
+        lane.read_counters().await;
+        join_all(lane.trains.clone().map(|train| lane.book_in_turn(train))).await;
+        lane.read_counters().await;
+        lane.record.take()
+    });
+    audit(&railway, &map, &record, &|_| ()).unwrap()
+}
+
+#[test]
+fn stale_reads_are_found_on_every_kind_of_key() {
+    let cases = [
+        (":fare:", Traffic::Standard),
+        (":seat:", Traffic::Standard),
+        (":seat:", Traffic::ReadHeavy),
+        (":total:", Traffic::HotCounters),
+        (":stock:", Traffic::HotCounters),
+    ];
+    each(cases, |(kind, traffic)| {
+        let findings = run_in_turn(&stale(kind), traffic);
+        assert!(findings.violations.contains_key(&Violation::StaleRead), "{kind} {traffic:?}: {findings:?}");
+    });
+}
+
+#[test]
+fn fresh_reads_in_the_same_order_are_clean() {
+    each([Traffic::Standard, Traffic::ReadHeavy, Traffic::HotCounters], |traffic| {
+        let findings = run_in_turn(&stale(":none:"), traffic);
+        assert!(findings.violations.is_empty(), "{traffic:?}: {findings:?}");
+    });
+}
