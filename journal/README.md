@@ -73,6 +73,7 @@ A few words come up everywhere:
 - [Keeping a damaged copy](quarantine.md)
 - [Judging health by progress](progress.md)
 - [A review: failing disks during elections](disk-check.md)
+- [A replica with no room for a snapshot](discarding.md)
 - [Every file says whose it is](file-labels.md)
 
 ## Commands and clients

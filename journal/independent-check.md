@@ -306,7 +306,7 @@ power is cut during slow syncs, which the last runs therefore do. It did not cat
 | --- | --- |
 | **A write was lost when real folders came back just after `--lost-shard`.** | Fixed by 2399273: 0 of 40 tries, and 5 of 16 with the fix switched off. |
 | **A flood of `DEL`s used up the reserve while a replica was away.** | Fixed by a0e54c0: 0 of 21 runs, and 5 of 6 with the fix switched off. As little as 632 KiB stayed free. |
-| After that flood, the replica that was away needs a snapshot and has no room for it, even once two thirds of the keys are gone. It waits for an operator. | Open, and promise 5 now says so. 2 of 9 runs before the store's changes, and 12 of 12 since, in which it was watched for 8 or 30 s. |
+| After that flood, the replica that was away needs a snapshot and has no room for it, even once two thirds of the keys are gone. It waits for an operator. | [Fixed later](discarding.md). 2 of 9 runs before the store's changes, and 12 of 12 since, in which it was watched for 8 or 30 s. |
 | **A replica was excluded after 0.6 s of silence**, if the new leader had led before. When that leader then died, two sound replicas did not serve. | Fixed by 98ab499: 7 of 7 such elections before, and 0 of 17 since. Its play fails without it. |
 | Of 900 clients that connected in a burst, sent a command and shut their side, a healthy node dropped over 700 unread. | Fixed by 95c9e4b: all are answered. |
 | The reply to a `PING`, even under `ASYNC`, was held behind a write that waited for a dead shard. | Fixed by b235930. |

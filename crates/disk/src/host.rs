@@ -42,7 +42,7 @@ pub trait Host: Send + Sync {
     /// Refuses a client's request that the replica has not seen.
     fn refuse(&self, ticket: Ticket, refusal: Refusal);
     /// Has the process end. After [`Error::Corrupt`] it must first [mark](skein_storage::DataDir::mark_damaged) its data.
-    /// After that, and after [`Error::Replaced`], it must start again.
+    /// After that, and after [`Error::Replaced`] or [`Error::Obsolete`], it must start again.
     fn end(&self, error: Error);
     /// Has the process end, because its data contradicts a logged verdict.
     fn end_at_mismatch(&self, description: String);

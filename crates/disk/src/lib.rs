@@ -7,6 +7,7 @@
 //! [`load`], makes its replica from what that finds, and starts a [`Disk`].
 
 mod applier;
+mod discard;
 mod host;
 mod load;
 mod mismatch;
@@ -27,7 +28,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Acquire};
 use skein_data::{Key, Record, View};
 use skein_env::mpsc;
 use skein_env::thread;
-use skein_protocol::{Delivery, Effect, Index, NodeId, Origin, Save};
+use skein_protocol::{Delivery, Effect, Index, NodeId, Save};
 use skein_storage::{DataDir, Log, Reader, Reserve, Skipped, Writer};
 
 use self::applier::Job;
@@ -48,6 +49,7 @@ const PREFETCHED_PARTS: usize = 12;
 /// The event loop's handle on the disk threads.
 pub struct Disk {
     store: Store,
+    dir: DataDir,
     saves: mpsc::Sender<Save>,
     applier: thread::Thread,
     /// The deliveries that the applier has been given since it was last hurried.
@@ -133,10 +135,10 @@ impl Disk {
     ) -> io::Result<Self> {
         let store = Store { node: node.clone(), reader, applied: Arc::default() };
         repair::start(node, &store.reader)?;
-        let (view, dir) = (store.clone(), dir.clone());
+        let (view, folder) = (store.clone(), dir.clone());
         thread::Builder::new()
             .name("quarantine".into())
-            .spawn(move || quarantine::tend(&view.node, &dir, &view.reader))?;
+            .spawn(move || quarantine::tend(&view.node, &folder, &view.reader))?;
         let view = store.clone();
         let watcher = thread::Builder::new()
             .name("disk-space".into())
@@ -154,6 +156,7 @@ impl Disk {
         thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &scan_queue))?;
         Ok(Self {
             store,
+            dir: dir.clone(),
             saves,
             applier: applier.thread().clone(),
             gathered: 0,
@@ -179,7 +182,9 @@ impl Disk {
             Effect::Save(save) => self.saves.send(save).expect("the saver outlives the event loop"),
             Effect::Apply { index, deliveries } => self.apply(index, deliveries),
             Effect::Checkpoint(checkpoint) => self.give(Job::Checkpoint(checkpoint)),
-            Effect::FetchSnapshot { from, origin, beyond } => self.fetch_snapshot(from, origin, beyond),
+            Effect::FetchSnapshot { from, origin, beyond, tail } => {
+                self.fetch_snapshot(snapshot::Request { from, origin, beyond, tail });
+            }
             Effect::FindDue { now_ms, most } => self.find_due(now_ms, most),
             Effect::Walk(leg) => drop(self.scans.try_send(Scan::Walk(leg))),
             other => return Some(other),
@@ -201,10 +206,10 @@ impl Disk {
         }
     }
 
-    fn fetch_snapshot(&self, from: NodeId, origin: Option<Origin>, beyond: Index) {
-        let (store, jobs) = (self.store.clone(), self.jobs.clone());
+    fn fetch_snapshot(&self, request: snapshot::Request) {
+        let (store, dir, jobs) = (self.store.clone(), self.dir.clone(), self.jobs.clone());
         let failures = self.snapshot_failures.clone();
-        let fetch = move || snapshot::fetch(store, from, origin, beyond, jobs, failures);
+        let fetch = move || snapshot::fetch(store, &dir, request, jobs, failures);
         self.store.node.spawn_blocking(Box::new(fetch));
     }
 

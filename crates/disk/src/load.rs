@@ -33,7 +33,7 @@ pub fn load(node: &Arc<dyn Host>, dir: &DataDir, memory_bytes: u64) -> Result<Lo
 }
 
 /// A quarantined copy is never deleted to make room, so on a full disk the node waits for an operator to make some.
-fn when_there_is_room<T>(attempt: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+pub(super) fn when_there_is_room<T>(attempt: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
     let mut has_told = false;
     loop {
         match attempt() {

@@ -8,11 +8,11 @@ use skein_env::mpsc;
 use skein_env::sync::Mutex;
 use skein_env::thread;
 use skein_env::time::{Duration, Instant};
-use skein_protocol::{Index, NodeId, Origin};
-use skein_storage::{Error, Reader, Staged};
+use skein_protocol::{Index, NodeId, Origin, Position};
+use skein_storage::{DataDir, Error, Reader, Staged};
 
 use super::{Job, Store};
-use crate::{Event, Host, Stream, Transfer};
+use crate::{Event, Host, Stream, Transfer, discard};
 
 /// Fast enough to rebuild a replica in minutes, and slow enough to leave the disks to the log.
 pub(super) const BYTES_PER_S: u64 = 200 << 20;
@@ -23,6 +23,17 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 const QUICK_RETRIES: u32 = 8;
 const LONG_PAUSE: Duration = Duration::from_secs(3);
 const FORGET_FAILURES_AFTER: Duration = Duration::from_secs(30);
+
+/// A disk may be full only for a moment, so a store is not [discarded](discard) before this attempt.
+const DISCARD_FROM_ATTEMPT: u32 = 4;
+
+/// The fields of an [`Effect::FetchSnapshot`](skein_protocol::Effect::FetchSnapshot).
+pub(super) struct Request {
+    pub from: NodeId,
+    pub origin: Option<Origin>,
+    pub beyond: Index,
+    pub tail: Position,
+}
 
 /// When the last transfer ended, and how many have failed in a row.
 #[derive(Default)]
@@ -40,9 +51,8 @@ impl Failures {
 
 pub(super) fn fetch(
     store: Store,
-    from: NodeId,
-    origin: Option<Origin>,
-    beyond: Index,
+    dir: &DataDir,
+    Request { from, origin, beyond, tail }: Request,
     jobs: mpsc::Sender<Job>,
     failures: Arc<Failures>,
 ) {
@@ -55,9 +65,10 @@ pub(super) fn fetch(
         tracing::info!(peer, attempt, "too far behind for the log; copying a snapshot");
     }
     let staged = stage(&node, &store.reader, from, origin);
-    failures.set(if staged.is_ok() { 0 } else { attempt });
+    let is_of_use = staged.as_ref().is_ok_and(|staged| staged.checkpoint().position.index > beyond);
+    failures.set(if is_of_use { 0 } else { attempt });
     match staged {
-        Ok(staged) if staged.checkpoint().position.index > beyond => {
+        Ok(staged) if is_of_use => {
             tracing::info!(peer, index = staged.checkpoint().position.index, "copied a snapshot");
             return drop(jobs.send(Job::Install(staged)));
         }
@@ -65,6 +76,13 @@ pub(super) fn fetch(
         Err(error @ (Error::Transfer(_) | Error::DiskFull { .. })) => {
             if is_logged {
                 tracing::warn!(peer, attempt, "{error}");
+            }
+            if matches!(error, Error::DiskFull { .. })
+                && attempt >= DISCARD_FROM_ATTEMPT
+                && discard::is_obsolete(&node, &store.reader, origin, tail)
+            {
+                // The replica is not answered, so its log stays as it is.
+                return node.end(discard::at_next_start(dir));
             }
         }
         Err(error) => return node.end(error),
@@ -79,10 +97,20 @@ pub(super) fn stage(
     from: NodeId,
     origin: Option<Origin>,
 ) -> Result<Staged, Error> {
-    let mut stream = node.clone().dial(from, Transfer::Snapshot(origin)).map_err(Error::Transfer)?;
     let stock = reader.stock();
-    write_stock(&mut stream, stock.checksums()).map_err(Error::Transfer)?;
-    reader.stage(stream, stock)
+    reader.stage(ask(node, from, origin, stock.checksums())?, stock)
+}
+
+/// Asks a peer for its snapshot, without the tables that are `in_stock`.
+pub(super) fn ask(
+    node: &Arc<dyn Host>,
+    from: NodeId,
+    origin: Option<Origin>,
+    in_stock: HashSet<u128>,
+) -> Result<Box<dyn Stream>, Error> {
+    let mut stream = node.clone().dial(from, Transfer::Snapshot(origin)).map_err(Error::Transfer)?;
+    write_stock(&mut stream, in_stock).map_err(Error::Transfer)?;
+    Ok(stream)
 }
 
 /// Sends this node's last checkpoint to a peer that asked for it, if their disks have the same `origin`.

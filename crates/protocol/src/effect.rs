@@ -5,7 +5,8 @@ use std::fmt;
 use skein_data::{Answer, ShardId, Stamp, Transaction, Walk};
 
 use crate::{
-    Ballot, Checkpoint, Delivery, Destinations, Index, Message, NodeId, Origin, Outcome, Save, TxnId,
+    Ballot, Checkpoint, Delivery, Destinations, Index, Message, NodeId, Origin, Outcome, Position, Save,
+    TxnId,
 };
 
 /// The host's name for a client's request.
@@ -46,6 +47,8 @@ pub enum Effect {
         origin: Option<Origin>,
         /// How far this replica's own store reaches.
         beyond: Index,
+        /// The end of its log, which does not change until the host is done.
+        tail: Position,
     },
     /// Read the store's timetable from its beginning, then call [`handle_due`](crate::Replica::handle_due).
     FindDue {

@@ -80,7 +80,8 @@ pub enum Error {
 impl Error {
     /// Whether the node should be started again at once, to go on with other data than it had.
     pub fn needs_restart(&self) -> bool {
-        self.is_damage() || matches!(self, Self::Storage(skein_storage::Error::Replaced))
+        use skein_storage::Error::{Obsolete, Replaced};
+        self.is_damage() || matches!(self, Self::Storage(Replaced | Obsolete))
     }
 
     /// Whether the node found its data damaged. It has marked it so, and if started again rebuilds from its peers.

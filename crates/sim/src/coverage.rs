@@ -50,6 +50,7 @@ listed! {
         SnapshotInstalled,
         TableRepaired,
         StoreReplaced,
+        StoreDiscarded,
         Quarantined,
         StoppedByItself,
         FailedToStart,

@@ -9,6 +9,7 @@
 //! quarantine/ earlier logs and stores
 //! rebuild     if present, the next start swaps the log and the store for empty ones
 //! foreign     the same, and the old ones are kept for the operator, because some of their files are another node's
+//! obsolete    if present, the next start deletes the store and the log's blocks, and keeps the hard state
 //! force-apply transactions to apply in spite of a verdict mismatch; an operator's doing
 //! restore/    if present, the next start swaps them for the ones in here; an operator's doing
 //! ```
@@ -23,7 +24,7 @@ use std::sync::Arc;
 
 use skein_data::ShardId;
 use skein_env::fs::{self, File, TryLockError};
-use skein_protocol::{Checkpoint, Stored};
+use skein_protocol::{Checkpoint, Position, Save, Stored};
 
 use crate::error::{At, Error};
 use crate::label::{Label, Owner};
@@ -39,6 +40,7 @@ const PARTS: [&str; 2] = [LOG, STORE];
 const QUARANTINE: &str = "quarantine";
 const REBUILD: &str = "rebuild";
 const FOREIGN: &str = "foreign";
+const OBSOLETE: &str = "obsolete";
 const RESTORE: &str = "restore";
 /// Where an empty log and store are made.
 const DRAFT: &str = "draft";
@@ -111,6 +113,7 @@ impl DataDir {
         self.swap_if_asked()?;
         // First, so that another node's store is not deleted along with a damaged log.
         store::check_owner(&self.path.join(STORE), &self.owner)?;
+        self.discard_if_asked()?;
         let (log, stored) = Log::open(&self.path.join(LOG), &self.owner)?;
         let (reader, writer, checkpoint) =
             store::open(&self.path.join(STORE), log.label(), &stored, memory_bytes, Box::new(on_checkpoint))?;
@@ -127,6 +130,12 @@ impl DataDir {
     /// was taken from may have no other.
     pub fn mark_foreign(&self) -> Result<(), Error> {
         self.mark(FOREIGN)
+    }
+
+    /// Has the next [`load`](Self::load) delete the store and the log's blocks, and keep only the hard state. The caller
+    /// has made sure that the shard needs neither, and must add no block from now on.
+    pub fn mark_obsolete(&self) -> Result<(), Error> {
+        self.mark(OBSOLETE)
     }
 
     fn mark(&self, name: &str) -> Result<(), Error> {
@@ -196,6 +205,26 @@ impl DataDir {
         self.finish_swap()
     }
 
+    /// The marker goes last, so after a crash or a failure it is all done again.
+    fn discard_if_asked(&self) -> Result<(), Error> {
+        let (marker, folder) = (self.path.join(OBSOLETE), self.path.join(STORE));
+        if !files::exists(&marker)? {
+            return Ok(());
+        }
+        tracing::warn!("discarding its obsolete store, to make room for a snapshot");
+        // First, for the rest takes room.
+        if files::exists(&folder)? {
+            files::remove_tree(&folder)?;
+        }
+        let (mut log, stored) = Log::open(&self.path.join(LOG), &self.owner)?;
+        log.save(&Save::new(stored.hard, Position::default(), Position::default(), Vec::new(), true))?;
+        fs::create_dir_all(&folder).at(&folder)?;
+        store::create(&folder, log.label().get())?;
+        files::sync_folder(&self.path)?;
+        fs::remove_file(&marker).at(&marker)?;
+        files::sync_folder(&self.path)
+    }
+
     fn draft_empty_parts(&self) -> Result<PathBuf, Error> {
         let draft = self.path.join(DRAFT);
         if files::exists(&draft)? {
@@ -213,7 +242,7 @@ impl DataDir {
         if !files::exists(&incoming)? {
             return Ok(());
         }
-        for marker in [REBUILD, FOREIGN].map(|name| self.path.join(name)) {
+        for marker in [REBUILD, FOREIGN, OBSOLETE].map(|name| self.path.join(name)) {
             if files::exists(&marker)? {
                 fs::remove_file(&marker).at(&marker)?;
             }

@@ -37,6 +37,9 @@ pub enum Error {
     /// A snapshot has taken the place of a store that could not be repaired. Start again, to open it.
     #[error("its damaged store has been replaced by a peer's; this node restarts, and keeps its log")]
     Replaced,
+    /// The store and the log's blocks are [to be discarded](crate::DataDir::mark_obsolete). Start again, to do that.
+    #[error("it has no room for a snapshot beside its obsolete store; this node restarts, and discards that")]
+    Obsolete,
     /// There is no room. Nothing is lost, and the same call may be made again.
     #[error("the disk that holds {path} is full; free some space and the node will carry on")]
     DiskFull {

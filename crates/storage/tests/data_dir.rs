@@ -79,6 +79,25 @@ fn a_folder_marked_as_damaged_is_emptied_once() {
 }
 
 /// Every file under `folder`, with its contents.
+#[test]
+fn an_obsolete_folder_keeps_its_hard_state_even_if_a_crash_interrupts_the_discarding() {
+    for lost in [None, Some("store/layout"), Some("store")] {
+        let folder = TempDir::new().unwrap();
+        let dir = open(folder.path());
+        save_base(&dir, 5);
+        dir.mark_obsolete().unwrap();
+        if let Some(path) = lost.map(|lost| folder.path().join(lost)) {
+            fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).unwrap();
+        }
+        let hard = HardState { clock: 7, ..HardState::default() };
+        assert_eq!(load(&dir).unwrap().stored, Stored { hard, ..Stored::default() });
+        assert!(copies(&dir).is_empty());
+        // Only once.
+        save_base(&dir, 1);
+        assert!(matches!(load(&dir), Err(Error::Corrupt { .. })));
+    }
+}
+
 fn contents(folder: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     let mut files = Vec::new();
     for part in ["log", "store"] {

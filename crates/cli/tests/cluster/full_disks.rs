@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use skein_cluster::resp::Reply;
-use skein_cluster::{Fault, Spec};
+use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use crate::harness::{Cluster, eventually, ok, text};
 
@@ -179,6 +179,54 @@ fn nothing_that_a_full_shard_accepts_uses_up_its_reserve() {
     }
     assert_eq!(shard.cluster.ask("s0a", &["DEL hash"]), Reply::Integer(1));
     shard.delete_and_refill(end);
+}
+
+/// Leaves `s0c` dead, and so far behind that it needs a snapshot, for which it has no room beside its own store.
+/// Returns the first key that is missing.
+fn leave_a_full_replica_behind(shard: &Shard) -> usize {
+    let end = shard.write_until_full(0);
+    shard.cluster.fault(Fault::Kill, "s0c");
+    for number in (0..end).filter(|number| number % 3 == 1) {
+        assert_eq!(shard.cluster.ask("s0a", &[format!("DEL key:{number}")]), Reply::Integer(1));
+    }
+    // The shard takes these only once it has rewritten its tables, so it has few in common with the dead replica.
+    shard.write_until_full(end)
+}
+
+#[test]
+fn a_replica_without_room_for_a_snapshot_discards_its_store() {
+    let Some(shard) = Shard::start(3, 96) else { return };
+    let end = leave_a_full_replica_behind(&shard);
+    shard.cluster.fault(Fault::Restart, "s0c");
+    check_the_discarding(&shard, end);
+}
+
+#[test]
+fn a_store_is_not_discarded_while_only_one_peer_has_a_better_one() {
+    let Some(shard) = Shard::start(3, 96) else { return };
+    let cluster = &shard.cluster;
+    let end = leave_a_full_replica_behind(&shard);
+    // The other follower loses its disk, and gets one that is too small.
+    cluster.fault(Fault::Kill, "s0b");
+    cluster.fault(Fault::Wipe, "s0b");
+    let ballast = shard.disks[1].0.join("ballast");
+    fs::write(&ballast, vec![0; 64 << 20]).unwrap();
+    let behind = ["s0b", "s0c"];
+    behind.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    for id in behind {
+        eventually("many copies that do not fit", || cluster.log(id).contains("attempt=16"));
+        assert!(!cluster.log(id).contains("obsolete"), "{id}");
+    }
+    fs::remove_file(ballast).unwrap();
+    check_the_discarding(&shard, end);
+}
+
+fn check_the_discarding(shard: &Shard, end: usize) {
+    let cluster = &shard.cluster;
+    cluster.wait_until(ClusterStatus::is_whole);
+    assert!(cluster.log("s0c").contains("discarding its obsolete store"));
+    assert!(!cluster.local.data_dir("s0c").join("quarantine").exists());
+    shard.check([0, end - 1].into_iter());
 }
 
 #[test]

@@ -64,7 +64,8 @@ impl Group {
             if source != from {
                 cx.send(source, GroupMessage::NeedCheckpoint(base));
             }
-            cx.emit(Effect::FetchSnapshot { from: source, origin: self.hard.origin, beyond: self.commit });
+            let (origin, beyond, tail) = (self.hard.origin, self.commit, self.log.tail());
+            cx.emit(Effect::FetchSnapshot { from: source, origin, beyond, tail });
         }
     }
 

@@ -46,7 +46,7 @@ impl World {
             }
             Effect::Apply { index, deliveries } => self.give_store(node, StoreJob::Apply(index, deliveries)),
             Effect::Checkpoint(checkpoint) => self.give_store(node, StoreJob::Checkpoint(checkpoint)),
-            Effect::FetchSnapshot { from, origin, beyond } => {
+            Effect::FetchSnapshot { from, origin, beyond, .. } => {
                 self.narrate(node, Topic::Group, || format!("asks {from:?} for a snapshot beyond {beyond}"));
                 // What arrives is as old as the copying was long.
                 let lender = &self.machine(from).disk;

@@ -54,7 +54,7 @@ struct Horizons {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Listing {
     pub label: Label,
-    checkpoint: Checkpoint,
+    pub checkpoint: Checkpoint,
     sequence: u64,
     horizons: [Horizons; SPACES.len()],
     seed: u64,

@@ -124,16 +124,7 @@ impl Reader {
     /// nothing past the snapshot's end.
     pub fn stage(&self, mut source: impl Read, mut stock: Stock) -> Result<Staged, Error> {
         let shelf = self.store.shelf.clone();
-        let listing = read_listing(&mut source).map_err(Error::Transfer)?;
-        let listing: Listing =
-            files::unseal(&listing).ok_or_else(|| Error::Transfer(garbled("its listing is garbled")))?;
-        let own = shelf.label.get();
-        if !listing.label.is_peer_of(&own) {
-            return Err(Error::Transfer(garbled(&format!(
-                "it comes from {}, and this is {own}",
-                listing.label
-            ))));
-        }
+        let listing = self.receive_listing(&mut source)?;
         let missing = || Error::Transfer(garbled("a table is missing"));
         let layout = Layout::from_listing(listing, &shelf, |_, facts| {
             match read_array(&mut source).map_err(Error::Transfer)? {
@@ -153,6 +144,25 @@ impl Reader {
         })?;
         layout.load_filters(|| true);
         Ok(Staged { layout: layout.into(), shelf })
+    }
+
+    /// Reads only the head of a snapshot, and returns the checkpoint that it stands for.
+    pub fn peek(&self, mut source: impl Read) -> Result<Checkpoint, Error> {
+        self.receive_listing(&mut source).map(|listing| listing.checkpoint)
+    }
+
+    fn receive_listing(&self, source: &mut impl Read) -> Result<Listing, Error> {
+        let listing = read_listing(source).map_err(Error::Transfer)?;
+        let listing: Listing =
+            files::unseal(&listing).ok_or_else(|| Error::Transfer(garbled("its listing is garbled")))?;
+        let own = self.store.shelf.label.get();
+        if !listing.label.is_peer_of(&own) {
+            return Err(Error::Transfer(garbled(&format!(
+                "it comes from {}, and this is {own}",
+                listing.label
+            ))));
+        }
+        Ok(listing)
     }
 }
 

@@ -91,11 +91,14 @@ impl World {
         Ok(())
     }
 
-    /// The log must be as its last save left it, or the save that was under way. Only a damaged disk may be given up.
+    /// The log must be as its last save left it, or the save that was under way. Only a damaged disk may be given up,
+    /// and only a replica that waited for a snapshot may discard its blocks.
     fn check_log(&mut self, node: NodeId, stored: Stored) -> Verdict {
         let (unfinished, is_damaged) =
             (self.volume(node).unfinished_save.take(), self.volume(node).is_damaged);
+        let awaited_snapshot = std::mem::take(&mut self.volume(node).awaits_snapshot);
         let machine = self.machine_mut(node);
+        let is_discarded = |hard| awaited_snapshot && stored == Stored { hard, ..Stored::default() };
         if stored == machine.disk.log {
             unfinished.inspect(|_| self.coverage.see(Sight::SaveLost));
         } else if is_damaged && stored == Stored::default() {
@@ -103,6 +106,13 @@ impl World {
             let volume = self.volume(node);
             (volume.is_damaged, volume.checkpointed) = (volume.goes_on_damaging(), 0);
             self.coverage.count(Outcome::Quarantined, 1);
+        } else if is_discarded(machine.disk.log.hard)
+            || unfinished.as_ref().is_some_and(|save| is_discarded(save.hard))
+        {
+            // It is not suspect, so the shard must still bear as many lost disks as before.
+            machine.disk.log = stored;
+            self.volume(node).checkpointed = 0;
+            self.coverage.count(Outcome::StoreDiscarded, 1);
         } else {
             unfinished.inspect(|save| machine.write(save));
             let (found, saved) = (&stored, &machine.disk.log);
@@ -122,7 +132,8 @@ impl World {
 
     pub(super) fn on_failure(&mut self, node: NodeId, error: Error) -> Verdict {
         let (is_corrupt, volume) = (matches!(error, Error::Corrupt { .. }), self.volume(node));
-        let has_cause = volume.is_damaged || volume.fails_writes() || matches!(error, Error::DiskFull { .. });
+        let is_full = matches!(error, Error::DiskFull { .. } | Error::Obsolete);
+        let has_cause = volume.is_damaged || volume.fails_writes() || is_full;
         ensure!(
             has_cause && (volume.is_damaged || !is_corrupt),
             Invariant::Storage,

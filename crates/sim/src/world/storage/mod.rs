@@ -234,6 +234,7 @@ impl World {
                 self.storage().images.insert((node.shard, checkpoint.position), image);
             }
             Effect::FetchSnapshot { from, beyond, .. } => {
+                self.volume(node).awaits_snapshot = true;
                 self.narrate(node, Topic::Group, || format!("asks {from:?} for a snapshot beyond {beyond}"));
             }
             // A refusal may come while a turn has the disk.
@@ -255,6 +256,7 @@ impl World {
     }
 
     fn on_disk_event(&mut self, node: NodeId, event: Event) -> Verdict {
+        self.volume(node).awaits_snapshot &= !matches!(event, Event::Snapshot(_));
         match &event {
             Event::Saved(_) => {
                 return self.finish_save(node).map_or(Ok(()), |input| self.hand_in(node, input));

@@ -24,6 +24,8 @@ pub(crate) struct Volume {
     /// The last checkpoint that the store was asked for, and the last that it has reported durable.
     pub(super) checkpoint_asked: Index,
     pub(super) checkpointed: Index,
+    /// Its replica has asked for a snapshot, and has had no answer.
+    pub(super) awaits_snapshot: bool,
     /// The starts that have failed in a row.
     pub(super) failed_starts: u32,
     faults: Vec<(Trouble, u64)>,
@@ -55,6 +57,7 @@ impl Volume {
             unfinished_save,
             checkpoint_asked: 0,
             checkpointed: 0,
+            awaits_snapshot: false,
             failed_starts: 0,
             faults,
         }
