@@ -38,6 +38,10 @@ majority of stores, and its other blocks can never be committed. An election nee
 A snapshot that arrived whole and was too old reset the count of failures. With an empty peer in the rotation the count never passed two, so the replica retried several times a second and
 logged each try. The test with an empty peer found it.
 
+The same test then found a deadlock. The empty peer copied the stale replica's snapshot, and so there were two stale stores, neither with a majority ahead of it. A replica that is still being
+rebuilt has acked nothing, so it now needs only one peer that is ahead. If the stale snapshot fits its disk and the current one does not, it may copy and discard the stale one again and again,
+until it is given room. Refusing a snapshot that ends before the log on offer would prevent that, and was not tried.
+
 ## How it is tested
 
 Two tests in `full_disks.rs` run on real, small file systems: one in which the store must go, which fails without the change, and one in which it must stay until a wiped peer has caught up.

@@ -28,11 +28,13 @@ const FORGET_FAILURES_AFTER: Duration = Duration::from_secs(30);
 const DISCARD_FROM_ATTEMPT: u32 = 4;
 
 /// The fields of an [`Effect::FetchSnapshot`](skein_protocol::Effect::FetchSnapshot).
+#[derive(Clone, Copy)]
 pub(super) struct Request {
     pub from: NodeId,
     pub origin: Option<Origin>,
     pub beyond: Index,
     pub tail: Position,
+    pub is_whole: bool,
 }
 
 /// When the last transfer ended, and how many have failed in a row.
@@ -52,11 +54,11 @@ impl Failures {
 pub(super) fn fetch(
     store: Store,
     dir: &DataDir,
-    Request { from, origin, beyond, tail }: Request,
+    request: Request,
     jobs: mpsc::Sender<Job>,
     failures: Arc<Failures>,
 ) {
-    let node = store.node.clone();
+    let (node, Request { from, origin, beyond, .. }) = (store.node.clone(), request);
     let peer = node.name_of(from);
     let attempt = failures.count().saturating_add(1);
     // Of a long series of failures, ever fewer are logged.
@@ -79,7 +81,7 @@ pub(super) fn fetch(
             }
             if matches!(error, Error::DiskFull { .. })
                 && attempt >= DISCARD_FROM_ATTEMPT
-                && discard::is_obsolete(&node, &store.reader, origin, tail)
+                && discard::is_obsolete(&node, &store.reader, request)
             {
                 // The replica is not answered, so its log stays as it is.
                 return node.end(discard::at_next_start(dir));

@@ -49,6 +49,8 @@ pub enum Effect {
         beyond: Index,
         /// The end of its log, which does not change until the host is done.
         tail: Position,
+        /// Whether its disk is [whole](crate::HardState::whole). If not, no quorum counts on what it holds.
+        is_whole: bool,
     },
     /// Read the store's timetable from its beginning, then call [`handle_due`](crate::Replica::handle_due).
     FindDue {

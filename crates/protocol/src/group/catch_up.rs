@@ -65,7 +65,7 @@ impl Group {
                 cx.send(source, GroupMessage::NeedCheckpoint(base));
             }
             let (origin, beyond, tail) = (self.hard.origin, self.commit, self.log.tail());
-            cx.emit(Effect::FetchSnapshot { from: source, origin, beyond, tail });
+            cx.emit(Effect::FetchSnapshot { from: source, origin, beyond, tail, is_whole: self.hard.whole });
         }
     }
 
