@@ -17,6 +17,8 @@ pub(super) struct Knowledge {
     answers: u32,
     /// One of them has left some records out.
     pub is_truncated: bool,
+    /// Runs are to use only what answers have shown.
+    pub ignores_store: bool,
     /// A key has been seen to change.
     pub has_changed: bool,
     /// The size of them all.
@@ -93,7 +95,13 @@ impl Knowledge {
 
     /// The source for one run: this, and under it the node's own store.
     pub fn over<'a>(&'a self, host: &'a dyn ScriptHost) -> Layers<'a> {
-        Layers { knowledge: self, host, is_confirmed: true.into(), has_missed: false.into() }
+        Layers {
+            knowledge: self,
+            host,
+            is_confirmed: true.into(),
+            has_missed: false.into(),
+            has_used_store: false.into(),
+        }
     }
 }
 
@@ -102,12 +110,17 @@ pub(super) struct Layers<'a> {
     host: &'a dyn ScriptHost,
     is_confirmed: Cell<bool>,
     has_missed: Cell<bool>,
+    has_used_store: Cell<bool>,
 }
 
 impl Layers<'_> {
     /// Whether all that it has shown came with the last answer, and so held at one instant during the request.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed.get()
+    }
+
+    pub fn has_used_store(&self) -> bool {
+        self.has_used_store.get()
     }
 
     /// Whether it was asked for a record of which it had no idea.
@@ -121,7 +134,11 @@ impl Source for Layers<'_> {
         let Knowledge { keys, answers, .. } = self.knowledge;
         let (found, answer) = match keys.get(key) {
             Some(known) => (Some(known.record.clone()), Some(known.answer)),
-            None if key.space == Space::Data => (self.host.stored(key), None),
+            None if key.space == Space::Data => {
+                let stored = (!self.knowledge.ignores_store).then(|| self.host.stored(key)).flatten();
+                self.has_used_store.update(|so_far| so_far || stored.is_some());
+                (stored, None)
+            }
             // Never from the store, which may change between a hash and its page.
             None => match keys.get(&Key::data(key.owner())) {
                 Some(owner) => (owner.pages.get(key).cloned(), Some(owner.answer)),

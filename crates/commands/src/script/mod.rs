@@ -172,6 +172,11 @@ impl Execution {
             self.is_slow = true;
             return Next::RunSlow;
         };
+        // Expectations do not cover the sizes of records, so this error must not rest on the store's guess.
+        if run.is_too_expensive && source.has_used_store() {
+            self.knowledge.ignores_store = true;
+            return self.run_within(limits, host, work);
+        }
         let is_confirmed = source.is_confirmed() && !run.has_missed;
         self.has_guessed = source.has_missed() || run.has_missed;
         self.runs += 1;

@@ -63,6 +63,8 @@ pub(super) struct Run {
     pub steps: Vec<Step>,
     /// See [`Recorder::has_missed`].
     pub has_missed: bool,
+    /// It has failed for the size of the records that it used.
+    pub is_too_expensive: bool,
 }
 
 /// Why a script has not returned.
@@ -146,7 +148,8 @@ pub(super) fn run(
         failure = failure.or(kept.err().map(|stopped| (position, stopped)));
     }
     *work += timed_steps.max(limits.steps - budget.steps) + recorder.cost_bytes() / Eval::work_bytes(1);
-    let mut run = Run { has_missed: recorder.has_missed(), steps: recorder.finish() };
+    let is_too_expensive = matches!(failure, Some((_, Stopped::Exhausted(Error::ScriptTooExpensive))));
+    let mut run = Run { has_missed: recorder.has_missed(), is_too_expensive, steps: recorder.finish() };
     if let Some((position, stopped)) = failure {
         let text = match stopped {
             Stopped::Raised(text) => text,
@@ -196,7 +199,7 @@ impl Run {
         let first = program.steps.iter().find(|step| matches!(step.op, Op::Eval(_)));
         let position = first.map_or(0, |step| step.position << CALL_BITS);
         let step = Step { position, key: Key::all(), op: Op::Fail(error.to_string().into()) };
-        Self { steps: vec![step], has_missed: false }.anchored(program.token.as_ref())
+        Self { steps: vec![step], ..Self::default() }.anchored(program.token.as_ref())
     }
 
     /// Sends the replies and the error to a shard that the transaction needs anyway.

@@ -9,7 +9,7 @@ use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, RequestId, Session};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Answer, Due, Hitch, Key, MapStore, Output, Part, Records, Rights, SLOTS, ShardId, SlotMap, Stamp,
+    Answer, Due, Hitch, Key, MapStore, Output, Part, Record, Records, Rights, SLOTS, ShardId, SlotMap, Stamp,
     TokenWindow, Transaction, Value, apply, certify, cursor_at,
 };
 
@@ -21,6 +21,8 @@ pub struct Memory {
     pub down: BTreeSet<ShardId>,
     pub transactions: u64,
     pub scripts: ScriptCache,
+    /// What scripts are shown of the node's own store, if anything.
+    pub guesses: Option<Records>,
     /// Its CPU clock goes on by this much whenever it is read.
     pub cpu_tick_us: u64,
     pub cpu_us: Cell<u64>,
@@ -96,6 +98,10 @@ fn assert_within_limits(Transaction { steps, token }: &Transaction) {
 impl ScriptHost for Memory {
     fn slot_map(&self) -> SlotMap {
         SlotMap::even(3)
+    }
+
+    fn stored(&self, key: &Key) -> Option<Option<Record>> {
+        Some(self.guesses.as_ref()?.get(key).cloned())
     }
 
     fn unix_us(&self) -> u64 {
