@@ -1,6 +1,7 @@
 //! A connection's requests that have scripts, between their runs.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use skein_data::script::Eval;
 use skein_data::{Answer, Map, Transaction};
@@ -14,17 +15,37 @@ use crate::script::{Execution, Next, ScriptHost};
 /// waits among the busy connections. Else each of thousands could take a millisecond in the queue of the quiet ones.
 pub(super) const AMPLE_BUDGET_BYTES: isize = 64 << 10;
 
+const LARGE_RESULT_BYTES: usize = 32 << 10;
+
 /// A run that takes too long for a thread that has others to serve.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SlowScript {
     execution: Execution,
+    result: Ran,
+}
+
+/// What a run has come to, and a seat that is given up once the session has acted on that.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Ran {
     next: Next,
+    seat: Option<Arc<()>>,
 }
 
 impl SlowScript {
     /// Runs it, for up to about a second.
     pub fn run(&mut self, host: &dyn ScriptHost) {
-        self.next = self.execution.run_slow(host);
+        self.result.next = self.execution.run_slow(host);
+    }
+
+    /// Holds a clone of `seats` until its session has taken its result, if that is large. A short request can leave megabytes,
+    /// and threads can leave them faster than a busy session takes them.
+    pub fn take_seat(&mut self, seats: &Arc<()>) {
+        let bytes = match &self.result.next {
+            Next::Commit(attempt) => attempt.transaction.size_bytes(),
+            Next::Answer(answer) => answer.size_bytes(),
+            Next::RunSlow | Next::GiveUp => 0,
+        };
+        self.result.seat = (bytes > LARGE_RESULT_BYTES).then(|| seats.clone());
     }
 }
 
@@ -33,7 +54,7 @@ pub(super) struct Scripts {
     /// Those whose transactions the node is working on.
     committing: Map<RequestId, Execution>,
     /// Those that are to run, and those that have.
-    ready: VecDeque<(RequestId, Execution, Option<Next>)>,
+    ready: VecDeque<(RequestId, Execution, Option<Ran>)>,
     /// A connection has one slow run at a time, so that it cannot take all the threads for those.
     slow: Option<RequestId>,
     waiting_slow: VecDeque<(RequestId, Execution)>,
@@ -60,12 +81,13 @@ impl Scripts {
             {
                 self.slow = Some(id);
                 self.fetched_bytes -= execution.fetched_bytes();
-                let slow = Box::new(SlowScript { execution, next: Next::RunSlow });
+                let slow =
+                    Box::new(SlowScript { execution, result: Ran { next: Next::RunSlow, seat: None } });
                 return Some((id, Need::Request(Request::RunSlow(slow))));
             }
-            let (id, mut execution, next) = self.ready.pop_front_if(|_| *budget_bytes > 0)?;
+            let (id, mut execution, ran) = self.ready.pop_front_if(|_| *budget_bytes > 0)?;
             let mut steps = 0;
-            let next = next.or_else(|| match *budget_bytes < AMPLE_BUDGET_BYTES {
+            let next = ran.map(|ran| ran.next).or_else(|| match *budget_bytes < AMPLE_BUDGET_BYTES {
                 true => execution.run_quickly(node, &mut steps),
                 false => Some(execution.run(node, &mut steps)),
             });
@@ -97,10 +119,10 @@ impl Scripts {
         }
     }
 
-    pub fn on_slow_run(&mut self, id: RequestId, SlowScript { execution, next }: SlowScript) {
+    pub fn on_slow_run(&mut self, id: RequestId, SlowScript { execution, result }: SlowScript) {
         assert_eq!(self.slow.take(), Some(id), "each slow run comes back once");
         self.fetched_bytes += execution.fetched_bytes();
-        self.ready.push_back((id, execution, Some(next)));
+        self.ready.push_front((id, execution, Some(result)));
     }
 
     /// Takes the answer to any request, and returns it unless a script is to run again.

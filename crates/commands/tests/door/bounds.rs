@@ -1,11 +1,13 @@
 //! No client can make a session hold more than its limits, and one that asks too much is told so.
 
-use skein_commands::Session;
+use std::sync::Arc;
+
 use skein_commands::limits::{
     MAX_ASYNC_MAPS, MAX_ASYNC_UNITS, MAX_COMMANDS_BEFORE_LOGIN, MAX_INLINE_BYTES, MAX_MERGED_COMMANDS,
     MAX_PENDING_BYTES, MAX_REQUEST_BYTES_BEFORE_LOGIN, MAX_UNREAD_OUTPUT_BYTES, MAX_WORDS,
     PAUSE_OUTPUT_BYTES,
 };
+use skein_commands::{Request, Session};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_VALUE_BYTES};
 
 use crate::memory::Memory;
@@ -284,4 +286,29 @@ fn a_long_script_is_not_loaded_on_a_small_budget() {
     assert!(session.output().is_empty() && budget_bytes == 0);
     assert_eq!(session.poll_request_within(&memory, &mut (512 << 10)), None);
     assert!(session.output().starts_with(b"$40\r\n") && session.output().ends_with(b"+PONG\r\n"));
+}
+
+#[test]
+fn a_script_is_not_too_expensive_for_values_that_only_a_lagging_store_still_has() {
+    let mut door = Door::default();
+    (1..=20).for_each(|key| _ = door.ask(&set(&key.to_string(), MAX_VALUE_BYTES)));
+    door.memory.guesses = Some(door.memory.records.clone());
+    (1..=20).for_each(|key| _ = door.ask(&set(&key.to_string(), 1)));
+    let script = "for i = 1, 20 do redis.call('EXISTS', i) end return redis.call('INCR', 'n')";
+    assert_eq!(door.ask(&encode(&["EVAL", script, "0"])), [":1"]);
+}
+
+#[test]
+fn a_large_result_of_a_slow_script_keeps_its_seat_until_the_session_takes_it() {
+    let (memory, mut session, seats) = (Memory::default(), Session::new(1), Arc::new(()));
+    session.receive(&encode(&["EVAL", "for i = 1, 4000 do redis.call('SET', i, i) end", "0"]));
+    let Some((id, Request::RunSlow(mut script))) = session.poll_request(&memory) else {
+        panic!("it is slow")
+    };
+    script.run(&memory);
+    script.take_seat(&seats);
+    session.slow_script_ran(id, *script);
+    assert_eq!(Arc::strong_count(&seats), 2);
+    assert!(matches!(session.poll_request(&memory), Some((_, Request::Run(_)))));
+    assert_eq!(Arc::strong_count(&seats), 1);
 }

@@ -18,6 +18,9 @@ use crate::turns::lower_priority;
 const MEMORY_BYTES_PER_THREAD: u64 = 128 << 20;
 const THREADS: RangeInclusive<usize> = 2..=8;
 
+/// Runs are refused while this many large results wait for their connections.
+const SEATS_PER_THREAD: usize = 8;
+
 /// No run waits for a thread for longer than this, as far as can be told when it comes or when a thread falls free.
 const MAX_WAIT_US: u64 = 100_000;
 
@@ -34,6 +37,8 @@ struct Pool {
     most_threads: usize,
     /// When a run last began.
     began_us: u64,
+    /// Each large result holds a clone until its connection has taken it.
+    seats: Arc<()>,
 }
 
 impl SlowScripts {
@@ -71,11 +76,13 @@ fn work(pool: &Mutex<Pool>, host: &dyn ScriptHost) {
         let Some((came_us, mut script, done)) = pool.queue.pop_front() else { return pool.threads -= 1 };
         pool.began_us = now_us;
         let is_crowded = pool.threads == pool.most_threads;
+        let (seats, most_seats) = (pool.seats.clone(), SEATS_PER_THREAD * pool.most_threads);
         drop(pool);
-        if is_crowded && now_us.abs_diff(came_us) > MAX_WAIT_US {
+        if (is_crowded && now_us.abs_diff(came_us) > MAX_WAIT_US) || Arc::strong_count(&seats) > most_seats {
             done(None);
         } else {
             script.run(host);
+            script.take_seat(&seats);
             done(Some(script));
         }
     }
