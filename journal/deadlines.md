@@ -16,13 +16,13 @@ Load runs judged only recovery. They now judge goodput and bystanders too, and h
 | --- | --- | --- |
 | `transfers` 0 to 119 and 166: seeds that keep every bound | 111 | 115 |
 | that miss the 2 s for recovery | 35, 38, 75, 76, 93, 166 | 35, 76, 115 |
-| mean recovery, with "never" as 3 s; mean goodput | 722 ms; 111% | 688 ms; 113% |
+| mean recovery, with "never" as 3 s; mean goodput | 722 ms; 111% | 694 ms; 113% |
 | `transfers` 120 to 239, on which nothing was tuned: seeds that keep every bound | 112 | 111; no miss outlasts the clients' backlog |
 | Crowd of 256 on 2, 8 and 60 shards, through any node: refusals in 3 s | 1,118; 889; 1,054 | 0; 0; 0 |
 | through the leader | 704; 224; 0 | 0; 0; 0 |
 | Hot `INCR` and a cold wallet, answers a second, of 25,000 | 7,200 to 10,600 | 22,000 to 24,900 |
-| Hot pair at three times its capacity, answers a second | 942 to 978 | 934 to 968, and **805 and 839** on 60 shards |
-| Lines of queueing code, without tests; without comments too | 2,036 (bcd9f09); 1,560 | 2,034; 1,528 |
+| Hot pair at three times its capacity, answers a second | 942 to 978 | **811 to 936** |
+| Lines of queueing code, without tests; without comments too | 2,036 (bcd9f09); 1,560 | 2,035; 1,529 |
 
 The lines are those of `admission`, `delegate`, `lanes.rs`, `shedding.rs`, `conflicts/queue.rs` and `conflicts/obstacles.rs`, and now of `RecentCount`. Changing only the dice of a run moves the misses by about four in a hundred, so smaller differences below mean little.
 
@@ -39,6 +39,19 @@ The deadline does not reach an attempt that is under way. A leader that gave one
 | Newest first only at twice the length that can be served | 0; 3; 3 | A delegate whose window had just shrunk took its crowd for an overload, and starved the oldest. |
 | Those urgent requests get no warnings | 0; 0; 1 | |
 | Requests for the same keys join the same queue | 0; 0; 0 | One had waited at the second key's window while others kept passing it at the first. |
+
+That was not enough for real nodes, which are slower: 8% were refused through six of them. Once the mean wait is over half the deadline, every request is urgent. A crowd of 400 shows the same in the simulator.
+
+| For 400 clients | Refusals on 2; 8 shards |
+| --- | --- |
+| As above | 92; 17 |
+| Urgent only if older than the mean | 90; 15 |
+| A window grows with each urgent answer | 263; 5 |
+| It narrows by a quarter, and the newest go first only at four times | 80; 0 |
+| It narrows only to a fifth of its queue, unless that is overloaded | 275; 0 |
+| **To a fifth of its queue, at most 24, unless clients are impatient** (chosen) | 0; 0 |
+
+The last leaves `transfers` as it was. It lowers the goodput of `large` 1 and 10 from 3,856 and 5,097 to 3,125 and 4,687; the old code had 2,478 and 3,586.
 
 Other choices, with the misses of recovery in 101 seeds at fixed rates:
 
@@ -64,9 +77,9 @@ That gave 24,000 a second through many delegates, but **2,900 through one**. A k
 
 ## What is still missed
 
-- **A crowd whose mean wait is over half the deadline is still refused a little, if it uses several nodes.** All its requests are then urgent. With 400 clients on 2, 8 and 60 shards there were 92, 17 and 4 refusals in 2,900 answers.
-  Real nodes show it too. A debug build on a busy machine served 660 to 740 a second, and 256 clients got no refusal through one node, but 8% through six. Urgency relative to the mean gave 90, 15 and 4, and faster growth for urgent answers 263 and 5.
-  Narrowing by a quarter, with newest first only at four times, gave 80, 0 and 4, and cost the hot pair 5%. None was kept.
+- **Real nodes can still refuse a crowd that uses several of them.** With a debug build on a busy machine (2 × 3, 1 ms, 8 s), 256 clients got no refusal through one node. Through six, one run had none, and one had 15%;
+  bcd9f09 had 50%. That run was slower and its longest wait was 0.95 s, so the machine may have stalled. We have not traced it, nor shown that a crowd returns to oldest first after a stall.
+- In the simulator, 500 clients get 4 and 15 refusals on 2 and 8 shards. On 60 shards even 256 have a longest wait of 781 ms, which leaves no margin.
 - **Seed 35** recovers in 2.3 s, just within its clients' backlog, but its goodput is 69%. Its leaders' processors are full, and its clients time out after 250 ms. We have not found where that work goes.
 - **Seed 115** takes about 2.4 s, a little over its 2.33. Its capacity now measures a quarter higher, and the old code misses at that rate too.
 - Behind a leader that is cut off, 2 to 6% of the bystanders are late (seeds 17, 26 and 73), as before.

@@ -98,7 +98,8 @@ impl Delegate {
         // It has arrived, and is known to take long.
         (*contended, *resend) = (true, Backoff::new(cx.now_us, cx.timing.failover_us()));
         if !planted(Bug::DelegateIgnoresHotKeys) {
-            self.hot_keys.on_complaint(&part, width, contention, [id.sequence, self.next_sequence], cx);
+            let sequences = [id.sequence, self.next_sequence];
+            self.hot_keys.on_complaint(&part, width, contention, sequences, &self.queues, cx);
         }
         if is_read {
             self.on_outcome(id, &Outcome::Refused, cx);

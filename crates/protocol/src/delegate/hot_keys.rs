@@ -18,6 +18,10 @@ use crate::{Contention, Mark, Share};
 /// A window grows by one request for this many answers, or more.
 const ANSWERS_PER_STEP: u32 = 4;
 
+/// A window narrows only to what serves its queue in this many of a congested key's round trips, which fit in a deadline.
+const TURNS_BY_DEADLINE: usize = 5;
+const HIGHEST_FLOOR: usize = 24;
+
 /// The longest pause, in `patience_us`.
 const LONGEST_PAUSE: u64 = 4;
 
@@ -132,11 +136,13 @@ impl HotKeys {
         width: usize,
         Contention { at, stalled_us }: Contention,
         [sequence, next_sequence]: [u64; 2],
+        queues: &Queues,
         cx: &mut Context,
     ) {
         let key =
             part.steps.get(at as usize).map(|step| &step.key).or(part.token.as_ref().map(|token| &token.key));
         let Some(usage) = uses(part, width).find(|(other, ..)| Some(other) == key) else { return };
+        let least = (queues.patient_len(&usage) / TURNS_BY_DEADLINE).min(HIGHEST_FLOOR) as u32;
         let window = self.windows.entry(usage).or_insert_with(|| Window { size: 4, ..Window::default() });
         window.complained_us = cx.now_us;
         if sequence < window.narrowed_before {
@@ -145,8 +151,8 @@ impl HotKeys {
         cx.mark(Mark::KeyWindowNarrowed);
         (window.narrowed_before, window.answers) = (next_sequence, 0);
         window.stalled_since_us = stalled_us.map(|stalled_us| cx.now_us.saturating_sub(stalled_us));
-        if stalled_us.is_none() && window.size >= 2 {
-            window.size /= 2;
+        if stalled_us.is_none() && (window.size >= 2 || least > 0) {
+            window.size = least.max(window.size / 2);
         } else {
             let patience_us = cx.timing.patience_us;
             window.size = 1;

@@ -130,7 +130,6 @@ impl Job {
         self.parts.iter().map(|(shard, _)| *shard)
     }
 
-    /// Those in which an attempt counts.
     fn windows(&self, hot_keys: &[Use]) -> impl Iterator<Item = Wait> {
         self.shards().map(Wait::Shard).chain(hot_keys.iter().cloned().map(Wait::Key))
     }
@@ -201,7 +200,7 @@ impl Attempt {
 
 impl Delegate {
     pub fn requests(&self) -> usize {
-        self.sent.len() + self.held.len() + self.queues.len() + self.refusals.waiting()
+        self.sent.len() + self.held.len() + self.queues.len + self.refusals.waiting()
     }
 
     /// The attempts under way for requests that came before `before_us`.

@@ -34,10 +34,6 @@ impl Load {
         Self { route, is_sparse, width, bytes }
     }
 
-    fn key(self) -> (u64, bool) {
-        (self.route, self.is_sparse)
-    }
-
     /// Its size if it is not bulky, else 0.
     pub fn small_bytes(self) -> usize {
         self.bytes - self.bulk_bytes()
@@ -79,23 +75,24 @@ impl Room {
     }
 
     pub fn enter(&mut self, load: Load) {
-        for used in [&mut self.all, self.routes.entry(load.key()).or_default()] {
+        for used in [&mut self.all, self.routes.entry((load.route, load.is_sparse)).or_default()] {
             *used = Used { requests: used.requests + 1, bytes: used.bytes + load.bytes };
         }
     }
 
     pub fn leave(&mut self, load: Load) {
-        let route = self.routes.get_mut(&load.key()).expect("a request leaves the route that it entered");
+        let key = (load.route, load.is_sparse);
+        let route = self.routes.get_mut(&key).expect("a request leaves the route that it entered");
         for used in [&mut self.all, &mut *route] {
             *used = Used { requests: used.requests - 1, bytes: used.bytes - load.bytes };
         }
         if route.requests == 0 {
-            self.routes.remove(&load.key());
+            self.routes.remove(&key);
         }
     }
 
     fn used_by(&self, load: Load) -> Used {
-        self.routes.get(&load.key()).copied().unwrap_or_default()
+        self.routes.get(&(load.route, load.is_sparse)).copied().unwrap_or_default()
     }
 
     fn has_more_free_than(&self, used: Used, limits: &Limits) -> bool {

@@ -14,6 +14,7 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Map, ShardId};
 
 use super::hot_keys::Use;
+use super::refusals::HOLD_US;
 use super::{Delegate, Job};
 use crate::Refusal;
 use crate::context::Context;
@@ -175,7 +176,7 @@ impl Delegate {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queues {
     by_wait: Map<Wait, Queue>,
-    len: usize,
+    pub len: usize,
     /// The windows that may have room for one of them.
     opened: Vec<Wait>,
 }
@@ -192,8 +193,10 @@ struct Queue {
 }
 
 impl Queues {
-    pub fn len(&self) -> usize {
-        self.len
+    /// The length of a key's queue, or 0 if its clients are impatient.
+    pub fn patient_len(&self, usage: &Use) -> usize {
+        let queue = self.by_wait.get(&Wait::Key(usage.clone()));
+        queue.filter(|queue| queue.allowed_us() > HOLD_US).map_or(0, |queue| queue.jobs.len())
     }
 
     pub fn has_any_for(&self, usage: &Use) -> bool {
@@ -243,9 +246,8 @@ impl Queue {
 
     /// Whether, at the rate of late, the newest request would miss its deadline by far if it waited for all the others.
     fn is_overloaded(&self, cx: &Context) -> bool {
-        let period_us = cx.timing.refuse_us;
-        let served_in_us = period_us.min(cx.now_us - self.formed_us);
-        let served = 1 + self.served.get(cx.now_us, period_us);
+        let served_in_us = cx.timing.refuse_us.min(cx.now_us - self.formed_us);
+        let served = 1 + self.served.get(cx.now_us, cx.timing.refuse_us);
         self.jobs.len() as u64 * served_in_us > OVERLOAD_FACTOR * served * self.allowed_us()
     }
 }

@@ -99,8 +99,9 @@ impl Window {
 
     fn resize(&mut self, has_queue: bool, cx: &mut Context) {
         let least = cx.settings.limits.least_window;
-        let stands_still =
-            self.prompt + self.late == 0 && !self.was_empty && cx.now_us - self.sized_us > 2 * period_us(cx);
+        let stands_still = self.prompt + self.late == 0
+            && !self.was_empty
+            && cx.now_us - self.sized_us > 2 * cx.timing.retry_us;
         if (self.late > self.prompt || stands_still)
             && self.under_way > least
             && !planted(Bug::WindowsNeverNarrow)
@@ -111,10 +112,6 @@ impl Window {
             self.size = (self.size + least).min(HEADROOM * least.max(self.peak));
         }
     }
-}
-
-fn period_us(cx: &Context) -> u64 {
-    cx.timing.retry_us
 }
 
 impl Windows {
@@ -159,7 +156,7 @@ impl Windows {
         if cx.now_us < self.review_us {
             return;
         }
-        self.review_us = cx.now_us + period_us(cx);
+        self.review_us = cx.now_us + cx.timing.retry_us;
         self.shards.retain(|&shard, window| {
             if directory.doubted_us(shard, cx).is_some() {
                 // A failover is no overload, and the answers that come after it are late for another reason.
@@ -170,7 +167,8 @@ impl Windows {
             (window.was_empty, window.was_slow) = (window.under_way == 0, false);
             (window.prompt, window.late) = (0, 0);
             window.peak = window.under_way.max(window.peak - window.peak.div_ceil(16));
-            window.base_us = window.base_us.map(|base_us| (base_us + base_us / 64).min(2 * period_us(cx)));
+            window.base_us =
+                window.base_us.map(|base_us| (base_us + base_us / 64).min(2 * cx.timing.retry_us));
             window.peak > 0 || has_queue(shard)
         });
     }

@@ -194,7 +194,7 @@ impl Scenario {
     }
 
     fn crowd(seed: u64) -> Self {
-        Self::beside(Fault::Crowd(Hot::Pair, [256, 64][(seed / 6 % 2) as usize]), seed)
+        Self::beside(Fault::Crowd(Hot::Pair, [256, 64, 400][(seed / 6 % 3) as usize]), seed)
     }
 
     /// Keys are few, so that they limit the rate.

@@ -43,6 +43,12 @@ fn a_fixed_crowd_is_not_refused() -> Outcome {
     (0..3).try_for_each(|seed| play(Family::Crowd, seed))
 }
 
+/// Its mean wait is over half the deadline, so that every request is urgent.
+#[test]
+fn a_larger_crowd_shares_a_key_evenly_among_its_nodes() -> Outcome {
+    play(Family::Crowd, 12)
+}
+
 #[test]
 fn cold_traffic_passes_an_overloaded_pair_of_keys() -> Outcome {
     play(Family::HotKey, 0)

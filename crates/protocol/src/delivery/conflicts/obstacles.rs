@@ -8,10 +8,8 @@ use crate::context::Context;
 use crate::delivery::counters::{Escrow, Reach};
 use crate::delivery::overlay::{Overlay, RowId};
 
-/// A key may queue as many writers as it has delivered in this time.
-fn delivery_period_us(cx: &Context) -> u64 {
-    2 * cx.timing.patience_us
-}
+/// A key may queue as many writers as it has delivered in this many `patience_us`.
+const DELIVERY_PERIOD: u64 = 2;
 
 impl Conflicts {
     /// Counts a transaction's delivery at the keys that it writes, if others are queued there.
@@ -20,7 +18,7 @@ impl Conflicts {
         for (row, claim) in place.claims.iter().filter(|_| place.is_cross_shard) {
             let queue = &mut self.queues[*row];
             if *claim == Claim::Write && *queue.cross_shard.of(claim) > 1 {
-                queue.delivered.add(cx.now_us, delivery_period_us(cx));
+                queue.delivered.add(cx.now_us, DELIVERY_PERIOD * cx.timing.patience_us);
             }
         }
     }
@@ -96,7 +94,7 @@ impl Conflicts {
     ) -> bool {
         let near_a_bound =
             |reach: &Reach| !overlay.record(row, store).is_some_and(|record| reach.is_clear(record));
-        let delivered = || self.queues[row].delivered.get(cx.now_us, delivery_period_us(cx));
+        let delivered = || self.queues[row].delivered.get(cx.now_us, DELIVERY_PERIOD * cx.timing.patience_us);
         self.congested.contains_key(&row) && self.queues[row].is_too_long(times, delivered(), near_a_bound)
     }
 
