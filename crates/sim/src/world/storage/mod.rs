@@ -66,6 +66,7 @@ struct Opened {
 
 impl Storage {
     pub fn new(seed: u64) -> Self {
+        Logs::share_the_process();
         let (calls, owners, images) = Default::default();
         Self { simulation: Simulation::new(seed), calls, owners, images, logs: None }
     }
