@@ -45,4 +45,5 @@ until it is given room. Refusing a snapshot that ends before the log on offer wo
 ## How it is tested
 
 Two tests in `full_disks.rs` run on real, small file systems: one in which the store must go, which fails without the change, and one in which it must stay until a wiped peer has caught up.
-The joint simulation does not count a discarded store as a bad disk, so its other faults still strike that shard. Seeds 0 to 3,000 passed, and discarded 69 stores.
+The joint simulation does not count a discarded store as a bad disk, so its other faults still strike that shard. The first 6,000 seeds discarded 137 stores.
+One of them failed, with no discarding in it: a stuck store beside a dead peer, which is among [the known limits](progress.md#limits).
