@@ -89,14 +89,14 @@ bugs! {
     RestartIgnoresClocks,
     /// A restarted replica of five goes on after any three answers, even from peers that are recovering.
     RestartTrustsRecoveringPeers,
-    /// A restarted replica of five asks only once for its fence.
+    /// A restarted replica of five asks only once for its fence, and keeps the answers of peers that have restarted since.
     FenceUnconfirmed,
     /// A candidate among five asks only once for its promises.
     PromisesUnconfirmed,
     /// A server that has been replaced heeds messages that are meant for its successor.
     PredecessorListens,
-    /// Two servers that are appointed to one place get the same generation.
-    RivalsShareAGeneration,
+    /// A process goes on taking part after a later one has started as the same replica.
+    TwinIsHeeded,
     /// A follower that misses its leader campaigns without asking whether the others do.
     CampaignWithoutCanvass,
     /// A follower that stands by does not step in when the other one goes.

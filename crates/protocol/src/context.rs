@@ -32,7 +32,7 @@ pub(crate) struct Context {
     pub shard_clock: ShardClock,
     pub full_disks: FullDisks,
     pub stalls: Stalls,
-    /// A copy of the generations and the origin in the hard state, for the messages that go out.
+    /// A copy of the epochs and the origin in the hard state, for the messages that go out.
     pub header: GroupHeader,
     /// The node is about to stop, and should not lead.
     pub leaving: bool,

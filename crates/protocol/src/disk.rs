@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Generations, Membership, Message, NodeId, Origin, Position};
+use crate::{Ballot, Epochs, Membership, Message, NodeId, Origin, Position};
 
 /// The few numbers that a replica must not forget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,8 +14,8 @@ pub struct HardState {
     pub clock: u64,
     /// False from the moment the disk is found empty until the replica has caught up with its peers.
     pub whole: bool,
-    /// It will heed no earlier server of any replica.
-    pub generations: Generations,
+    /// It will heed no earlier process of any replica.
+    pub epochs: Epochs,
     /// The history of the shard that this disk belongs to. `None` until it is initialized, or starts to copy a peer.
     pub origin: Option<Origin>,
     /// The origin that it had before an operator vouched for the shard, for as long as its log is still that history's.

@@ -118,6 +118,8 @@ impl fmt::Display for Refusal {
 pub enum Event {
     /// The replica has caught up after its start, and takes part.
     Recovered,
+    /// A later process has started as this replica, so its peers ignore this one for good. The host should stop.
+    Superseded,
     /// It has won an election.
     Elected(Ballot),
     /// It has stopped leading under this ballot.

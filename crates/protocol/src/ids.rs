@@ -30,22 +30,29 @@ pub type Generation = u64;
 /// Tells apart the processes that have been one replica. Each start draws one at random.
 pub type Life = u64;
 
-/// The latest known generation of each replica of a shard.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Generations([Generation; crate::MAX_REPLICAS]);
+/// Orders the processes that have been one replica. Its peers heed only the highest that they know of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Epoch {
+    /// That of its server.
+    pub generation: Generation,
+    /// Rises with every start.
+    pub number: u64,
+    /// Random, for two processes may pick the same number.
+    pub tiebreak: u32,
+}
 
-impl Generations {
-    pub(crate) fn of(self, node: NodeId) -> Generation {
+/// The highest known epoch of each replica of a shard. An epoch orders the processes that have been that replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Epochs([Epoch; crate::MAX_REPLICAS]);
+
+impl Epochs {
+    pub(crate) fn of(self, node: NodeId) -> Epoch {
         self.0[usize::from(node.replica)]
     }
 
-    pub(crate) fn with(mut self, node: NodeId, generation: Generation) -> Self {
-        self.0[usize::from(node.replica)] = generation;
+    pub(crate) fn with(mut self, node: NodeId, epoch: Epoch) -> Self {
+        self.0[usize::from(node.replica)] = epoch;
         self
-    }
-
-    pub(crate) fn merged(self, other: Self) -> Self {
-        Self(std::array::from_fn(|replica| self.0[replica].max(other.0[replica])))
     }
 }
 

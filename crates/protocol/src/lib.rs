@@ -61,7 +61,7 @@ pub use effect::{Effect, Event, Leg, Refusal, Ticket};
 pub use gossip::LeaderMap;
 pub use group::Membership;
 pub use ids::{
-    Ballot, Generation, Generations, Index, Life, NodeId, Origin, OriginTag, Position, Replicas, TxnId,
+    Ballot, Epochs, Generation, Index, Life, NodeId, Origin, OriginTag, Position, Replicas, TxnId,
 };
 use inspection::Pending;
 pub use inspection::{Hindrance, Inspection, Lag, Stuck};

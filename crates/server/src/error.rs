@@ -46,7 +46,7 @@ pub enum Error {
     },
     /// Another process runs as the same node.
     #[error(
-        "{id} already runs at {at}, and two of one node can lose commits; check --id and the host, and disable this \
+        "{id} already runs at {at}, and this process would force it out; check --id and the host, and disable this \
          service, or it will start when the other restarts. To move a node to another server, use `skein replace`"
     )]
     AlreadyRuns {
@@ -55,6 +55,12 @@ pub enum Error {
         /// Its peer address.
         at: Address,
     },
+    /// A later process has started as the same node.
+    #[error(
+        "another process has started as {0} since this one did, and its peers now ignore this one; no commit is lost. \
+         Find the other and disable one of the two. If the other is gone, start this one again, and it will catch up"
+    )]
+    Superseded(String),
     /// Its data contradicts its shard's log.
     #[error(
         "verdict mismatch: {0}. It has stopped before applying it, and will stop there at every start. If the shard \

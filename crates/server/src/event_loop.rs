@@ -186,6 +186,9 @@ impl EventLoop {
                 }
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
                 Effect::Report(Event::Recovered) => tracing::info!("caught up with its peers"),
+                Effect::Report(Event::Superseded) => {
+                    self.node.end(Err(crate::Error::Superseded(self.node.own().id.clone())))
+                }
                 Effect::Report(Event::Elected(ballot)) => {
                     let name = |replica| self.node.config_of(NodeId { replica, ..self.node.me }).id;
                     let excluded = ballot.excluded.iter().map(name).reduce(|one, other| one + "," + &other);

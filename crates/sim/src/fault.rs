@@ -16,6 +16,9 @@ listed! {
         Replace,
         /// The node's place goes to two new servers at once, and both run.
         ReplaceTwice,
+        /// The node is started on a second machine, from an empty disk or an earlier copy. The first runs on, and many go
+        /// on talking to it.
+        Twin,
         /// The node is asked to stop, and does a little later.
         Stop,
         /// The leader crashes, just as a follower loses its disk.

@@ -32,5 +32,6 @@ mod strangers;
 #[cfg(target_os = "linux")]
 mod time;
 mod transactions;
+mod twins;
 mod types;
 mod verdicts;

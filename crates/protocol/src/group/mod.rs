@@ -12,7 +12,7 @@
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
 //! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has.
-//! [`origin`] starts a shard, [`membership`] does without a dead replica, and [`succession`] replaces a server.
+//! [`origin`] starts a shard, [`membership`] does without a dead replica, and [`succession`] shuts out its former processes.
 //! [`homing`] keeps leaders where the config wants them, [`complaints`] where
 //! other shards can reach them, and [`save_time`] off machines that are slow.
 
@@ -102,13 +102,12 @@ enum Phase {
 impl Group {
     /// Starts recovering from what the log and the store's last checkpoint hold.
     pub fn new(stored: Stored, checkpoint: Position, nonce: u64, cx: &mut Context) -> Self {
-        let generations = stored.hard.generations.with(cx.me, cx.settings.generation);
-        (cx.header.generations, cx.header.origin) = (generations, stored.hard.origin);
+        cx.header.origin = stored.hard.origin;
         let mut log = Log::starting_at(stored.base);
         stored.blocks.into_iter().for_each(|block| log.push(block));
         assert!(log.base().index <= checkpoint.index, "the log was trimmed past the store's checkpoint");
         let mut group = Self {
-            hard: HardState { generations, ..stored.hard },
+            hard: stored.hard,
             saving: Saving::new(&log, stored.hard),
             store: StoreProgress::default(),
             log,
@@ -131,6 +130,7 @@ impl Group {
             save_time: SaveTime::default(),
             noise: Noise::default(),
         };
+        group.take_epoch_above(stored.hard.epochs.of(cx.me), cx);
         group.adopt_checkpoint(checkpoint);
         group
     }
@@ -196,6 +196,7 @@ impl Group {
             GroupMessage::TooFarBehind { base } => self.on_too_far_behind(from, base, cx),
             GroupMessage::NeedCheckpoint(index) => self.checkpoint_needed = self.checkpoint_needed.max(index),
             GroupMessage::Append(append) => self.on_append(from, append, cx),
+            GroupMessage::Superseded => {}
             _ if matches!(self.phase, Phase::Recovering(_)) => {}
             GroupMessage::Present(ballot) => self.on_present(from, ballot, cx),
             GroupMessage::Canvass { tail } => self.on_canvass(from, tail, cx),

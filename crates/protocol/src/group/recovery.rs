@@ -99,6 +99,11 @@ impl Recovery {
         (self.lender, self.progress_us) = (self.source(own, tail), cx.now_us);
     }
 
+    /// Whether it has raised a fence, and not started over since.
+    pub fn has_fence(&self) -> bool {
+        self.fence.is_some()
+    }
+
     fn silent_peers(&self, cx: &Context) -> Vec<NodeId> {
         cx.peers().filter(|peer| self.answers[usize::from(peer.replica)].is_none()).collect()
     }
@@ -189,6 +194,20 @@ impl Group {
             }
             _ => Waiting::Operator,
         })
+    }
+
+    /// Starts over if this round has an answer from `peer`, which has turned out to have a later process. Once the last
+    /// round is complete its answers stand, as they do when a peer restarts.
+    pub(super) fn discard_answer_of(&mut self, peer: NodeId, cx: &Context) {
+        let Phase::Recovering(recovery) = &self.phase else { return };
+        let is_complete = recovery.confirming && self.has_heard_enough(recovery, cx);
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && recovery.answers[usize::from(peer.replica)].is_some()
+            && !is_complete
+            && !planted(Bug::FenceUnconfirmed)
+        {
+            recovery.next_round(None, cx);
+        }
     }
 
     fn has_heard_enough(&self, recovery: &Recovery, cx: &Context) -> bool {

@@ -1,48 +1,97 @@
-//! Replacing a replica's server by another, which takes the same place under a higher **generation**.
+//! Shutting out the former processes of a replica.
 //!
-//! To its shard a successor is a replica that has lost its disk, and [`recovery`](super::recovery) makes that safe
-//! on one condition: the former process is dead. A predecessor may be alive, or come back. So it is made deaf:
+//! [`recovery`](super::recovery) makes a start safe on one condition: the replica's former process is dead. It may not be.
+//! Its server may have been replaced by one of a higher **generation**, or the same node may have been started twice.
+//! So every process takes an **epoch**, above all that its replica is known to have had, and earlier ones are made deaf:
 //!
-//! - Every message within the group carries the generations that its sender knows. It is heeded only if it comes
-//!   from the latest generation of its sender, and is meant for the receiver's own.
-//! - Generations are saved with the hard state, and so before any answer to a successor's questions.
-//! - A replica that learns of a successor while it recovers starts over, for an answer may be the predecessor's.
+//! - Every message within the group carries the epochs that its sender knows. It is heeded only if it comes from the
+//!   highest epoch of its sender, names no higher epoch of the receiver, and is meant for the receiver's generation.
+//! - Epochs are saved with the hard state. A process's first question carries its own, so a peer has that before it answers.
+//! - A recovering replica starts over if an answer that it is collecting turns out to be a former process's.
 //!
-//! Once a peer has answered, the predecessor gets neither a promise nor a block from it, and whoever that peer helps
-//! to elect hears of the successor too. Every majority includes a peer that has answered. So the predecessor can
-//! ack only under ballots that those had promised by that time, and the successor's fence lies above them. Its
+//! Once a peer has answered, the former process gets neither a promise nor a block from it, and whoever that peer helps
+//! to elect hears of the new epoch too. Every majority includes a peer that has answered. So the former process can
+//! ack only under ballots that those had promised by that time, and the new one's fence lies above them. Its
 //! acks, like its ids as a delegate, are thus worth what a dead process's late messages are, so nobody outside the
-//! shard needs to know of generations.
+//! shard needs to know of epochs.
+//!
+//! A process that hears of a higher epoch before it has raised its fence takes one above that, since its disk may have been
+//! old. Later it tells its host to stop instead, so two living processes do not depose each other for ever.
 
 use skein_data::planted::{Bug, planted};
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Generations, Mark, NodeId};
+use crate::ids::Epoch;
+use crate::{Epochs, Event, GroupMessage, Mark, NodeId};
 
 impl Group {
-    /// Takes in the generations that came with a message, and returns whether that is to be heeded.
-    pub fn meet(&mut self, from: NodeId, theirs: Generations, cx: &mut Context) -> bool {
-        let (meant_for, own) = (theirs.of(cx.me), cx.settings.generation);
-        if meant_for > own && !planted(Bug::PredecessorListens) {
+    /// The wall clock only makes it likely that the first try is also above epochs of which this disk knows nothing.
+    pub(super) fn take_epoch_above(&mut self, former: Epoch, cx: &mut Context) {
+        let number = (former.number + 1).max(cx.wall_us / 1_000);
+        let epoch = Epoch { generation: cx.settings.generation, number, tiebreak: self.life as u32 };
+        self.set_epochs(self.hard.epochs.with(cx.me, epoch), cx);
+    }
+
+    fn set_epochs(&mut self, epochs: Epochs, cx: &mut Context) {
+        (self.hard.epochs, cx.header.epochs) = (epochs, epochs);
+    }
+
+    /// Takes in the epochs that came with a message, and returns whether that is to be heeded.
+    pub fn meet(&mut self, from: NodeId, theirs: Epochs, cx: &mut Context) -> bool {
+        if theirs == self.hard.epochs {
+            return true;
+        }
+        let (meant_for, own) = (theirs.of(cx.me), self.hard.epochs.of(cx.me));
+        if meant_for.generation > own.generation && !planted(Bug::PredecessorListens) {
             cx.mark(Mark::WrongGeneration);
             return false;
         }
-        let known = self.hard.generations.merged(theirs);
-        if known != self.hard.generations {
-            (self.hard.generations, cx.header.generations) = (known, known);
-            cx.mark(Mark::SuccessorMet);
-            if let Phase::Recovering(recovery) = &mut self.phase {
-                recovery.next_round(None, cx);
+        if meant_for.generation == own.generation && meant_for > own && !planted(Bug::TwinIsHeeded) {
+            self.on_superseded(meant_for, cx);
+            return false;
+        }
+        // A message for its predecessor is not heeded, but its epochs count: two successors that have not heard
+        // of each other would otherwise never do so.
+        self.learn_epochs(theirs, cx);
+        let (sender, latest) = (theirs.of(from), self.hard.epochs.of(from));
+        if sender.generation < latest.generation
+            || (meant_for.generation != own.generation && !planted(Bug::PredecessorListens))
+        {
+            cx.mark(Mark::WrongGeneration);
+            return false;
+        }
+        if sender < latest && !planted(Bug::TwinIsHeeded) {
+            cx.send(from, GroupMessage::Superseded);
+            return false;
+        }
+        true
+    }
+
+    fn learn_epochs(&mut self, theirs: Epochs, cx: &mut Context) {
+        for peer in cx.peers() {
+            let (known, heard) = (self.hard.epochs.of(peer), theirs.of(peer));
+            if heard <= known {
+                continue;
+            }
+            self.set_epochs(self.hard.epochs.with(peer, heard), cx);
+            self.discard_answer_of(peer, cx);
+            if heard.generation > known.generation {
+                cx.mark(Mark::SuccessorMet);
+                if let Phase::Recovering(recovery) = &mut self.phase {
+                    recovery.next_round(None, cx);
+                }
             }
         }
-        // A message for its predecessor is not heeded, but its generations count: two successors that have not heard
-        // of each other would otherwise never do so.
-        let is_heeded =
-            theirs.of(from) == known.of(from) && (meant_for == own || planted(Bug::PredecessorListens));
-        if !is_heeded {
-            cx.mark(Mark::WrongGeneration);
+    }
+
+    fn on_superseded(&mut self, by: Epoch, cx: &mut Context) {
+        match &mut self.phase {
+            Phase::Recovering(recovery) if !recovery.has_fence() => {
+                recovery.next_round(None, cx);
+                self.take_epoch_above(by, cx);
+            }
+            _ => cx.report(Event::Superseded),
         }
-        is_heeded
     }
 }

@@ -87,6 +87,8 @@ pub enum GroupMessage {
     },
     /// The receiver's ballot is superseded by this one.
     Stale(Ballot),
+    /// The answer to any message from a process whose epoch is not its replica's highest. The header has that one.
+    Superseded,
     /// The leader of this ballot asks the receiver to succeed it.
     TakeOver(Ballot),
     /// A recovering replica asks how the receiver stands, once it has promised at least `fence`.

@@ -12,7 +12,7 @@ use skein_data::Verdict;
 pub use self::evidence::{Decision, Destinations, Evidence, Held, Outcome, Proposal, Vote};
 pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, Promise, Standing};
 pub use self::request::{Contention, Horizon, Request};
-use crate::{Ballot, Generations, LeaderMap, Origin, OriginTag, Position, Reading, TxnId};
+use crate::{Ballot, Epochs, LeaderMap, Origin, OriginTag, Position, Reading, TxnId};
 
 /// A message, sorted by who acts on it. Any message may be lost, delayed, reordered or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -60,8 +60,8 @@ pub enum Message {
 /// What every message between the replicas of one shard says besides.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupHeader {
-    /// The generations of them all, as the sender knows them.
-    pub generations: Generations,
+    /// The epochs of them all, as the sender knows them.
+    pub epochs: Epochs,
     /// That of the sender's disk.
     pub origin: Option<Origin>,
     /// The shard's time, as the sender knows it.

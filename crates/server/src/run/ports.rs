@@ -22,7 +22,7 @@ use crate::{Address, Error};
 /// Fails if another process answers as this node at its peer address, which this one must not be listening on yet.
 ///
 /// A node listens on every interface, so it also starts on the wrong host. To its peers it is then the same node with an empty
-/// disk, and they let it ack. But the first process has not restarted, and would later vote without those acks.
+/// disk. That is safe, but they would shut out the first process, which is the one that clients can reach.
 pub(super) async fn check_is_alone(node: &Arc<Node>) -> Result<(), Error> {
     match open(node, node.me, Purpose::News).await {
         Ok(_) => Err(Error::AlreadyRuns { id: node.own().id.clone(), at: node.own().peer.clone() }),

@@ -193,7 +193,7 @@ impl Checkers {
                 invariant: Invariant::StableVerdicts,
                 evidence: format!("{node:?} has skipped {id:?}"),
             }),
-            Event::Recovered | Event::SteppedDown(_) => Ok(()),
+            Event::Recovered | Event::Superseded | Event::SteppedDown(_) => Ok(()),
         }
     }
 

@@ -32,6 +32,7 @@ impl Storm {
                 world.start(node);
                 self.replace(node, node, for_us, world);
             }
+            Fault::Twin => self.start_twin(node, leader, for_us, world),
             Fault::Stop => {
                 world.leave(node);
                 self.plan(world, for_us, Deed::Strike(Fault::Crash, node));
@@ -198,11 +199,31 @@ impl Storm {
     fn replace(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
         let node = self.dice.pick(&[node, leader]);
         if self.can_spare_disk(node, world) {
-            world.replace(node, [self.dice.pick(&[0, 20, 50]), self.dice.pick(&[0, 50, 100])]);
-            self.plan(world, 3 * for_us, Deed::Bury(node.shard));
-            let starts_us = self.ticks(&[0, 0, 3]);
-            self.plan(world, starts_us, Deed::Start(node));
+            let percents = self.plan_overlap(node, for_us, world);
+            world.replace(node, percents);
         }
+    }
+
+    /// The first process must have recovered. Otherwise it could prevail, and the checkers would watch the wrong disk.
+    fn start_twin(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
+        let node = self.dice.pick(&[node, leader]);
+        let has_recovered = world.machine(node).process.as_ref().is_some_and(|process| process.recovered);
+        if has_recovered && self.can_spare_disk(node, world) {
+            let percents = self.plan_overlap(node, for_us, world);
+            world.duplicate(node, percents);
+            if let Some(copy) = self.backups.get(&node).filter(|_| self.dice.percent(50)) {
+                world.swap_disk(node, copy.clone());
+            }
+        }
+    }
+
+    /// Plans the start of the node's new machine and the end of its old one, and returns that one's shares of the traffic.
+    fn plan_overlap(&mut self, node: NodeId, for_us: u64, world: &World) -> [u64; 2] {
+        let percents = [self.dice.pick(&[0, 20, 50]), self.dice.pick(&[0, 50, 100])];
+        self.plan(world, 3 * for_us, Deed::Bury(node.shard));
+        let starts_us = self.ticks(&[0, 0, 3]);
+        self.plan(world, starts_us, Deed::Start(node));
+        percents
     }
 
     fn in_operators_hands(&self, shard: ShardId) -> bool {

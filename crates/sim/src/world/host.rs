@@ -65,6 +65,8 @@ impl World {
                 if event == Event::Recovered {
                     self.process(node).recovered = true;
                     self.machine_mut(node).last_recovered_us = self.now_us;
+                } else if event == Event::Superseded {
+                    self.schedule(self.weather.delay_us, node, Local::Superseded);
                 }
                 self.checkers.on_event(self.replica_on(node), &event)?;
             }

@@ -101,7 +101,7 @@ pub(crate) struct Process {
     pub(super) turn: Option<Vec<Effect>>,
     /// The last block that the store has applied in this life.
     pub(super) applied: Index,
-    pub(super) recovered: bool,
+    pub recovered: bool,
     /// The save under way, and whether it was asked for after the recovery.
     pub(super) save: Option<(Save, bool)>,
     /// The replica has asked for a save, and has not yet been handed the receipt.

@@ -86,6 +86,8 @@ enum Local {
     Call(Call),
     /// The service manager starts a process that has ended by itself.
     Start,
+    /// The host acts on the news that its replica has a later process.
+    Superseded,
 }
 
 /// Something for a replica's attention.
@@ -294,6 +296,7 @@ impl World {
                 (Some(node), Local::Input(input)) => self.hand_in(node, input)?,
                 (Some(node), Local::Call(call)) => self.answer_call(node, call)?,
                 (Some(node), Local::Start) => self.start(node),
+                (Some(node), Local::Superseded) => self.restart_superseded(node),
             },
             Event::TroubleEnds => self.review_troubles(),
         }

@@ -48,7 +48,7 @@ impl Topic {
 
     pub(super) fn of_event(event: &Event) -> Self {
         match event {
-            Event::Recovered | Event::Elected(_) | Event::SteppedDown(_) => Self::Group,
+            Event::Recovered | Event::Superseded | Event::Elected(_) | Event::SteppedDown(_) => Self::Group,
             _ => Self::Transaction,
         }
     }
@@ -176,6 +176,7 @@ fn outcome(outcome: &Outcome) -> String {
 
 pub(super) fn event(event: &Event) -> String {
     match event {
+        Event::Superseded => "is superseded".into(),
         Event::Recovered => "has recovered".into(),
         Event::Elected(ballot) => format!("is elected under {ballot:?}"),
         Event::SteppedDown(ballot) => format!("steps down from {ballot:?}"),
@@ -223,6 +224,7 @@ pub(super) fn message(message: &Message) -> String {
         Message::Group(_, GroupMessage::Blocks { after, blocks: sent, tail, .. }) => {
             format!("blocks after {after:?}{}, of {tail:?}", blocks(sent))
         }
+        Message::Group(_, GroupMessage::Superseded) => "you have a later process".into(),
         Message::Group(_, GroupMessage::Recover { fence: None, .. }) => "how do you stand?".into(),
         Message::Group(_, GroupMessage::Recover { fence: Some(fence), .. }) => {
             format!("promise {fence:?}; how do you stand?")

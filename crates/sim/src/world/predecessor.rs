@@ -1,14 +1,13 @@
-//! A server that has been replaced, and does not know it.
+//! A server that has been replaced, or whose node has been started a second time elsewhere, and does not know it.
 //!
 //! Its process and disk move to a spare machine, of which each shard has one, and go on as before under the same
 //! replica's name. Real nodes soon refuse to talk to it. Here nobody does: what is meant for the replica goes to the
 //! one server or the other at random, for as long as both live.
 
 use skein_data::ShardId;
-use skein_data::planted::{Bug, planted};
 use skein_protocol::NodeId;
 
-use super::{Machine, Topic, World};
+use super::{Local, Machine, Topic, World};
 
 #[derive(Clone, Copy)]
 pub(super) struct Predecessor {
@@ -25,6 +24,12 @@ pub(super) fn spare(shard: ShardId) -> NodeId {
 impl World {
     /// Gives `node` a new machine, which is yet to be started. The old one runs on if it ran.
     pub fn replace(&mut self, node: NodeId, percents: [u64; 2]) {
+        self.duplicate(node, percents);
+        self.machine_mut(node).generation += 1;
+    }
+
+    /// The same, but the new machine has the same generation, as if the node were started on a second host by mistake.
+    pub fn duplicate(&mut self, node: NodeId, percents: [u64; 2]) {
         self.bury(node.shard);
         self.narrate(node, Topic::Fault, || format!("is replaced, and lives on as {:?}", spare(node.shard)));
         if self.machine(node).process.is_none() && self.has_real_storage() {
@@ -33,13 +38,26 @@ impl World {
         }
         let Machine { generation, wall_offset_us, .. } = *self.machine(node);
         let life = self.new_life();
-        let generation = if planted(Bug::RivalsShareAGeneration) { 1 } else { generation + 1 };
         let successor = Machine { generation, life, wall_offset_us, ..Machine::new() };
         let old = std::mem::replace(self.machine_mut(node), successor);
         let predecessor = old.process.is_some().then_some(Predecessor { replica: node, percents });
         *self.machine_mut(spare(node.shard)) = Machine { predecessor, ..old };
         let calls = self.checkers.history.calls.iter_mut();
         calls.filter(|call| call.node == node).for_each(|call| call.node = spare(node.shard));
+    }
+
+    /// Changes how much of what is sent to its replica the shard's former server gets.
+    pub fn reroute(&mut self, shard: ShardId, percents: [u64; 2]) {
+        self.machine_mut(spare(shard)).predecessor.iter_mut().for_each(|old| old.percents = percents);
+    }
+
+    /// A process that has been superseded ends, and its service manager starts it again. One on a spare machine runs on,
+    /// for safety must not depend on its ending.
+    pub(super) fn restart_superseded(&mut self, node: NodeId) {
+        if self.replica_on(node) == node {
+            self.crash(node, 0);
+            self.schedule(self.weather.delay_us, node, Local::Start);
+        }
     }
 
     pub(crate) fn bury(&mut self, shard: ShardId) {

@@ -27,5 +27,6 @@ mod starving;
 mod throttle;
 mod time;
 mod timers;
+mod twins;
 mod unsafe_recovery;
 mod verdicts;

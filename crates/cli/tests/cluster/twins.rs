@@ -1,0 +1,46 @@
+//! One node runs twice, at different addresses.
+
+use std::fs;
+
+use skein_cluster::{ClusterStatus, Fault, LocalCluster, Ports};
+
+use crate::harness::{Cluster, SKEIN, eventually, ok, text};
+
+#[test]
+fn a_process_that_wakes_after_its_twin_has_acked_a_write_stops_and_loses_nothing() {
+    let cluster = Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    cluster.fault(Fault::Pause, "s0a");
+
+    // Another host, with an empty folder and a config that puts s0a there.
+    let (ports, elsewhere) = (Ports::reserve(1).unwrap(), cluster.scratch.path().join("elsewhere"));
+    let first = cluster.node("s0a");
+    let mut config = fs::read_to_string(cluster.local.config_path()).unwrap();
+    for (address, port) in [&first.client, &first.peer, &first.http].into_iter().zip(ports.first()..) {
+        config = config.replace(&address.to_string(), &format!("{}:{port}", address.host));
+    }
+    fs::create_dir(&elsewhere).unwrap();
+    fs::write(elsewhere.join("cluster.toml"), config).unwrap();
+    let twin = LocalCluster::open(elsewhere).unwrap().with_program(SKEIN);
+    let _guard = twin.guard().unwrap();
+    twin.fault(Fault::Restart, "s0a").unwrap();
+    eventually("the twin to recover", || twin.last_words("s0a").contains("caught up with its peers"));
+
+    // Only the twin and s0c get this write.
+    cluster.fault(Fault::Cut, "s0b");
+    assert_eq!(cluster.ask("s0c", &["SET seat bob"]), ok());
+    twin.fault(Fault::Kill, "s0a").unwrap();
+    cluster.fault(Fault::Kill, "s0c");
+    cluster.fault(Fault::Heal, "s0b");
+    cluster.fault(Fault::Resume, "s0a");
+    eventually("the first process to stop", || {
+        let reply = cluster.connect("s0b").pipeline(&["GET seat"]).unwrap().pop().unwrap();
+        assert!(reply.is_error("TRYAGAIN"), "s0a and s0b served without the write: {reply:?}");
+        cluster.local.pid("s0a").is_none()
+    });
+    assert!(cluster.log("s0a").contains("another process has started as s0a"));
+
+    cluster.local.start().unwrap();
+    cluster.wait_until(ClusterStatus::is_whole);
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("bob"));
+}

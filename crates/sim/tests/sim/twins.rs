@@ -1,0 +1,89 @@
+//! A node is started a second time while its first process is out of reach, and that one comes back.
+
+use skein_data::planted::{Bug, plant};
+
+use crate::shard::Shard;
+use crate::stage::{DELAY_US, Outcome, ensure, node};
+
+/// Starts a second s0a with an empty disk while the first, which leads, is paused. Then it commits a write with only `holders`.
+fn commit_with_a_twin(shard: &mut Shard, holders: &str) -> Outcome {
+    shard.0.world.pause(node("s0a")?, 2_000 * DELAY_US);
+    shard.0.world.duplicate(node("s0a")?, [0, 0]);
+    shard.0.world.start(node("s0a")?);
+    shard.0.run_until("s0a", "has recovered")?;
+    shard.connect(&[holders])?;
+    shard.run(400)?;
+    shard.write("s0c").map(drop)
+}
+
+/// The first process wakes, and makes up a majority with peers that have missed the write.
+fn the_first_process_returns(replicas: u8, holders: &str, others: &str) -> Outcome {
+    let mut shard = Shard::new(replicas)?;
+    // Of five, e never hears the twin.
+    shard.connect(&["abcd"])?;
+    commit_with_a_twin(&mut shard, holders)?;
+    shard.0.world.crash(node("s0a")?, 0);
+    shard.0.world.reroute(0, [100, 100]);
+    shard.connect(&[others])?;
+    shard.run(4_000)?;
+    let ticket = shard.0.ask("s0b", "get x0")?;
+    shard.run(1_000)?;
+    ensure(shard.0.committed_after_us(ticket).is_err(), shard.0.world.reply(ticket))?;
+    shard.0.world.reroute(0, [0, 0]);
+    shard.0.world.start(node("s0a")?);
+    shard.find_the_write()
+}
+
+/// The write's other holder loses its disk, and is answered by the first process. Only b's disk tells of the twin.
+fn the_first_process_answers_a_peer_that_has_forgotten_the_twin() -> Outcome {
+    let mut shard = Shard::new(3)?;
+    commit_with_a_twin(&mut shard, "ac")?;
+    shard.0.world.crash(node("s0a")?, 0);
+    shard.connect(&[])?;
+    shard.0.world.reroute(0, [100, 100]);
+    shard.run(2_000)?;
+    shard.connect(&["ac"])?;
+    shard.restart("s0b", false)?;
+    shard.restart("s0c", true)?;
+    shard.0.run_until("s0c", "from s0a: promised")?;
+    shard.connect(&["ac", "bc"])?;
+    shard.run(1_000)?;
+    ensure(shard.is_recovering("s0c")?, "a recovery without the write")?;
+    shard.0.world.reroute(0, [0, 0]);
+    shard.0.world.start(node("s0a")?);
+    shard.find_the_write()
+}
+
+/// The play passes, and fails if epochs are ignored.
+fn needs_epochs(play: impl Fn() -> Outcome) -> Outcome {
+    play()?;
+    plant(Some(Bug::TwinIsHeeded));
+    let outcome = play();
+    plant(None);
+    println!("without epochs: {outcome:?}");
+    ensure(outcome.is_err(), "that the play passes without epochs")
+}
+
+#[test]
+fn a_former_process_makes_no_majority() -> Outcome {
+    needs_epochs(|| the_first_process_returns(3, "ac", "ab"))?;
+    needs_epochs(|| the_first_process_returns(5, "acd", "abe"))
+}
+
+#[test]
+fn a_former_process_is_no_witness() -> Outcome {
+    needs_epochs(the_first_process_answers_a_peer_that_has_forgotten_the_twin)
+}
+
+#[test]
+fn an_empty_disk_and_a_clock_that_is_behind_do_not_stop_a_restart() -> Outcome {
+    let mut shard = Shard::new(3)?;
+    shard.0.world.set_clock(node("s0b")?, 3_600_000_000);
+    for _ in 0..2 {
+        shard.restart("s0b", true)?;
+        shard.0.run_until("s0b", "has recovered")?;
+        shard.0.world.set_clock(node("s0b")?, 0);
+    }
+    shard.write("s0b")?;
+    ensure(shard.0.lines.iter().all(|line| line.text != "is superseded"), "a process that had to stop")
+}
