@@ -35,7 +35,7 @@ A node now dials its own peer address before it listens, and does not start if s
 make it fire wrongly; an address that swallows packets delays a start by 0.6 s. We ran the recipe in two network namespaces before and after, and the refusal in a locked cluster too.
 
 *Not covered:* a twin that starts while the first is down, paused or out of reach, or whose own config has another address. A supervisor that keeps retrying will hit the first's
-next restart. Closing this takes peers that refuse a process once they have helped a later one recover, which is a change to the protocol. The promises now name the assumption.
+next restart. Closing this takes peers that refuse a process once they have helped a later one recover, which is a change to the protocol. That change was [made later](epochs.md).
 
 ### A config with a shard less gave wrong answers
 

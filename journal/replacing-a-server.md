@@ -46,8 +46,8 @@ The successor gets a new id (`s1b-2`). With the same id, a tool that pushes the 
 old server into a second successor, which no generation could tell from the first.
 
 **Later: two replacements at once.** Two commands in one second made two servers with one generation, and in any second two with
-one id, so that the winner's config would have made the loser its twin. The planted bug `RivalsShareAGeneration` shows that twins
-break the promises. Rivals that differ are harmless, for the lower is one more predecessor. So a generation is now the time followed by 28 random
+one id, so that the winner's config would have made the loser its twin. The planted bug `RivalsShareAGeneration` showed that twins
+broke the promises (until [epochs](epochs.md)). Rivals that differ are harmless, for the lower is one more predecessor. So a generation is now the time followed by 28 random
 bits, and the id ends in those bits (`s1b-4f09c2e`). Agreeing on the successor in the shard's log would leave nothing to chance, but
 needs a leader, as above. Commands in one folder take turns under a lock, and a folder that is older than what the shard knows is refused.
 
