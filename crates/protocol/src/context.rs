@@ -93,7 +93,7 @@ impl Context {
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
         let mut message = message.into();
         if let Message::Group(header, _) = &mut message {
-            *header = GroupHeader { time: self.shard_clock.read(self.monotonic_us), ..self.header };
+            *header = GroupHeader { time: self.shard_clock.read(self.monotonic_us), ..self.header.clone() };
         }
         if to == self.me {
             self.loopback.push_back(message);

@@ -34,7 +34,7 @@ impl Group {
     }
 
     fn set_epochs(&mut self, epochs: Epochs, cx: &mut Context) {
-        (self.hard.epochs, cx.header.epochs) = (epochs, epochs);
+        (self.hard.epochs, cx.header.epochs) = (epochs, epochs.into());
     }
 
     /// Takes in the epochs that came with a message, and returns whether that is to be heeded.

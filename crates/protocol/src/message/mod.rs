@@ -58,10 +58,10 @@ pub enum Message {
 }
 
 /// What every message between the replicas of one shard says besides.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupHeader {
-    /// The epochs of them all, as the sender knows them.
-    pub epochs: Epochs,
+    /// The epochs of them all, as the sender knows them. Inline they would make every kind of message larger.
+    pub epochs: Arc<Epochs>,
     /// That of the sender's disk.
     pub origin: Option<Origin>,
     /// The shard's time, as the sender knows it.

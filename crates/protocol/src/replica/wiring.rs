@@ -134,7 +134,7 @@ impl Replica {
 
     fn receive_from_peer(&mut self, from: NodeId, header: GroupHeader, message: GroupMessage) {
         let Self { cx, group, .. } = self;
-        if !group.meet(from, header.epochs, cx) {
+        if !group.meet(from, *header.epochs, cx) {
             return;
         }
         if header.origin == cx.header.origin && !planted(Bug::TimeOnlyFromLog) {
