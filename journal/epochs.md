@@ -24,7 +24,7 @@ None of the losers was built.
 Let N be a process that recovers, and O any process of the same replica with a lower epoch. N's *witnesses* are the peers whose answers it used, and every majority that includes the
 replica includes one of them ([(W)](five-replicas.md#why-three-do), and [exclusion](exclusion.md)).
 
-1. **A witness ignores O from N's first question on**, for that carries N's epoch. It saves the epoch before it answers, or answers from memory under the same rule as for the fence.
+1. **A witness ignores O from N's first question on**, for that carries N's epoch. It answers every round in one life, and any save of the fence or a higher ballot includes the epoch, so the epoch is as durable as the fence.
 2. **The leader of any ballot above N's fence knows N's epoch or a higher one**, unless the replica is in none of its quorums. The fence is above all that the witnesses had promised when they first
    answered, so a witness promised that ballot later, and the promise carried the epoch. By 1 that leader is not O, and O takes none of its appends or polls, for they name a higher epoch than its own.
 3. **So O acks only under ballots below the fence.** Those acks may reach a leader, another shard or a delegate at any time. But so may a dead process's, which recovery has always allowed for.
@@ -50,13 +50,16 @@ stopped when that peer returns. Its next start hears of the epoch and passes it.
 
 ## What it costs
 
-About 11 bytes for each replica, on each message within a shard other than an ack, and in each saved hard state. A peer now saves once before it answers a restart's first question, as it did for the fence. The number of rounds is the same.
-Throughput was not measured.
+About 11 bytes for each replica, on each message within a shard other than an ack, and in each saved hard state. A restart takes the same rounds and the same syncs as before. Throughput was not measured.
+
+At first a new epoch caused a save of its own, which cost every restart a sync that step 1 does not need. That showed because it moved the dice of the load runs, and `crowd` seed 12 then had 6 refusals.
+The refusals are not the epochs' doing: without them, seeds 22, 30, 34, 48 and 52 of the first 54 have some too. A crowd of 400 is [at the limit](deadlines.md) of what the key windows share fairly. Some twenty
+settings of their floor and growth, of the leader's limits and of the overload factor were tried on 16 such seeds, and the best still failed 4, against 7. None was kept.
 
 ## Evidence
 
 `crates/sim/tests/sim/twins.rs` plays the loss with three replicas and with five, and step 4. Each play also runs with the planted bug `TwinIsHeeded`, and must then fail. Storms have a new
-fault, `Twin`, which starts a second process from an empty disk or an old copy, and sends each message to either. Without epochs, seed 178 was the first to fail.
+fault, `Twin`, which starts a second process from an empty disk or an old copy, and sends each message to either. The seeds catch `TwinIsHeeded` too.
 `crates/cli/tests/cluster/twins.rs` stages the review's recipe on real processes, with the first one paused.
 
 Two planted bugs were affected. `RivalsShareAGeneration` is gone, since such rivals are now merely twins. And the play for `FenceUnconfirmed` began to pass with its bug: step 4 makes epochs

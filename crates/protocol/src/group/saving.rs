@@ -90,7 +90,9 @@ impl Group {
             Phase::Recovering(_) | Phase::Candidate(_) => {}
         }
         let saving = &mut self.saving;
-        let changed = saving.reset || saving.hard != self.hard || saving.handed < self.log.tail().index;
+        // An epoch needs no save of its own. It has to be durable only once the fence that follows it is.
+        let hard_changed = saving.hard != HardState { epochs: saving.hard.epochs, ..self.hard };
+        let changed = saving.reset || hard_changed || saving.handed < self.log.tail().index;
         if !changed || planted(Bug::AckBeforeSave) {
             messages.drain(..).for_each(|(to, message)| cx.send(to, message));
         }

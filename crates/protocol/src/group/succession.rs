@@ -6,7 +6,8 @@
 //!
 //! - Every message within the group carries the epochs that its sender knows. It is heeded only if it comes from the
 //!   highest epoch of its sender, names no higher epoch of the receiver, and is meant for the receiver's generation.
-//! - Epochs are saved with the hard state. A process's first question carries its own, so a peer has that before it answers.
+//! - A process's first question carries its epoch, so a peer has that before it answers. It is part of the hard state, and
+//!   so is saved with the fence at the latest. A peer that restarts before then makes the recovery start over.
 //! - A recovering replica starts over if an answer that it is collecting turns out to be a former process's.
 //!
 //! Once a peer has answered, the former process gets neither a promise nor a block from it, and whoever that peer helps
