@@ -60,7 +60,8 @@ settings of their floor and growth, of the leader's limits and of the overload f
 
 `crates/sim/tests/sim/twins.rs` plays the loss with three replicas and with five, and step 4. Each play also runs with the planted bug `TwinIsHeeded`, and must then fail. Storms have a new
 fault, `Twin`, which starts a second process from an empty disk or an old copy, and sends each message to either. The seeds catch `TwinIsHeeded` too.
-`crates/cli/tests/cluster/twins.rs` stages the review's recipe on real processes, with the first one paused.
+`crates/cli/tests/cluster/twins.rs` stages the review's recipe on real processes, with the first one paused. With the binary from before, it reads the old value.
+150,000 seeds passed, with 16,034 tries at a twin among them, and so did 6,000 with the real storage. No twin was started under load on real processes.
 
 Two planted bugs were affected. `RivalsShareAGeneration` is gone, since such rivals are now merely twins. And the play for `FenceUnconfirmed` began to pass with its bug: step 4 makes epochs
 the [crash vectors](five-replicas.md#not-chosen) that were once turned down, so a recovery notices that a witness has restarted even without asking twice. That bug now switches off both rules. The second asking may
