@@ -82,7 +82,7 @@ impl Store {
         self.reader.get_if_cached(key).unwrap_or_else(|error| self.node.halt(error))
     }
 
-    /// Waits for the disk, but not for a repair.
+    /// Waits for the disk, but not for a repair. It counts as a [read](reads) that a request waits for.
     fn get_if_sound(&self, key: &Key) -> Result<Option<Record>, Skipped> {
         let found = self.node.state().reads.count(|| self.reader.get_if_small(key));
         found.unwrap_or_else(|error| self.node.halt(error))
@@ -96,7 +96,8 @@ impl View for Store {
 
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
         loop {
-            match self.get_if_sound(key) {
+            // Not counted: most of these find the record in memory, and would pass for progress of a disk that hangs.
+            match self.reader.get_if_small(key).unwrap_or_else(|error| self.node.halt(error)) {
                 Err(Skipped::Damaged) => drop(self.get(key)),
                 found => return found.ok(),
             }

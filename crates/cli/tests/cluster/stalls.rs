@@ -76,6 +76,21 @@ fn a_leader_whose_reads_hang_gives_way_although_it_can_save() {
     cluster.wait_until(ClusterStatus::is_whole);
 }
 
+/// Those that are served from memory say nothing of the disk.
+#[test]
+fn reads_count_as_hung_although_other_requests_go_on() {
+    let cluster = archive_on(start());
+    cluster.make_leader("s0a");
+    let keys: Vec<_> = (0..ARCHIVE_KEYS).map(|number| format!("past:{number}")).collect();
+    let load = cluster.load();
+    let hang = Hang::of_reads(&cluster, "s0a", "bulk-warmer");
+    let reply = cluster.ask("s0b", &[format!("EXISTS {}", keys.join(" "))]);
+    assert_eq!(reply, Reply::Integer(ARCHIVE_KEYS as i64));
+    cluster.wait_until_stalled("s0a", "its store has stalled");
+    drop(hang);
+    cluster.audit(load);
+}
+
 #[test]
 fn a_healthy_replica_can_restart_as_soon_as_a_peers_disk_hangs() {
     let cluster = start();
