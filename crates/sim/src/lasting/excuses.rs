@@ -18,7 +18,8 @@ impl Trial<'_> {
     }
 
     /// A restarted replica waits for its peers, but not for one that had been silent for 10 s while the shard served. A hung
-    /// disk counts as silence. A replica that restarts of its own accord must not do so while a peer is silent.
+    /// disk counts as silence. A replica that restarts of its own accord must not do so while a peer is silent. And a majority
+    /// of peers that are not recovering will do.
     fn waits_for_silent_peer(&self, node: NodeId) -> bool {
         let Some(Waiting::Peers(peers)) = self.world.status(node).and_then(|status| status.waiting) else {
             return false;
@@ -38,9 +39,26 @@ impl Trial<'_> {
                         && spoke_us + quorum_us > machine.last_exit_us
                 }
             };
-            spoke_us + 2 * quorum_us < self.world.now_us() && was_too_soon
+            self.counts_as_down(*peer) && was_too_soon
         };
-        peers.iter().any(may_be_awaited)
+        let runs = |peer: &NodeId| {
+            !self.is_silent(*peer) && self.world.status(*peer).is_some_and(|status| status.waiting.is_none())
+        };
+        peers.iter().any(may_be_awaited) && self.is_minority(self.world.replicas_of(self.shard).filter(runs))
+    }
+
+    fn is_silent(&self, node: NodeId) -> bool {
+        self.world.machine(node).last_turn_us + 2 * self.world.settings.timing.quorum_us < self.world.now_us()
+    }
+
+    /// It is dead, or its bad disk keeps it from starting, or holds its event loop in a read. One that only cannot save must answer.
+    fn counts_as_down(&self, node: NodeId) -> bool {
+        let cannot_answer = self.world.machine(node).process.is_none() || self.do_reads_hang;
+        self.is_silent(node) && (self.dead == Some(node) || (self.victims.contains(&node) && cannot_answer))
+    }
+
+    fn is_minority(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
+        nodes.count() <= usize::from(self.world.settings.replicas / 2)
     }
 
     /// When the replica was first killed, if it has not recovered since.
@@ -59,17 +77,21 @@ impl Trial<'_> {
         let Some(ballot) = statuses().map(|(_, status)| status.log_ballot).max() else { return false };
         let is_out =
             |node: NodeId| ballot.excluded.contains(node.replica) && self.killed_us.contains_key(&node);
-        let is_stuck = |node, stall| self.victims.contains(&node) && stall == Some(Stall::Log);
-        let able = statuses().filter(|(node, status)| !is_out(*node) && !is_stuck(*node, status.stall));
+        let can_save = |node| self.world.status(node).is_some_and(|status| status.stall != Some(Stall::Log));
+        let is_able = |&node: &NodeId| !is_out(node) && (self.is_sound(node) || can_save(node));
         statuses().any(|(node, _)| is_out(node) && self.is_sound(node))
-            && able.count() <= usize::from(self.world.settings.replicas / 2)
+            && self.is_minority(self.world.replicas_of(self.shard).filter(is_able))
     }
 
     /// With one replica dead and another emptied, a third that restarts cannot know that its own disk has every commit.
     fn lacks_disks(&self) -> bool {
         let needs_operator =
             |node| self.world.status(node).is_some_and(|status| status.waiting == Some(Waiting::Operator));
+        let is_whole = |&node: &NodeId| {
+            self.is_sound(node) || self.world.status(node).is_some_and(|status| status.whole)
+        };
         self.dead.is_some()
+            && self.is_minority(self.world.replicas_of(self.shard).filter(is_whole))
             && self.world.replicas_of(self.shard).any(|node| self.is_sound(node) && needs_operator(node))
     }
 }

@@ -43,6 +43,7 @@ struct Trial<'a> {
     /// When each replica was killed, and when the victims' disks began to hang.
     killed_us: BTreeMap<NodeId, u64>,
     hung_us: Option<u64>,
+    do_reads_hang: bool,
     /// The end of the last outage that was longer than a failover.
     serving_since_us: u64,
     /// When the shard was last seen to have a leader.
@@ -72,6 +73,7 @@ pub(crate) fn play(world: &mut World, storm: &Storm) -> Verdict {
         dead: None,
         killed_us: BTreeMap::new(),
         hung_us: None,
+        do_reads_hang: false,
         serving_since_us: 0,
         led_us: 0,
         excused: None,
@@ -157,6 +159,7 @@ impl Trial<'_> {
             _ => return self.strike_with_damage(fault),
         };
         self.hung_us = matches!(trouble, Trouble::Hang(_)).then_some(self.world.now_us());
+        self.do_reads_hang = fault == LastingFault::HungAll;
         self.victims.iter().for_each(|&victim| self.world.trouble(victim, trouble, u64::MAX));
         Ok(())
     }
