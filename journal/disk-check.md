@@ -39,6 +39,9 @@ Test: `a_disk_that_cannot_read_back_a_new_table_stops_its_node_and_costs_no_data
 was late. This was tried on ext4, with the tables evicted from the page cache. The disk threads now count such reads, and "some are under way and none ends" is one more
 wait of the store. Test: `a_leader_whose_reads_hang_gives_way_although_it_can_save`.
 
+At first the reads of certifying and applying counted too. Most of those are served from memory, so any other traffic passed for progress, and the guard worked only on
+an idle shard. Now only the threads that fetch for requests count. Test: `reads_count_as_hung_although_other_requests_go_on`.
+
 That is a new guard, so it was made to fire wrongly, with the reads of all three replicas delayed alike for 25 s:
 
 | Each read takes | 0.8 s | 2.5 s | 5 s | For ever |

@@ -74,6 +74,7 @@ No acknowledged write was missing in either. The 55 had no shard that stopped fo
 
 - A sound replica that is excluded, and comes back while one of the other two cannot save, is not readmitted. The shard waits for that disk. Readmitting it on a promise that is only in memory could lose
   commits to one old disk and a power cut.
-- A replica that is stuck for so long that it takes no more blocks cannot help to exclude a dead peer. Its store is then not replaced before that peer is back or replaced.
+- A replica that is stuck for so long that it takes no more blocks still takes those that exclude a dead peer. At first it did not, and its store was never replaced (1 joint seed in 12,000).
+  If the leader no longer has the log that it lacks, it still cannot help.
 - Only the log is probed. A store on a disk of its own is noticed when there is something to apply, and a disk that hangs on reads alone [when a request waits for it](disk-check.md).
 - No test hangs the calls that the monitor makes to ask for free space. If those hang, the node's HTTP port does too, and it shows as down.

@@ -121,7 +121,9 @@ impl Group {
             self.hard.membership.on_established(append.ballot);
         }
         append.blocks.iter().for_each(|block| cx.note_bulk(block.payload.len()));
-        let congested = self.is_congested(cx);
+        // A stuck store is replaced only once a dead peer is excluded, and that may need this replica's ack. Until then the
+        // leader commits nothing, so the blocks that this takes are bounded.
+        let congested = self.is_congested(cx) && self.hard.membership.has_established(append.ballot.excluded);
         let matched = if congested { None } else { self.splice(append.after, append.blocks, cx) };
         self.hard.clock = self.hard.clock.max(append.clock);
 

@@ -1,6 +1,6 @@
 //! Who leads when a replica's log or store makes no progress.
 
-use skein_protocol::{Settings, Stall};
+use skein_protocol::{Settings, Stall, Status};
 use skein_sim::world::Device;
 
 use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
@@ -188,5 +188,29 @@ fn elections_end_although_saves_take_most_of_a_second() -> Outcome {
             stage.committed_after_us(ticket).map_err(|error| format!("{slow:?}, {save_ms} ms: {error}"))?;
         }
     }
+    Ok(())
+}
+
+/// Until then it could not restart, which it must to replace a damaged store.
+#[test]
+fn a_replica_that_takes_no_more_blocks_still_helps_to_exclude_a_dead_peer() -> Outcome {
+    let mut settings = settings(1);
+    (settings.limits.checkpoint_bytes, settings.limits.backlog_bytes) = (200, 500);
+    let mut stage = Stage::new(settings)?;
+    stall(&mut stage, &["s0b"], Device::Applier)?;
+    stage.world.crash(node("s0c")?, 0);
+    let write_for = |stage: &mut Stage, for_s: u64| -> Outcome<Status> {
+        for _ in 0..50 * for_s {
+            stage.ask("s0a", "set x0 a")?;
+            stage.run(SECOND_US / 50)?;
+        }
+        Ok(stage.world.status(node("s0b")?).ok_or("it is down")?)
+    };
+    let stuck = write_for(&mut stage, 3)?;
+    assert_eq!(write_for(&mut stage, 1)?.log_index, stuck.log_index);
+    let helped = write_for(&mut stage, 12)?;
+    ensure(helped.excluded.contains(node("s0c")?.replica), &helped)?;
+    // After that its log is bounded again.
+    assert_eq!(write_for(&mut stage, 20)?.log_index, helped.log_index);
     Ok(())
 }
