@@ -39,7 +39,8 @@ The new check is that a shard serves *while* a minority of its disks stay bad. T
 of its own accord beside a silent peer has none, and nor has one that waits for a peer whose disk has hung for 10 s. In 8,000 seeds the shard served throughout 7,232 lasting faults. It waited for a silent peer in 397, and for the other two reasons in 3 each.
 
 A review narrowed them again. A silent peer had been excused whatever kept it silent, and even if a majority of the others ran. In 12,000 seeds that changed no verdict. Of the 667 waits for a silent
-peer, 351 were for a dead one, 275 for one that hung while it opened its files, and 41 for one that stayed down on a disk that did not hang.
+peer, 351 were for a dead one, 275 for one that hung while it opened its files, and 41 for one that stayed down on a disk that did not hang. In the two of those that we traced, it had [discarded its store](discarding.md), and another program had
+taken the room, so that it could not start. The promises had not named that wait, and now do. Mending it would take a replica that answers its peers before it has a store.
 
 The bound on a wait is generous: 20 s with real timers. It tells a shard that has stopped from one that has not, and is no test of speed. In 6,000 seeds the longest wait with real timers was 5.2 s.
 
