@@ -121,9 +121,9 @@ impl Group {
             self.hard.membership.on_established(append.ballot);
         }
         append.blocks.iter().for_each(|block| cx.note_bulk(block.payload.len()));
-        // A stuck store is replaced only once a dead peer is excluded, and that may need this replica's ack. Until then the
-        // leader commits nothing, so the blocks that this takes are bounded.
-        let congested = self.is_congested(cx) && self.hard.membership.has_established(append.ballot.excluded);
+        // A stuck store is replaced only once a dead peer is excluded. For that a new leader may need this replica's ack of
+        // its first block. It commits nothing until it has that, so the blocks that this takes are bounded.
+        let congested = if append.established { self.is_congested(cx) } else { self.has_unsaved_backlog(cx) };
         let matched = if congested { None } else { self.splice(append.after, append.blocks, cx) };
         self.hard.clock = self.hard.clock.max(append.clock);
 

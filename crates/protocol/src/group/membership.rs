@@ -43,11 +43,6 @@ impl Membership {
         self.established.excluded.iter().filter(stays_out).collect()
     }
 
-    /// Whether all these are known to be excluded.
-    pub(super) fn has_established(&self, excluded: Replicas) -> bool {
-        excluded.iter().all(|replica| self.excluded().contains(replica))
-    }
-
     pub(super) fn on_promised(&mut self, ballot: Ballot) {
         if planted(Bug::ExcludedOnPromise) {
             self.on_established(ballot);

@@ -122,9 +122,13 @@ impl Group {
 
     /// Whether the disk or the store is so far behind that the log must not grow.
     pub(super) fn is_congested(&self, cx: &Context) -> bool {
-        let limits = &cx.settings.limits;
-        self.log.bytes_after(self.saving.handed) > limits.backlog_bytes
+        self.has_unsaved_backlog(cx)
             || self.log.bytes_between(self.checkpointed, self.commit) > self.unflushed_limit_bytes(cx)
+    }
+
+    /// Whether too many blocks wait for the next save.
+    pub(super) fn has_unsaved_backlog(&self, cx: &Context) -> bool {
+        self.log.bytes_after(self.saving.handed) > cx.settings.limits.backlog_bytes
     }
 
     /// Room for the checkpoint that is gathering, for those being written, and for a backlog.

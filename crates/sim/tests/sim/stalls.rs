@@ -214,3 +214,38 @@ fn a_replica_that_takes_no_more_blocks_still_helps_to_exclude_a_dead_peer() -> O
     assert_eq!(write_for(&mut stage, 20)?.log_index, helped.log_index);
     Ok(())
 }
+
+/// A leader excludes nobody before a majority has acked under its ballot, and a new one has no such ack yet.
+#[test]
+fn it_does_so_although_it_lags_and_the_dead_peer_was_the_leader() -> Outcome {
+    for (dead, sound) in [("s0c", "s0a"), ("s0a", "s0c")] {
+        let mut settings = settings(1);
+        (settings.limits.checkpoint_bytes, settings.limits.backlog_bytes) = (1_000, 4_000);
+        settings.limits.retained_checkpoints = 1_000;
+        let mut stage = Stage::new(settings)?;
+        let status =
+            |stage: &Stage, name| -> Outcome<_> { Ok(stage.world.status(node(name)?).ok_or("down")?) };
+        let offer_writes = |stage: &mut Stage, for_s| -> Outcome {
+            (0..10 * for_s).try_for_each(|_| {
+                stage.ask(sound, "set x0 a")?;
+                stage.run(SECOND_US / 10)
+            })
+        };
+        stall(&mut stage, &["s0b"], Device::Applier)?;
+        offer_writes(&mut stage, 20)?;
+        let (stuck, ahead) = (status(&stage, "s0b")?.log_index, status(&stage, sound)?.log_index);
+        ensure(stuck + 10 < ahead, (stuck, ahead))?;
+
+        stage.world.crash(node(dead)?, 0);
+        offer_writes(&mut stage, 12)?;
+        let before = status(&stage, "s0b")?;
+        ensure(before.excluded.contains(node(dead)?.replica), &before)?;
+        offer_writes(&mut stage, 20)?;
+        assert_eq!(status(&stage, "s0b")?.log_index, before.log_index);
+
+        restart(&mut stage, "s0b")?;
+        stage.run(3 * SECOND_US)?;
+        ensure(status(&stage, "s0b")?.waiting.is_none(), status(&stage, "s0b")?)?;
+    }
+    Ok(())
+}
