@@ -69,12 +69,16 @@ No acknowledged write was missing in either. The 55 had no shard that stopped fo
 - **The seven seconds of exclusion began again with each leader.** The joint simulation found it: a peer was dead for ten seconds and still blocked a restart. The counts now travel in appends.
 - **A checkpoint that found no room did not make the disk count as full**, so the reserve could be held while the log used up the rest. Two older tests of full disks failed in 2 of 8 runs on a crowded machine
   before any of this work, each with one replica out of room. They passed in 16 of 16 with that mended. A full replica can still be outrun by two that have room.
+- **A stuck replica could not help to exclude a dead peer**, once its log was so far ahead of its store that it took no more blocks. Its store was then never replaced: 5 joint seeds in 200,000.
+  The first fix took blocks under a ballot that excludes somebody. But a leader excludes nobody before a majority has acked under its present ballot, so that failed if the dead peer had led.
+  Now a store's backlog does not keep a follower from the blocks of a leader whose first block is not committed. Such a leader commits nothing, so the follower's log grows at most to the leader's.
+  Where its ack is not needed, that ends as soon as another's is in. The five seeds pass with this rule.
 
 ## Limits
 
 - A sound replica that is excluded, and comes back while one of the other two cannot save, is not readmitted. The shard waits for that disk. Readmitting it on a promise that is only in memory could lose
   commits to one old disk and a power cut.
-- A replica that is stuck for so long that it takes no more blocks still takes those that exclude a dead peer. At first it did not, and its store was never replaced (1 joint seed in 12,000).
-  If the leader no longer has the log that it lacks, it still cannot help.
+- A stuck replica cannot help to exclude a dead peer if the leader no longer has the log that it lacks. It needs a snapshot, which its applier cannot install, and its store is not replaced
+  before that peer is back or replaced. This follows from the code; no seed has shown it.
 - Only the log is probed. A store on a disk of its own is noticed when there is something to apply, and a disk that hangs on reads alone [when a request waits for it](disk-check.md).
 - No test hangs the calls that the monitor makes to ask for free space. If those hang, the node's HTTP port does too, and it shows as down.
