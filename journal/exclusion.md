@@ -45,6 +45,24 @@ readmission is saved. Each is caught by a play in which an acknowledged write is
 We meant to remove the older rule for five replicas (three running peers will do), which exclusion nearly covers. It stays, because without
 it a restart in the first seven seconds of an outage would wait, and a second one would stop the shard.
 
+## The failover is part of the silence
+
+`skein check` once failed on a machine with a load average of 50. A leader was paused, the failover took 3.3 s, and the successor began its
+seven seconds only when it was elected. So the other two, restarted after 10 s, waited for a peer that was not yet excluded.
+
+The ballots show that the first campaign won, so no candidate timed out. The successor still reported a leader about 1.7 s into the pause. That fits
+the rule that a follower on a stalling machine waits up to 1.2 s longer, by a clock that leaves out its stalls. The rest went on the canvass and two saves in
+a row, which the logs do not tell apart.
+
+| Option | Verdict |
+| --- | --- |
+| Count from the last append, whatever happened since | A follower that was cut off for long would exclude its leader at the first short pause. |
+| Exclude sooner | Pauses of 5 s would cost elections, and a slower failover would use up the gain. |
+| **Count while waiting for a heartbeat, and while a candidate** | Chosen. No message changes. |
+
+A follower that is cut off thus blames its leader for one election timeout, until it hears from any leader again. Time spent canvassing, or waiting for a candidate
+that then loses, is still not counted, and comes out of the 3 s of slack. So does the election that excludes. Test: `a_leaders_silence_counts_during_the_failover`.
+
 ## The price
 
 While a replica is excluded it cannot stand in for another. If it was only cut off, and one of the other two dies before it is heard again,

@@ -137,7 +137,7 @@ impl Group {
         }
         self.commit = self.commit.max(append.commit.min(follower.matched));
         self.everyone_holds = append.everyone_holds;
-        self.silences.adopt(append.silent_ms);
+        self.silences.adopt(from, append.silent_ms, cx);
         if !follower.may_ack(append.ballot, &self.log, cx) {
             self.saving.send_after(from, GroupMessage::Present(append.ballot));
         }

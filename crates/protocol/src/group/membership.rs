@@ -69,11 +69,14 @@ impl Membership {
 }
 
 /// For how long each replica has left its leaders' appends unanswered. Only a leader can count that, for a follower hears no
-/// other follower. It passes the counts on in its appends, so that a lead which moves does not keep a dead peer in.
+/// other follower. It passes the counts on in its appends, so that a lead which moves does not keep a dead peer in. A leader's
+/// own silence is counted by its followers, and the one that succeeds it goes on from there.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Silences {
     lasted_us: [u64; MAX_REPLICAS],
     counted_us: u64,
+    /// The sender of the last append, unless this replica has led since.
+    last_leader: Option<NodeId>,
 }
 
 impl Silences {
@@ -85,14 +88,23 @@ impl Silences {
         self.lasted_us.map(|lasted_us| u32::try_from(lasted_us / 1_000).unwrap_or(u32::MAX))
     }
 
-    pub fn adopt(&mut self, lasted_ms: [u32; MAX_REPLICAS]) {
-        self.lasted_us = lasted_ms.map(|lasted_ms| u64::from(lasted_ms) * 1_000);
+    pub fn adopt(&mut self, leader: NodeId, lasted_ms: [u32; MAX_REPLICAS], cx: &Context) {
+        let lasted_us = lasted_ms.map(|lasted_ms| u64::from(lasted_ms) * 1_000);
+        *self = Self { lasted_us, counted_us: cx.now_us, last_leader: Some(leader) };
+    }
+
+    /// Any message will do from the last leader. From others a leader needs an answer, for they may be unable to hear it.
+    pub fn on_message(&mut self, from: NodeId) {
+        if self.last_leader == Some(from) {
+            self.end(from);
+        }
     }
 
     fn count(&mut self, elected_us: u64, cx: &Context) {
         let passed_us = cx.now_us - std::mem::replace(&mut self.counted_us, cx.now_us).max(elected_us);
         cx.peers().for_each(|peer| self.lasted_us[usize::from(peer.replica)] += passed_us);
         self.end(cx.me);
+        self.last_leader = None;
     }
 }
 
@@ -103,6 +115,17 @@ impl Group {
             return Replicas::default();
         }
         self.log.tail().ballot.excluded
+    }
+
+    /// Counts the last leader's silence while this replica waits for its heartbeat, or has a majority's support to succeed
+    /// it. One that canvasses may itself be cut off, and one that has promised another candidate has no reason to hear it.
+    pub(super) fn count_leaders_silence(&mut self, cx: &Context) {
+        let counts = self.follows() || matches!(self.phase, Phase::Candidate(_));
+        let Some(leader) = self.silences.last_leader else { return };
+        let passed_us = cx.now_us - std::mem::replace(&mut self.silences.counted_us, cx.now_us);
+        if counts {
+            self.silences.lasted_us[usize::from(leader.replica)] += passed_us;
+        }
     }
 
     /// Stands for election again without the members that have long been silent, if a quorum is left.

@@ -186,6 +186,7 @@ impl Group {
     }
 
     pub fn receive(&mut self, from: NodeId, message: GroupMessage, cx: &mut Context) {
+        self.silences.on_message(from);
         match message {
             GroupMessage::Recover { nonce, fence } => self.on_recover(from, nonce, fence, cx),
             GroupMessage::Standing { nonce, standing } => self.on_standing(from, nonce, *standing, cx),
@@ -212,6 +213,7 @@ impl Group {
 
     /// Acts on the timers.
     pub fn tick(&mut self, cx: &mut Context) {
+        self.count_leaders_silence(cx);
         match self.phase {
             Phase::Recovering(_) => self.tick_recovery(cx),
             Phase::Follower(_) => self.tick_follower(cx),

@@ -3,6 +3,7 @@
 
 use skein_protocol::Role;
 use skein_sim::Disk;
+use skein_sim::world::Device;
 
 use crate::shard::Shard;
 use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
@@ -198,7 +199,7 @@ fn a_silence_from_an_earlier_term_excludes_nobody() -> Outcome {
         stage.run_until("s0a", "(Campaigned")?;
         stage.world.pause(node(away)?, 2_000 * DELAY_US);
         stage.run(1_000 * DELAY_US)?;
-        ensure(!stage.lines.iter().any(|line| line.text.starts_with("(Excluded")), away)?;
+        ensure(!has_excluded(&stage), away)?;
     }
     Ok(())
 }
@@ -213,4 +214,47 @@ fn a_dead_peer_is_excluded_in_time_although_the_lead_moves() -> Outcome {
     ensure(stage.world.leader(0) == Some(node("s0b")?), stage.world.leader(0))?;
     let excluded = stage.world.status(node("s0a")?).ok_or("it is down")?.excluded;
     ensure(excluded.contains(2), excluded)
+}
+
+/// The followers' disks are slow, so the election takes most of a second. The seven seconds include that.
+#[test]
+fn a_leaders_silence_counts_during_the_failover() -> Outcome {
+    let mut stage = Stage::new(settings(1))?;
+    stage.world.pause(node("s0a")?, 60_000 * DELAY_US);
+    for name in ["s0b", "s0c"] {
+        stage.world.stall(node(name)?, Device::Log, 950 * DELAY_US);
+    }
+    stage.run(900 * DELAY_US)?;
+    ensure(!stage.lines.iter().any(|line| line.text.starts_with("(Elected")), "a quick failover")?;
+    stage.run(6_000 * DELAY_US)?;
+    ensure(!has_excluded(&stage), "an early exclusion")?;
+    stage.run(400 * DELAY_US)?;
+    let excluded = stage.world.status(node("s0b")?).ok_or("it is down")?.excluded;
+    ensure(excluded.contains(0), excluded)
+}
+
+/// The followers hear nothing for 20 s, through no fault of their leader. That is paused just as they come back.
+#[test]
+fn a_follower_that_was_cut_off_or_paused_does_not_blame_its_leader() -> Outcome {
+    for is_paused in [false, true] {
+        let mut stage = Stage::new(settings(1))?;
+        for (name, other) in [("s0b", "s0c"), ("s0c", "s0b")] {
+            if is_paused {
+                stage.world.pause(node(name)?, 20_000 * DELAY_US);
+            }
+            stage.world.cut(node("s0a")?, node(name)?, 20_000 * DELAY_US);
+            stage.world.cut(node(other)?, node(name)?, 20_000 * DELAY_US);
+        }
+        stage.run(19_990 * DELAY_US)?;
+        stage.world.pause(node("s0a")?, 60_000 * DELAY_US);
+        stage.run(6_500 * DELAY_US)?;
+        ensure(!has_excluded(&stage), "an early exclusion")?;
+        stage.run(1_000 * DELAY_US)?;
+        ensure(has_excluded(&stage), "no exclusion")?;
+    }
+    Ok(())
+}
+
+fn has_excluded(stage: &Stage) -> bool {
+    stage.lines.iter().any(|line| line.text.starts_with("(Excluded"))
 }
