@@ -326,3 +326,57 @@ power is cut during slow syncs, which the last runs therefore do. It did not cat
 | `make_leader` cuts the rival off (45ccd86) | Yes. It only stages a leader, and no assertion changed. |
 | Closed connections in the accept queue (95c9e4b) | Yes, about a new rule, and both its sides are pinned. |
 | The store's tests of repair, space and merge policy | Yes. They call the new interfaces, keep their bounds, and add cases. The faulty disk is unchanged. |
+
+## Scripts, stalled disks and token lifetimes
+
+Another independent check read the changes to tests and checkers from bcd9f09 to 4db140c, and ran a new client and judge on a shared, overloaded machine. Every value names the writes that made it.
+What a script appends also carries a checksum of what it had read, so a reply and a write that come from different runs disagree. Scripts ran on one shard and several, through every node, pipelined,
+under `ASYNC` and `WATCH`, and in blocks beside plain commands. They used hot strings, paged hashes, counters, keys with lifetimes, and fares that plain `SET`s kept changing.
+
+| Promise | What the record had to show |
+| --- | --- |
+| Saved means acknowledged | Every acknowledged write is in the final state, once, on all its shards. That state reads the same after each of two changes of leader. |
+| Strict serializability, and fresh reads | No cycle among dependencies, pipelines and real time. A script's error names what it read, and so does the number of the call that declines it, so both are in the graph. So are reads at a leader that is paused or cut off, and large reads of several shards. |
+| A script is one transaction | One that raises, is declined or runs away leaves no trace. One that returns an error table commits. A booking is charged the fare that it was told, and a wallet declines only when it may be short. |
+| Definite outcomes | Copies under one token get one answer, by `EVAL` or `EVALSHA`, and never `NOSCRIPT` once it is saved. `OUTCOME` agrees. `EXPIRED` does not come early, counted from the end of an outage that held the transaction up. |
+| Expiry | No key ends early or comes back. Without a fault, none is seen more than 20 ms late. |
+| Delay or refusal | A sound majority takes a write within 40 s while a replica is dead, cut off, full or hung, also after another has restarted. So does a shard beside one that is down. All heals by itself, and no node ends. |
+
+There were 22 kinds of fault, on up to two shards at once: kills, pauses and cuts; wiped, old, foreign and damaged files; one disk or all of them full or hung; restarts without an excluded replica; and the death of the whole cluster.
+One kind has a wiped or old replica restart beside a hung one, which answers from memory, and then kills that one.
+
+| Build | Runs | Faults | Answered transactions | Wrong answers or lost writes |
+| --- | --- | ---: | ---: | ---: |
+| efcb43d | 5, with three and five replicas | 409 | 1.7 million | 0 |
+| 845f6cb | 2 | 200 | 2.7 million | 0 |
+| 95cd975 | 1 | 46 | 0.9 million | 0 |
+| **4db140c**, after the last fixes | 10 minutes on 3 × 3 | 146 | 2.1 million | 0 |
+| | The same with 1 ms of delay, and tokens kept for 4 s | 165 | 1.0 million | 0 |
+| | 10 minutes on 2 × 5 | 159 | 1.4 million | 0 |
+
+The first two runs reported 166 unknown outcomes. In those that were examined the client had given up on a refused transaction, although the reply to a second copy had been lost. It now asks again, and the judge is unchanged.
+
+**The judge can fail.** It catches 28 lies planted in a record, and a node that is killed or paused behind its back. On bcd9f09 it finds tokens that are forgotten as they commit, and the shard that one full disk stops. Of ten servers with a planted bug it
+catches eight: `StaleRunIsRejected`, `StaleRunsErrorCounts`, `SnapshotsMix`, `TokenSavedOnlyOnCommit`, `ReadIgnoresDeadlines`, `ReadUnconfirmed`, `RestartTrustsDisk` and `AckBeforeSave`. `SnapshotsMix` showed only once scripts chose their keys by what they had
+read, and `AckBeforeSave` only when writes hung on all replicas before a kill. It did not catch `DeliveredScriptFreesKeys` or `AddPassesDeliveredScript`, so those two rules rest on the simulator.
+
+Reading found no way to a wrong answer in two new rules. A replica that cannot save answers a restarting peer from memory: that has all that its disk has, the answer counts only once a majority saves the fence, and after a crash it recovers like any other.
+And replicas no longer run a large read of several shards again: it writes nothing, and a leader gives out the values only if its own vote could count. What is lost is a chance to notice that replicas differ.
+
+*Not covered:* power cuts, wrong clocks, a node that runs twice, `bootstrap`, `vouch`, `replace`, locked clusters, RESP3, `DEL` and `FLUSHALL`, the sandbox's limits, and every bound on how soon an answer comes.
+
+| Change to a test | As strict as before? |
+| --- | --- |
+| Three Lua attacks grew when the limit on CPU time did (be5d7e9) | No. Two no longer fitted in a script that a client may send. The former sizes run again beside them (66f8021); a fast machine may finish compiling those two. |
+| Each round of the fuzzer has more tactics | No. In CI's 30 s the floods got less than half their time. They have a run of their own again (b31e313). |
+| `skein check` and the simulator's storms draw scripts too | The judges are as strict, but scripts take a share of the same time: a fifth of `skein check`'s draws, and a third of its bookings. Only a script without a token may stay unknown. |
+| `tokens` exempts a late `EXPIRED` (d8d91a3) | Yes. The exemption is from a new check, and only for an attempt that was decided before the token was saved. |
+| `verdicts` accepts a vote of sizes; `serializability` knows the cost limit | Yes. The sizes must be those of the true outputs, and the client's values are still checked. The limit applies only where a seed has lowered it. |
+| `on_final` for scripts; lifetimes in the client's answer (84920cc) | Yes. The first only orders the search, and the second checks the same versions in another place. |
+| More excuses for a wait (2e2b16a, 85c431a) | Looser in three cases, each of which promise 5 allows. Stricter in that the peer must count as down, and the others be too few. |
+| Stale reads in the booking audit (763d407) | Yes. The same five cases, now in a fixed order, and with a control. |
+| `quarantine`, `stalls`, `returning`, and the log's offsets | Yes. They find the same bytes in the new format, or wait for a precondition. `returning` waits for the clock, and so leaves out a case that the manual also excludes. |
+| A booking's record begins with its fare | Yes. It has the same size, and is still compared whole. |
+| `scripts/message-delays` drops its first booking | Yes. That count is new, and the old ones stand. |
+| The reply that is cut off, in `scripts/stock-clients` | Yes, with the same two cuts. The block now holds a script in place of its four plain commands. |
+| Two tests of the budget for clients' memory | Replaced by one on real connections, for the rule that replaced theirs. |
