@@ -329,7 +329,7 @@ power is cut during slow syncs, which the last runs therefore do. It did not cat
 
 ## Scripts, stalled disks and token lifetimes
 
-Another independent check read the changes to tests and checkers from bcd9f09 to 4db140c, and ran a new client and judge on a shared, overloaded machine. Every value names the writes that made it.
+Another independent check read the changes to tests and checkers from bcd9f09 to c69f673, and ran a new client and judge on a shared, overloaded machine. Every value names the writes that made it.
 What a script appends also carries a checksum of what it had read, so a reply and a write that come from different runs disagree. Scripts ran on one shard and several, through every node, pipelined,
 under `ASYNC` and `WATCH`, and in blocks beside plain commands. They used hot strings, paged hashes, counters, keys with lifetimes, and fares that plain `SET`s kept changing.
 
@@ -350,9 +350,10 @@ One kind has a wiped or old replica restart beside a hung one, which answers fro
 | efcb43d | 5, with three and five replicas | 409 | 1.7 million | 0 |
 | 845f6cb | 2 | 200 | 2.7 million | 0 |
 | 95cd975 | 1 | 46 | 0.9 million | 0 |
-| **4db140c**, after the last fixes | 10 minutes on 3 × 3 | 146 | 2.1 million | 0 |
+| **4db140c**, after all fixes but one | 10 minutes on 3 × 3 | 146 | 2.1 million | 0 |
 | | The same with 1 ms of delay, and tokens kept for 4 s | 165 | 1.0 million | 0 |
 | | 10 minutes on 2 × 5 | 159 | 1.4 million | 0 |
+| c69f673, which changes when a silent leader is excluded | 2, of 2 minutes each | 63 | 0.8 million | 0 |
 
 The first two runs reported 166 unknown outcomes. In those that were examined the client had given up on a refused transaction, although the reply to a second copy had been lost. It now asks again, and the judge is unchanged.
 
