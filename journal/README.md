@@ -88,6 +88,7 @@ A few words come up everywhere:
 - [Commands on all keys](all-keys.md)
 - [How the client follows a failover](client-failover.md)
 - [Proving that stock clients book exactly once](stock-clients.md)
+- [Scripts](scripts.md)
 - [The Lua sandbox](lua-sandbox.md)
 - [Testing scripts from the client's side](script-clients.md)
 
