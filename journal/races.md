@@ -22,3 +22,8 @@ Not all of those have a rival that can pass. CI runs seed 107.
 
 My first version did not find it, for two reasons. Its keys had 500 bytes, which is too few for the meter's mistake, or 4,096, which makes the `ADD` itself expensive, so that it queues behind the delivery. And it
 had one rival for each bisection, which takes most of the time. It now has three.
+
+## Half an hour of everything
+
+Three runs of 30 minutes on machines of eight cores (7383dd0), with scripts, had no crash and no election, and no node took more than 1.25 GiB. In about 11 of 490 rounds a bystander waited longer than 250 ms,
+and at worst 1,552 ms, so `skein fuzz` reported each of those as a failure. At 95cd975 it was 2 of 149 rounds in 26 minutes, at 591 and 609 ms. That is not solved.
