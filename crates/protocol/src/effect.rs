@@ -124,7 +124,7 @@ pub enum Event {
     Elected(Ballot),
     /// It has stopped leading under this ballot.
     SteppedDown(Ballot),
-    /// As leader, it has left out its part of a transaction of these shards, because of an unsafe recovery. This is always reported.
+    /// Its shard has committed to leaving out its part of a transaction of these shards, because of an unsafe recovery. This is always reported.
     Skipped(TxnId, Destinations),
     /// As delegate, it has sent out a request under this id.
     Multicast(TxnId, Ticket),

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use super::{Entry, Env, Ledger};
 use crate::context::Context;
 use crate::group::Group;
-use crate::{Checkpoint, Effect, Index, Position, Reading};
+use crate::{Checkpoint, Effect, Event, Index, Position, Reading};
 
 /// The entries that the present leader has logged, and that the ledger has yet to take in.
 #[derive(Clone, Debug, Default)]
@@ -89,7 +89,7 @@ impl Applying {
     pub fn advance(&mut self, group: &Group, written: &mut Written, cx: &mut Context) {
         let (log, limits) = (group.log(), &cx.settings.limits);
         let applied = self.applied();
-        let (mut deliveries, mut cost_bytes) = (Vec::new(), 0);
+        let (mut deliveries, mut skipped, mut cost_bytes) = (Vec::new(), Vec::new(), 0);
         while self.ledger.position.index < group.commit()
             && !group.awaits_snapshot()
             && (deliveries.is_empty() && self.applied >= self.handed
@@ -100,17 +100,27 @@ impl Applying {
             let position = log.position(self.ledger.position.index + 1);
             if written.0.front().is_some_and(|(first, _)| *first == position) {
                 let entries = std::iter::from_fn(|| written.0.pop_front_if(|(at, _)| *at == position));
-                self.ledger.absorb(position, entries.map(|(_, entry)| entry), cx.me.shard, &mut deliveries);
+                self.ledger.absorb(
+                    position,
+                    entries.map(|(_, entry)| entry),
+                    cx.me.shard,
+                    &mut deliveries,
+                    &mut skipped,
+                );
             } else {
                 self.ledger.absorb(
                     position,
                     Entry::all_in(log.block(position.index)),
                     cx.me.shard,
                     &mut deliveries,
+                    &mut skipped,
                 );
             }
             cost_bytes += deliveries[first..].iter().map(|delivery| delivery.cost_bytes).sum::<u64>();
         }
+        // Not when it is logged: a deposed leader's data may contradict any decision, but its entries never commit.
+        skipped.into_iter().for_each(|(id, shards)| cx.report(Event::Skipped(id, shards)));
+        let limits = &cx.settings.limits;
         if let Some(time) = self.ledger.time().filter(|&time| self.time.replace(time) != Some(time)) {
             cx.shard_clock.hear(Some(time), cx.monotonic_us);
             // The entry may have been logged long before it committed, so the sample gets the present time.

@@ -182,6 +182,7 @@ impl Ledger {
         entries: impl Iterator<Item = Entry>,
         shard: ShardId,
         deliveries: &mut Vec<Delivery>,
+        skipped: &mut Vec<(TxnId, Destinations)>,
     ) {
         self.position = position;
         // A transaction that was run at once is delivered by the very next entry, and need not be filed in between.
@@ -213,6 +214,7 @@ impl Ledger {
                 Entry::Skip(id, decision) => {
                     let proposed = self.open.remove(&id).expect("only what was proposed is skipped");
                     self.end_decided(id, &proposed, decision, shard);
+                    skipped.push((id, proposed.destinations));
                 }
                 Entry::Abandon(id) => {
                     self.open.remove(&id);

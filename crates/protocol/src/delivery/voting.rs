@@ -168,7 +168,6 @@ impl Scheduler {
         // Any other contradiction means that data is wrong, and stops each replica that finds it as it applies the entry.
         let spans_origins = decision.spans_origins || proposed.origin != env.cx.origin();
         if spans_origins && applied.verdict != *proposed.own_verdict(&decision) {
-            env.cx.report(Event::Skipped(id, proposed.destinations.clone()));
             self.close(id);
             self.log_end(
                 id,
