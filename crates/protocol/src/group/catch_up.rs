@@ -28,7 +28,7 @@ impl Group {
                 GroupMessage::Blocks { nonce, after, blocks, tail: self.log.tail(), commit: self.commit }
             }
             (None, _) if after[1].index < self.log.base().index => {
-                GroupMessage::TooFarBehind { base: self.log.base().index }
+                GroupMessage::TooFarBehind { base: self.log.base() }
             }
             (None, _) => return,
         };
@@ -56,13 +56,21 @@ impl Group {
     }
 
     /// The log of `from` begins after `base`.
-    pub(super) fn on_too_far_behind(&mut self, from: NodeId, base: Index, cx: &mut Context) {
-        if !self.awaiting_snapshot && !self.aspires() {
+    pub(super) fn on_too_far_behind(&mut self, from: NodeId, base: Position, cx: &mut Context) {
+        if self.awaiting_snapshot || self.aspires() {
+            return;
+        }
+        if self.log.holds(base) {
+            // The logs part somewhere between that and the tail. No peer need have a sound snapshot to offer.
+            let nonce =
+                if let Phase::Recovering(recovery) = &self.phase { Some(recovery.nonce) } else { None };
+            cx.send(from, GroupMessage::Fetch { after: [self.log.tail(), base], nonce });
+        } else {
             self.awaiting_snapshot = true;
             let source = *self.snapshot_source.get_or_insert(from);
             // Another peer's last checkpoint may be older than that, and on an idle shard would stay so.
             if source != from {
-                cx.send(source, GroupMessage::NeedCheckpoint(base));
+                cx.send(source, GroupMessage::NeedCheckpoint(base.index));
             }
             let (origin, beyond, tail) = (self.hard.origin, self.commit, self.log.tail());
             cx.emit(Effect::FetchSnapshot { from: source, origin, beyond, tail, is_whole: self.hard.whole });

@@ -40,7 +40,7 @@ const HIGHEST_FLOOR: u32 = u32::MAX - (1 << 28);
 #[derive(Clone, Debug)]
 pub(super) struct Recovery {
     /// Fresh for every round of questions.
-    nonce: u64,
+    pub(super) nonce: u64,
     /// `None` in the first round.
     fence: Option<Ballot>,
     answers: [Option<Standing>; MAX_REPLICAS],

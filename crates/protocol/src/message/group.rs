@@ -43,10 +43,10 @@ pub enum GroupMessage {
         /// How much of it the sender knows a majority to hold.
         commit: Index,
     },
-    /// The blocks asked for are gone: only a snapshot can help.
+    /// The blocks asked for are gone.
     TooFarBehind {
-        /// The snapshot must reach this far.
-        base: Index,
+        /// Where the log begins. A replica whose own log does not hold this needs a snapshot that reaches this far.
+        base: Position,
     },
     /// The sender is about to ask for a snapshot, which must reach this index.
     NeedCheckpoint(Index),

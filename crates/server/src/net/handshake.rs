@@ -22,7 +22,7 @@ use crate::ClusterId;
 use crate::node::{Node, roster};
 
 /// Opens every connection. The last byte is the version of the wire format.
-const MAGIC: [u8; 6] = *b"skein\x0b";
+const MAGIC: [u8; 6] = *b"skein\x0c";
 
 pub(crate) const PATIENCE: Duration = Duration::from_millis(600);
 
