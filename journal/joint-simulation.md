@@ -77,6 +77,17 @@ That was about one seed in a thousand. Followers now learn the silences from the
 **A token could be forgotten early after a power cut.** Its entry had waited for a majority, and committed only after all replicas had restarted. The shard's time then starts from the log, and leaps on as the rest is replayed. That aged the sample
 that was taken in between, by up to the second for which a leader logs without a majority. No sample is taken now until the log of earlier leaders is applied. This has nothing to do with storage, and the plain seeds might have found it.
 
+## The long sweeps
+
+At 16d3d07, 3 of the joint seeds 1000000..1200000 failed, and 2 of the plain seeds 9000000..10000000. None showed a wrong answer or lost data.
+
+| Seed | What happens | |
+| --- | --- | --- |
+| 1174440 joint, 9483210 plain | After a vouch on another shard, a deposed leader hears a decision that its stale data contradicts, and reports that it has skipped its part. That entry can never commit. | Fixed: a skip is reported when it commits. |
+| 1090922 joint | A leader with a damaged table has dropped its log up to block 9. A follower holds that block, but offers only its tail, which differs, and its commit index, which is older. It is told to copy a snapshot, which the leader cannot give. The shard stops for good. | Fixed: the answer names the position where the log begins, and a replica that holds it fetches from there. |
+| 1043800 joint | A damaged replica needs a snapshot, and a second one dies. The shard waits for the dead one. | **Still fails.** It is the [known limit](progress.md) that the promises name. We added no excuse for it. The cure is to install a snapshot past a blocked applier. |
+| 9094237 plain | A replica whose store hangs takes each new leader's first blocks whatever its backlog. That is bounded for one ballot, but after six elections its log is 5,694 bytes, against a bound of 5,605. | **Still fails.** It probably came with 5a26746. The exemption needs a cap across ballots. |
+
 ## Wrong guesses
 
 - We expected the log and the store themselves to fail under elections. They have not.

@@ -79,6 +79,6 @@ No acknowledged write was missing in either. The 55 had no shard that stopped fo
 - A sound replica that is excluded, and comes back while one of the other two cannot save, is not readmitted. The shard waits for that disk. Readmitting it on a promise that is only in memory could lose
   commits to one old disk and a power cut.
 - A stuck replica cannot help to exclude a dead peer if the leader no longer has the log that it lacks. It needs a snapshot, which its applier cannot install, and its store is not replaced
-  before that peer is back or replaced. This follows from the code; no seed has shown it.
+  before that peer is back or replaced. Seed 1043800 of the joint simulation shows it.
 - Only the log is probed. A store on a disk of its own is noticed when there is something to apply, and a disk that hangs on reads alone [when a request waits for it](disk-check.md).
 - No test hangs the calls that the monitor makes to ask for free space. If those hang, the node's HTTP port does too, and it shows as down.
