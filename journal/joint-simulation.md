@@ -88,6 +88,10 @@ At 16d3d07, 3 of the joint seeds 1000000..1200000 failed, and 2 of the plain see
 | 1043800 joint | A damaged replica needs a snapshot, and a second one dies. The shard waits for the dead one. | **Still fails.** It is the [known limit](progress.md) that the promises name. We added no excuse for it. The cure is to install a snapshot past a blocked applier. |
 | 9094237 plain | A replica whose store hangs takes each new leader's first blocks whatever its backlog. That is bounded for one ballot, but after six elections its log is 5,694 bytes, against a bound of 5,605. | **Still fails.** It probably came with 5a26746. The exemption needs a cap across ballots. |
 
+With both fixes, 2 of the same 200,000 joint seeds fail: 1043800, and **1052307, which passed before**. There the leader's store is damaged, one follower is behind the start of its log, and the other dies.
+Nobody can give a snapshot, so the shard waits for the dead replica. The follower does not hold the start of the log, so the stall does not take the new path. We think that the change only moved the schedule,
+but have not shown that. The plain seeds were not swept again.
+
 ## Wrong guesses
 
 - We expected the log and the store themselves to fail under elections. They have not.
