@@ -22,7 +22,7 @@ pub use error::Error;
 pub use folder::{CONFIG_FILE, certify};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{ClusterStatus, Inquiry, NodeReport, RemoteCluster, ShardStatus, Stuck, resp};
-pub use skein_server::{Address, Config, NodeConfig, NodeStatus, Order, Place, Role, ShardConfig};
+pub use skein_server::{Address, Config, NodeConfig, NodeId, NodeStatus, Order, Role, ShardConfig};
 pub use skein_trust::{Authority, Credentials};
 pub use succession::appoint;
 pub use target::Target;

@@ -10,7 +10,7 @@ use std::fs;
 use std::path::Path;
 
 use hyper::Method;
-use skein_server::{NodeStatus, Origin, Place};
+use skein_server::{NodeId, NodeStatus, Origin};
 
 use crate::error::Context;
 use crate::remote::PATIENCE;
@@ -48,7 +48,7 @@ pub struct Vouching<'a> {
 
 impl<'a> Vouching<'a> {
     /// Plans to go on with the data of the node at `place`, or with any better copy of it that answers.
-    pub fn plan(status: &'a ClusterStatus, place: Place) -> Result<Self, Error> {
+    pub fn plan(status: &'a ClusterStatus, place: NodeId) -> Result<Self, Error> {
         let (shard, named) = (&status.shards[usize::from(place.shard)], status.node(place));
         if shard.is_serving() {
             return Err(Error::NothingToVouchFor(shard.id));

@@ -1,4 +1,4 @@
-//! The thread that owns the replica, and the first [door](crate::door).
+//! The thread that owns the replica, and the first [frontend](crate::frontend).
 
 use std::io;
 use std::sync::Arc;
@@ -8,12 +8,12 @@ use skein_disk::Disk;
 use skein_protocol::{Effect, Event, NodeId, Prepared, Refusal, Replica, Ticket};
 
 use crate::clock::thread_cpu_us;
-use crate::door::Door;
+use crate::frontend::Frontend;
 use crate::insight::Readings;
 use crate::mail::Mail;
 use crate::mailbox::Inbox;
 use crate::net::handshake::{self, Purpose};
-use crate::net::{Errand, Links, PeerNews};
+use crate::net::{LinkTask, Links, PeerEvent};
 use crate::node::Node;
 use crate::turns::{Poller, Worker};
 
@@ -34,12 +34,12 @@ pub(crate) struct EventLoop {
     replica: Replica,
     disk: Disk,
     links: Links,
-    door: Door,
+    frontend: Frontend,
     inbox: Inbox<Mail>,
     /// Empty between turns, and kept for its memory.
     requests: Vec<(Ticket, Prepared)>,
     /// When the replica will know who leads each shard, if clients are waiting for that.
-    survey_us: u64,
+    leaders_found_us: u64,
     publish_us: u64,
     /// When the thread's processor time was last read, and what it was.
     cpu_read: (u64, u64),
@@ -47,16 +47,16 @@ pub(crate) struct EventLoop {
 
 impl Worker for EventLoop {
     fn turn(&mut self, events: &mio::Events) -> u64 {
-        let mut door_us = self.door.turn(events);
+        let mut frontend_us = self.frontend.turn(events);
         let replica_us = self.drive_replica(events);
-        if self.door.has_news() {
-            door_us = self.door.serve();
+        if self.frontend.has_mail() {
+            frontend_us = self.frontend.serve();
         }
-        door_us.min(replica_us)
+        frontend_us.min(replica_us)
     }
 
-    fn has_news(&self) -> bool {
-        self.inbox.has_news() || self.door.has_news()
+    fn has_mail(&self) -> bool {
+        self.inbox.has_mail() || self.frontend.has_mail()
     }
 }
 
@@ -70,18 +70,18 @@ impl EventLoop {
     ) -> io::Result<()> {
         let warmer = disk.start_warmer()?;
         let links = Links::new(node.clone(), warmer.clone(), poller.registry()?)?;
-        let door = node.doors.first_door(node, &warmer, &poller)?;
-        let (survey_us, publish_us) = (u64::MAX, 0);
+        let frontend = node.frontends.first_frontend(node, &warmer, &poller)?;
+        let (leaders_found_us, publish_us) = (u64::MAX, 0);
         let event_loop = Self {
             node: node.clone(),
             replica,
             disk,
             links,
-            door,
+            frontend,
             inbox,
             requests: Vec::new(),
             cpu_read: (0, 0),
-            survey_us,
+            leaders_found_us,
             publish_us,
         };
         poller.spawn("event-loop".into(), node.clone(), event_loop)
@@ -108,7 +108,7 @@ impl EventLoop {
         self.carry_out_effects(now_us);
 
         let now_us = self.node.clock.monotonic_us();
-        let peers_us = self.links.flush(self.door.load_percent(), now_us);
+        let peers_us = self.links.flush(self.frontend.load_percent(), now_us);
         self.publish(now_us);
         let mut store_us = u64::MAX;
         if self.replica.awaits_store() {
@@ -118,10 +118,10 @@ impl EventLoop {
         let is_saturated = |shard| self.replica.is_saturated(shard);
         let expired = self.node.admission.lock().expire(is_saturated, now_us);
         self.node
-            .doors
+            .frontends
             .answer(expired.into_iter().map(|ticket| (ticket, Err(Refusal::Overloaded))).collect());
         let more_requests = self.node.admission.lock().has_more(is_saturated);
-        if more_requests { now_us } else { replica_us.min(peers_us).min(store_us).min(self.survey_us) }
+        if more_requests { now_us } else { replica_us.min(peers_us).min(store_us).min(self.leaders_found_us) }
     }
 
     fn report_busy_time(&mut self) {
@@ -136,15 +136,15 @@ impl EventLoop {
     fn hear_peers(&mut self, events: &mio::Events) {
         let replica = &mut self.replica;
         self.links.receive(events, |peer, news| match news {
-            PeerNews::Message(message) => replica.handle_message(peer, message),
-            PeerNews::Unsent(message) => replica.handle_unsent(peer, message),
-            PeerNews::Lost => replica.handle_peer_lost(peer),
+            PeerEvent::Message(message) => replica.handle_message(peer, message),
+            PeerEvent::Unsent(message) => replica.handle_unsent(peer, message),
+            PeerEvent::Lost => replica.handle_peer_lost(peer),
         });
     }
 
     fn publish(&mut self, now_us: u64) {
-        let (leads, surveyed) = (self.replica.leads(), now_us >= self.survey_us);
-        if now_us >= self.publish_us || surveyed || leads != self.node.leads.load(Relaxed) {
+        let (leads, leaders_found) = (self.replica.leads(), now_us >= self.leaders_found_us);
+        if now_us >= self.publish_us || leaders_found || leads != self.node.leads.load(Relaxed) {
             self.publish_us = now_us + PUBLISH_US;
             self.node.leads.store(leads, Relaxed);
             self.node.disk.space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
@@ -152,20 +152,21 @@ impl EventLoop {
                 Readings::take(&self.replica, self.node.config.slot_map().shards(), self.links.traffic());
             *self.node.insight.readings.lock() = readings;
         }
-        if surveyed {
-            self.survey_us = u64::MAX;
-            self.node.doors.on_surveyed();
+        if leaders_found {
+            self.leaders_found_us = u64::MAX;
+            self.node.frontends.on_leaders_found();
         }
     }
 
     fn open(&mut self, mail: Mail, now_us: u64) {
         match mail {
             Mail::Disk(event) => event.deliver(&mut self.replica),
-            Mail::Survey => {
-                self.survey_us = self.survey_us.min(self.replica.survey_leaders(self.node.clock.now()))
+            Mail::FindLeaders => {
+                self.leaders_found_us =
+                    self.leaders_found_us.min(self.replica.survey_leaders(self.node.clock.now()))
             }
             Mail::Alive { asked_us } => self.replica.handle_alive(asked_us),
-            Mail::Links(errand) => self.links.run(errand, now_us),
+            Mail::Links(task) => self.links.run(task, now_us),
             Mail::Initialize(origin, reply) => _ = reply.send(self.replica.initialize(origin)),
             Mail::Vouch(origin, left_out) => self.replica.vouch(origin, left_out),
             Mail::Inspect { patience_us, reply } => {
@@ -180,7 +181,7 @@ impl EventLoop {
         let mut replies = Vec::new();
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
-                Effect::Send(to, message) => self.links.run(Errand::Send(to, message), now_us),
+                Effect::Send(to, message) => self.links.run(LinkTask::Send(to, message), now_us),
                 Effect::CheckAlive { peer, asked_us } => {
                     self.node.runtime.spawn(check_alive(self.node.clone(), peer, asked_us));
                 }
@@ -206,14 +207,14 @@ impl EventLoop {
             }
         }
         if !replies.is_empty() {
-            self.node.doors.answer(replies);
+            self.node.frontends.answer(replies);
         }
     }
 }
 
 /// A greeting is answered by the peer's main thread, however busy its event loop is.
 async fn check_alive(node: Arc<Node>, peer: NodeId, asked_us: u64) {
-    if handshake::open(&node, peer, Purpose::News).await.is_ok() && !node.is_cut() {
+    if handshake::open(&node, peer, Purpose::Ping).await.is_ok() && !node.is_cut() {
         node.mailbox.post(Mail::Alive { asked_us });
     }
 }

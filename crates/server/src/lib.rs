@@ -1,7 +1,7 @@
 //! One Skein node: the protocol's [`Replica`](skein_protocol::Replica), given sockets, disks and clocks.
 //!
 //! ```text
-//!  clients ◀──▶ doors ◀─┐                       ┌─▶ saver (skein_disk)    the log: one durable write at a time
+//!  clients ◀──▶ frontends ◀─┐                       ┌─▶ saver (skein_disk)    the log: one durable write at a time
 //!                       ├──▶ event_loop ────────┤
 //!  peers ◀───▶ net ◀────┘    (owns the replica) └─▶ applier (skein_disk)  the store: deliveries and checkpoints
 //!
@@ -11,14 +11,14 @@
 //! The event loop is the only thread that touches the replica. It takes all the input there is, lets the replica
 //! work once, and then writes once to each socket that has something to say. So batches grow by themselves with
 //! the load, and cost nothing when the node is idle. Whatever can block is done by other threads, which report
-//! back by `mail`. What they all share is the `node`. The first door shares the loop's thread, and
-//! further doors take `turns` as that does. So does the thread to which a loop near its limit lends its `net::links`.
+//! back by `mail`. What they all share is the `node`. The first frontend shares the loop's thread, and
+//! further frontends take `turns` as that does. So does the thread to which a loop near its limit lends its `net::links`.
 
 mod clock;
 mod config;
-mod door;
 mod error;
 mod event_loop;
+mod frontend;
 mod http;
 mod insight;
 mod interrupts;
@@ -29,7 +29,7 @@ mod node;
 mod run;
 mod turns;
 
-pub use config::{Address, ClusterId, Config, ConfigError, NodeConfig, Place, Security, ShardConfig};
+pub use config::{Address, ClusterId, Config, ConfigError, NodeConfig, Security, ShardConfig};
 pub use error::Error;
 pub use http::origin::Origin;
 pub use insight::hot_keys::HotKey;
@@ -38,4 +38,4 @@ pub use insight::stuck::StuckTransaction;
 pub use insight::waits::Waits;
 pub use run::run;
 pub use skein_protocol::Order;
-pub use skein_protocol::{Generation, Role};
+pub use skein_protocol::{Generation, NodeId, Role};

@@ -3,15 +3,15 @@
 use skein_protocol::{Inspection, Origin, Replicas};
 use tokio::sync::oneshot;
 
-use crate::net::Errand;
+use crate::net::LinkTask;
 
 /// News for the event loop. Each answers something that it asked for, or stands for a connection or a request
 /// that is waiting, so the mailbox cannot grow without bound.
 pub(crate) enum Mail {
     Disk(skein_disk::Event),
     /// A client wants to know who leads each shard.
-    Survey,
-    Links(Errand),
+    FindLeaders,
+    Links(LinkTask),
     /// A peer's process has answered a check.
     Alive {
         asked_us: u64,

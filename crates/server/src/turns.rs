@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 
-use crate::mailbox::{Inbox, Mailbox, Sleeper};
+use crate::mailbox::{Inbox, Mailbox, Parker};
 use crate::node::Node;
 
 /// The work of one thread.
@@ -13,7 +13,7 @@ pub(crate) trait Worker {
     fn turn(&mut self, events: &mio::Events) -> u64;
 
     /// Whether any of its mailboxes has news.
-    fn has_news(&self) -> bool;
+    fn has_mail(&self) -> bool;
 
     /// Called once, on the worker's own thread.
     fn on_start(&self) {}
@@ -22,13 +22,13 @@ pub(crate) trait Worker {
 /// Where a thread waits for its sockets and its mail.
 pub(crate) struct Poller {
     poll: mio::Poll,
-    sleeper: Arc<Sleeper>,
+    parker: Arc<Parker>,
 }
 
 impl Poller {
     pub fn new() -> io::Result<Self> {
         let poll = mio::Poll::new()?;
-        Ok(Self { sleeper: Sleeper::new(&poll)?, poll })
+        Ok(Self { parker: Parker::new(&poll)?, poll })
     }
 
     pub fn registry(&self) -> io::Result<mio::Registry> {
@@ -36,7 +36,7 @@ impl Poller {
     }
 
     pub fn mailbox<M>(&self) -> (Mailbox<M>, Inbox<M>) {
-        Mailbox::new(&self.sleeper)
+        Mailbox::new(&self.parker)
     }
 
     /// Starts a thread that gives the worker one turn after another, for ever.
@@ -58,15 +58,15 @@ impl Poller {
             let began_us = node.clock.monotonic_us();
             let wake_us = worker.turn(&events);
             let took_us = node.note_if_slow(what, began_us);
-            if let Some(left_us) = node.nap.length_us().checked_sub(took_us + 1)
+            if let Some(left_us) = node.batching_delay.length_us().checked_sub(took_us + 1)
                 && wake_us > began_us + took_us
             {
                 thread::sleep(Duration::from_micros(left_us));
             }
             let timeout = Duration::from_micros(wake_us.saturating_sub(node.clock.monotonic_us()));
             let sleep =
-                |has_news| wait(&mut self.poll, &mut events, if has_news { Duration::ZERO } else { timeout });
-            self.sleeper.sleep(|| worker.has_news(), sleep).unwrap_or_else(|error| node.halt(error));
+                |has_mail| wait(&mut self.poll, &mut events, if has_mail { Duration::ZERO } else { timeout });
+            self.parker.sleep(|| worker.has_mail(), sleep).unwrap_or_else(|error| node.halt(error));
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use skein_cluster::resp::{Connection, Reply};
-use skein_cluster::{Config, NodeConfig, Place};
+use skein_cluster::{Config, NodeConfig, NodeId};
 
 use crate::record::{Answer, Clock, Ending, Exchange, Operation};
 use crate::workload::{Intent, Workload};
@@ -36,7 +36,7 @@ impl Stage {
         self.config.read().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn holder(&self, place: Place) -> NodeConfig {
+    fn holder(&self, place: NodeId) -> NodeConfig {
         self.config().node(place).clone()
     }
 }
@@ -46,7 +46,7 @@ pub struct Client<'a> {
     number: usize,
     rng: Rng,
     /// The one node that it talks to, if it does not roam.
-    post: Option<(Place, NodeConfig)>,
+    post: Option<(NodeId, NodeConfig)>,
     connection: Option<(NodeConfig, Connection)>,
     operations: Vec<Operation>,
 }
@@ -77,7 +77,7 @@ impl<'a> Client<'a> {
     /// Reads one node's own shard from it, whatever befalls it. Roaming clients get stuck on a node as soon
     /// as it is paused or cut off. But a read can be provably stale only if it is sent later, when a new leader
     /// has committed something; so this one asks again and again, and at times waits for the node to return.
-    pub fn witness(mut self, place: Place) -> Vec<Operation> {
+    pub fn witness(mut self, place: NodeId) -> Vec<Operation> {
         self.post = Some((place, self.stage.holder(place)));
         while !self.stage.winding_down.load(Relaxed) {
             let patience = if self.rng.u8(..4) == 0 { LONG_PATIENCE } else { Duration::from_millis(100) };

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use skein_cluster::{Host, LocalCluster, NodeConfig, Place, RemoteCluster, appoint};
+use skein_cluster::{Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, appoint};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -60,7 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Somebody else may have replaced a node of this shard, from another copy of the folder.
-fn check_folder(cluster: &RemoteCluster, place: Place) -> anyhow::Result<()> {
+fn check_folder(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<()> {
     let shard = || cluster.config.nodes().filter(|(at, _)| at.shard == place.shard);
     let ask =
         |peer: &NodeConfig| RemoteCluster::discover(&peer.client, cluster.credentials.clone(), PATIENCE).ok();
@@ -79,7 +79,7 @@ fn check_folder(cluster: &RemoteCluster, place: Place) -> anyhow::Result<()> {
 }
 
 /// The successor starts empty, so the other disks must have everything.
-fn check_peers(cluster: &RemoteCluster, place: Place) -> anyhow::Result<()> {
+fn check_peers(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<()> {
     let status = cluster.status(PATIENCE)?;
     let (old, replicas) = (status.node(place), &status.shards[usize::from(place.shard)].nodes);
     let silent = replicas.iter().filter(|peer| peer.id != old.id && peer.role.is_none());

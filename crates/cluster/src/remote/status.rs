@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Serialize, Serializer};
 use skein_data::ShardId;
-use skein_server::{Address, ClusterId, Config, NodeConfig, NodeStatus, Place, Role};
+use skein_server::{Address, ClusterId, Config, NodeConfig, NodeId, NodeStatus, Role};
 
 use super::RemoteCluster;
 use crate::Error;
@@ -114,7 +114,7 @@ impl ClusterStatus {
     }
 
     /// The node at `place`.
-    pub fn node(&self, place: Place) -> &NodeReport {
+    pub fn node(&self, place: NodeId) -> &NodeReport {
         &self.shards[usize::from(place.shard)].nodes[usize::from(place.replica)]
     }
 

@@ -92,9 +92,6 @@ pub struct NodeConfig {
     pub generation: Generation,
 }
 
-/// A node's position in the config. The protocol knows a node by this alone, whichever server holds it.
-pub type Place = NodeId;
-
 /// Why a config cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages are the documentation")]
@@ -224,20 +221,20 @@ impl Config {
     }
 
     /// Every node, shard by shard.
-    pub fn nodes(&self) -> impl Iterator<Item = (Place, &NodeConfig)> {
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &NodeConfig)> {
         self.shards.iter().enumerate().flat_map(|(shard, config)| {
-            let place = move |replica| Place { shard: shard as ShardId, replica: replica as u8 };
+            let place = move |replica| NodeId { shard: shard as ShardId, replica: replica as u8 };
             config.nodes.iter().enumerate().map(move |(replica, node)| (place(replica), node))
         })
     }
 
     /// The node at `place`.
-    pub fn node(&self, place: Place) -> &NodeConfig {
+    pub fn node(&self, place: NodeId) -> &NodeConfig {
         &self.shards[usize::from(place.shard)].nodes[usize::from(place.replica)]
     }
 
     /// The node called `id`.
-    pub fn find(&self, id: &str) -> Result<(Place, &NodeConfig), ConfigError> {
+    pub fn find(&self, id: &str) -> Result<(NodeId, &NodeConfig), ConfigError> {
         self.nodes().find(|(_, node)| node.id == id).ok_or_else(|| {
             // Whoever names a replaced node most likely means its successor, whose id begins the same way.
             let stem = format!("{}-", id.rsplit_once('-').map_or(id, |(stem, _)| stem));

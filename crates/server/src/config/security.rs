@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use skein_trust::{Keys, Seat};
 
-use crate::{Error, NodeConfig, Place};
+use crate::{Error, NodeConfig, NodeId};
 
 /// What keeps strangers out of a node.
 #[derive(Clone, Debug)]
@@ -19,7 +19,7 @@ pub enum Security {
 
 impl Security {
     /// The node's keys, or `None` if it may do without.
-    pub(crate) fn keys(&self, place: Place, own: &NodeConfig) -> Result<Option<Keys>, Error> {
+    pub(crate) fn keys(&self, place: NodeId, own: &NodeConfig) -> Result<Option<Keys>, Error> {
         let addresses = [&own.client, &own.peer, &own.http];
         match (self, addresses.into_iter().find(|address| !address.listen_on().ip().is_loopback())) {
             (Self::Locked(dir), _) => {
@@ -42,7 +42,7 @@ impl NodeConfig {
     }
 
     /// What its certificate must be good for among its peers, given that it is at this place in the config.
-    pub fn seat(&self, Place { shard, replica }: Place) -> Seat {
+    pub fn seat(&self, NodeId { shard, replica }: NodeId) -> Seat {
         Seat { shard, replica, generation: self.generation }
     }
 }

@@ -14,7 +14,7 @@ fn a_config_survives_being_written_and_read() {
     for text in [GOOD.to_owned(), format!("{settings}{GOOD}")] {
         let config = Config::parse(&text).unwrap();
         assert_eq!(Config::parse(&toml::to_string(&config).unwrap()).unwrap(), config);
-        assert_eq!(config.find("s1a").unwrap().0, Place { shard: 1, replica: 0 });
+        assert_eq!(config.find("s1a").unwrap().0, NodeId { shard: 1, replica: 0 });
     }
 }
 

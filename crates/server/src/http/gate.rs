@@ -18,7 +18,7 @@ use skein_data::Rights;
 use skein_trust::{Keys, Port};
 use tokio::net::TcpListener;
 
-use crate::net::lobby::{self, LOGIN_PATIENCE};
+use crate::net::preauth::{self, LOGIN_TIMEOUT};
 use crate::node::Node;
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -26,19 +26,19 @@ const MAX_HEAD_BYTES: usize = 16 << 10;
 const NOT_TLS: &[u8] =
     b"HTTP/1.0 400 Bad Request\r\n\r\nthis node is locked; use https and a user's credentials\n";
 
-/// Serves `router`. Every request has to show its password anew, so a connection never leaves the lobby.
+/// Serves `router`. Every request has to show its password anew, so a connection never leaves the pre-auth queue.
 pub(super) async fn serve(node: Arc<Node>, listener: TcpListener, router: Router) {
     let service = TowerToHyperService::new(router.layer(from_fn_with_state(node.clone(), admit)));
     let attend = move |tcp| {
         let (node, service) = (node.clone(), service.clone());
         async move {
-            let stream = lobby::secure(&node, Port::Users, tcp, NOT_TLS).await.ok()?;
+            let stream = preauth::secure(&node, Port::Users, tcp, NOT_TLS).await.ok()?;
             let mut server = http1::Builder::new();
-            server.timer(TokioTimer::new()).header_read_timeout(LOGIN_PATIENCE).max_buf_size(MAX_HEAD_BYTES);
+            server.timer(TokioTimer::new()).header_read_timeout(LOGIN_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
             server.serve_connection(TokioIo::new(stream), service).await.ok()
         }
     };
-    lobby::host(listener, attend).await;
+    preauth::serve(listener, attend).await;
 }
 
 async fn admit(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {

@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use skein_protocol::Status;
 
 use super::Shared;
-use crate::door::ClientTraffic;
+use crate::frontend::ClientTraffic;
 use crate::insight::Readings;
 use crate::insight::monitor::Findings;
 use crate::net::PeerTraffic;
@@ -44,7 +44,7 @@ impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let node = &self.0;
         let Readings { status, marks, peers, .. } = node.insight.readings.lock().clone();
-        let (clients, findings) = (node.doors.traffic(), node.insight.findings.lock().clone());
+        let (clients, findings) = (node.frontends.traffic(), node.insight.findings.lock().clone());
         let Some(status) = status else { return Ok(()) };
         for (name, help, value) in gauges(node, &status, &findings, &clients, &peers) {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
@@ -142,7 +142,11 @@ fn gauges(
         ("skein_remembered_transactions", "Ended and not forgotten.", status.remembered_transactions as u64),
         ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
         ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
-        ("skein_doors", "The threads that serve those connections.", node.doors.doors_in_use() as u64),
+        (
+            "skein_frontends",
+            "The threads that serve those connections.",
+            node.frontends.frontends_in_use() as u64,
+        ),
         ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
     ]
 }

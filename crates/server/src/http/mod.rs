@@ -24,7 +24,7 @@ type Shared = State<Arc<Node>>;
 pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
     let router = dashboard::routes()
         .route("/status", get(async |State(node): Shared| Json(status::of(&node))))
-        .route("/config", get(async |State(node): Shared| Json(node.roster.config())))
+        .route("/config", get(async |State(node): Shared| Json(node.membership.config())))
         .route("/health", get(health))
         .route("/metrics", get(metrics::serve))
         .route("/stuck", get(async |State(node): Shared| Json(stuck::list(&node).await)))

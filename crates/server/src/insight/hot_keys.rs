@@ -1,6 +1,6 @@
 //! Which keys a node's clients ask for most.
 //!
-//! The door notes the keys of a few requests, picked at random, and nothing is counted until somebody asks.
+//! The frontend notes the keys of a few requests, picked at random, and nothing is counted until somebody asks.
 
 use std::collections::{HashMap, VecDeque};
 

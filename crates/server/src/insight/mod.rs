@@ -1,7 +1,7 @@
 //! How a node is doing, for operators.
 //!
 //! The event loop is what limits a shard, so it measures nothing, and only publishes a copy of its numbers
-//! ([`readings`]). The doors time requests ([`waits`]) and sample their keys ([`hot_keys`]). The [`monitor`] looks at
+//! ([`readings`]). The frontends time requests ([`waits`]) and sample their keys ([`hot_keys`]). The [`monitor`] looks at
 //! the rest twice a second, and says what is wrong ([`concerns`]). All of that makes up the node's [`status`], and every
 //! node's status the dashboard's [`overview`].
 

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::concerns::{Concern, Concerns, Remark};
 use super::stuck;
-use crate::door::ClientTraffic;
+use crate::frontend::ClientTraffic;
 use crate::node::Node;
 use crate::run::DataFolder;
 use crate::{Follower, Recent};
@@ -118,7 +118,7 @@ impl Monitor {
     }
 
     fn recent(&mut self) -> Recent {
-        let (traffic, now_us) = (self.node.doors.traffic(), self.node.clock.monotonic_us());
+        let (traffic, now_us) = (self.node.frontends.traffic(), self.node.clock.monotonic_us());
         let applied = self.node.disk.transactions_applied.load(Relaxed);
         let (earlier, applied_earlier, then_us) =
             std::mem::replace(&mut self.last, (traffic.clone(), applied, now_us));

@@ -16,7 +16,7 @@ use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::net::handshake::{self, Purpose};
-use crate::net::parcels;
+use crate::net::length_prefix;
 use crate::node::Node;
 use crate::{NodeStatus, Waits};
 
@@ -100,8 +100,8 @@ pub(crate) async fn ask(
         Some(stream) => stream,
         None => handshake::open(node, other, Purpose::Status).await?,
     };
-    parcels::send(&mut stream, &[0]).await?;
-    let status: NodeStatus = serde_json::from_slice(&parcels::read_parcel(&mut stream).await?)?;
+    length_prefix::send(&mut stream, &[0]).await?;
+    let status: NodeStatus = serde_json::from_slice(&length_prefix::read_frame(&mut stream).await?)?;
     if status.id != node.config_of(other).id {
         return Err(io::Error::other("it has been replaced"));
     }
@@ -113,13 +113,13 @@ pub(crate) async fn ask(
 pub(crate) async fn answer(node: Arc<Node>, mut stream: Stream) -> io::Result<()> {
     loop {
         timeout(2 * LINGER, stream.read_u8()).await??;
-        let parcel = parcels::parcel(&serde_json::to_vec(&super::status::of(&node))?);
-        timeout(2 * LINGER, parcels::send(&mut stream, &parcel)).await??;
+        let frame = length_prefix::frame(&serde_json::to_vec(&super::status::of(&node))?);
+        timeout(2 * LINGER, length_prefix::send(&mut stream, &frame)).await??;
     }
 }
 
 fn describe(node: &Node) -> Value {
-    let (config, watch) = (node.roster.config(), node.insight.overview.0.lock());
+    let (config, watch) = (node.membership.config(), node.insight.overview.0.lock());
     let status_of = |shard, replica| match watch.last_heard.get(&NodeId { shard, replica }) {
         Some(LastHeard::Up(status)) => Some(status),
         _ => None,

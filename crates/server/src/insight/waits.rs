@@ -1,4 +1,4 @@
-//! How long requests took, from the door and back.
+//! How long requests took, from the frontend and back.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,7 +1,7 @@
 //! How two nodes greet each other. The event loop gets only connections that are ready for use.
 //!
 //! The dialler says who it is, whom it wants and what for; the listener answers with an empty line, or with why not.
-//! Each adds the replacements of servers that it knows of (see [`roster`]).
+//! Each adds the replacements of servers that it knows of (see [`membership`]).
 //! In a locked cluster this happens inside TLS, and each must be who its certificate says.
 
 use std::io::{self, ErrorKind};
@@ -16,15 +16,15 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::lobby;
-use super::parcels::{line, parcel, read_line, read_parcel, send};
+use super::length_prefix::{frame, line, read_frame, read_line, send};
+use super::preauth;
 use crate::ClusterId;
-use crate::node::{Node, roster};
+use crate::node::{Node, membership};
 
 /// Opens every connection. The last byte is the version of the wire format.
 const MAGIC: [u8; 6] = *b"skein\x0c";
 
-pub(crate) const PATIENCE: Duration = Duration::from_millis(600);
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// A connection on which the other machine acknowledges nothing for this long is dropped and dialled anew, which
 /// mends a partition much sooner than TCP's own retries would.
@@ -38,7 +38,7 @@ pub(crate) enum Purpose {
     /// The dashboard of the dialler is being watched.
     Status,
     /// Nothing but the greeting itself.
-    News,
+    Ping,
     /// The dialler wants a range of keys, if the store has this origin.
     Repair(skein_protocol::Origin),
     /// The dialler's large messages.
@@ -86,7 +86,7 @@ pub(crate) async fn open(node: &Arc<Node>, to: NodeId, purpose: Purpose) -> io::
         send(&mut stream, &[&MAGIC[..], &line(&hello), &news(node)].concat()).await?;
         let why = read_line(&mut stream).await?;
         // Whoever does not know this node tells it nothing, and hangs up.
-        let news = read_parcel(&mut stream).await.map(|news| hear(node, &news));
+        let news = read_frame(&mut stream).await.map(|news| hear(node, &news));
         match why.as_slice() {
             _ if node.config_of(to).generation != wanted.generation => {
                 Err(io::Error::other("it has been replaced"))
@@ -95,7 +95,7 @@ pub(crate) async fn open(node: &Arc<Node>, to: NodeId, purpose: Purpose) -> io::
             why => Err(io::Error::new(ErrorKind::PermissionDenied, String::from_utf8_lossy(why))),
         }
     };
-    timeout(PATIENCE, exchange).await?.map_err(|error| match error.kind() {
+    timeout(HANDSHAKE_TIMEOUT, exchange).await?.map_err(|error| match error.kind() {
         ErrorKind::InvalidData => io::Error::new(
             ErrorKind::PermissionDenied,
             format!("TLS failed: {error}; give both nodes --keys from the same `skein init`"),
@@ -110,23 +110,23 @@ pub(crate) fn is_replaced(node: &Node, hello: &Hello) -> bool {
 
 /// A node that is cut off, as an injected fault, still connects. But it neither gives nor gets news.
 fn news(node: &Node) -> Vec<u8> {
-    parcel(if node.is_cut() { String::new() } else { node.roster.successors() }.as_bytes())
+    frame(if node.is_cut() { String::new() } else { node.membership.successors() }.as_bytes())
 }
 
 fn hear(node: &Arc<Node>, news: &[u8]) {
     if !node.is_cut() {
-        roster::hear(node, news);
+        membership::hear(node, news);
     }
 }
 
 /// The listener's side of [`open`].
 pub(crate) async fn greet(node: &Arc<Node>, tcp: TcpStream) -> io::Result<(Hello, Stream)> {
     let not_tls = line(b"it is locked and this node is not; give every node --keys");
-    let mut stream = lobby::secure(node, Port::Peers, tcp, &not_tls).await?;
+    let mut stream = preauth::secure(node, Port::Peers, tcp, &not_tls).await?;
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
     let hello = postcard::from_bytes::<Hello>(&read_line(&mut stream).await?).ok().filter(|_| magic == MAGIC);
-    let news = if hello.is_some() { read_parcel(&mut stream).await? } else { Vec::new() };
+    let news = if hello.is_some() { read_frame(&mut stream).await? } else { Vec::new() };
     let why = match hello {
         None => "it speaks another version of the peer protocol; run the same version on every node",
         Some(hello) if hello.cluster != node.config.cluster => {
@@ -154,7 +154,7 @@ async fn greet_member(
     if !is_replaced(node, &hello) {
         hear(node, told);
     }
-    let why = if node.is_cut() && matches!(hello.purpose, Purpose::News) {
+    let why = if node.is_cut() && matches!(hello.purpose, Purpose::Ping) {
         return Err(ErrorKind::NetworkUnreachable.into());
     } else if is_replaced(node, &hello) {
         "this server has been replaced"

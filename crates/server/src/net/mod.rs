@@ -3,14 +3,14 @@
 pub(crate) mod delay;
 mod frame;
 pub(crate) mod handshake;
+pub(crate) mod length_prefix;
 mod links;
-pub(crate) mod lobby;
-pub(crate) mod parcels;
 mod peers;
+pub(crate) mod preauth;
 pub(crate) mod socket;
 
 pub(crate) use links::Links;
-pub(crate) use peers::{Errand, PeerNews, PeerTraffic};
+pub(crate) use peers::{LinkTask, PeerEvent, PeerTraffic};
 
 /// What an event of a poller is about.
 #[derive(Clone, Copy)]

@@ -62,7 +62,7 @@ pub(crate) struct Peers {
 }
 
 /// What has happened on the link with a peer.
-pub(crate) enum PeerNews {
+pub(crate) enum PeerEvent {
     Message(Message),
     /// A message for it never left.
     Unsent(Message),
@@ -70,9 +70,9 @@ pub(crate) enum PeerNews {
 }
 
 /// Something for the links to do.
-pub(crate) enum Errand {
+pub(crate) enum LinkTask {
     Send(NodeId, Message),
-    /// Connections are rare, and boxed so that the errands in between stay small.
+    /// Connections are rare, and boxed so that the tasks in between stay small.
     Accepted(NodeId, Box<Channel>),
     Dialled(NodeId, Option<Box<Channel>>),
     BulkAccepted(NodeId, Box<Channel>),
@@ -172,18 +172,18 @@ impl Peers {
         }
     }
 
-    pub fn run(&mut self, errand: Errand, now_us: u64) {
-        match errand {
-            Errand::Send(to, message) => self.send(to, message, now_us),
-            Errand::Accepted(peer, stream) => self.adopt(peer, *stream, false),
-            Errand::Dialled(peer, stream) => self.on_dialled(peer, stream.map(|stream| *stream), now_us),
-            Errand::BulkAccepted(peer, stream) => _ = self.register(peer, *stream, false, true),
-            Errand::BulkDialled(peer, stream) => {
+    pub fn run(&mut self, task: LinkTask, now_us: u64) {
+        match task {
+            LinkTask::Send(to, message) => self.send(to, message, now_us),
+            LinkTask::Accepted(peer, stream) => self.adopt(peer, *stream, false),
+            LinkTask::Dialled(peer, stream) => self.on_dialled(peer, stream.map(|stream| *stream), now_us),
+            LinkTask::BulkAccepted(peer, stream) => _ = self.register(peer, *stream, false, true),
+            LinkTask::BulkDialled(peer, stream) => {
                 let key = stream.and_then(|stream| self.register(peer, *stream, true, true));
                 let down = BulkLink::Down { redial_us: now_us + REDIAL_US };
                 self.bulk_links.insert(peer, key.map_or(down, BulkLink::Up));
             }
-            Errand::Replaced(peer) => self.on_replaced(peer),
+            LinkTask::Replaced(peer) => self.on_replaced(peer),
         }
     }
 
@@ -254,7 +254,7 @@ impl Peers {
             Some(Link::Down { redial_us }) if now_us < *redial_us => self.unsent.push((to, message)),
             Some(Link::Down { .. }) | None => {
                 self.links.insert(to, Link::Dialling(vec![message]));
-                self.node.runtime.spawn(dial(self.node.clone(), to, Purpose::Messages, Errand::Dialled));
+                self.node.runtime.spawn(dial(self.node.clone(), to, Purpose::Messages, LinkTask::Dialled));
             }
         }
     }
@@ -266,7 +266,7 @@ impl Peers {
             BulkLink::Up(key) => return Some(key),
             BulkLink::Down { redial_us } if now_us >= redial_us => {
                 *link = BulkLink::Dialling;
-                self.node.runtime.spawn(dial(self.node.clone(), peer, Purpose::Bulk, Errand::BulkDialled));
+                self.node.runtime.spawn(dial(self.node.clone(), peer, Purpose::Bulk, LinkTask::BulkDialled));
             }
             BulkLink::Down { .. } | BulkLink::Dialling => {}
         }
@@ -274,7 +274,7 @@ impl Peers {
     }
 
     /// Reads the links that are ready, and tells of all that has happened on them.
-    pub fn receive(&mut self, mut tell: impl FnMut(NodeId, PeerNews)) {
+    pub fn receive(&mut self, mut tell: impl FnMut(NodeId, PeerEvent)) {
         let (mut readable, mut began_us) = (std::mem::take(&mut self.readable), None);
         let turned = readable.len().min(1);
         readable.rotate_left(turned);
@@ -293,7 +293,7 @@ impl Peers {
                             *self.traffic.received.entry(message.kind()).or_default() += 1;
                             self.traffic.received_from_other_shards +=
                                 u64::from(peer.shard != self.node.me.shard);
-                            tell(*peer, PeerNews::Message(message));
+                            tell(*peer, PeerEvent::Message(message));
                         }
                     })
                 });
@@ -313,11 +313,11 @@ impl Peers {
                 Err(error) => self.close(key, &error),
             }
         }
-        self.unsent.drain(..).for_each(|(to, message)| tell(to, PeerNews::Unsent(message)));
+        self.unsent.drain(..).for_each(|(to, message)| tell(to, PeerEvent::Unsent(message)));
         self.lost
             .drain(..)
             .filter(|&peer| !self.node.is_cut_from(peer))
-            .for_each(|peer| tell(peer, PeerNews::Lost));
+            .for_each(|peer| tell(peer, PeerEvent::Lost));
     }
 
     /// Writes what has gathered, and returns when there is next something to do.
@@ -365,7 +365,7 @@ async fn dial(
     node: Arc<Node>,
     peer: NodeId,
     purpose: Purpose,
-    done: fn(NodeId, Option<Box<Channel>>) -> Errand,
+    done: fn(NodeId, Option<Box<Channel>>) -> LinkTask,
 ) {
     let result = handshake::dial(&node, peer, purpose).await;
     if let Err(error) = &result

@@ -47,11 +47,11 @@ impl Host for Node {
 
     fn admit(&self, requests: Vec<(Ticket, Prepared)>) {
         self.admission.lock().push(requests, self.clock.monotonic_us());
-        self.mailbox.ring();
+        self.mailbox.notify();
     }
 
     fn refuse(&self, ticket: Ticket, refusal: Refusal) {
-        self.doors.answer(vec![(ticket, Err(refusal))]);
+        self.frontends.answer(vec![(ticket, Err(refusal))]);
     }
 
     fn end(&self, error: skein_storage::Error) {

@@ -51,7 +51,7 @@ impl NodeInfo for Node {
     /// A client that knew only servers since replaced would lose the shard. One that loads in bulk should wait for a
     /// follower that lags.
     fn extra_info(&self) -> Vec<(&'static str, String)> {
-        let config = self.roster.config();
+        let config = self.membership.config();
         let replicas = config.shards[usize::from(self.me.shard)].nodes.iter();
         // One that has acked nothing to this leader may lack anything.
         let whole_log = self.insight.readings.lock().status.as_ref().map_or(0, |status| status.commit_index);
@@ -72,7 +72,7 @@ impl NodeInfo for Node {
     }
 
     fn members(&self, shard: ShardId) -> Vec<Member> {
-        let config = self.roster.config();
+        let config = self.membership.config();
         let nodes = config.shards[usize::from(shard)].nodes.iter();
         let mut members: Vec<_> = nodes
             .map(|node| Member {

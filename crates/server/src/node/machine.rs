@@ -5,7 +5,7 @@
 //! | If it | Then |
 //! | --- | --- |
 //! | has its own cores | Its [rounds are quicker](skein_protocol::Timing::with_own_cores), and it gives up the lead if its machine is slow |
-//! | is crowded | Its threads [nap](super::nap) sooner and longer |
+//! | is crowded | Its threads [nap](super::batching_delay) sooner and longer |
 //! | has spare cores | Its event loop may lend its [links](crate::net::Links) to another thread, and [keeps clear of interrupts](crate::interrupts) |
 
 use skein_protocol::NodeId;
@@ -15,7 +15,7 @@ use crate::Config;
 /// What a node can keep busy, short of the highest loads.
 const CORES_FOR_A_NODE: usize = 2;
 
-/// Enough for the busiest node's event loop, doors and store, and then some.
+/// Enough for the busiest node's event loop, frontends and store, and then some.
 const MANY_CORES: usize = 8;
 
 #[derive(Clone, Copy)]

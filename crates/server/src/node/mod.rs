@@ -2,12 +2,12 @@
 //!
 //! The replica, the sockets and the files are not here. Each has one thread that owns it.
 
+mod batching_delay;
 mod disk_host;
 pub(crate) mod enrollment;
 mod info;
 mod machine;
-mod nap;
-pub(crate) mod roster;
+pub(crate) mod membership;
 mod settings;
 
 use std::sync::OnceLock;
@@ -22,23 +22,23 @@ use skein_storage::{DataDir, Reader};
 use skein_trust::Keys;
 use tokio::sync::mpsc::UnboundedSender;
 
+use self::batching_delay::BatchingDelay;
 use self::enrollment::Enrollment;
 use self::machine::Machine;
-use self::nap::Nap;
-use self::roster::Roster;
+use self::membership::Membership;
 use crate::clock::Clock;
-use crate::door::Doors;
+use crate::frontend::Frontends;
 use crate::insight::Insight;
 use crate::mail::Mail;
 use crate::mailbox::Mailbox;
-use crate::{Config, Error, NodeConfig, Place};
+use crate::{Config, Error, NodeConfig};
 
 const SLOW_US: u64 = 15_000;
 
 pub(crate) struct Node {
-    /// As it was read at the start. The `roster` knows which servers have been replaced since.
+    /// As it was read at the start. The `membership` knows which servers have been replaced since.
     pub config: Config,
-    pub roster: Roster,
+    pub membership: Membership,
     pub enrollment: Enrollment,
     pub me: NodeId,
     /// `None` if the node is not locked.
@@ -48,8 +48,8 @@ pub(crate) struct Node {
     /// The way to the event loop for clients' requests, and for all else.
     pub admission: Mutex<Admission>,
     pub mailbox: Mailbox<Mail>,
-    /// The way to the doors.
-    pub doors: Doors,
+    /// The way to the frontends.
+    pub frontends: Frontends,
     /// Runs the tasks that listen and dial.
     pub runtime: tokio::runtime::Handle,
     /// Ends [`run`](crate::run()).
@@ -66,7 +66,7 @@ pub(crate) struct Node {
     pub store: OnceLock<Reader>,
     pub scripts: ScriptCache,
     pub machine: Machine,
-    pub nap: Nap,
+    pub batching_delay: BatchingDelay,
     pub insight: Insight,
 }
 
@@ -74,7 +74,7 @@ impl Node {
     /// Must be called on the runtime that will listen and dial.
     pub fn new(
         config: Config,
-        place: Place,
+        place: NodeId,
         dir: &DataDir,
         keys: Option<Keys>,
         mailbox: Mailbox<Mail>,
@@ -83,9 +83,9 @@ impl Node {
         let machine = Machine::of(place, &config);
         Self {
             me: place,
-            roster: Roster::load(config.clone(), dir.clone()),
+            membership: Membership::load(config.clone(), dir.clone()),
             enrollment: Enrollment::load(dir.clone()),
-            doors: Doors::new(config.memory.as_u64()),
+            frontends: Frontends::new(config.memory.as_u64()),
             config,
             keys,
             clock: Clock::new(),
@@ -99,7 +99,7 @@ impl Node {
             store: OnceLock::new(),
             scripts: ScriptCache::default(),
             machine,
-            nap: Nap::new(machine.is_crowded),
+            batching_delay: BatchingDelay::new(machine.is_crowded),
             stopping: false.into(),
             insight: Insight::default(),
             ending,
@@ -112,7 +112,7 @@ impl Node {
 
     /// The server that now holds any place, which must be one of this cluster's.
     pub fn config_of(&self, node: NodeId) -> NodeConfig {
-        self.roster.config().node(node).clone()
+        self.membership.config().node(node).clone()
     }
 
     /// Why it is recovering, with its peers under the names that operators know.

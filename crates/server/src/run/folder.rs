@@ -11,7 +11,7 @@ use std::{env, fs};
 use skein_storage::DataDir;
 
 use crate::node::Node;
-use crate::{Config, Error, Place};
+use crate::{Config, Error, NodeId};
 
 /// The note that says where in the cluster the folder has served.
 const PLACE_NOTE: &str = "place";
@@ -26,7 +26,7 @@ impl DataFolder {
     pub const HERE: &str = ".";
 
     /// Makes the folder at `path` if need be, changes to it, and opens it for the node at `place`.
-    pub fn enter(path: &Path, config: &Config, place: Place) -> Result<(Self, DataDir), Error> {
+    pub fn enter(path: &Path, config: &Config, place: NodeId) -> Result<(Self, DataDir), Error> {
         use skein_storage::Error::{Io, Refused};
 
         let entered = fs::create_dir_all(path).and_then(|()| {

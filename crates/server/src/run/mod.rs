@@ -17,7 +17,7 @@ pub(crate) use self::folder::DataFolder;
 use self::ports::listen;
 use crate::event_loop::EventLoop;
 use crate::insight::monitor;
-use crate::node::{Node, roster};
+use crate::node::{Node, membership};
 use crate::turns::Poller;
 use crate::{Config, Error, Security, http, interrupts};
 
@@ -50,12 +50,12 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     let (ending, mut ended) = unbounded_channel();
     let node = Arc::new(Node::new(config, place, &dir, keys, mailbox, ending));
 
-    ports::check_is_alone(&node).await?;
+    ports::check_not_running(&node).await?;
     let own = node.own();
     let (clients, peers) = (listen("client", &own.client)?, listen("peer", &own.peer)?);
     let http = listen("http", &own.http)?;
     folder.check_place(&node, &dir)?;
-    roster::check_own_place(&node)?;
+    membership::check_own_place(&node)?;
 
     let reserve = dir.reserve(node.config.memory.as_u64());
     let Loaded { log, stored, reader, writer, checkpoint } = tokio::select! {
@@ -88,7 +88,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     tokio::spawn(interrupts::watch(node.clone()));
     tokio::spawn(http::serve(node.clone(), http));
     if node.own().generation > 0 {
-        roster::announce(&node, |_| true);
+        membership::announce(&node, |_| true);
     }
     tokio::spawn(stopping::on_signal(node, signals, accepting));
     let result = ended.recv().await.unwrap_or(Ok(()));

@@ -13,9 +13,9 @@ use tokio::time::timeout;
 
 use crate::insight::overview;
 use crate::mail::Mail;
-use crate::net::Errand;
-use crate::net::handshake::{PATIENCE, Purpose, greet, is_replaced, open, ready};
-use crate::net::lobby;
+use crate::net::LinkTask;
+use crate::net::handshake::{HANDSHAKE_TIMEOUT, Purpose, greet, is_replaced, open, ready};
+use crate::net::preauth;
 use crate::node::Node;
 use crate::{Address, Error};
 
@@ -23,8 +23,8 @@ use crate::{Address, Error};
 ///
 /// A node listens on every interface, so it also starts on the wrong host. To its peers it is then the same node with an empty
 /// disk. That is safe, but they would shut out the first process, which is the one that clients can reach.
-pub(super) async fn check_is_alone(node: &Arc<Node>) -> Result<(), Error> {
-    match open(node, node.me, Purpose::News).await {
+pub(super) async fn check_not_running(node: &Arc<Node>) -> Result<(), Error> {
+    match open(node, node.me, Purpose::Ping).await {
         Ok(_) => Err(Error::AlreadyRuns { id: node.own().id.clone(), at: node.own().peer.clone() }),
         Err(_) => Ok(()),
     }
@@ -43,19 +43,19 @@ pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpList
 }
 
 pub(super) async fn accept_clients(node: Arc<Node>, listener: TcpListener) {
-    lobby::host(listener, |tcp| admit_client(node.clone(), tcp)).await;
+    preauth::serve(listener, |tcp| admit_client(node.clone(), tcp)).await;
 }
 
 async fn admit_client(node: Arc<Node>, tcp: TcpStream) -> io::Result<()> {
     const NOT_TLS: &[u8] = b"-ERR this node is locked; connect with TLS and a user's credentials\r\n";
     let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
-    let stream = lobby::secure(&node, Port::Users, tcp, NOT_TLS).await?;
-    node.doors.admit(Channel::detach(stream)?);
+    let stream = preauth::secure(&node, Port::Users, tcp, NOT_TLS).await?;
+    node.frontends.admit(Channel::detach(stream)?);
     Ok(())
 }
 
 pub(super) async fn accept_peers(node: Arc<Node>, listener: TcpListener, reader: Reader) {
-    lobby::host(listener, |tcp| admit_peer(node.clone(), reader.clone(), tcp)).await;
+    preauth::serve(listener, |tcp| admit_peer(node.clone(), reader.clone(), tcp)).await;
 }
 
 async fn admit_peer(node: Arc<Node>, reader: Reader, tcp: TcpStream) {
@@ -69,19 +69,19 @@ async fn admit_peer(node: Arc<Node>, reader: Reader, tcp: TcpStream) {
             // The news may have come while the answer was being sent.
             _ if is_replaced(&node, &hello) => {}
             Purpose::Messages => {
-                node.mailbox.post(Mail::Links(Errand::Accepted(hello.from, Box::new(ready(stream)?))))
+                node.mailbox.post(Mail::Links(LinkTask::Accepted(hello.from, Box::new(ready(stream)?))))
             }
             Purpose::Bulk => {
-                node.mailbox.post(Mail::Links(Errand::BulkAccepted(hello.from, Box::new(ready(stream)?))))
+                node.mailbox.post(Mail::Links(LinkTask::BulkAccepted(hello.from, Box::new(ready(stream)?))))
             }
             Purpose::Snapshot(origin) => serve(Transfer::Snapshot(origin), stream)?,
             Purpose::Repair(origin) => serve(Transfer::Repair(origin), stream)?,
             Purpose::Status => drop(tokio::spawn(overview::answer(node.clone(), stream))),
-            Purpose::News => {}
+            Purpose::Ping => {}
         }
         io::Result::Ok(())
     };
-    if let Ok(Err(error)) = timeout(PATIENCE, admit).await {
+    if let Ok(Err(error)) = timeout(HANDSHAKE_TIMEOUT, admit).await {
         tracing::debug!("a connection to the peer port came to nothing: {error}");
     }
 }

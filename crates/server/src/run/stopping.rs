@@ -12,7 +12,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
-use crate::door::Closing;
+use crate::frontend::Closing;
 use crate::mail::Mail;
 use crate::node::Node;
 
@@ -67,9 +67,9 @@ async fn wind_down(node: &Node, accepting: JoinHandle<()>) {
     }
     // Not sooner, for until now clients may have had no chance to hear that another leads.
     accepting.abort();
-    let connections = || node.doors.connections();
+    let connections = || node.frontends.connections();
     for (closing, patience) in [(Closing::WhenIdle, GRACE), (Closing::WhenAnswered, LAST_ANSWERS)] {
-        node.doors.close(closing);
+        node.frontends.close(closing);
         let deadline = Instant::now() + patience;
         while connections() > 0 && Instant::now() < deadline {
             sleep(Duration::from_millis(5)).await;

@@ -1,6 +1,6 @@
 //! Wiping, ageing and damaging the disks of killed nodes.
 
-use skein_cluster::{Fault, Place};
+use skein_cluster::{Fault, NodeId};
 
 use super::{Harm, Nemesis};
 use crate::{Error, disk};
@@ -9,9 +9,9 @@ use crate::{Error, disk};
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum BadDisk {
     /// Wiped or old. It is good again once the replica has recovered.
-    Behind(Place),
+    Behind(NodeId),
     /// Damage can lie unread, and strike at any later time. So it counts as bad until we wipe it.
-    Damaged(Place),
+    Damaged(NodeId),
 }
 
 impl Nemesis<'_> {
@@ -26,7 +26,7 @@ impl Nemesis<'_> {
     }
 
     /// Does a killed node's disk its harm, or else perhaps keeps a copy for later.
-    pub(super) fn treat_disk(&mut self, place: Place, harm: Harm) -> Result<String, Error> {
+    pub(super) fn treat_disk(&mut self, place: NodeId, harm: Harm) -> Result<String, Error> {
         let id = &self.id(place);
         let (data, old) = (self.cluster.data_dir(id), self.old_disks.join(id));
         let bad_disk = &mut self.bad_disks[usize::from(place.shard)];

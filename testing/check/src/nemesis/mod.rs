@@ -18,7 +18,7 @@ use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
-use skein_cluster::{ClusterStatus, Fault, LocalCluster, Place};
+use skein_cluster::{ClusterStatus, Fault, LocalCluster, NodeId};
 
 use self::disks::BadDisk;
 pub use self::injury::{Harm, Injury};
@@ -43,7 +43,7 @@ pub struct Nemesis<'a> {
     /// For each shard.
     bad_disks: Vec<Option<BadDisk>>,
     /// The nodes that are hurt now, with their positions in `injuries`.
-    hurt: Vec<(Place, usize)>,
+    hurt: Vec<(NodeId, usize)>,
     pub injuries: Vec<Injury>,
     /// Nodes that stopped with no reason to.
     pub crashes: Vec<Violation>,
@@ -125,7 +125,7 @@ impl<'a> Nemesis<'a> {
         self.injure(place, harm, if leads(&self.id(place)) { "leader" } else { "follower" })
     }
 
-    fn injure(&mut self, place: Place, harm: Harm, role: &str) -> Result<(), Error> {
+    fn injure(&mut self, place: NodeId, harm: Harm, role: &str) -> Result<(), Error> {
         let (id, from_us) = (self.id(place), self.clock.now_us());
         let fault = match harm {
             Harm::Pause => Fault::Pause,
@@ -162,13 +162,13 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    fn note(&mut self, place: Place, injury: Injury) {
+    fn note(&mut self, place: NodeId, injury: Injury) {
         self.hurt.push((place, self.injuries.len()));
         self.injuries.push(Injury { until_us: injury.from_us + self.rng.u64(INJURY_US), ..injury });
     }
 
     /// Returns false if the node has stopped by itself, which is for [`revive`](Self::revive) to judge.
-    fn apply(&self, fault: Fault, place: Place) -> Result<bool, Error> {
+    fn apply(&self, fault: Fault, place: NodeId) -> Result<bool, Error> {
         match self.cluster.fault(fault, &self.id(place)) {
             Ok(()) => Ok(true),
             Err(_) if self.cluster.pid(&self.id(place)).is_none() => Ok(false),
@@ -176,11 +176,11 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    fn is_hurt(&self, place: Place) -> bool {
+    fn is_hurt(&self, place: NodeId) -> bool {
         self.hurt.iter().any(|(hurt, _)| *hurt == place)
     }
 
-    fn id(&self, place: Place) -> String {
+    fn id(&self, place: NodeId) -> String {
         self.cluster.config().node(place).id.clone()
     }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use skein_cluster::{Fault, LocalCluster, Place};
+use skein_cluster::{Fault, LocalCluster, NodeId};
 
 use super::{BadDisk, Harm, INJURY_US, Injury, Nemesis, STATUS_PATIENCE};
 use crate::Error;
@@ -59,7 +59,7 @@ impl Nemesis<'_> {
             && config.replicas() > 1
             && self.upkeep.predecessors.len() < MAX_REPLACEMENTS;
         // A successor's empty disk is its shard's one bad disk.
-        let can_spare_disk = |place: Place| match self.bad_disks[usize::from(place.shard)] {
+        let can_spare_disk = |place: NodeId| match self.bad_disks[usize::from(place.shard)] {
             Some(BadDisk::Damaged(bad)) => bad == place,
             Some(BadDisk::Behind(bad)) => bad == place || status.node(bad).takes_part(),
             None => true,
@@ -71,7 +71,7 @@ impl Nemesis<'_> {
         if may_replace { self.replace(place, &role) } else { self.injure(place, Harm::Stop, &role) }
     }
 
-    fn replace(&mut self, place: Place, role: &str) -> Result<(), Error> {
+    fn replace(&mut self, place: NodeId, role: &str) -> Result<(), Error> {
         let (id, from_us, rng) = (self.id(place), self.clock.now_us(), &mut self.upkeep.rng);
         let ways = [(Fault::Kill, Fault::Restart), (Fault::Pause, Fault::Resume), (Fault::Cut, Fault::Heal)];
         let ((fault, remedy), until_us) = (ways[rng.usize(..ways.len())], from_us + rng.u64(INJURY_US));

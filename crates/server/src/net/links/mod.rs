@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use skein_disk::Warmer;
 use skein_protocol::NodeId;
 
-use super::peers::{Errand, PeerNews, PeerTraffic, Peers};
+use super::peers::{LinkTask, PeerEvent, PeerTraffic, Peers};
 use crate::mailbox::{Inbox, Mailbox};
 use crate::node::Node;
 use crate::turns::{Poller, Worker};
@@ -27,8 +27,8 @@ const TAKE_BACK_PERCENT: u64 = 60;
 const MAX_UNTAKEN_TURNS: usize = 16;
 const BLOCKED_US: u64 = 200;
 
-/// A link thread that leaves this many errands undone is no help.
-const MAX_ERRANDS: usize = 1 << 16;
+/// A link thread that leaves this many tasks undone is no help.
+const MAX_TASKS: usize = 1 << 16;
 
 /// The links, as the event loop sees them.
 pub(crate) struct Links {
@@ -39,12 +39,12 @@ pub(crate) struct Links {
     peers: Option<Peers>,
     /// Started when it is first needed.
     thread: Option<Handle>,
-    errands: Vec<Errand>,
+    tasks: Vec<LinkTask>,
 }
 
 struct Handle {
     shared: Arc<Shared>,
-    bell: Mailbox<()>,
+    notifier: Mailbox<()>,
     registry: mio::Registry,
 }
 
@@ -58,19 +58,19 @@ struct Shared {
 
 #[derive(Default)]
 struct Exchange {
-    errands: Vec<Errand>,
-    news: Vec<Vec<(NodeId, PeerNews)>>,
+    tasks: Vec<LinkTask>,
+    news: Vec<Vec<(NodeId, PeerEvent)>>,
     traffic: PeerTraffic,
 }
 
 impl Links {
     pub fn new(node: Arc<Node>, warmer: Warmer, registry: mio::Registry) -> io::Result<Self> {
         let peers = Some(Peers::new(node.clone(), registry.try_clone()?));
-        Ok(Self { node, warmer, registry, peers, thread: None, errands: Vec::new() })
+        Ok(Self { node, warmer, registry, peers, thread: None, tasks: Vec::new() })
     }
 
     /// Tells of all that has happened on the links.
-    pub fn receive(&mut self, events: &mio::Events, mut tell: impl FnMut(NodeId, PeerNews)) {
+    pub fn receive(&mut self, events: &mio::Events, mut tell: impl FnMut(NodeId, PeerEvent)) {
         if let Some(Handle { shared, .. }) = &self.thread {
             let news = std::mem::take(&mut shared.exchange.lock().news);
             news.into_iter().flatten().for_each(|(peer, news)| tell(peer, news));
@@ -81,18 +81,18 @@ impl Links {
         }
     }
 
-    pub fn run(&mut self, errand: Errand, now_us: u64) {
+    pub fn run(&mut self, task: LinkTask, now_us: u64) {
         match &mut self.peers {
-            Some(peers) => peers.run(errand, now_us),
-            None => self.errands.push(errand),
+            Some(peers) => peers.run(task, now_us),
+            None => self.tasks.push(task),
         }
     }
 
     /// Sends what has gathered, and returns when there is next something to do. The loop has been this busy of late.
     pub fn flush(&mut self, load_percent: u64, now_us: u64) -> u64 {
         if self.peers.is_none() {
-            let undone = self.pass_errands();
-            if load_percent < TAKE_BACK_PERCENT || undone > MAX_ERRANDS {
+            let undone = self.pass_tasks();
+            if load_percent < TAKE_BACK_PERCENT || undone > MAX_TASKS {
                 self.take_back(now_us);
             }
         } else if load_percent > LEND_PERCENT
@@ -115,16 +115,16 @@ impl Links {
     }
 
     /// Returns how many the link thread now has.
-    fn pass_errands(&mut self) -> usize {
-        let Some(Handle { shared, bell, .. }) = self.thread.as_ref().filter(|_| !self.errands.is_empty())
+    fn pass_tasks(&mut self) -> usize {
+        let Some(Handle { shared, notifier, .. }) = self.thread.as_ref().filter(|_| !self.tasks.is_empty())
         else {
             return 0;
         };
         let mut exchange = shared.exchange.lock();
-        exchange.errands.append(&mut self.errands);
-        let undone = exchange.errands.len();
+        exchange.tasks.append(&mut self.tasks);
+        let undone = exchange.tasks.len();
         drop(exchange);
-        bell.ring();
+        notifier.notify();
         undone
     }
 
@@ -133,7 +133,7 @@ impl Links {
             Some(thread) => thread,
             None => LinkThread::start(&self.node, &self.warmer)?,
         };
-        let Handle { shared, bell, registry } = self.thread.insert(thread);
+        let Handle { shared, notifier, registry } = self.thread.insert(thread);
         let registry = registry.try_clone()?;
         let mut peers = self.peers.take().expect("links are lent once");
         // The link thread is told only once of what is ready, so it must not find the links missing after the move has begun.
@@ -142,7 +142,7 @@ impl Links {
         shared.exchange.lock().traffic = peers.traffic();
         *lent = Some(peers);
         drop(lent);
-        bell.ring();
+        notifier.notify();
         Ok(())
     }
 
@@ -151,20 +151,20 @@ impl Links {
         let shared = &self.thread().shared;
         let mut peers = shared.peers.lock().take().expect("the link thread has them");
         peers.move_to(registry);
-        let errands = std::mem::take(&mut shared.exchange.lock().errands);
-        errands.into_iter().for_each(|errand| peers.run(errand, now_us));
+        let tasks = std::mem::take(&mut shared.exchange.lock().tasks);
+        tasks.into_iter().for_each(|task| peers.run(task, now_us));
         self.peers = Some(peers);
     }
 }
 
 /// Has a peer's request fetched for before it is told.
-fn warmed(warmer: &Warmer, mut tell: impl FnMut(NodeId, PeerNews)) -> impl FnMut(NodeId, PeerNews) {
+fn warmed(warmer: &Warmer, mut tell: impl FnMut(NodeId, PeerEvent)) -> impl FnMut(NodeId, PeerEvent) {
     let mut read_bytes = 0;
     move |peer, news| match news {
-        PeerNews::Message(message) => warmer
+        PeerEvent::Message(message) => warmer
             .pass_message(peer, message, &mut read_bytes)
             .into_iter()
-            .for_each(|message| tell(peer, PeerNews::Message(message))),
+            .for_each(|message| tell(peer, PeerEvent::Message(message))),
         news => tell(peer, news),
     }
 }
@@ -179,10 +179,10 @@ struct LinkThread {
 impl LinkThread {
     fn start(node: &Arc<Node>, warmer: &Warmer) -> io::Result<Handle> {
         let (poller, shared) = (Poller::new()?, Arc::<Shared>::default());
-        let ((bell, inbox), registry) = (poller.mailbox(), poller.registry()?);
+        let ((notifier, inbox), registry) = (poller.mailbox(), poller.registry()?);
         let worker = Self { node: node.clone(), warmer: warmer.clone(), shared: shared.clone(), inbox };
         poller.spawn("links".into(), node.clone(), worker)?;
-        Ok(Handle { shared, bell, registry })
+        Ok(Handle { shared, notifier, registry })
     }
 }
 
@@ -194,11 +194,11 @@ impl Worker for LinkThread {
         peers.on_ready(events);
 
         let mut exchange = self.shared.exchange.lock();
-        let (errands, is_blocked) =
-            (std::mem::take(&mut exchange.errands), exchange.news.len() >= MAX_UNTAKEN_TURNS);
+        let (tasks, is_blocked) =
+            (std::mem::take(&mut exchange.tasks), exchange.news.len() >= MAX_UNTAKEN_TURNS);
         drop(exchange);
         let now_us = self.node.clock.monotonic_us();
-        errands.into_iter().for_each(|errand| peers.run(errand, now_us));
+        tasks.into_iter().for_each(|task| peers.run(task, now_us));
         // Reading can take long, and heartbeats must not wait for it.
         peers.flush(now_us);
 
@@ -212,14 +212,14 @@ impl Worker for LinkThread {
             exchange.news.push(news);
             exchange.traffic = traffic;
             drop(exchange);
-            self.node.mailbox.ring();
+            self.node.mailbox.notify();
         }
         let now_us = self.node.clock.monotonic_us();
         let wake_us = peers.flush(now_us);
         if is_blocked { wake_us.max(now_us + BLOCKED_US) } else { wake_us }
     }
 
-    fn has_news(&self) -> bool {
-        self.inbox.has_news()
+    fn has_mail(&self) -> bool {
+        self.inbox.has_mail()
     }
 }

@@ -55,18 +55,18 @@ async fn no_message_is_lost_or_overtaken_when_the_links_change_hands() {
         let (mut links, peer) = (links(folder.path(), delay, &poll), NodeId { shard: 1, replica: 0 });
         let (clock, began) = (links.node.clock, Instant::now());
         let message = |round| Message::Leading(Ballot { round, ..Ballot::default() }, Default::default());
-        links.run(Errand::Accepted(peer, echo()), 0);
+        links.run(LinkTask::Accepted(peer, echo()), 0);
 
         let (mut events, mut heard, mut turns_lent) = (mio::Events::with_capacity(8), 0, 0);
         for turn in 0.. {
             links.receive(&events, |_, news| {
-                assert!(matches!(news, PeerNews::Message(echoed) if echoed == message(heard)), "at {heard}");
+                assert!(matches!(news, PeerEvent::Message(echoed) if echoed == message(heard)), "at {heard}");
                 heard += 1;
             });
             if heard == MESSAGES {
                 break;
             } else if turn < MESSAGES {
-                links.run(Errand::Send(peer, message(turn)), clock.monotonic_us());
+                links.run(LinkTask::Send(peer, message(turn)), clock.monotonic_us());
             }
             links.flush(if turn % 37 < 20 { 100 } else { 0 }, clock.monotonic_us());
             turns_lent += u32::from(links.peers.is_none());
@@ -83,14 +83,14 @@ async fn what_waits_in_a_socket_when_the_links_are_lent_is_read() {
         let (folder, mut poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
         let (mut links, peer) = (links(folder.path(), "0ms", &poll), NodeId { shard: 1, replica: 0 });
         let (none, mut events) = (mio::Events::with_capacity(1), mio::Events::with_capacity(256));
-        links.run(Errand::Accepted(peer, echo()), 0);
-        (0..others).for_each(|_| links.run(Errand::Accepted(NodeId { replica: 1, ..peer }, echo()), 0));
+        links.run(LinkTask::Accepted(peer, echo()), 0);
+        (0..others).for_each(|_| links.run(LinkTask::Accepted(NodeId { replica: 1, ..peer }, echo()), 0));
         for round in 0..20 {
             links.flush(0, 0);
             poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
             links.receive(&events, |_, _| ());
             links.run(
-                Errand::Send(
+                LinkTask::Send(
                     peer,
                     Message::Leading(Ballot { round, ..Ballot::default() }, Default::default()),
                 ),

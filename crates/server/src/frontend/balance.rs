@@ -1,46 +1,48 @@
-//! When a door hands connections to another, and which.
+//! When a frontend hands connections to another, and which.
 //!
-//! Every door in use costs its own wake-ups, so clients stay at the first for as long as it copes. That door's thread is
-//! also the event loop's, so when it is busy they all leave. Any other busy door gives half of the difference to one that
-//! has clearly less to do, and two doors that could be one become one.
+//! Every frontend in use costs its own wake-ups, so clients stay at the first for as long as it copes. That frontend's thread is
+//! also the event loop's, so when it is busy they all leave. Any other busy frontend gives half of the difference to one that
+//! has clearly less to do, and two frontends that could be one become one.
 //! Loads are processor time, not time on the clock: on a machine that has no core to spare, more threads do not help.
 //!
-//! Floods have doors apart. Those run at a lower priority and are always behind, so they are no place for other clients.
+//! Floods have frontends apart. Those run at a lower priority and are always behind, so they are no place for other clients.
 
 use std::cmp::Reverse;
 
-/// The door for the clients that a flood displaces, and the first of those for floods.
-pub(super) const CALM_DOOR: usize = 1;
-pub(super) const FLOOD_DOOR: usize = 2;
+/// The frontend for the clients that a flood displaces, and the first of those for floods.
+pub(super) const QUIET_FRONTEND: usize = 1;
+pub(super) const FLOOD_FRONTEND: usize = 2;
 
-/// Above this load a door's requests begin to queue at every hiccup.
+/// Above this load a frontend's requests begin to queue at every hiccup.
 pub(super) const BUSY_PERCENT: u64 = 50;
 /// A smaller difference is not worth a move.
 const UNEVEN_PERCENT: u64 = 20;
-/// Far enough below [`BUSY_PERCENT`] that a steady load does not part and join doors by turns.
+/// Far enough below [`BUSY_PERCENT`] that a steady load does not part and join frontends by turns.
 const JOIN_PERCENT: u64 = 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Move {
     pub to: usize,
-    /// How much of its work the door gives away.
+    /// How much of its work the frontend gives away.
     pub percent: u64,
 }
 
-/// What door `me` should do, given the share of a core that each has used of late.
+/// What frontend `me` should do, given the share of a core that each has used of late.
 pub(super) fn plan(me: usize, is_flooded: bool, loads_percent: &[u64]) -> Option<Move> {
     let own = loads_percent[me];
-    let first = if is_flooded { FLOOD_DOOR } else { 0 };
-    let mut doors = loads_percent.iter().copied().enumerate().skip(first);
+    let first = if is_flooded { FLOOD_FRONTEND } else { 0 };
+    let mut frontends = loads_percent.iter().copied().enumerate().skip(first);
     if own > BUSY_PERCENT {
         if me == 0 {
-            return Some(Move { to: CALM_DOOR, percent: 100 });
+            return Some(Move { to: QUIET_FRONTEND, percent: 100 });
         }
         let (to, load) =
-            doors.find(|&(to, load)| to > 0 && load + UNEVEN_PERCENT < own && load < BUSY_PERCENT)?;
+            frontends.find(|&(to, load)| to > 0 && load + UNEVEN_PERCENT < own && load < BUSY_PERCENT)?;
         return Some(Move { to, percent: 50 * (own - load) / own });
     }
-    doors.find(|&(to, load)| to < me && own + load < JOIN_PERCENT).map(|(to, _)| Move { to, percent: 100 })
+    frontends
+        .find(|&(to, load)| to < me && own + load < JOIN_PERCENT)
+        .map(|(to, _)| Move { to, percent: 100 })
 }
 
 /// The connections, each given with its recent work, that come closest to `percent` of `all`.
@@ -66,7 +68,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn doors_part_only_when_busy_and_join_when_quiet() {
+    fn frontends_part_only_when_busy_and_join_when_quiet() {
         assert_eq!(plan(0, false, &[50, 0, 0]), None);
         assert_eq!(plan(0, false, &[80, 0, 0]), Some(Move { to: 1, percent: 100 }));
         assert_eq!(plan(1, false, &[0, 80, 0, 0]), Some(Move { to: 2, percent: 50 }));
@@ -79,7 +81,7 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_stays_away_from_the_calm_doors() {
+    fn a_flood_stays_away_from_the_calm_frontends() {
         assert_eq!(plan(2, true, &[0, 0, 80, 0]), Some(Move { to: 3, percent: 50 }));
         assert_eq!(plan(3, true, &[0, 0, 10, 10]), Some(Move { to: 2, percent: 100 }));
         assert_eq!(plan(2, true, &[0, 0, 10, 0]), None);

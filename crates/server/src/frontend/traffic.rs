@@ -1,4 +1,4 @@
-//! What the doors count.
+//! What the frontends count.
 
 use crate::Waits;
 
@@ -13,7 +13,7 @@ pub(crate) struct ClientTraffic {
     pub stale_scripts: u64,
     /// Connections that did not log in, stopped reading, or held too much.
     pub dropped: u64,
-    /// Connections handed from one door to another.
+    /// Connections handed from one frontend to another.
     pub moved: u64,
     pub waits: Waits,
 }

@@ -4,14 +4,14 @@
 //! done here: the system calls, the parsing, fetching its keys into memory, and refusing it if there is no room.
 //!
 //! Passing a request between threads costs two wake-ups, which on a quiet node is more than all the rest. So the first
-//! door shares the event loop's thread. When that gets busy its connections move to a door with a thread of its own, and
-//! a door that gets busy opens yet another ([`balance`]). Connections that flood one of the first two leave
+//! frontend shares the event loop's thread. When that gets busy its connections move to a frontend with a thread of its own, and
+//! a frontend that gets busy opens yet another ([`balance`]). Connections that flood one of the first two leave
 //! it at once, and stay away.
 
 mod balance;
 mod clients;
-mod doors;
 mod eviction;
+mod frontends;
 mod memory;
 mod slow_scripts;
 mod traffic;
@@ -26,9 +26,9 @@ use skein_disk::Warmer;
 use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
 
-use self::balance::{BUSY_PERCENT, CALM_DOOR, FLOOD_DOOR};
+use self::balance::{BUSY_PERCENT, FLOOD_FRONTEND, QUIET_FRONTEND};
 use self::clients::{Clients, Forwarded, Mover};
-pub(crate) use self::doors::Doors;
+pub(crate) use self::frontends::Frontends;
 pub(crate) use self::traffic::ClientTraffic;
 use crate::clock::thread_cpu_us;
 use crate::insight::hot_keys::Sampler;
@@ -37,9 +37,9 @@ use crate::net::Token;
 use crate::node::Node;
 use crate::turns::{Worker, lower_priority};
 
-/// How long a door's load is measured before it is acted on.
+/// How long a frontend's load is measured before it is acted on.
 const WEIGHING_US: u64 = 100_000;
-/// A flood pauses while its requests wait. So a door sends nobody back to the first two for this long after one.
+/// A flood pauses while its requests wait. So a frontend sends nobody back to the first two for this long after one.
 const FLOOD_MEMORY_US: u64 = 2_000_000;
 
 type Reply = Result<Answer, Refusal>;
@@ -50,18 +50,18 @@ enum Completion {
     SlowScriptRan(Box<SlowScript>),
 }
 
-/// News for a door.
-enum DoorMail {
+/// News for a frontend.
+enum FrontendMail {
     Accepted(Channel),
     Replies(Vec<(Ticket, Reply)>),
     /// A slow script has run, or was refused.
     SlowScript(Ticket, Completion),
-    /// Connections from another door, and the replies that follow them.
+    /// Connections from another frontend, and the replies that follow them.
     Moved(Vec<Mover>),
     Forwarded(Vec<Forwarded>),
     /// The node's readings now show what the shards said about their leaders.
-    Surveyed,
-    /// Clients hold too much, and another door has none that hold the most.
+    LeadersFound,
+    /// Clients hold too much, and another frontend has none that hold the most.
     OverBudget,
     /// The node is stopping.
     Close(Closing),
@@ -76,20 +76,20 @@ pub(crate) enum Closing {
     WhenAnswered,
 }
 
-pub(crate) struct Door {
+pub(crate) struct Frontend {
     number: usize,
     node: Arc<Node>,
     clients: Clients,
     sampler: Sampler,
     warmer: Warmer,
-    inbox: Inbox<DoorMail>,
+    inbox: Inbox<FrontendMail>,
     /// When its load was last weighed, the processor time that it had used by then, and what came out.
     weighed_us: u64,
     weighed_cpu_us: u64,
     load_percent: u64,
 }
 
-impl Worker for Door {
+impl Worker for Frontend {
     fn turn(&mut self, events: &mio::Events) -> u64 {
         for event in events {
             if let Token::Client(key) = event.token().into() {
@@ -99,25 +99,25 @@ impl Worker for Door {
         self.serve()
     }
 
-    fn has_news(&self) -> bool {
-        self.inbox.has_news()
+    fn has_mail(&self) -> bool {
+        self.inbox.has_mail()
     }
 
-    /// A flood keeps every door busy, if only with refusing it. That must not take the event loop's core, or the log's.
+    /// A flood keeps every frontend busy, if only with refusing it. That must not take the event loop's core, or the log's.
     fn on_start(&self) {
-        if self.number >= FLOOD_DOOR {
+        if self.number >= FLOOD_FRONTEND {
             lower_priority();
         }
     }
 }
 
-impl Door {
+impl Frontend {
     fn new(
         number: usize,
         node: Arc<Node>,
         warmer: Warmer,
         registry: mio::Registry,
-        inbox: Inbox<DoorMail>,
+        inbox: Inbox<FrontendMail>,
     ) -> Self {
         Self {
             number,
@@ -143,8 +143,8 @@ impl Door {
         for mail in self.inbox.take() {
             self.open(mail, now_us);
         }
-        for (door, replies) in self.clients.take_forwarded() {
-            self.node.doors.post(door, DoorMail::Forwarded(replies));
+        for (frontend, replies) in self.clients.take_forwarded() {
+            self.node.frontends.post(frontend, FrontendMail::Forwarded(replies));
         }
         let now_us = self.node.clock.monotonic_us();
         let requests = self.clients.receive(now_us);
@@ -152,8 +152,8 @@ impl Door {
             self.pass_on(requests, now_us);
         }
         let wake_us = self.clients.flush(self.node.clock.monotonic_us());
-        if self.clients.take_needs_other_doors() {
-            self.node.doors.on_over_budget(self.number);
+        if self.clients.take_needs_other_frontends() {
+            self.node.frontends.on_over_budget(self.number);
         }
         // Its load would not show a flood where cores are short, which is when the event loop can least spare the time.
         if self.clients.is_flooded_since(now_us) {
@@ -162,25 +162,29 @@ impl Door {
         if now_us >= self.weighed_us + WEIGHING_US {
             self.weigh(now_us);
         }
-        self.node.doors.report(self.number, self.clients.report(self.load_percent));
-        let (requests, usual_wait_us) = self.node.doors.busiest();
-        self.node.nap.fit(requests, usual_wait_us);
+        self.node.frontends.report(self.number, self.clients.report(self.load_percent));
+        let (requests, usual_wait_us) = self.node.frontends.busiest();
+        self.node.batching_delay.fit(requests, usual_wait_us);
         wake_us
     }
 
-    fn open(&mut self, mail: DoorMail, now_us: u64) {
+    fn open(&mut self, mail: FrontendMail, now_us: u64) {
         let clients = &mut self.clients;
         match mail {
-            DoorMail::Accepted(stream) => clients.adopt(stream),
-            DoorMail::Replies(replies) => {
+            FrontendMail::Accepted(stream) => clients.adopt(stream),
+            FrontendMail::Replies(replies) => {
                 replies.into_iter().for_each(|(ticket, reply)| clients.reply(ticket, reply, now_us));
             }
-            DoorMail::SlowScript(ticket, completion) => clients.finish(ticket, completion, now_us),
-            DoorMail::Moved(movers) => movers.into_iter().for_each(|mover| clients.take_in(mover, now_us)),
-            DoorMail::Forwarded(replies) => replies.into_iter().for_each(|reply| clients.on_forwarded(reply)),
-            DoorMail::Close(closing) => clients.close(closing),
-            DoorMail::OverBudget => clients.drop_hoarders(),
-            DoorMail::Surveyed => clients.on_surveyed(),
+            FrontendMail::SlowScript(ticket, completion) => clients.finish(ticket, completion, now_us),
+            FrontendMail::Moved(movers) => {
+                movers.into_iter().for_each(|mover| clients.take_in(mover, now_us))
+            }
+            FrontendMail::Forwarded(replies) => {
+                replies.into_iter().for_each(|reply| clients.on_forwarded(reply))
+            }
+            FrontendMail::Close(closing) => clients.close(closing),
+            FrontendMail::OverBudget => clients.evict_largest(),
+            FrontendMail::LeadersFound => clients.on_leaders_found(),
         }
     }
 
@@ -206,21 +210,21 @@ impl Door {
     }
 
     fn part_from_flood(&mut self) {
-        if self.number < FLOOD_DOOR {
-            self.hand_over(&self.clients.pick_busy(), FLOOD_DOOR);
-        } else if self.node.doors.loads_percent()[CALM_DOOR] < BUSY_PERCENT {
-            self.hand_over(&self.clients.pick_sparse(), CALM_DOOR);
+        if self.number < FLOOD_FRONTEND {
+            self.hand_over(&self.clients.pick_busy(), FLOOD_FRONTEND);
+        } else if self.node.frontends.loads_percent()[QUIET_FRONTEND] < BUSY_PERCENT {
+            self.hand_over(&self.clients.pick_sparse(), QUIET_FRONTEND);
         }
     }
 
-    /// Measures its load, and hands connections to another door if that would be better.
+    /// Measures its load, and hands connections to another frontend if that would be better.
     fn weigh(&mut self, now_us: u64) {
         let cpu_us = thread_cpu_us();
         let is_flooded = self.clients.is_flooded_since(now_us.saturating_sub(FLOOD_MEMORY_US));
         self.load_percent = 100 * (cpu_us - self.weighed_cpu_us) / (now_us - self.weighed_us);
         (self.weighed_us, self.weighed_cpu_us) = (now_us, cpu_us);
 
-        let mut loads_percent = self.node.doors.loads_percent();
+        let mut loads_percent = self.node.frontends.loads_percent();
         loads_percent[self.number] = self.load_percent;
         if let Some(balance::Move { to, percent }) = balance::plan(self.number, is_flooded, &loads_percent) {
             self.hand_over(&self.clients.pick(percent), to);
@@ -232,11 +236,11 @@ impl Door {
         if keys.is_empty() || self.node.stopping.load(Relaxed) {
             return;
         }
-        let doors = &self.node.doors;
-        match doors.open(to, &self.node, &self.warmer) {
+        let frontends = &self.node.frontends;
+        match frontends.open(to, &self.node, &self.warmer) {
             Ok(()) => {
                 let movers = self.clients.hand_over(keys, to);
-                doors.post(to, DoorMail::Moved(movers));
+                frontends.post(to, FrontendMail::Moved(movers));
             }
             Err(error) => tracing::debug!(%error, "cannot start another thread for clients"),
         }

@@ -15,7 +15,7 @@ use skein_protocol::NodeId;
 use skein_storage::DataDir;
 
 use crate::mail::Mail;
-use crate::net::Errand;
+use crate::net::LinkTask;
 use crate::net::handshake::{self, Purpose};
 use crate::node::Node;
 use crate::{Config, Error, NodeConfig};
@@ -26,17 +26,17 @@ const NOTE: &str = "successors";
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
-pub(crate) struct Roster {
+pub(crate) struct Membership {
     config: RwLock<Arc<Config>>,
     dir: DataDir,
 }
 
-impl Roster {
+impl Membership {
     pub fn load(config: Config, dir: DataDir) -> Self {
-        let roster = Self { config: RwLock::new(Arc::new(config)), dir };
+        let membership = Self { config: RwLock::new(Arc::new(config)), dir };
         // Were the note lost, the first peer to connect would make up for it.
-        roster.merge(roster.dir.note(NOTE).unwrap_or_default().as_bytes());
-        roster
+        membership.merge(membership.dir.note(NOTE).unwrap_or_default().as_bytes());
+        membership
     }
 
     /// The config, with every replacement that this node knows of.
@@ -81,11 +81,11 @@ pub(crate) fn check_own_place(node: &Node) -> Result<(), Error> {
 
 /// Acts on the successors that another node has told of.
 pub(crate) fn hear(node: &Arc<Node>, successors: &[u8]) {
-    let changed = node.roster.merge(successors);
+    let changed = node.membership.merge(successors);
     if changed.is_empty() {
         return;
     }
-    if let Err(error) = node.roster.dir.keep_note(NOTE, &node.roster.successors()) {
+    if let Err(error) = node.membership.dir.keep_note(NOTE, &node.membership.successors()) {
         tracing::warn!(
             "cannot save that a server was replaced, and will learn it anew after a restart: {error}"
         );
@@ -96,20 +96,20 @@ pub(crate) fn hear(node: &Arc<Node>, successors: &[u8]) {
     for place in changed {
         let NodeConfig { id, peer, .. } = node.config_of(place);
         tracing::info!(successor = id, address = %peer, "a server has been replaced");
-        node.mailbox.post(Mail::Links(Errand::Replaced(place)));
+        node.mailbox.post(Mail::Links(LinkTask::Replaced(place)));
     }
     // A peer may have heard it already and then lost its disk, and a successor tells each node only once.
     announce(node, |other| other.shard == node.me.shard);
 }
 
-/// Has the nodes that `wanted` picks compare rosters with this one, however long it takes to reach them.
+/// Has the nodes that `wanted` picks compare their memberships with this one, however long it takes to reach them.
 pub(crate) fn announce(node: &Arc<Node>, wanted: impl Fn(NodeId) -> bool) {
     let others = node.config.nodes().map(|(place, _)| place);
     for other in others.filter(|&other| other != node.me && wanted(other)) {
         let node = node.clone();
         tokio::spawn(async move {
             let mut pause = FIRST_PAUSE;
-            while node.is_cut() || handshake::open(&node, other, Purpose::News).await.is_err() {
+            while node.is_cut() || handshake::open(&node, other, Purpose::Ping).await.is_err() {
                 tokio::time::sleep(pause).await;
                 pause = LONGEST_PAUSE.min(2 * pause);
             }

@@ -1,7 +1,7 @@
-//! The memory that the clients of all doors hold together.
+//! The memory that the clients of all frontends hold together.
 //!
-//! There is one account for the node. A connection is in it for as long as it exists, whichever door has it, or none. So the
-//! door whose client takes the total past the budget knows at once, and need not wait for what other doors report.
+//! There is one account for the node. A connection is in it for as long as it exists, whichever frontend has it, or none. So the
+//! frontend whose client takes the total past the budget knows at once, and need not wait for what other frontends report.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 /// More than one connection can hold, so that a client which is alone is bound only by its session's limits.
 const LEAST_BUDGET_BYTES: usize = 256 << 20;
 
-/// Holdings are rounded down to this, so that ordinary clients never touch the shared counters.
+/// Reservations are rounded down to this, so that ordinary clients never touch the shared counters.
 const UNIT_BYTES: usize = 4 << 10;
 
-pub(super) struct Account {
+pub(super) struct ClientMemory {
     budget_bytes: usize,
     total_bytes: AtomicUsize,
     /// How many connections there are in each [`size_class`].
@@ -20,8 +20,8 @@ pub(super) struct Account {
 }
 
 /// One connection's entry in the account.
-pub(super) struct Holding {
-    account: Arc<Account>,
+pub(super) struct Reservation {
+    account: Arc<ClientMemory>,
     bytes: usize,
 }
 
@@ -29,7 +29,7 @@ fn size_class(bytes: usize) -> Option<usize> {
     bytes.checked_ilog2().map(|class| class as usize)
 }
 
-impl Account {
+impl ClientMemory {
     /// Clients may hold a quarter as much as the node's caches.
     pub fn new(memory_bytes: u64) -> Arc<Self> {
         Arc::new(Self {
@@ -39,8 +39,8 @@ impl Account {
         })
     }
 
-    pub fn open(self: &Arc<Self>) -> Holding {
-        Holding { account: self.clone(), bytes: 0 }
+    pub fn open(self: &Arc<Self>) -> Reservation {
+        Reservation { account: self.clone(), bytes: 0 }
     }
 
     pub fn is_over_budget(&self) -> bool {
@@ -53,7 +53,7 @@ impl Account {
     }
 }
 
-impl Holding {
+impl Reservation {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -79,7 +79,7 @@ impl Holding {
     }
 }
 
-impl Drop for Holding {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.set(0);
     }
@@ -91,12 +91,12 @@ mod tests {
 
     #[test]
     fn a_holding_counts_until_it_is_dropped_and_only_the_largest_are_blamed() {
-        let account = Account::new(0);
+        let account = ClientMemory::new(0);
         let [mut small, mut medium, mut large, mut last] = [(); 4].map(|()| account.open());
         assert!(!small.set(1 << 20) && !medium.set(60 << 20) && !large.set(120 << 20));
         assert!(last.set(100 << 20) && account.is_over_budget());
         assert!(!last.set(99 << 20), "one that shrinks is not what overran the budget");
-        assert_eq!([&small, &medium, &large].map(Holding::is_among_largest), [false, true, true]);
+        assert_eq!([&small, &medium, &large].map(Reservation::is_among_largest), [false, true, true]);
 
         drop(large);
         assert!(account.has_room());

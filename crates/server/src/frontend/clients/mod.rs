@@ -17,9 +17,9 @@ use skein_trust::Channel;
 use slab::Slab;
 
 pub(super) use self::moving::{Forwarded, Mover};
-use super::doors::{self, Report};
-use super::eviction::{Conduct, Evictor};
-use super::memory::Holding;
+use super::eviction::{Activity, Evictor};
+use super::frontends::{self, Report};
+use super::memory::Reservation;
 use super::{ClientTraffic, Closing, Completion, Reply};
 use crate::mail::Mail;
 use crate::net::Token;
@@ -64,7 +64,7 @@ const TIMEOUT_MEMORY_US: u64 = 2_000_000;
 type ClientId = (usize, u64);
 
 pub(super) struct Clients {
-    door: usize,
+    frontend: usize,
     node: Arc<Node>,
     registry: mio::Registry,
     clients: Slab<Client>,
@@ -77,21 +77,21 @@ pub(super) struct Clients {
     /// Empty input is the end of the stream.
     delayed_input: DelayLine<(ClientId, Vec<u8>)>,
     delayed_output: DelayLine<(ClientId, Vec<u8>)>,
-    /// Requests for the map. The first `surveyed` can be answered, and the rest share the survey that is under way.
-    surveys: VecDeque<(ClientId, RequestId)>,
-    surveyed: usize,
-    /// Replies for connections that have moved, by door.
+    /// Requests for the map. The first `ready_maps` can be answered, and the rest share the survey that is under way.
+    map_requests: VecDeque<(ClientId, RequestId)>,
+    ready_maps: usize,
+    /// Replies for connections that have moved, by frontend.
     forwarded: HashMap<usize, Vec<Forwarded>>,
-    /// Connections that their last door still owes replies, by serial number: their key, and how many.
+    /// Connections that their last frontend still owes replies, by serial number: their key, and how many.
     newcomers: HashMap<u64, (usize, usize)>,
     /// When a turn last had as much work as one connection may ask for.
     flooded_us: Option<u64>,
     /// Until then clients are expected to time out.
     impatient_until_us: u64,
     evictor: Evictor,
-    /// A client has grown while all together hold too much; and this door has none of those that hold the most.
+    /// A client has grown while all together hold too much; and this frontend has none of those that hold the most.
     is_over_budget: bool,
-    needs_other_doors: bool,
+    needs_other_frontends: bool,
     closing: Option<Closing>,
     buffer: Box<[u8]>,
     traffic: ClientTraffic,
@@ -108,14 +108,14 @@ struct Pending {
 #[derive(Clone, Copy)]
 enum Destination {
     Here(ClientId),
-    Moved { door: usize, serial: u64 },
+    Moved { frontend: usize, serial: u64 },
 }
 
 struct Client {
     socket: Socket,
     session: Session,
-    conduct: Conduct,
-    holding: Holding,
+    activity: Activity,
+    reservation: Reservation,
     /// Large answers that the session has yet to be given, and their size.
     answers: VecDeque<(RequestId, Answer)>,
     answer_bytes: usize,
@@ -126,7 +126,7 @@ struct Client {
     flushing: bool,
     is_busy: bool,
     recent_work: u64,
-    /// By the door that it came from.
+    /// By the frontend that it came from.
     owed_replies: usize,
     _seat: Arc<()>,
 }
@@ -170,14 +170,14 @@ impl Client {
 }
 
 impl Clients {
-    pub fn new(door: usize, node: Arc<Node>, registry: mio::Registry) -> Self {
+    pub fn new(frontend: usize, node: Arc<Node>, registry: mio::Registry) -> Self {
         Self {
             delayed_input: DelayLine::new(&node.config),
             delayed_output: DelayLine::new(&node.config),
             evictor: Evictor::default(),
             is_over_budget: false,
-            needs_other_doors: false,
-            door,
+            needs_other_frontends: false,
+            frontend,
             node,
             registry,
             clients: Slab::new(),
@@ -185,8 +185,8 @@ impl Clients {
             usual_wait_us: 0,
             to_poll: Default::default(),
             to_flush: Vec::new(),
-            surveys: VecDeque::new(),
-            surveyed: 0,
+            map_requests: VecDeque::new(),
+            ready_maps: 0,
             forwarded: HashMap::new(),
             newcomers: HashMap::new(),
             flooded_us: None,
@@ -207,17 +207,17 @@ impl Clients {
         self.traffic.connections_opened += 1;
         let serial = self.traffic.connections_opened;
         let Ok(mut socket) = Socket::new(stream, &self.registry, Token::Client(key), serial) else { return };
-        if self.node.doors.connections() >= MAX_CLIENTS {
+        if self.node.frontends.connections() >= MAX_CLIENTS {
             return drop(socket.write(b"-ERR max number of clients reached\r\n"));
         }
         let session = if self.node.keys.is_some() { Session::locked(serial) } else { Session::new(serial) };
-        let conduct = self.evictor.greet(session.awaits_login(), self.node.clock.monotonic_us());
+        let activity = self.evictor.track(session.awaits_login(), self.node.clock.monotonic_us());
         let (input_ended, polling, flushing) = (false, false, false);
         self.clients.insert(Client {
             socket,
             session,
-            conduct,
-            holding: self.node.doors.memory.open(),
+            activity,
+            reservation: self.node.frontends.memory.open(),
             answers: VecDeque::new(),
             answer_bytes: 0,
             delayed_input_bytes: 0,
@@ -227,7 +227,7 @@ impl Clients {
             is_busy: false,
             recent_work: 0,
             owed_replies: 0,
-            _seat: self.node.doors.seat(),
+            _seat: self.node.frontends.seat(),
         });
         self.poll_soon(key);
     }
@@ -265,23 +265,23 @@ impl Clients {
         }
     }
 
-    fn survey(&mut self, id: ClientId, request_id: RequestId) {
-        if self.surveys.len() == self.surveyed {
-            self.node.mailbox.post(Mail::Survey);
+    fn request_map(&mut self, id: ClientId, request_id: RequestId) {
+        if self.map_requests.len() == self.ready_maps {
+            self.node.mailbox.post(Mail::FindLeaders);
         }
-        self.surveys.push_back((id, request_id));
+        self.map_requests.push_back((id, request_id));
     }
 
-    pub fn on_surveyed(&mut self) {
-        self.surveyed = self.surveys.len();
+    pub fn on_leaders_found(&mut self) {
+        self.ready_maps = self.map_requests.len();
     }
 
-    fn answer_surveys(&mut self) {
-        for _ in 0..self.surveyed.min(TURN_MAPS) {
+    fn answer_map_requests(&mut self) {
+        for _ in 0..self.ready_maps.min(TURN_MAPS) {
             let (id, request_id) =
-                self.surveys.pop_front().expect("those that were surveyed are still listed");
+                self.map_requests.pop_front().expect("those that were surveyed are still listed");
             let node = self.node.clone();
-            self.surveyed -= 1;
+            self.ready_maps -= 1;
             if let Some(client) = self.find(id) {
                 let before = client.session.output().len();
                 client.session.leaders_found(request_id, &*node);
@@ -295,7 +295,7 @@ impl Clients {
     /// Reads what has come in, and returns the requests in it. Each must in time get its [`Clients::reply`].
     pub fn receive(&mut self, now_us: u64) -> Vec<(Ticket, Attempt)> {
         let mut requests = Vec::new();
-        self.answer_surveys();
+        self.answer_map_requests();
         while let Some((id, bytes)) = self.delayed_input.pop(now_us) {
             if let Some(client) = self.find(id) {
                 client.delayed_input_bytes -= bytes.len();
@@ -348,14 +348,14 @@ impl Clients {
         }
         self.flush_soon(key);
         self.observe(key, now_us);
-        self.bounce(now_us);
+        self.evict_due(now_us);
         work_bytes
     }
 
     fn read(&mut self, key: usize, now_us: u64) -> io::Result<usize> {
         let client = &mut self.clients[key];
         let read_bytes = match client.is_busy {
-            _ if self.node.doors.connections() <= CROWD => READ_BYTES,
+            _ if self.node.frontends.connections() <= CROWD => READ_BYTES,
             true => READ_BYTES / 4,
             false => QUIET_BYTES / 8,
         };
@@ -390,12 +390,12 @@ impl Clients {
             let mut ticket = || {
                 let destination = Destination::Here(id);
                 let pending = Pending { destination, request_id, came_us: now_us, _transaction: None };
-                doors::ticket(self.door, self.tickets.insert(pending))
+                frontends::ticket(self.frontend, self.tickets.insert(pending))
             };
             match request {
                 Request::Run(attempt) => requests.push((ticket(), attempt)),
-                Request::RunSlow(script) => self.node.doors.run_slow(ticket(), script, &self.node),
-                Request::FindLeaders => self.survey(id, request_id),
+                Request::RunSlow(script) => self.node.frontends.run_slow(ticket(), script, &self.node),
+                Request::FindLeaders => self.request_map(id, request_id),
             }
         }
     }
@@ -405,7 +405,7 @@ impl Clients {
         if now_us < self.impatient_until_us {
             request.mark_impatient();
         }
-        if let Destination::Here(id) = self.tickets[doors::split_ticket(ticket).1].destination
+        if let Destination::Here(id) = self.tickets[frontends::split_ticket(ticket).1].destination
             && let Some(client) =
                 self.find(id).filter(|client| !client.is_busy && client.session.requests() == 1)
         {
@@ -414,7 +414,7 @@ impl Clients {
     }
 
     pub fn keep(&mut self, ticket: Ticket, transaction: Prepared) {
-        self.tickets[doors::split_ticket(ticket).1]._transaction = Some(transaction);
+        self.tickets[frontends::split_ticket(ticket).1]._transaction = Some(transaction);
     }
 
     pub fn reply(&mut self, ticket: Ticket, reply: Reply, now_us: u64) {
@@ -423,14 +423,18 @@ impl Clients {
 
     pub fn finish(&mut self, ticket: Ticket, completion: Completion, now_us: u64) {
         let Pending { destination, request_id, came_us, .. } =
-            self.tickets.remove(doors::split_ticket(ticket).1);
+            self.tickets.remove(frontends::split_ticket(ticket).1);
         if let Completion::Reply(reply) = &completion {
             self.count(reply, destination, now_us.saturating_sub(came_us), now_us);
         }
         match destination {
             Destination::Here(id) => self.complete(id, request_id, completion),
-            Destination::Moved { door, serial } => {
-                self.forwarded.entry(door).or_default().push(Forwarded { serial, request_id, completion });
+            Destination::Moved { frontend, serial } => {
+                self.forwarded.entry(frontend).or_default().push(Forwarded {
+                    serial,
+                    request_id,
+                    completion,
+                });
             }
         }
     }
@@ -488,9 +492,9 @@ impl Clients {
                 self.poll_soon(key);
             }
         }
-        self.bounce(now_us);
+        self.evict_due(now_us);
         let due_us = self.delayed_input.due_us().min(self.delayed_output.due_us()).min(self.evictor.due_us());
-        if self.to_poll.iter().all(VecDeque::is_empty) && self.surveyed == 0 { due_us } else { now_us }
+        if self.to_poll.iter().all(VecDeque::is_empty) && self.ready_maps == 0 { due_us } else { now_us }
     }
 
     fn write(&mut self, key: usize, now_us: u64) -> io::Result<()> {

@@ -1,7 +1,7 @@
-//! Handing a connection to another door, while it has requests under way.
+//! Handing a connection to another frontend, while it has requests under way.
 //!
 //! The connection goes at once, with its socket, its session and whatever the injected delay holds for it. The replica
-//! still answers its earlier requests to the old door, which forwards the replies. They follow the connection through
+//! still answers its earlier requests to the old frontend, which forwards the replies. They follow the connection through
 //! the same mailbox, so they cannot arrive before it. It does not move again until it has them all.
 
 use std::collections::HashMap;
@@ -9,20 +9,20 @@ use std::collections::HashMap;
 use skein_commands::RequestId;
 
 use super::{Client, ClientId, Clients, Destination, QUIET_BYTES};
-use crate::door::{Closing, Completion, balance};
+use crate::frontend::{Closing, Completion, balance};
 use crate::net::Token;
 
-/// A connection between two doors.
-pub(in crate::door) struct Mover {
+/// A connection between two frontends.
+pub(in crate::frontend) struct Mover {
     client: Client,
     delayed_input: Vec<Vec<u8>>,
     delayed_output: Vec<Vec<u8>>,
-    /// Its requests for the map, which the next door starts again.
-    surveys: Vec<RequestId>,
+    /// Its requests for the map, which the next frontend starts again.
+    map_requests: Vec<RequestId>,
 }
 
 /// A reply that follows its connection.
-pub(in crate::door) struct Forwarded {
+pub(in crate::frontend) struct Forwarded {
     pub(super) serial: u64,
     pub(super) request_id: RequestId,
     pub(super) completion: Completion,
@@ -60,7 +60,7 @@ impl Clients {
         self.clients.iter_mut().for_each(|(_, client)| client.recent_work = 0);
     }
 
-    /// Lets go of connections, which door `to` must then [`take_in`](Self::take_in).
+    /// Lets go of connections, which frontend `to` must then [`take_in`](Self::take_in).
     pub fn hand_over(&mut self, keys: &[usize], to: usize) -> Vec<Mover> {
         let mut movers = HashMap::<ClientId, Mover>::new();
         for &key in keys {
@@ -69,7 +69,7 @@ impl Clients {
                 let id = (key, client.socket.serial);
                 movers.insert(
                     id,
-                    Mover { client, delayed_input: vec![], delayed_output: vec![], surveys: vec![] },
+                    Mover { client, delayed_input: vec![], delayed_output: vec![], map_requests: vec![] },
                 );
             }
         }
@@ -79,16 +79,16 @@ impl Clients {
         self.delayed_output.retain(|(id, bytes)| {
             movers.get_mut(id).map(|mover| mover.delayed_output.push(std::mem::take(bytes))).is_none()
         });
-        self.surveyed -=
-            self.surveys.iter().take(self.surveyed).filter(|(id, _)| movers.contains_key(id)).count();
-        self.surveys.retain(|(id, request_id)| {
-            movers.get_mut(id).map(|mover| mover.surveys.push(*request_id)).is_none()
+        self.ready_maps -=
+            self.map_requests.iter().take(self.ready_maps).filter(|(id, _)| movers.contains_key(id)).count();
+        self.map_requests.retain(|(id, request_id)| {
+            movers.get_mut(id).map(|mover| mover.map_requests.push(*request_id)).is_none()
         });
         for (_, pending) in &mut self.tickets {
             if let Destination::Here(id) = pending.destination
                 && let Some(mover) = movers.get_mut(&id)
             {
-                pending.destination = Destination::Moved { door: to, serial: id.1 };
+                pending.destination = Destination::Moved { frontend: to, serial: id.1 };
                 mover.client.owed_replies += 1;
             }
         }
@@ -98,7 +98,7 @@ impl Clients {
 
     pub fn take_in(
         &mut self,
-        Mover { mut client, delayed_input, delayed_output, surveys }: Mover,
+        Mover { mut client, delayed_input, delayed_output, map_requests }: Mover,
         now_us: u64,
     ) {
         let (key, serial) = (self.clients.vacant_key(), client.socket.serial);
@@ -113,7 +113,7 @@ impl Clients {
         {
             items.into_iter().for_each(|bytes| line.push(((key, serial), bytes), now_us));
         }
-        surveys.into_iter().for_each(|request_id| self.survey((key, serial), request_id));
+        map_requests.into_iter().for_each(|request_id| self.request_map((key, serial), request_id));
         if self.closing == Some(Closing::WhenAnswered) {
             client.end_input();
         }
@@ -121,7 +121,7 @@ impl Clients {
         self.poll_soon(key);
     }
 
-    /// The replies that have come for connections that have moved, by door.
+    /// The replies that have come for connections that have moved, by frontend.
     pub fn take_forwarded(&mut self) -> impl Iterator<Item = (usize, Vec<Forwarded>)> {
         self.forwarded.drain()
     }

@@ -1,6 +1,6 @@
 //! Where connections wait until it is known whose they are.
 //!
-//! Anybody can open a connection and then say nothing. So a lobby has few seats, and when they are all taken the
+//! Anybody can open a connection and then say nothing. So a pre-auth queue has few seats, and when they are all taken the
 //! guest who has sat longest is shown out. Turning newcomers away instead would let idle strangers shut the port.
 
 use std::collections::VecDeque;
@@ -18,13 +18,13 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::node::Node;
 
 /// How long a connection has for each step towards showing whose it is: the TLS handshake, then the password.
-pub(crate) const LOGIN_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How many connections to one port may be at each of those steps.
-pub(crate) const MAX_STRANGERS: usize = 1024;
+pub(crate) const MAX_UNAUTHENTICATED: usize = 1024;
 
 /// Nobody is shown out sooner, so a rush of honest clients waits in the kernel's queue and harms no one. It is short,
-/// because behind idle strangers that queue moves only by one lobbyful in this time.
+/// because behind idle strangers that queue moves only by one queue length in this time.
 const GRACE: Duration = Duration::from_millis(250);
 
 /// Once the kernel's queue has not been empty for this long, a connection in it that is already closed has timed out, and is
@@ -40,11 +40,11 @@ const CLOSED: PollFlags = PollFlags::HUP;
 const TLS_HANDSHAKE: u8 = 0x16;
 
 /// Runs `attend` for every connection to `listener`.
-pub(crate) async fn host<F>(listener: TcpListener, attend: impl Fn(TcpStream) -> F)
+pub(crate) async fn serve<F>(listener: TcpListener, attend: impl Fn(TcpStream) -> F)
 where
     F: Future<Output: Send> + Send + 'static,
 {
-    let mut guests = VecDeque::<(Instant, AbortHandle)>::new();
+    let mut pending = VecDeque::<(Instant, AbortHandle)>::new();
     let mut empty_at = Instant::now();
     loop {
         // Waking now and then is what tells an idle port from a process that stood still.
@@ -54,17 +54,17 @@ where
             empty_at = Instant::now();
         }
         let Some(tcp) = tcp.ok().filter(|tcp| !(is_stale && is_ready(tcp, CLOSED))) else { continue };
-        while guests.len() >= MAX_STRANGERS {
-            guests.retain(|(_, guest)| !guest.is_finished());
-            if guests.len() < MAX_STRANGERS {
+        while pending.len() >= MAX_UNAUTHENTICATED {
+            pending.retain(|(_, task)| !task.is_finished());
+            if pending.len() < MAX_UNAUTHENTICATED {
                 break;
             }
-            match guests.pop_front_if(|(since, _)| since.elapsed() >= GRACE) {
-                Some((_, guest)) => guest.abort(),
+            match pending.pop_front_if(|(since, _)| since.elapsed() >= GRACE) {
+                Some((_, task)) => task.abort(),
                 None => sleep(Duration::from_millis(1)).await,
             }
         }
-        guests.push_back((Instant::now(), tokio::spawn(attend(tcp)).abort_handle()));
+        pending.push_back((Instant::now(), tokio::spawn(attend(tcp)).abort_handle()));
     }
 }
 
@@ -84,9 +84,14 @@ async fn accept(listener: &TcpListener) -> TcpStream {
     }
 }
 
-/// Encrypts the connection if the node is locked. A caller that does not speak TLS gets `rebuff`, which is to say so
+/// Encrypts the connection if the node is locked. A caller that does not speak TLS gets `rejection`, which is to say so
 /// in a way that it can show to a person.
-pub(crate) async fn secure(node: &Node, port: Port, mut tcp: TcpStream, rebuff: &[u8]) -> io::Result<Stream> {
+pub(crate) async fn secure(
+    node: &Node,
+    port: Port,
+    mut tcp: TcpStream,
+    rejection: &[u8],
+) -> io::Result<Stream> {
     let Some(keys) = &node.keys else { return Ok(Stream::Left(tcp)) };
     let handshake = async {
         let mut first = [0];
@@ -94,11 +99,11 @@ pub(crate) async fn secure(node: &Node, port: Port, mut tcp: TcpStream, rebuff: 
         if first == [TLS_HANDSHAKE] {
             return keys.accept(port, tcp).await;
         }
-        tcp.write_all(rebuff).await?;
+        tcp.write_all(rejection).await?;
         tcp.shutdown().await?;
-        // Closing with input unread would reset the connection, and the rebuff might be lost.
+        // Closing with input unread would reset the connection, and the rejection might be lost.
         tokio::io::copy(&mut tcp.take(64 << 10), &mut tokio::io::sink()).await?;
         Err(io::Error::new(ErrorKind::InvalidData, "it does not speak TLS"))
     };
-    timeout(LOGIN_PATIENCE, handshake).await?
+    timeout(LOGIN_TIMEOUT, handshake).await?
 }

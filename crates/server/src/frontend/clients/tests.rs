@@ -1,4 +1,4 @@
-//! Two doors' clients on real sockets, with the test in the place of the replica and of the clock.
+//! Two frontends' clients on real sockets, with the test in the place of the replica and of the clock.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -25,14 +25,14 @@ fn node(folder: &std::path::Path, delay: &str) -> Arc<Node> {
     Arc::new(Node::new(config, place, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0))
 }
 
-/// A new connection from which `door` has read `input` already.
-fn connect(door: &mut Clients, input: &str) -> TcpStream {
+/// A new connection from which `frontend` has read `input` already.
+fn connect(frontend: &mut Clients, input: &str) -> TcpStream {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let (tcp, key) = (listener.accept().unwrap().0, door.clients.vacant_key());
+    let (tcp, key) = (listener.accept().unwrap().0, frontend.clients.vacant_key());
     tcp.set_nonblocking(true).unwrap();
-    door.adopt(Channel { tcp, cipher: None });
-    door.clients[key].take_input(input.as_bytes());
+    frontend.adopt(Channel { tcp, cipher: None });
+    frontend.clients[key].take_input(input.as_bytes());
     stream
 }
 
@@ -42,13 +42,13 @@ async fn a_connection_that_keeps_moving_gets_each_reply_once() {
         let folder = tempfile::tempdir().unwrap();
         let node = node(folder.path(), delay);
         let mut polls = [(); 2].map(|()| mio::Poll::new().unwrap());
-        let mut doors =
+        let mut frontends =
             [0, 1].map(|at| Clients::new(at, node.clone(), polls[at].registry().try_clone().unwrap()));
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let tcp = listener.accept().unwrap().0;
         tcp.set_nonblocking(true).unwrap();
-        doors[0].adopt(Channel { tcp, cipher: None });
+        frontends[0].adopt(Channel { tcp, cipher: None });
         stream.set_nodelay(true).unwrap();
 
         let (mut under_way, mut events, mut forwarded) = (Vec::new(), mio::Events::with_capacity(8), 0);
@@ -62,27 +62,31 @@ async fn a_connection_that_keeps_moving_gets_each_reply_once() {
             polls[at].poll(&mut events, Some(Duration::ZERO)).unwrap();
             for event in &events {
                 let Token::Client(key) = event.token().into() else { panic!("{event:?}") };
-                doors[at].on_ready(key, event);
+                frontends[at].on_ready(key, event);
             }
-            under_way.extend(doors[at].receive(now_us).into_iter().map(|request| (turn, request)));
+            under_way.extend(frontends[at].receive(now_us).into_iter().map(|request| (turn, request)));
             for (_, (ticket, Attempt { transaction, .. })) in
                 under_way.extract_if(.., |(came, _)| *came + 6 == turn)
             {
                 let skein_data::Op::Increment(amount) = transaction.steps[0].op else {
                     panic!("{transaction:?}")
                 };
-                doors[at].reply(ticket, Ok(Answer::Committed(vec![(0, Output::Integer(amount))])), now_us);
+                frontends[at].reply(
+                    ticket,
+                    Ok(Answer::Committed(vec![(0, Output::Integer(amount))])),
+                    now_us,
+                );
             }
-            for (to, replies) in doors[at].take_forwarded().collect::<Vec<_>>() {
+            for (to, replies) in frontends[at].take_forwarded().collect::<Vec<_>>() {
                 forwarded += replies.len();
-                replies.into_iter().for_each(|reply| doors[to].on_forwarded(reply));
+                replies.into_iter().for_each(|reply| frontends[to].on_forwarded(reply));
             }
-            doors[at].flush(now_us);
+            frontends[at].flush(now_us);
             if turn % 17 == 0 {
-                let movers = doors[at].hand_over(&doors[at].pick(100), 1 - at);
-                movers.into_iter().for_each(|mover| doors[1 - at].take_in(mover, now_us));
+                let movers = frontends[at].hand_over(&frontends[at].pick(100), 1 - at);
+                movers.into_iter().for_each(|mover| frontends[1 - at].take_in(mover, now_us));
             }
-            if node.doors.connections() == 0 {
+            if node.frontends.connections() == 0 {
                 break;
             }
         }
@@ -92,51 +96,53 @@ async fn a_connection_that_keeps_moving_gets_each_reply_once() {
         replies.sort_by_key(|reply| (reply.len(), *reply));
         assert!(replies.into_iter().eq((0..COMMANDS).map(|n| format!(":{n}\r\n:{n}\r\n"))));
         assert!(forwarded > 0);
-        assert!(doors.iter().all(|door| door.newcomers.is_empty() && door.tickets.is_empty()));
+        assert!(
+            frontends.iter().all(|frontend| frontend.newcomers.is_empty() && frontend.tickets.is_empty())
+        );
     }
 }
 
 #[tokio::test]
 async fn a_flood_is_noticed_in_its_first_turn_and_only_its_connections_are_picked() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
-    let mut door = Clients::new(0, node(folder.path(), "0ms"), poll.registry().try_clone().unwrap());
+    let mut frontend = Clients::new(0, node(folder.path(), "0ms"), poll.registry().try_clone().unwrap());
     let flood = format!("HDEL {}{}\r\n", "k".repeat(1_000), " f".repeat(2_000));
     let mut streams = Vec::new();
     for (now_us, input, is_flood) in [(1, "GET key\r\n", false), (2, &flood, true)] {
-        streams.push(connect(&mut door, input));
-        door.receive(now_us);
-        assert_eq!(door.is_flooded_since(now_us), is_flood);
+        streams.push(connect(&mut frontend, input));
+        frontend.receive(now_us);
+        assert_eq!(frontend.is_flooded_since(now_us), is_flood);
     }
-    assert_eq!((door.pick_sparse(), door.pick_busy()), (vec![0], vec![1]));
-    assert!(!door.is_flooded_since(3));
+    assert_eq!((frontend.pick_sparse(), frontend.pick_busy()), (vec![0], vec![1]));
+    assert!(!frontend.is_flooded_since(3));
 }
 
 #[tokio::test]
 async fn large_answers_are_written_out_over_many_turns_and_a_small_one_passes_them() {
     const SCANS: usize = 20;
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
-    let mut door = Clients::new(0, node(folder.path(), "0ms"), poll.registry().try_clone().unwrap());
+    let mut frontend = Clients::new(0, node(folder.path(), "0ms"), poll.registry().try_clone().unwrap());
     let scans = "ASYNC 1\r\nHSCAN hash 0 MATCH *y\r\n".repeat(SCANS);
-    let _streams = [&scans, "GET key\r\n"].map(|input| connect(&mut door, input));
-    let requests = door.receive(1);
+    let _streams = [&scans, "GET key\r\n"].map(|input| connect(&mut frontend, input));
+    let requests = frontend.receive(1);
     assert_eq!(requests.len(), SCANS + 1);
 
     let fields = vec![(vec![b'x'; 1 << 20].into(), "1".into())];
     for (ticket, attempt) in requests {
         let is_scan = attempt.transaction.steps[0].op != skein_data::Op::Get;
         let output = if is_scan { Output::Fields { next: 0, fields: fields.clone() } } else { Output::Nil };
-        door.reply(ticket, Ok(Answer::Committed(vec![(0, output)])), 2);
+        frontend.reply(ticket, Ok(Answer::Committed(vec![(0, output)])), 2);
     }
-    assert_eq!(door.clients[1].session.output(), b"$-1\r\n");
+    assert_eq!(frontend.clients[1].session.output(), b"$-1\r\n");
     for (now_us, left) in (3..).zip((0..SCANS).rev()) {
-        door.receive(now_us);
-        assert_eq!(door.clients[0].session.requests(), left);
-        assert!(door.is_flooded_since(now_us));
+        frontend.receive(now_us);
+        assert_eq!(frontend.clients[0].session.requests(), left);
+        assert!(frontend.is_flooded_since(now_us));
     }
 }
 
 #[tokio::test]
-async fn the_door_whose_client_overruns_the_budget_acts_without_waiting_for_the_others() {
+async fn the_frontend_whose_client_overruns_the_budget_acts_without_waiting_for_the_others() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
     let node = node(folder.path(), "0ms");
     let [mut idle, mut active, mut modest] =
@@ -144,11 +150,11 @@ async fn the_door_whose_client_overruns_the_budget_acts_without_waiting_for_the_
     let mut streams = Vec::new();
     // Each client sends this many megabytes of a request, and never the rest.
     let word = format!("$1000000\r\n{}\r\n", "x".repeat(1_000_000));
-    let mut hoard = |door: &mut Clients, count, megabytes| {
+    let mut hoard = |frontend: &mut Clients, count, megabytes| {
         for _ in 0..count {
-            streams.push(connect(door, &format!("*9\r\n{}", word.repeat(megabytes))));
-            door.receive(1);
-            door.flush(1);
+            streams.push(connect(frontend, &format!("*9\r\n{}", word.repeat(megabytes))));
+            frontend.receive(1);
+            frontend.flush(1);
         }
     };
     hoard(&mut idle, 30, 7);
@@ -158,24 +164,24 @@ async fn the_door_whose_client_overruns_the_budget_acts_without_waiting_for_the_
 
     // Small holders are not dropped for the sake of large ones elsewhere.
     hoard(&mut modest, 40, 1);
-    assert!(modest.clients.len() == 40 && modest.take_needs_other_doors());
-    idle.drop_hoarders();
-    assert!(node.doors.memory.has_room());
+    assert!(modest.clients.len() == 40 && modest.take_needs_other_frontends());
+    idle.evict_largest();
+    assert!(node.frontends.memory.has_room());
 }
 
 #[tokio::test]
-async fn a_connection_that_waits_for_the_map_can_move_and_is_answered_by_its_next_door() {
+async fn a_connection_that_waits_for_the_map_can_move_and_is_answered_by_its_next_frontend() {
     let (folder, polls) = (tempfile::tempdir().unwrap(), [(); 2].map(|()| mio::Poll::new().unwrap()));
     let node = node(folder.path(), "0ms");
     let [mut old, mut new] =
         [0, 1].map(|at| Clients::new(at, node.clone(), polls[at].registry().try_clone().unwrap()));
     let _stream = connect(&mut old, &"ASYNC 1\r\nCLUSTER SLOTS\r\n".repeat(3));
     old.receive(1);
-    old.on_surveyed();
+    old.on_leaders_found();
     old.hand_over(&old.pick(100), 1).into_iter().for_each(|mover| new.take_in(mover, 2));
     old.receive(3);
     assert_eq!((old.clients.len(), new.clients[0].session.requests()), (0, 3));
-    new.on_surveyed();
+    new.on_leaders_found();
     new.receive(4);
     assert_eq!(new.clients[0].session.requests(), 0);
 }

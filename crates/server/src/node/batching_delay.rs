@@ -8,20 +8,20 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// A request meets about a dozen naps, and sleeps through half of each.
-const NAPS_IN_A_WAIT: u64 = 10;
+const DELAYS_PER_WAIT: u64 = 10;
 
 /// A shorter nap saves nothing.
-const SHORTEST_NAP_US: u64 = 100;
+const SHORTEST_DELAY_US: u64 = 100;
 
 /// The least time from one turn's start to the next.
-pub(crate) struct Nap {
+pub(crate) struct BatchingDelay {
     /// With fewer requests under way than this, too little would gather in a nap.
     least_requests: usize,
     longest_us: u64,
     length_us: AtomicU64,
 }
 
-impl Nap {
+impl BatchingDelay {
     /// On a machine with more nodes than cores, what one node spares shortens the waits at all the others.
     pub fn new(is_crowded: bool) -> Self {
         let (least_requests, longest_us) = if is_crowded { (4, 600) } else { (8, 300) };
@@ -30,9 +30,9 @@ impl Nap {
 
     /// Fits the nap to how many requests are under way, and how long they have waited lately.
     pub fn fit(&self, requests: usize, wait_us: u64) {
-        let nap_us = (wait_us / NAPS_IN_A_WAIT).min(self.longest_us);
-        let pays = requests >= self.least_requests && nap_us >= SHORTEST_NAP_US;
-        self.length_us.store(if pays { nap_us } else { 0 }, Relaxed);
+        let delay_us = (wait_us / DELAYS_PER_WAIT).min(self.longest_us);
+        let pays = requests >= self.least_requests && delay_us >= SHORTEST_DELAY_US;
+        self.length_us.store(if pays { delay_us } else { 0 }, Relaxed);
     }
 
     /// 0 while none pays.

@@ -1,4 +1,4 @@
-//! A node's doors together, as its other threads see them.
+//! A node's frontends together, as its other threads see them.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -10,46 +10,46 @@ use skein_disk::Warmer;
 use skein_protocol::{Refusal, Ticket};
 use skein_trust::Channel;
 
-use super::balance::FLOOD_DOOR;
-use super::memory::Account;
+use super::balance::FLOOD_FRONTEND;
+use super::memory::ClientMemory;
 use super::slow_scripts::SlowScripts;
-use super::{ClientTraffic, Closing, Completion, Door, DoorMail, Reply};
+use super::{ClientTraffic, Closing, Completion, Frontend, FrontendMail, Reply};
 use crate::mailbox::Mailbox;
 use crate::node::Node;
 use crate::turns::Poller;
 
 /// More could not be fed by one event loop.
-const MAX_DOORS: usize = 9;
+const MAX_FRONTENDS: usize = 9;
 /// The event loop, the applier and the store's threads need cores too.
-const CORES_PER_DOOR: usize = 3;
+const CORES_PER_FRONTEND: usize = 3;
 
-/// The replica's ticket for a door's own numbered request.
-pub(super) fn ticket(door: usize, number: usize) -> Ticket {
-    (number * MAX_DOORS + door) as Ticket
+/// The replica's ticket for a frontend's own numbered request.
+pub(super) fn ticket(frontend: usize, number: usize) -> Ticket {
+    (number * MAX_FRONTENDS + frontend) as Ticket
 }
 
-/// The door, and its number for the request.
+/// The frontend, and its number for the request.
 pub(super) fn split_ticket(ticket: Ticket) -> (usize, usize) {
-    (ticket as usize % MAX_DOORS, ticket as usize / MAX_DOORS)
+    (ticket as usize % MAX_FRONTENDS, ticket as usize / MAX_FRONTENDS)
 }
 
-pub(crate) struct Doors {
-    /// One for each door that the node may have. A door is opened when it is first needed, and then stays.
+pub(crate) struct Frontends {
+    /// One for each frontend that the node may have. A frontend is opened when it is first needed, and then stays.
     handles: Box<[Handle]>,
     opening: Mutex<()>,
-    /// Each connection holds a clone, so that it is counted even while it is between two doors.
+    /// Each connection holds a clone, so that it is counted even while it is between two frontends.
     seats: Arc<()>,
-    pub(super) memory: Arc<Account>,
+    pub(super) memory: Arc<ClientMemory>,
     slow_scripts: SlowScripts,
 }
 
 #[derive(Default)]
 struct Handle {
-    mailbox: OnceLock<Mailbox<DoorMail>>,
+    mailbox: OnceLock<Mailbox<FrontendMail>>,
     report: Mutex<Report>,
 }
 
-/// What a door says of itself after each turn.
+/// What a frontend says of itself after each turn.
 #[derive(Clone, Default)]
 pub(super) struct Report {
     pub traffic: ClientTraffic,
@@ -59,75 +59,75 @@ pub(super) struct Report {
     pub usual_wait_us: u64,
 }
 
-impl Doors {
+impl Frontends {
     /// For a node with this budget for its caches.
     pub fn new(memory_bytes: u64) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let handles = (0..(FLOOD_DOOR + (cores / CORES_PER_DOOR).max(1)).min(MAX_DOORS))
+        let handles = (0..(FLOOD_FRONTEND + (cores / CORES_PER_FRONTEND).max(1)).min(MAX_FRONTENDS))
             .map(|_| Handle::default())
             .collect();
         Self {
             handles,
             opening: Mutex::default(),
             seats: Arc::default(),
-            memory: Account::new(memory_bytes),
+            memory: ClientMemory::new(memory_bytes),
             slow_scripts: SlowScripts::new(memory_bytes),
         }
     }
 
-    /// Makes the door that shares the event loop's thread. It must be made before anything else is called.
-    pub fn first_door(&self, node: &Arc<Node>, warmer: &Warmer, poller: &Poller) -> io::Result<Door> {
+    /// Makes the frontend that shares the event loop's thread. It must be made before anything else is called.
+    pub fn first_frontend(&self, node: &Arc<Node>, warmer: &Warmer, poller: &Poller) -> io::Result<Frontend> {
         let (mailbox, inbox) = poller.mailbox();
         self.handles[0].mailbox.get_or_init(|| mailbox);
-        Ok(Door::new(0, node.clone(), warmer.clone(), poller.registry()?, inbox))
+        Ok(Frontend::new(0, node.clone(), warmer.clone(), poller.registry()?, inbox))
     }
 
-    /// Starts a thread for the door with this number, unless it runs already.
+    /// Starts a thread for the frontend with this number, unless it runs already.
     pub(super) fn open(&self, number: usize, node: &Arc<Node>, warmer: &Warmer) -> io::Result<()> {
         let _alone = self.opening.lock();
         if self.handles[number].mailbox.get().is_none() {
             let poller = Poller::new()?;
             let (mailbox, inbox) = poller.mailbox();
-            let door = Door::new(number, node.clone(), warmer.clone(), poller.registry()?, inbox);
-            poller.spawn(format!("door-{number}"), node.clone(), door)?;
+            let frontend = Frontend::new(number, node.clone(), warmer.clone(), poller.registry()?, inbox);
+            poller.spawn(format!("frontend-{number}"), node.clone(), frontend)?;
             self.handles[number].mailbox.get_or_init(|| mailbox);
         }
         Ok(())
     }
 
-    /// Every client comes in by the first door, and stays there at least until it has logged in.
+    /// Every client comes in by the first frontend, and stays there at least until it has logged in.
     pub fn admit(&self, stream: Channel) {
-        self.post(0, DoorMail::Accepted(stream));
+        self.post(0, FrontendMail::Accepted(stream));
     }
 
-    /// Passes each reply to the door that its request came through.
+    /// Passes each reply to the frontend that its request came through.
     pub fn answer(&self, mut replies: Vec<(Ticket, Reply)>) {
         while let Some(&(first, _)) = replies.first() {
-            let door = split_ticket(first).0;
-            let others = replies.extract_if(.., |(ticket, _)| split_ticket(*ticket).0 != door).collect();
-            self.post(door, DoorMail::Replies(std::mem::replace(&mut replies, others)));
+            let frontend = split_ticket(first).0;
+            let others = replies.extract_if(.., |(ticket, _)| split_ticket(*ticket).0 != frontend).collect();
+            self.post(frontend, FrontendMail::Replies(std::mem::replace(&mut replies, others)));
         }
     }
 
-    /// Has a slow script run on another thread, and given back to the door that it came through.
+    /// Has a slow script run on another thread, and given back to the frontend that it came through.
     pub(super) fn run_slow(&self, ticket: Ticket, script: Box<SlowScript>, node: &Arc<Node>) {
         let owner = node.clone();
         let done = move |script: Option<_>| {
             let completion =
                 script.map_or(Completion::Reply(Err(Refusal::Overloaded)), Completion::SlowScriptRan);
-            owner.doors.post(split_ticket(ticket).0, DoorMail::SlowScript(ticket, completion));
+            owner.frontends.post(split_ticket(ticket).0, FrontendMail::SlowScript(ticket, completion));
         };
         self.slow_scripts.run(script, node.clone(), Box::new(done));
     }
 
     /// The node's readings now show what the shards said about their leaders.
-    pub fn on_surveyed(&self) {
-        self.mailboxes().for_each(|mailbox| mailbox.post(DoorMail::Surveyed));
+    pub fn on_leaders_found(&self) {
+        self.mailboxes().for_each(|mailbox| mailbox.post(FrontendMail::LeadersFound));
     }
 
     /// The node is stopping.
     pub fn close(&self, closing: Closing) {
-        self.mailboxes().for_each(|mailbox| mailbox.post(DoorMail::Close(closing)));
+        self.mailboxes().for_each(|mailbox| mailbox.post(FrontendMail::Close(closing)));
     }
 
     pub fn connections(&self) -> usize {
@@ -138,42 +138,42 @@ impl Doors {
         self.handles.iter().map(|handle| handle.report.lock().traffic.clone()).sum()
     }
 
-    /// How many doors have clients, or one if none has.
-    pub fn doors_in_use(&self) -> usize {
+    /// How many frontends have clients, or one if none has.
+    pub fn frontends_in_use(&self) -> usize {
         self.handles.iter().filter(|handle| handle.report.lock().traffic.connections > 0).count().max(1)
     }
 
-    /// Asks all doors but this one to drop the clients that hold the most.
-    pub(super) fn on_over_budget(&self, door: usize) {
-        let others = self.handles.iter().enumerate().filter(|&(other, _)| other != door);
+    /// Asks all frontends but this one to drop the clients that hold the most.
+    pub(super) fn on_over_budget(&self, frontend: usize) {
+        let others = self.handles.iter().enumerate().filter(|&(other, _)| other != frontend);
         others
             .filter_map(|(_, handle)| handle.mailbox.get())
-            .for_each(|mailbox| mailbox.post(DoorMail::OverBudget));
+            .for_each(|mailbox| mailbox.post(FrontendMail::OverBudget));
     }
 
     pub(super) fn seat(&self) -> Arc<()> {
         self.seats.clone()
     }
 
-    pub(super) fn post(&self, door: usize, mail: DoorMail) {
-        self.handles[door].mailbox.get().expect("mail is only for open doors").post(mail);
+    pub(super) fn post(&self, frontend: usize, mail: FrontendMail) {
+        self.handles[frontend].mailbox.get().expect("mail is only for open frontends").post(mail);
     }
 
     pub(super) fn loads_percent(&self) -> Vec<u64> {
         self.handles.iter().map(|handle| handle.report.lock().load_percent).collect()
     }
 
-    pub(super) fn report(&self, door: usize, report: Report) {
-        *self.handles[door].report.lock() = report;
+    pub(super) fn report(&self, frontend: usize, report: Report) {
+        *self.handles[frontend].report.lock() = report;
     }
 
-    /// The requests under way at the door that has the most, and their usual wait.
+    /// The requests under way at the frontend that has the most, and their usual wait.
     pub(super) fn busiest(&self) -> (usize, u64) {
         let reports = self.handles.iter().map(|handle| handle.report.lock());
         reports.map(|report| (report.requests, report.usual_wait_us)).max().unwrap_or_default()
     }
 
-    fn mailboxes(&self) -> impl Iterator<Item = &Mailbox<DoorMail>> {
+    fn mailboxes(&self) -> impl Iterator<Item = &Mailbox<FrontendMail>> {
         self.handles.iter().filter_map(|handle| handle.mailbox.get())
     }
 }

@@ -1,0 +1,62 @@
+//! Dropping the clients that [stall, do not log in](crate::frontend::eviction), or [hold too much](crate::frontend::memory).
+
+use std::cmp::Reverse;
+
+use super::{Client, Clients};
+use crate::frontend::eviction::{EvictionReason, Observation};
+
+impl Clients {
+    /// Must follow whatever may have changed a connection.
+    pub(super) fn observe(&mut self, key: usize, now_us: u64) {
+        let held_bytes = self.clients[key].held_bytes();
+        let Client { socket, session, activity, reservation, .. } = &mut self.clients[key];
+        self.is_over_budget |= reservation.set(held_bytes + socket.backlog_bytes());
+        let observation = Observation {
+            sent_bytes: socket.sent_bytes,
+            has_backlog: socket.backlog_bytes() > 0,
+            awaits_login: session.awaits_login(),
+        };
+        self.evictor.observe(activity, &observation, now_us);
+    }
+
+    pub(super) fn evict_due(&mut self, now_us: u64) {
+        if now_us >= self.evictor.due_us() {
+            let all = self.clients.iter().map(|(key, client)| (key, client.activity)).collect();
+            self.evictor.round(all, now_us).into_iter().for_each(|(key, reason)| self.evict(key, reason));
+            // The largest holder may have been between two frontends when they last looked.
+            self.evict_largest();
+        }
+        // One look in a turn is enough to find that the largest holders are elsewhere.
+        if std::mem::take(&mut self.is_over_budget) && !self.needs_other_frontends {
+            self.evict_largest();
+            self.needs_other_frontends = self.node.frontends.memory.is_over_budget();
+        }
+    }
+
+    /// If clients hold too much, drops those of this frontend that are among the node's largest holders, until there is room.
+    pub fn evict_largest(&mut self) {
+        if !self.node.frontends.memory.is_over_budget() {
+            return;
+        }
+        let holders = self.clients.iter().map(|(key, client)| (Reverse(client.reservation.bytes()), key));
+        let mut holders: Vec<_> = holders.collect();
+        holders.sort_unstable();
+        for (_, key) in holders {
+            if self.node.frontends.memory.has_room() || !self.clients[key].reservation.is_among_largest() {
+                break;
+            }
+            self.evict(key, EvictionReason::OverMemory);
+        }
+    }
+
+    /// Whether it has found, since the last call, that clients hold too much and that only other frontends can change that.
+    pub fn take_needs_other_frontends(&mut self) -> bool {
+        std::mem::take(&mut self.needs_other_frontends)
+    }
+
+    fn evict(&mut self, key: usize, reason: EvictionReason) {
+        reason.log();
+        self.clients.remove(key);
+        self.traffic.dropped += 1;
+    }
+}

@@ -1,0 +1,155 @@
+//! Which clients to drop for the sake of the others.
+//!
+//! A session bounds what one connection holds. The [account](super::memory) bounds what they hold together, and this for how long. Dropping a
+//! connection is always safe: to its client it is a network fault, which tokens are there to settle.
+
+use std::cmp::Reverse;
+
+use crate::net::preauth::{LOGIN_TIMEOUT, MAX_UNAUTHENTICATED};
+
+const LOGIN_US: u64 = LOGIN_TIMEOUT.as_micros() as u64;
+
+/// How long a client may leave its replies untouched once the kernel's buffers are full.
+const STALL_US: u64 = 60_000_000;
+
+const ROUND_US: u64 = 1_000_000;
+
+/// How one connection has behaved.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Activity {
+    /// When it came, if it has never logged in.
+    unauthenticated_since_us: Option<u64>,
+    /// When it last had no replies waiting or took some, and how many bytes it had taken by then.
+    moved_us: Option<u64>,
+    sent_bytes: u64,
+}
+
+/// How a connection is now.
+pub(super) struct Observation {
+    pub sent_bytes: u64,
+    pub has_backlog: bool,
+    pub awaits_login: bool,
+}
+
+/// Why a connection is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum EvictionReason {
+    NoLogin,
+    Stalled,
+    OverMemory,
+}
+
+#[derive(Default)]
+pub(super) struct Evictor {
+    /// This may still count connections that have closed. Each round counts afresh.
+    unauthenticated: usize,
+    round_us: u64,
+}
+
+impl Evictor {
+    pub fn track(&mut self, awaits_login: bool, now_us: u64) -> Activity {
+        self.unauthenticated += usize::from(awaits_login);
+        Activity { unauthenticated_since_us: awaits_login.then_some(now_us), moved_us: None, sent_bytes: 0 }
+    }
+
+    /// Must follow whatever may have changed a connection.
+    pub fn observe(&mut self, activity: &mut Activity, now: &Observation, now_us: u64) {
+        if !now.awaits_login && activity.unauthenticated_since_us.take().is_some() {
+            self.unauthenticated -= 1;
+        }
+        let stalled_us = activity.moved_us.filter(|_| activity.sent_bytes == now.sent_bytes);
+        activity.moved_us = now.has_backlog.then(|| stalled_us.unwrap_or(now_us));
+        activity.sent_bytes = now.sent_bytes;
+    }
+
+    /// When to make the next round.
+    pub fn due_us(&self) -> u64 {
+        if self.unauthenticated > MAX_UNAUTHENTICATED { 0 } else { self.round_us }
+    }
+
+    /// Looks at every connection, and returns those that must now be dropped.
+    pub fn round(&mut self, mut all: Vec<(usize, Activity)>, now_us: u64) -> Vec<(usize, EvictionReason)> {
+        self.round_us = now_us + ROUND_US;
+        let mut dropped = Vec::new();
+        let mut drop_if = |all: &mut Vec<(usize, Activity)>,
+                           reason,
+                           applies: &mut dyn FnMut(&Activity) -> bool| {
+            dropped
+                .extend(all.extract_if(.., |(_, activity)| applies(activity)).map(|(key, _)| (key, reason)));
+        };
+        let is_past =
+            |since_us: Option<u64>, span_us| since_us.is_some_and(|since_us| now_us >= since_us + span_us);
+        drop_if(&mut all, EvictionReason::Stalled, &mut |activity| is_past(activity.moved_us, STALL_US));
+
+        // A crowd is thinned by a quarter, so that not every newcomer brings on another round.
+        let room = if self.unauthenticated > MAX_UNAUTHENTICATED {
+            MAX_UNAUTHENTICATED * 3 / 4
+        } else {
+            MAX_UNAUTHENTICATED
+        };
+        self.unauthenticated = 0;
+        all.sort_unstable_by_key(|(_, activity)| Reverse(activity.unauthenticated_since_us));
+        drop_if(
+            &mut all,
+            EvictionReason::NoLogin,
+            &mut |&Activity { unauthenticated_since_us: since_us, .. }| {
+                let goes =
+                    since_us.is_some() && (self.unauthenticated == room || is_past(since_us, LOGIN_US));
+                self.unauthenticated += usize::from(since_us.is_some() && !goes);
+                goes
+            },
+        );
+        dropped
+    }
+}
+
+impl EvictionReason {
+    pub fn log(self) {
+        match self {
+            // Any stranger could fill the log with these.
+            Self::NoLogin => tracing::debug!("dropped a connection that did not log in"),
+            Self::Stalled => tracing::warn!("dropped a client that has stopped reading its replies"),
+            Self::OverMemory => tracing::warn!(
+                "dropped the client that held the most, as all together hold too much; have clients send less at \
+                 once, or raise `memory`"
+            ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const IDLE: Observation = Observation { sent_bytes: 0, has_backlog: false, awaits_login: false };
+
+    fn round(evictor: &mut Evictor, all: &[Activity], now_us: u64) -> Vec<(usize, EvictionReason)> {
+        evictor.round(all.iter().copied().enumerate().collect(), now_us)
+    }
+
+    #[test]
+    fn a_client_may_be_idle_or_slow_but_not_stop_reading() {
+        let mut evictor = Evictor::default();
+        let mut all = [(); 3].map(|()| evictor.track(false, 0));
+        for now_us in [0, STALL_US - 1] {
+            let [idle, slow, stalled] = &mut all;
+            evictor.observe(idle, &IDLE, now_us);
+            evictor.observe(slow, &Observation { has_backlog: true, sent_bytes: now_us, ..IDLE }, now_us);
+            evictor.observe(stalled, &Observation { has_backlog: true, ..IDLE }, now_us);
+            assert_eq!(round(&mut evictor, &all, now_us), []);
+        }
+        assert_eq!(round(&mut evictor, &all, STALL_US), [(2, EvictionReason::Stalled)]);
+    }
+
+    #[test]
+    fn the_oldest_strangers_make_room_and_the_rest_go_in_time() {
+        let mut evictor = Evictor::default();
+        let mut all: Vec<_> =
+            (0..MAX_UNAUTHENTICATED as u64 + 2).map(|now_us| evictor.track(true, now_us)).collect();
+        evictor.observe(&mut all[0], &IDLE, 0);
+        let dropped = round(&mut evictor, &all, 2000);
+        assert!(dropped.iter().map(|(key, _)| *key).rev().eq(1..MAX_UNAUTHENTICATED / 4 + 2));
+        assert_eq!(evictor.due_us(), 2000 + ROUND_US);
+        assert_eq!(round(&mut evictor, &all, 2000 + LOGIN_US).len(), all.len() - 1);
+    }
+}
