@@ -37,7 +37,7 @@ fn value(number: u64, round: u64) -> [u8; 8] {
 async fn main() -> Outcome {
     let args: Vec<_> = std::env::args().skip(1).collect();
     let [address, verb, numbers @ ..] = &args[..] else { return Err("see the top of churn.rs".into()) };
-    let client = Client::connect([address]).await?.with_patience(Duration::from_secs(300));
+    let client = Client::connect([address]).await?.with_retry_timeout(Duration::from_secs(300));
     let numbers: Vec<u64> = numbers.iter().map(|number| number.parse()).collect::<Result<_, _>>()?;
     match (verb.as_str(), &numbers[..]) {
         ("fill", &[keys]) => fill(&client, keys).await,

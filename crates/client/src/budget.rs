@@ -14,9 +14,9 @@ const MAX_RETRIES: i32 = 5_000;
 
 /// Counts answers not yet spent. Racing threads may overshoot either limit a little, which does no harm.
 #[derive(Debug)]
-pub(crate) struct Budget(AtomicI32);
+pub(crate) struct RetryBudget(AtomicI32);
 
-impl Budget {
+impl RetryBudget {
     pub fn full() -> Self {
         Self(AtomicI32::new(MAX_RETRIES * ANSWERS_PER_RETRY))
     }
@@ -45,13 +45,13 @@ mod tests {
 
     #[test]
     fn a_dead_shard_does_not_drain_a_healthy_one() {
-        let (dead, healthy) = (Budget::full(), Budget::full());
+        let (dead, healthy) = (RetryBudget::full(), RetryBudget::full());
         let mut retries = 0;
         for _ in 0..100_000 {
             healthy.earn();
-            retries += i32::from(Budget::spend([&healthy, &dead].into_iter()));
+            retries += i32::from(RetryBudget::spend([&healthy, &dead].into_iter()));
         }
         assert_eq!(retries, MAX_RETRIES);
-        assert!(Budget::spend([&healthy].into_iter()));
+        assert!(RetryBudget::spend([&healthy].into_iter()));
     }
 }

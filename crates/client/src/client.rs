@@ -9,14 +9,14 @@ use bytes::Bytes;
 use skein_data::{ShardId, slot_of};
 use smallvec::SmallVec;
 
-use crate::budget::Budget;
+use crate::budget::RetryBudget;
 use crate::route::{Request, Route};
-use crate::script::Form;
-use crate::{Command, Credentials, Error, Map, Outcome, Reply, Token, Transaction};
+use crate::script::ScriptEncoding;
+use crate::{ClusterMap, Command, Credentials, Error, Outcome, Reply, Token, Transaction};
 
 /// How long a client keeps trying a request that is being refused: several failovers' worth, yet short
 /// enough that work for a dead shard is turned away within a second.
-pub const DEFAULT_PATIENCE: Duration = Duration::from_millis(800);
+pub const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_millis(800);
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(4);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(256);
@@ -29,12 +29,12 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(256);
 #[derive(Clone, Debug)]
 pub struct Client {
     shared: Arc<Shared>,
-    patience: Duration,
+    retry_timeout: Duration,
 }
 
 #[derive(Debug)]
 struct Shared {
-    map: Map,
+    map: ClusterMap,
     shards: Vec<Shard>,
     /// Random, so that no two clients make up the same token.
     name: u128,
@@ -44,13 +44,13 @@ struct Shared {
 #[derive(Debug)]
 struct Shard {
     route: OnceLock<Route>,
-    budget: Budget,
+    budget: RetryBudget,
 }
 
 impl Client {
     /// Learns the map from the first of `seeds` (client ports, as `host:port`) that answers.
     pub async fn connect(seeds: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
-        Map::fetch(seeds).await.map(Self::new)
+        ClusterMap::fetch(seeds).await.map(Self::new)
     }
 
     /// As [`connect`](Self::connect), to a locked cluster.
@@ -58,27 +58,27 @@ impl Client {
         seeds: impl IntoIterator<Item = impl AsRef<str>>,
         credentials: &Credentials,
     ) -> Result<Self, Error> {
-        Map::fetch_as(seeds, Some(credentials)).await.map(Self::new)
+        ClusterMap::fetch_as(seeds, Some(credentials)).await.map(Self::new)
     }
 
     /// A client with connections of its own, opened on the runtime that first needs them.
-    pub fn new(map: Map) -> Self {
-        let shards = (0..map.shards()).map(|_| Shard { route: OnceLock::new(), budget: Budget::full() });
+    pub fn new(map: ClusterMap) -> Self {
+        let shards = (0..map.shards()).map(|_| Shard { route: OnceLock::new(), budget: RetryBudget::full() });
         // The standard hasher's keys come from the system, whereas `fastrand` starts from the clock.
         let random = || u128::from(std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0));
         let name = random() << 64 | random();
         let shared = Shared { shards: shards.collect(), map, name, tokens_made: AtomicU64::new(0) };
-        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE }
+        Self { shared: Arc::new(shared), retry_timeout: DEFAULT_RETRY_TIMEOUT }
     }
 
-    /// A handle on the same connections that tries for `patience` before it gives [`Error::Refused`].
+    /// A handle on the same connections that tries for `retry_timeout` before it gives [`Error::Refused`].
     #[must_use]
-    pub fn with_patience(&self, patience: Duration) -> Self {
-        Self { shared: self.shared.clone(), patience }
+    pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
+        Self { shared: self.shared.clone(), retry_timeout }
     }
 
     /// The cluster's map.
-    pub fn map(&self) -> &Map {
+    pub fn map(&self) -> &ClusterMap {
         &self.shared.map
     }
 
@@ -108,8 +108,8 @@ impl Client {
 
     /// Runs a command that changes nothing, and so may be sent twice without a token.
     pub async fn read(&self, command: Command) -> Result<Reply, Error> {
-        let shards = self.shards_of(command.footprint.slots.iter().copied());
-        match self.request(|form, output| command.encode(form, output), false, shards).await {
+        let shards = self.shards_of(command.key_slots.slots.iter().copied());
+        match self.request(|encoding, output| command.encode(encoding, output), false, shards).await {
             error @ Reply::Error(_) => Err(Error::of(error)),
             reply => Ok(reply),
         }
@@ -126,7 +126,7 @@ impl Client {
     /// Runs `transaction` exactly once, under a token of the client's making.
     pub async fn commit(&self, transaction: &Transaction) -> Result<Outcome, Error> {
         // A key without a tag is its own tag, and may be too long to fit in a token beside the rest.
-        let tag = Some(&transaction.footprint.tag[..]).filter(|tag| tag.len() <= 1_024).unwrap_or_default();
+        let tag = Some(&transaction.key_slots.tag[..]).filter(|tag| tag.len() <= 1_024).unwrap_or_default();
         let mut name = [b"{", tag, b"}"].concat();
         let number = self.shared.tokens_made.fetch_add(1, Ordering::Relaxed);
         write!(name, "{:x}-{number:x}", self.shared.name).expect("a Vec takes any write");
@@ -135,8 +135,8 @@ impl Client {
 
     /// Runs `transaction` unless `token` has been used, in which case it gives the first use's outcome.
     pub async fn commit_as(&self, transaction: &Transaction, token: &Token) -> Result<Outcome, Error> {
-        let encode = |form, output: &mut _| transaction.encode(token, form, output);
-        let slots = transaction.footprint.slots.iter().copied().chain([slot_of(token.name())]);
+        let encode = |encoding, output: &mut _| transaction.encode(token, encoding, output);
+        let slots = transaction.key_slots.slots.iter().copied().chain([slot_of(token.name())]);
         Outcome::of(self.request(encode, true, self.shards_of(slots)).await)
     }
 
@@ -171,37 +171,37 @@ impl Client {
     /// Sends a request by way of `shards[0]` until it is answered, or may truthfully be called refused.
     async fn request(
         &self,
-        encode: impl Fn(Form, &mut Vec<u8>),
+        encode: impl Fn(ScriptEncoding, &mut Vec<u8>),
         writes: bool,
         shards: SmallVec<[ShardId; 8]>,
     ) -> Reply {
-        let encode = |form| {
+        let encode = |encoding| {
             let mut output = Vec::new();
-            encode(form, &mut output);
+            encode(encoding, &mut output);
             Bytes::from(output)
         };
-        let (mut form, mut encoded) = (Form::Digest, encode(Form::Digest));
+        let (mut encoding, mut encoded) = (ScriptEncoding::Digest, encode(ScriptEncoding::Digest));
         let spawn =
             || Route::spawn(self.map().replicas(shards[0]).clone(), self.map().credentials().cloned());
         let route = self.shard(shards[0]).route.get_or_init(spawn);
         let budgets = || shards.iter().map(|&shard| &self.shard(shard).budget);
-        let deadline = Instant::now() + self.patience;
+        let deadline = Instant::now() + self.retry_timeout;
         let mut in_doubt = false;
         let mut backoff = FIRST_BACKOFF;
         loop {
             let response = route.send(Request { encoded: encoded.clone(), writes, deadline }).await;
             // Once a copy has been lost track of, only the token can say what happened: keep asking.
             in_doubt |= writes && response.resent;
-            if form == Form::Digest && response.reply.is_no_script() {
-                (form, encoded) = (Form::Source, encode(Form::Source));
+            if encoding == ScriptEncoding::Digest && response.reply.is_no_script() {
+                (encoding, encoded) = (ScriptEncoding::Source, encode(ScriptEncoding::Source));
                 continue;
             }
             if !response.reply.is_refusal() {
-                budgets().for_each(Budget::earn);
+                budgets().for_each(RetryBudget::earn);
                 return response.reply;
             }
             let pause = backoff.mul_f32(0.5 + fastrand::f32() / 2.0);
-            if !(in_doubt || Instant::now() + pause < deadline && Budget::spend(budgets())) {
+            if !(in_doubt || Instant::now() + pause < deadline && RetryBudget::spend(budgets())) {
                 return response.reply;
             }
             tokio::time::sleep(pause).await;

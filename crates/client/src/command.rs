@@ -4,7 +4,7 @@ use bytes::BufMut;
 use skein_data::slot_of;
 use smallvec::SmallVec;
 
-use crate::script::{Form, Script};
+use crate::script::{Script, ScriptEncoding};
 
 /// One command. The client knows no command's grammar: you tell it which arguments are keys.
 ///
@@ -19,25 +19,25 @@ pub struct Command {
     pub(crate) script: Option<Script>,
     /// The other words.
     pub(crate) encoded: Vec<u8>,
-    pub(crate) footprint: Footprint,
+    pub(crate) key_slots: KeySlots,
 }
 
 impl Command {
     /// Starts the command `name`.
     pub fn new(name: &str) -> Self {
         let encoded = Vec::with_capacity(128);
-        Self { words: 0, script: None, encoded, footprint: Footprint::default() }.arg(name)
+        Self { words: 0, script: None, encoded, key_slots: KeySlots::default() }.arg(name)
     }
 
     pub(crate) fn calling(script: Script) -> Self {
         let encoded = Vec::with_capacity(512);
-        Self { words: 2, script: Some(script), encoded, footprint: Footprint::default() }
+        Self { words: 2, script: Some(script), encoded, key_slots: KeySlots::default() }
     }
 
     /// Appends a key. The command goes to the leader of its first key.
     #[must_use]
     pub fn key(mut self, key: impl AsRef<[u8]>) -> Self {
-        self.footprint.touch(key.as_ref());
+        self.key_slots.touch(key.as_ref());
         self.arg(key)
     }
 
@@ -60,13 +60,13 @@ impl Command {
     #[must_use]
     pub fn with_source(mut self) -> Self {
         if let Some(script) = self.script.take() {
-            self.encoded = [script.head(Form::Source), &self.encoded].concat();
+            self.encoded = [script.head(ScriptEncoding::Source), &self.encoded].concat();
         }
         self
     }
 
-    pub(crate) fn encode(&self, form: Form, output: &mut Vec<u8>) {
-        let head = self.script.as_ref().map_or(&[][..], |script| script.head(form));
+    pub(crate) fn encode(&self, encoding: ScriptEncoding, output: &mut Vec<u8>) {
+        let head = self.script.as_ref().map_or(&[][..], |script| script.head(encoding));
         output.reserve(head.len() + self.encoded.len() + 16);
         put_length(output, b'*', self.words);
         output.put_slice(head);
@@ -76,14 +76,14 @@ impl Command {
 
 /// Where a request's keys lie.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Footprint {
+pub(crate) struct KeySlots {
     /// The keys' slots, the first key's first.
     pub slots: SmallVec<[u16; 8]>,
     /// What places the first key, so that a token can be placed beside it.
     pub tag: SmallVec<[u8; 24]>,
 }
 
-impl Footprint {
+impl KeySlots {
     pub fn touch(&mut self, key: &[u8]) {
         if self.slots.is_empty() {
             self.tag.extend_from_slice(tag_of(key));
@@ -94,7 +94,7 @@ impl Footprint {
         }
     }
 
-    pub fn absorb(&mut self, other: &Self) {
+    pub fn extend(&mut self, other: &Self) {
         if self.slots.is_empty() {
             self.tag.clone_from(&other.tag);
         }

@@ -7,7 +7,7 @@ use skein_trust::{Credentials, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::script::Form;
+use crate::script::ScriptEncoding;
 use crate::{Command, Error, Outcome, Reply, Token, Transaction};
 
 const READ_BYTES: usize = 4 << 10;
@@ -59,7 +59,7 @@ impl Connection {
     /// Sends `commands` in one write and returns the last one's reply, or else the first error among them.
     pub async fn call(&mut self, commands: &[Command]) -> Result<Reply, Error> {
         let mut output = Vec::new();
-        commands.iter().for_each(|command| command.encode(Form::Digest, &mut output));
+        commands.iter().for_each(|command| command.encode(ScriptEncoding::Digest, &mut output));
         let first_error = |earlier, later| if matches!(earlier, Reply::Error(_)) { earlier } else { later };
         match self.exchange(&output, commands.len(), first_error).await? {
             error @ Reply::Error(_) => Err(Error::of(error)),
@@ -73,7 +73,7 @@ impl Connection {
     /// That is left to you, because the failed `EXEC` has ended any `WATCH`.
     pub async fn commit(&mut self, transaction: &Transaction, token: &Token) -> Result<Outcome, Error> {
         let mut output = Vec::new();
-        transaction.encode(token, Form::Digest, &mut output);
+        transaction.encode(token, ScriptEncoding::Digest, &mut output);
         // Whatever is wrong with a queued command, `EXEC` says so too.
         Outcome::of(self.exchange(&output, transaction.replies(), |_, later| later).await?)
     }

@@ -50,23 +50,23 @@ mod client;
 mod command;
 mod connection;
 mod error;
+#[cfg(any(test, feature = "fake-cluster"))]
+pub mod fake_cluster;
 mod link;
 mod map;
 mod reply;
 mod route;
 mod script;
 mod search;
-#[cfg(any(test, feature = "stand-in"))]
-pub mod stand_in;
 #[cfg(test)]
 mod tests;
 mod transaction;
 
-pub use client::{Client, DEFAULT_PATIENCE};
+pub use client::{Client, DEFAULT_RETRY_TIMEOUT};
 pub use command::Command;
 pub use connection::Connection;
 pub use error::Error;
-pub use map::Map;
+pub use map::ClusterMap;
 pub use reply::Reply;
 pub use script::Script;
 pub use skein_trust::Credentials;

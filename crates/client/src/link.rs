@@ -17,7 +17,7 @@ use tokio_util::io::{poll_read_buf, poll_write_buf};
 
 use crate::Reply;
 use crate::command::put_command;
-use crate::search::{Found, Standing};
+use crate::search::{Found, NodeStatus};
 
 const READ_BYTES: usize = 32 << 10;
 /// Requests wait in the route, where they can still be refused, once this much is unwritten.
@@ -32,7 +32,7 @@ pub(crate) struct Link {
     /// The replica at the other end.
     pub address: String,
     /// What it last said of itself.
-    pub standing: Standing,
+    pub status: NodeStatus,
     stream: Stream,
     input: BytesMut,
     output: BytesMut,
@@ -45,7 +45,7 @@ impl Link {
     pub fn new(found: Found, now: Instant) -> Self {
         Self {
             address: found.connection.address().to_owned(),
-            standing: found.standing,
+            status: found.status,
             stream: found.connection.into_stream(),
             input: BytesMut::new(),
             output: BytesMut::new(),
@@ -103,7 +103,7 @@ impl Link {
                     return Ok(Some((id as u64, reply)));
                 }
                 Some(info) => {
-                    self.standing = Standing::of(&info).ok_or_else(garbled)?;
+                    self.status = NodeStatus::of(&info).ok_or_else(garbled)?;
                     self.check_unanswered = false;
                 }
             }

@@ -13,13 +13,13 @@ const SEED_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The cluster as one node described it. Clones are cheap.
 #[derive(Clone, Debug)]
-pub struct Map {
+pub struct ClusterMap {
     owners: Arc<[ShardId]>,
     shards: Arc<[Arc<[String]>]>,
     credentials: Option<Credentials>,
 }
 
-impl Map {
+impl ClusterMap {
     /// Asks each of `seeds` (client ports, as `host:port`) in turn until one gives the map.
     pub async fn fetch(seeds: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
         Self::fetch_as(seeds, None).await

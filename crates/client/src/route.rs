@@ -28,7 +28,7 @@ const SILENCE: Duration = Duration::from_millis(50);
 /// Each false alarm doubles that, up to this, so that a slow cluster is not kept busy with questions as well.
 const LONGEST_SILENCE: Duration = Duration::from_millis(400);
 /// How long a false alarm is remembered.
-const WARINESS: Duration = Duration::from_secs(2);
+const FALSE_ALARM_MEMORY: Duration = Duration::from_secs(2);
 /// How long a search goes on after the last request, for the sake of the next one.
 const LINGER: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(20);
@@ -75,7 +75,7 @@ impl Route {
     pub fn spawn(replicas: Arc<[String]>, credentials: Option<Credentials>) -> Self {
         let (inbox, arrivals) = mpsc::channel(MAX_REQUESTS);
         let (announce, linked) = watch::channel(replicas[0].clone());
-        let carrier = Carrier {
+        let task = RouteTask {
             replicas,
             credentials,
             linked: announce,
@@ -90,7 +90,7 @@ impl Route {
             silence: SILENCE,
             false_alarm_at: Instant::now(),
         };
-        tokio::spawn(carrier.run(arrivals));
+        tokio::spawn(task.run(arrivals));
         Self { inbox, linked }
     }
 
@@ -112,7 +112,7 @@ const TOO_MANY: &str = "this client has too many requests in flight to the shard
 
 type Search = Pin<Box<dyn Future<Output = Found> + Send>>;
 
-struct Carrier {
+struct RouteTask {
     replicas: Arc<[String]>,
     credentials: Option<Credentials>,
     linked: watch::Sender<String>,
@@ -133,7 +133,7 @@ struct Carrier {
     false_alarm_at: Instant,
 }
 
-impl Carrier {
+impl RouteTask {
     async fn run(mut self, mut arrivals: mpsc::Receiver<Pending>) {
         let mut batch = Vec::new();
         let mut ticks = tokio::time::interval(TICK);
@@ -148,7 +148,7 @@ impl Carrier {
                     self.admit(&mut batch);
                 }
                 transferred = if_some(self.link.as_mut().map(Link::transfer)) => {
-                    if transferred.and_then(|()| self.hand_out_replies()).is_err() {
+                    if transferred.and_then(|()| self.dispatch_replies()).is_err() {
                         self.unlink();
                     }
                 }
@@ -191,7 +191,7 @@ impl Carrier {
         }
     }
 
-    fn hand_out_replies(&mut self) -> io::Result<()> {
+    fn dispatch_replies(&mut self) -> io::Result<()> {
         let Some(link) = &mut self.link else { return Ok(()) };
         let mut answered = false;
         while let Some((id, reply)) = link.next_reply()? {
@@ -203,13 +203,13 @@ impl Carrier {
         if answered {
             self.waiting_since = (!self.pending.is_empty()).then(Instant::now);
         }
-        if link.standing.leads {
-            self.ballot = Some(link.standing.ballot);
+        if link.status.leads {
+            self.ballot = Some(link.status.ballot);
         }
-        if let Some(replicas) = link.standing.replicas.take() {
+        if let Some(replicas) = link.status.replicas.take() {
             self.replicas = replicas;
         }
-        if !link.standing.leads {
+        if !link.status.leads {
             self.start_search();
         }
         Ok(())
@@ -219,14 +219,14 @@ impl Carrier {
         if self.link.as_mut().is_some_and(|link| !link.check(now)) {
             self.unlink();
         }
-        if self.search.is_none() && now >= self.false_alarm_at + WARINESS {
+        if self.search.is_none() && now >= self.false_alarm_at + FALSE_ALARM_MEMORY {
             self.silence = SILENCE;
         }
         let silent = self.waiting_since.is_some_and(|since| now >= since + self.silence);
         if silent || !self.unsent.is_empty() {
             self.refuse_overdue(now, silent);
         }
-        let leads = self.link.as_ref().is_some_and(|link| link.standing.leads);
+        let leads = self.link.as_ref().is_some_and(|link| link.status.leads);
         if leads && !silent {
             if self.search.take().is_some() {
                 (self.silence, self.false_alarm_at) = ((self.silence * 2).min(LONGEST_SILENCE), now);
@@ -253,9 +253,9 @@ impl Carrier {
     fn start_search(&mut self) {
         let goal = match (&self.link, self.ballot) {
             (Some(link), ballot) => {
-                Goal::Successor { linked: link.address.clone(), ballot: ballot.unwrap_or(0) }
+                Goal::NewerLeader { linked: link.address.clone(), ballot: ballot.unwrap_or(0) }
             }
-            (None, Some(ballot)) => Goal::Replacement { ballot },
+            (None, Some(ballot)) => Goal::Reconnect { ballot },
             (None, None) => Goal::First,
         };
         self.search
@@ -272,8 +272,8 @@ impl Carrier {
     fn relink(&mut self, found: Found) {
         let now = Instant::now();
         self.linked.send_replace(found.connection.address().to_owned());
-        if found.standing.leads {
-            self.ballot = Some(found.standing.ballot);
+        if found.status.leads {
+            self.ballot = Some(found.status.ballot);
         }
         (self.link, self.search) = (Some(Link::new(found, now)), None);
         self.waiting_since = (!self.pending.is_empty()).then_some(now);

@@ -29,7 +29,7 @@ struct Heads {
 
 /// How the scripts in a request are sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Form {
+pub(crate) enum ScriptEncoding {
     Digest,
     Source,
 }
@@ -62,10 +62,10 @@ impl Script {
         Command::calling(self.clone()).integer(keys as i64)
     }
 
-    pub(crate) fn head(&self, form: Form) -> &[u8] {
-        match form {
-            Form::Digest => &self.0.digest,
-            Form::Source => &self.0.source,
+    pub(crate) fn head(&self, encoding: ScriptEncoding) -> &[u8] {
+        match encoding {
+            ScriptEncoding::Digest => &self.0.digest,
+            ScriptEncoding::Source => &self.0.source,
         }
     }
 }

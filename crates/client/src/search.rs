@@ -16,14 +16,14 @@ use crate::{Command, Connection, Credentials, Reply};
 /// How long the leader that the map named is asked alone, to spare the followers a connection.
 const HEAD_START: Duration = Duration::from_millis(100);
 /// After this long with no leader in sight any replica will do: it may reach a leader that we cannot.
-const SETTLE_AFTER: Duration = Duration::from_millis(400);
+const ANY_REPLICA_AFTER: Duration = Duration::from_millis(400);
 /// After this long without an answer a replica is asked on a fresh connection.
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 /// What a node says of itself.
 #[derive(Clone, Debug)]
-pub(crate) struct Standing {
+pub(crate) struct NodeStatus {
     pub leads: bool,
     recovering: bool,
     pub ballot: u64,
@@ -31,7 +31,7 @@ pub(crate) struct Standing {
     pub replicas: Option<Arc<[String]>>,
 }
 
-impl Standing {
+impl NodeStatus {
     /// Reads the reply to `INFO`.
     pub fn of(info: &Reply) -> Option<Self> {
         let Reply::String(info) = info else { return None };
@@ -49,23 +49,23 @@ pub(crate) enum Goal {
     /// The route's first link.
     First,
     /// A link in place of one that was lost, to a leader of at least this ballot if there is one.
-    Replacement { ballot: u64 },
+    Reconnect { ballot: u64 },
     /// A leader of at least this ballot, other than the replica that the route is still linked to.
-    Successor { linked: String, ballot: u64 },
+    NewerLeader { linked: String, ballot: u64 },
 }
 
 impl Goal {
     /// A closed connection is near proof of an election, and a quick one. Silence is often nothing.
     fn shortest_pause(&self) -> Duration {
-        Duration::from_millis(if matches!(self, Self::Successor { .. }) { 10 } else { 3 })
+        Duration::from_millis(if matches!(self, Self::NewerLeader { .. }) { 10 } else { 3 })
     }
 
-    fn is_met_by(&self, standing: &Standing, searched_for: Duration) -> bool {
-        let will_do = searched_for >= SETTLE_AFTER && !standing.recovering;
+    fn is_met_by(&self, status: &NodeStatus, searched_for: Duration) -> bool {
+        let is_acceptable = searched_for >= ANY_REPLICA_AFTER && !status.recovering;
         match *self {
-            Self::First => standing.leads || will_do,
-            Self::Replacement { ballot } => standing.leads && standing.ballot >= ballot || will_do,
-            Self::Successor { ballot, .. } => standing.leads && standing.ballot >= ballot,
+            Self::First => status.leads || is_acceptable,
+            Self::Reconnect { ballot } => status.leads && status.ballot >= ballot || is_acceptable,
+            Self::NewerLeader { ballot, .. } => status.leads && status.ballot >= ballot,
         }
     }
 }
@@ -73,21 +73,21 @@ impl Goal {
 /// The replica to use from now on, with the connection on which it answered.
 #[derive(Debug)]
 pub(crate) struct Found {
-    pub standing: Standing,
+    pub status: NodeStatus,
     pub connection: Connection,
 }
 
 /// Asks until `goal` is met. Dropping the future ends the search and closes its connections.
 pub(crate) async fn search(replicas: Arc<[String]>, credentials: Option<Credentials>, goal: Goal) -> Found {
     if matches!(goal, Goal::First)
-        && let Ok(Some((connection, standing))) =
+        && let Ok(Some((connection, status))) =
             timeout(HEAD_START, ask(&replicas[0], credentials.as_ref(), None)).await
-        && standing.leads
+        && status.leads
     {
-        return Found { standing, connection };
+        return Found { status, connection };
     }
     let mut asked = match &goal {
-        Goal::Successor { linked, .. } => vec![linked.clone()],
+        Goal::NewerLeader { linked, .. } => vec![linked.clone()],
         _ => Vec::new(),
     };
     let (mut probes, mut listed, (tip, mut tips)) = (JoinSet::new(), replicas, mpsc::channel(1));
@@ -116,14 +116,14 @@ async fn probe(
     let began = Instant::now();
     let mut kept = None;
     loop {
-        if let Ok(Some((connection, standing))) =
+        if let Ok(Some((connection, status))) =
             timeout(ASK_TIMEOUT, ask(&address, credentials.as_ref(), kept.take())).await
         {
-            if goal.is_met_by(&standing, began.elapsed()) {
-                return Found { standing, connection };
+            if goal.is_met_by(&status, began.elapsed()) {
+                return Found { status, connection };
             }
             // One that finds no room is given again after the next answer.
-            standing.replicas.into_iter().for_each(|replicas| _ = tip.try_send(replicas));
+            status.replicas.into_iter().for_each(|replicas| _ = tip.try_send(replicas));
             kept = Some(connection);
         }
         // Never adds more than a sixteenth to an outage, and dies down during a long one.
@@ -135,11 +135,11 @@ async fn ask(
     address: &str,
     credentials: Option<&Credentials>,
     kept: Option<Connection>,
-) -> Option<(Connection, Standing)> {
+) -> Option<(Connection, NodeStatus)> {
     let mut connection = match kept {
         Some(connection) => connection,
         None => Connection::open_as(address, credentials).await.ok()?,
     };
-    let standing = Standing::of(&connection.call(&[Command::new("INFO")]).await.ok()?)?;
-    Some((connection, standing))
+    let status = NodeStatus::of(&connection.call(&[Command::new("INFO")]).await.ok()?)?;
+    Some((connection, status))
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::stand_in::{Health, Response, StandIn, Store};
+use crate::fake_cluster::{FakeCluster, Health, Response, Store};
 use crate::*;
 
 fn correct(_: usize, store: &mut Store, transaction: skein_data::Transaction) -> Response {
@@ -15,8 +15,8 @@ fn correct(_: usize, store: &mut Store, transaction: skein_data::Transaction) ->
 }
 
 /// Patient enough that no slow machine makes it give up.
-async fn connect(cluster: &StandIn) -> Client {
-    Client::connect([cluster.address(0)]).await.unwrap().with_patience(Duration::from_secs(60))
+async fn connect(cluster: &FakeCluster) -> Client {
+    Client::connect([cluster.address(0)]).await.unwrap().with_retry_timeout(Duration::from_secs(60))
 }
 
 async fn count(client: &Client, key: &str) -> Result<Reply, Error> {
@@ -34,7 +34,7 @@ async fn count_many(client: &Client, times: usize) -> JoinSet<Reply> {
 
 #[tokio::test]
 async fn typed_requests_mean_what_they_say() {
-    let cluster = StandIn::start(2, correct).unwrap();
+    let cluster = FakeCluster::start(2, correct).unwrap();
     let client = connect(&cluster).await;
     client.set("wallet:{a}", "100").await.unwrap();
     let booking = |seat| {
@@ -54,7 +54,7 @@ async fn typed_requests_mean_what_they_say() {
 
 #[tokio::test]
 async fn settling_a_token_tells_its_outcome_for_good() {
-    let cluster = StandIn::start(1, correct).unwrap();
+    let cluster = FakeCluster::start(1, correct).unwrap();
     let client = connect(&cluster).await;
     let (used, unused, add) = (Token::new("used"), Token::new("unused"), Transaction::new().add("n", 1));
     for _ in 0..2 {
@@ -69,7 +69,7 @@ async fn settling_a_token_tells_its_outcome_for_good() {
 #[tokio::test]
 async fn a_write_in_doubt_is_never_called_refused() {
     let mut attempts = 0;
-    let cluster = StandIn::start(1, move |_, store, transaction| {
+    let cluster = FakeCluster::start(1, move |_, store, transaction| {
         attempts += 1;
         match attempts {
             2..6 => Response::Refuse,
@@ -79,14 +79,14 @@ async fn a_write_in_doubt_is_never_called_refused() {
     });
     let cluster = cluster.unwrap();
     let client = connect(&cluster).await;
-    // The link is made first, or so little patience could refuse the write before it is ever sent.
+    // The link is made first, or so little retry_timeout could refuse the write before it is ever sent.
     client.read(Command::new("PING")).await.unwrap();
-    assert_eq!(count(&client.with_patience(Duration::ZERO), "n").await.unwrap(), Reply::Integer(1));
+    assert_eq!(count(&client.with_retry_timeout(Duration::ZERO), "n").await.unwrap(), Reply::Integer(1));
 }
 
 #[tokio::test]
 async fn scripts_are_sent_in_full_to_a_node_that_lacks_them() {
-    let cluster = StandIn::start(2, correct).unwrap();
+    let cluster = FakeCluster::start(2, correct).unwrap();
     let client = connect(&cluster).await;
     let pay = Script::new("redis.call('GET', KEYS[1]) redis.call('REQUIRE', KEYS[1], 'GE', 1) return 'paid'");
     let echo = Script::new("return ARGV[1]");
@@ -109,7 +109,7 @@ async fn scripts_are_sent_in_full_to_a_node_that_lacks_them() {
 #[tokio::test]
 async fn a_script_in_doubt_stays_so_after_noscript() {
     let mut attempts = 0;
-    let cluster = StandIn::start(1, move |node, store, transaction| {
+    let cluster = FakeCluster::start(1, move |node, store, transaction| {
         attempts += 1;
         match attempts {
             // The second is the resend by digest, and the next ones have the source.
@@ -122,13 +122,13 @@ async fn a_script_in_doubt_stays_so_after_noscript() {
     let client = connect(&cluster).await;
     client.read(Command::new("PING")).await.unwrap();
     let call = Script::new("return redis.call('INCR', KEYS[1])").call(1).key("n");
-    assert_eq!(client.with_patience(Duration::ZERO).write(call).await.unwrap(), Reply::Integer(1));
+    assert_eq!(client.with_retry_timeout(Duration::ZERO).write(call).await.unwrap(), Reply::Integer(1));
 }
 
 #[tokio::test]
 async fn requests_follow_a_failover_and_apply_once() {
     for fate in [Health::Dead, Health::Paused] {
-        let cluster = StandIn::start(1, correct).unwrap();
+        let cluster = FakeCluster::start(1, correct).unwrap();
         let client = connect(&cluster).await;
         client.set("{b}", "0").await.unwrap();
         cluster.set(0, Health::Paused);
@@ -150,7 +150,7 @@ async fn a_leader_that_is_cut_off_is_left_for_a_higher_ballot_only() {
         2 => correct(node, store, transaction),
         _ => Response::Refuse,
     };
-    let cluster = StandIn::start(1, cut_off).unwrap();
+    let cluster = FakeCluster::start(1, cut_off).unwrap();
     cluster.set(0, Health::Leading(5));
     let client = connect(&cluster).await;
     client.read(Command::new("PING")).await.unwrap();
@@ -164,7 +164,7 @@ async fn a_leader_that_is_cut_off_is_left_for_a_higher_ballot_only() {
 
 #[tokio::test]
 async fn a_deposed_leader_is_left_although_it_still_serves() {
-    let cluster = StandIn::start(1, correct).unwrap();
+    let cluster = FakeCluster::start(1, correct).unwrap();
     let client = connect(&cluster).await;
     client.get("n").await.unwrap();
     cluster.set(0, Health::Following);
@@ -179,12 +179,12 @@ async fn a_deposed_leader_is_left_although_it_still_serves() {
 
 #[tokio::test]
 async fn a_dead_shard_is_refused_and_holds_up_no_other() {
-    let cluster = StandIn::start(2, correct).unwrap();
+    let cluster = FakeCluster::start(2, correct).unwrap();
     let client = connect(&cluster).await;
     (0..3).for_each(|node| cluster.set(node, Health::Dead));
     let stuck = count_many(&client, 100).await;
     assert_eq!(count(&client, "{a}").await.unwrap(), Reply::Integer(1));
-    let hasty = client.with_patience(Duration::from_millis(50));
+    let hasty = client.with_retry_timeout(Duration::from_millis(50));
     assert!(matches!(count(&hasty, "{b}").await, Err(Error::Refused(_))));
     // Any replica will do when no leader can be reached.
     cluster.set(1, Health::Following);
@@ -196,7 +196,8 @@ async fn a_dead_shard_is_refused_and_holds_up_no_other() {
 async fn an_overloaded_cluster_gets_few_retries() {
     let attempts = Arc::new(AtomicUsize::new(0));
     let seen = attempts.clone();
-    let cluster = StandIn::start(1, move |_, _, _| (seen.fetch_add(1, Relaxed), Response::Refuse).1).unwrap();
+    let cluster =
+        FakeCluster::start(1, move |_, _, _| (seen.fetch_add(1, Relaxed), Response::Refuse).1).unwrap();
     let client = connect(&cluster).await;
     let reads: JoinSet<_> =
         (0..20_000).map(|_| client.clone()).map(|c| async move { c.get("n").await }).collect();
@@ -206,7 +207,7 @@ async fn an_overloaded_cluster_gets_few_retries() {
 
 #[tokio::test]
 async fn shards_that_are_not_used_get_no_connection() {
-    let cluster = StandIn::start(2, correct).unwrap();
+    let cluster = FakeCluster::start(2, correct).unwrap();
     connect(&cluster).await.mget(["{b}", "{a}"]).await.unwrap();
     assert_eq!((3..6).map(|node| cluster.accepted(node)).sum::<usize>(), 0);
 }

@@ -4,8 +4,8 @@ use std::time::SystemTime;
 
 use smallvec::SmallVec;
 
-use crate::command::{Footprint, put_command, put_length};
-use crate::script::{Form, Script};
+use crate::command::{KeySlots, put_command, put_length};
+use crate::script::{Script, ScriptEncoding};
 use crate::{Command, Error, Reply};
 
 /// Steps that take effect together or not at all, on any shards. It goes to the leader of its first key.
@@ -16,13 +16,13 @@ pub struct Transaction {
     encoded: Vec<u8>,
     /// The scripts, each with the place in `encoded` where those words belong.
     scripts: SmallVec<[(usize, Script); 1]>,
-    pub(crate) footprint: Footprint,
+    pub(crate) key_slots: KeySlots,
 }
 
 impl Default for Transaction {
     fn default() -> Self {
         let encoded = Vec::with_capacity(768);
-        Self { steps: 0, encoded, scripts: SmallVec::new(), footprint: Footprint::default() }
+        Self { steps: 0, encoded, scripts: SmallVec::new(), key_slots: KeySlots::default() }
     }
 }
 
@@ -84,7 +84,7 @@ impl Transaction {
     #[must_use]
     pub fn command(mut self, command: Command) -> Self {
         self.steps += 1;
-        self.footprint.absorb(&command.footprint);
+        self.key_slots.extend(&command.key_slots);
         put_length(&mut self.encoded, b'*', command.words);
         self.scripts.extend(command.script.map(|script| (self.encoded.len(), script)));
         self.encoded.extend_from_slice(&command.encoded);
@@ -95,14 +95,14 @@ impl Transaction {
     #[must_use]
     pub fn with_sources(self) -> Self {
         let mut encoded = Vec::new();
-        self.encode_steps(Form::Source, &mut encoded);
+        self.encode_steps(ScriptEncoding::Source, &mut encoded);
         Self { encoded, scripts: SmallVec::new(), ..self }
     }
 
     /// Adds a command whose second word is its only key.
     fn step(mut self, words: &[&[u8]]) -> Self {
         self.steps += 1;
-        self.footprint.touch(words[1]);
+        self.key_slots.touch(words[1]);
         put_command(&mut self.encoded, words);
         self
     }
@@ -112,19 +112,19 @@ impl Transaction {
         self.steps + 3
     }
 
-    pub(crate) fn encode(&self, token: &Token, form: Form, output: &mut Vec<u8>) {
+    pub(crate) fn encode(&self, token: &Token, encoding: ScriptEncoding, output: &mut Vec<u8>) {
         output.reserve(self.encoded.len() + token.name.len() + 96 + 64 * self.scripts.len());
         put_command(output, &[b"MULTI"]);
         token.encode(b"ONCE", output);
-        self.encode_steps(form, output);
+        self.encode_steps(encoding, output);
         put_command(output, &[b"EXEC"]);
     }
 
-    fn encode_steps(&self, form: Form, output: &mut Vec<u8>) {
+    fn encode_steps(&self, encoding: ScriptEncoding, output: &mut Vec<u8>) {
         let mut copied = 0;
         for &(place, ref script) in &self.scripts {
             output.extend_from_slice(&self.encoded[copied..place]);
-            output.extend_from_slice(script.head(form));
+            output.extend_from_slice(script.head(encoding));
             copied = place;
         }
         output.extend_from_slice(&self.encoded[copied..]);

@@ -12,7 +12,7 @@ use crate::Args;
 use crate::error::Error;
 use crate::family::{conditions, scripts};
 use crate::plan::Plan;
-use crate::reply::{Form, Queued, Shape};
+use crate::reply::{Queued, ReplyFormat, Shape};
 
 /// Enough for most blocks never to grow.
 const USUAL_COMMANDS: usize = 10;
@@ -22,13 +22,13 @@ pub(crate) struct Block {
     queued: Vec<Queued>,
     fingerprint: u64,
     /// The first error. Once there is one, nothing more is kept.
-    doom: Option<Error>,
+    error: Option<Error>,
 }
 
 impl Block {
     pub fn new() -> Self {
         let (plan, queued) = (Plan::for_block(USUAL_COMMANDS), Vec::with_capacity(USUAL_COMMANDS));
-        Self { plan, queued, fingerprint: 0, doom: None }
+        Self { plan, queued, fingerprint: 0, error: None }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -37,7 +37,7 @@ impl Block {
 
     /// Queues the command that `plan` plans. As in Redis, a bad argument shows only at `EXEC`.
     pub fn queue(&mut self, name: &str, args: Args, plan: impl FnOnce(&mut Plan) -> Result<Shape, Error>) {
-        if self.doom.is_some() {
+        if self.error.is_some() {
             return;
         }
         // Before planning, so that `ONCE` and its `SENT` stay out of the fingerprint.
@@ -47,7 +47,7 @@ impl Block {
 
     /// Queues a script. It has the same fingerprint whether it is sent in full or by its SHA-1.
     pub fn queue_script(&mut self, eval: Result<Eval, Error>, args: Args) {
-        if self.doom.is_some() {
+        if self.error.is_some() {
             return;
         }
         if let Ok(eval) = &eval {
@@ -65,7 +65,7 @@ impl Block {
         };
         match planned {
             Ok(shape) => self.queued.push(Queued { shape, end: self.plan.steps().len() as u32 }),
-            Err(error) => self.doom(error.in_command(self.queued.len()).aborts()),
+            Err(error) => self.abort(error.in_command(self.queued.len()).aborts()),
         }
     }
 
@@ -80,15 +80,15 @@ impl Block {
     }
 
     /// Makes `reply` the answer to `EXEC`, unless an earlier error is.
-    pub fn doom(&mut self, reply: Error) {
-        self.doom.get_or_insert(reply);
+    pub fn abort(&mut self, reply: Error) {
+        self.error.get_or_insert(reply);
         self.plan = Plan::default();
         self.queued = Vec::new();
     }
 
     /// Ends the block with `EXEC` and its arguments.
-    pub fn finish(mut self, args: Args) -> Result<(Plan, Form), Error> {
-        if let Some(reply) = self.doom {
+    pub fn finish(mut self, args: Args) -> Result<(Plan, ReplyFormat), Error> {
+        if let Some(reply) = self.error {
             return Err(reply);
         }
         conditions::exec(&mut self.plan, args).map_err(Error::aborts)?;
@@ -96,7 +96,7 @@ impl Block {
         if let Some(token) = &mut self.plan.transaction.token {
             token.purpose = TokenUse::Once { fingerprint: self.fingerprint };
         }
-        Ok((self.plan, Form::Block(self.queued)))
+        Ok((self.plan, ReplyFormat::Block(self.queued)))
     }
 
     /// Fingerprints are saved with tokens and compared by other nodes and later releases: this must not change.

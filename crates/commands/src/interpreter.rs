@@ -9,35 +9,35 @@ use skein_data::{TokenUse, parse_integer};
 
 use crate::block::Block;
 use crate::error::{Error, ProtocolError};
-use crate::family::cluster::Chart;
+use crate::family::cluster::Topology;
 use crate::family::{Client, Context, conditions, scripts};
 use crate::limits::MAX_COMMANDS_BEFORE_LOGIN;
 use crate::login::Login;
 use crate::plan::{Plan, is};
-use crate::reply::{Form, Shape};
-use crate::resp::{Frame, Protocol, Writer};
-use crate::table::{self, Action, Command, Control, Local, Place};
+use crate::reply::{ReplyFormat, Shape};
+use crate::resp::{Protocol, RawCommand, Writer};
+use crate::table::{self, Action, Command, Control, Local, Scope};
 use crate::{Args, NodeInfo};
 
 /// A reply, in RESP.
-pub(crate) type Text = Cow<'static, [u8]>;
+pub(crate) type Encoded = Cow<'static, [u8]>;
 
-const OK: Text = Cow::Borrowed(b"+OK\r\n");
-const QUEUED: Text = Cow::Borrowed(b"+QUEUED\r\n");
-const RESET: Text = Cow::Borrowed(b"+RESET\r\n");
+const OK: Encoded = Cow::Borrowed(b"+OK\r\n");
+const QUEUED: Encoded = Cow::Borrowed(b"+QUEUED\r\n");
+const RESET: Encoded = Cow::Borrowed(b"+RESET\r\n");
 
 /// What it takes to answer one request.
 pub(crate) enum Work {
-    Say(Text),
+    Reply(Encoded),
     /// Forget the watched keys, and say this.
-    Unwatch(Text),
+    Unwatch(Encoded),
     /// A `WATCH` was invalid, so the next `EXEC` must not run.
     FailWatch(Error),
-    Run(Plan, Form),
+    Run(Plan, ReplyFormat),
     /// Have the node find the leaders, then draw this.
-    Draw(Chart),
+    Topology(Topology),
     /// Say this, and read no further.
-    Quit(Text),
+    Quit(Encoded),
     /// Hang up without a word.
     Drop,
 }
@@ -47,9 +47,9 @@ impl Work {
     pub fn size_bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
-                Self::Say(text) | Self::Unwatch(text) | Self::Quit(text) => text.len(),
-                Self::Run(plan, form) => plan.size_bytes() + form.size_bytes(),
-                Self::FailWatch(_) | Self::Draw(_) | Self::Drop => 0,
+                Self::Reply(text) | Self::Unwatch(text) | Self::Quit(text) => text.len(),
+                Self::Run(plan, format) => plan.size_bytes() + format.size_bytes(),
+                Self::FailWatch(_) | Self::Topology(_) | Self::Drop => 0,
             }
     }
 }
@@ -96,20 +96,20 @@ impl Interpreter {
         self.block.as_ref().map_or(0, Block::size_bytes)
     }
 
-    /// The unit that `frame` completes. There is none for `ASYNC`, or in the midst of its block.
-    pub fn interpret(&mut self, frame: Frame, node: &dyn NodeInfo) -> Option<Unit> {
-        let (name, args) = frame.words.split_first().map_or((&[][..], &[][..]), |(name, args)| (*name, args));
+    /// The unit that `raw` completes. There is none for `ASYNC`, or in the midst of its block.
+    pub fn interpret(&mut self, raw: RawCommand, node: &dyn NodeInfo) -> Option<Unit> {
+        let (name, args) = raw.words.split_first().map_or((&[][..], &[][..]), |(name, args)| (*name, args));
         let command = table::find(name);
         self.commands_before_login = if self.awaits_login() { self.commands_before_login + 1 } else { 0 };
         if self.commands_before_login > MAX_COMMANDS_BEFORE_LOGIN {
-            return Some(self.give_up(ProtocolError::Unauthenticated));
+            return Some(self.protocol_error(ProtocolError::Unauthenticated));
         }
         let permitted = match command {
             Some(command) => self.client.login.permits(command.name, command.needs),
             // A stranger does not get to learn even that a name means nothing.
             None => self.client.login.check_done(),
         };
-        let outcome = match (command, permitted.err().or(frame.oversized)) {
+        let outcome = match (command, permitted.err().or(raw.oversized)) {
             // A web page can make a browser post commands to a local port.
             (None, _) if is(name, "POST") || is(name, "Host:") => return Some(self.untagged(Work::Drop)),
             (_, Some(error)) => Err(error),
@@ -118,7 +118,7 @@ impl Interpreter {
         };
         let work = match outcome {
             Ok(work) => work,
-            Err(Error::Protocol(error)) => return Some(self.give_up(error)),
+            Err(Error::Protocol(error)) => return Some(self.protocol_error(error)),
             Err(error) => self.fail(command, error),
         };
         let within_unit = self.tag.is_some() && self.block.is_some();
@@ -127,8 +127,8 @@ impl Interpreter {
     }
 
     /// The last unit of a connection whose input makes no sense.
-    pub fn give_up(&self, error: ProtocolError) -> Unit {
-        self.untagged(Work::Quit(error_text(&error.into())))
+    pub fn protocol_error(&self, error: ProtocolError) -> Unit {
+        self.untagged(Work::Quit(encode_error(&error.into())))
     }
 
     fn untagged(&self, work: Work) -> Unit {
@@ -137,10 +137,10 @@ impl Interpreter {
 
     fn admit(&self, command: &Command, args: Args) -> Result<(), Error> {
         command.check_arity(args.len() + 1)?;
-        let place = match (command.place, self.block.is_some()) {
-            (Place::InOrder | Place::Alone, _) if self.tag.is_some() => "with ASYNC",
-            (Place::InBlock, false) => "outside MULTI",
-            (Place::OutsideBlock | Place::Alone, true) => "inside MULTI",
+        let place = match (command.scope, self.block.is_some()) {
+            (Scope::NotAsync | Scope::TopLevel, _) if self.tag.is_some() => "with ASYNC",
+            (Scope::InBlock, false) => "outside MULTI",
+            (Scope::OutsideBlock | Scope::TopLevel, true) => "inside MULTI",
             _ => return Ok(()),
         };
         Err(Error::Misplaced(command.name.to_ascii_uppercase(), place))
@@ -150,36 +150,36 @@ impl Interpreter {
         Ok(Some(match (command.action, &mut self.block) {
             (Action::Data(planner), Some(block)) => {
                 block.queue(command.name, args, |plan| planner(plan, args));
-                Work::Say(QUEUED)
+                Work::Reply(QUEUED)
             }
             (Action::Data(planner), None) => {
                 let mut plan = Plan::default();
                 let shape = planner(&mut plan, args)?;
-                Work::Run(plan, Form::Command(shape))
+                Work::Run(plan, ReplyFormat::Command(shape))
             }
             (Action::Script(call), Some(block)) => {
                 block.queue_script(call.parse(args, self.client.login.rights(), node.scripts()), args);
-                Work::Say(QUEUED)
+                Work::Reply(QUEUED)
             }
             (Action::Script(call), None) => {
                 let mut plan = Plan::default();
                 let shape =
                     scripts::plan(&mut plan, call.parse(args, self.client.login.rights(), node.scripts())?)?;
-                Work::Run(plan, Form::Command(shape))
+                Work::Run(plan, ReplyFormat::Command(shape))
             }
             (Action::Local(local), Some(block)) => {
                 block.queue(command.name, args, |plan| {
                     let reply = answer(local, &mut self.client, args, node, &mut self.written_bytes)?;
-                    plan.make_room(0, reply.len())?;
+                    plan.reserve(0, reply.len())?;
                     Ok(Shape::Written(reply.into()))
                 });
-                Work::Say(QUEUED)
+                Work::Reply(QUEUED)
             }
-            (Action::Local(local), None) => match Chart::asked_by(command.name, args) {
-                Some(chart) => Work::Draw(chart),
+            (Action::Local(local), None) => match Topology::parse(command.name, args) {
+                Some(topology) => Work::Topology(topology),
                 None => {
                     let reply = answer(local, &mut self.client, args, node, &mut self.written_bytes)?;
-                    Work::Say(reply.into())
+                    Work::Reply(reply.into())
                 }
             },
             (Action::Control(control), _) => return self.control(control, args),
@@ -196,13 +196,13 @@ impl Interpreter {
             }
             (Control::Multi, None) => {
                 self.block = Some(Block::new());
-                Work::Say(OK)
+                Work::Reply(OK)
             }
-            (Control::Multi, Some(_)) => self.scold("MULTI calls can not be nested")?,
+            (Control::Multi, Some(_)) => self.non_fatal_error("MULTI calls can not be nested")?,
             (Control::Exec, block) => {
                 match block.take().ok_or(Error::Invalid("EXEC without MULTI"))?.finish(args) {
-                    Ok((plan, form)) => Work::Run(plan, form),
-                    Err(error) => Work::Unwatch(error_text(&error)),
+                    Ok((plan, format)) => Work::Run(plan, format),
+                    Err(error) => Work::Unwatch(encode_error(&error)),
                 }
             }
             (Control::Discard, block) => {
@@ -210,25 +210,25 @@ impl Interpreter {
                 Work::Unwatch(OK)
             }
             (Control::Watch, None) => {
-                conditions::watch(args).map_or_else(Work::FailWatch, |(plan, form)| Work::Run(plan, form))
+                conditions::watch(args).map_or_else(Work::FailWatch, |(plan, format)| Work::Run(plan, format))
             }
-            (Control::Watch, Some(_)) => self.scold("WATCH inside MULTI is not allowed")?,
+            (Control::Watch, Some(_)) => self.non_fatal_error("WATCH inside MULTI is not allowed")?,
             (Control::Unwatch, None) => Work::Unwatch(OK),
             (Control::Unwatch, Some(block)) => {
                 block.queue("unwatch", args, |_| Ok(Shape::Ok));
-                Work::Say(QUEUED)
+                Work::Reply(QUEUED)
             }
             (Control::Once, block) => {
                 block.as_mut().expect("the table keeps ONCE inside blocks").queue_once(args)?;
-                Work::Say(QUEUED)
+                Work::Reply(QUEUED)
             }
             (Control::Outcome, _) => {
                 let mut plan = Plan::default();
                 plan.set_token(args, TokenUse::Outcome)?;
-                Work::Run(plan, Form::Command(Shape::Outcome))
+                Work::Run(plan, ReplyFormat::Command(Shape::Outcome))
             }
             (Control::Reset, _) => {
-                self.client = Client::new(self.client.id, self.client.login.forgotten());
+                self.client = Client::new(self.client.id, self.client.login.reset());
                 self.block = None;
                 Work::Unwatch(RESET)
             }
@@ -237,9 +237,9 @@ impl Interpreter {
     }
 
     /// An error that Redis lets a block survive. Under `ASYNC` it would go unseen, so there it is fatal.
-    fn scold(&self, complaint: &'static str) -> Result<Work, Error> {
-        let error = Error::Invalid(complaint);
-        if self.tag.is_some() { Err(error) } else { Ok(Work::Say(error_text(&error))) }
+    fn non_fatal_error(&self, message: &'static str) -> Result<Work, Error> {
+        let error = Error::Invalid(message);
+        if self.tag.is_some() { Err(error) } else { Ok(Work::Reply(encode_error(&error))) }
     }
 
     /// Answers a request that was turned away, and sees to it that what depends on it does not run.
@@ -248,23 +248,23 @@ impl Interpreter {
         Some(match &mut self.block {
             Some(_) if matches!(action, Some(Action::Control(Control::Exec))) => {
                 self.block = None;
-                Work::Unwatch(error_text(&error.aborts()))
+                Work::Unwatch(encode_error(&error.aborts()))
             }
             Some(block) if self.tag.is_some() => {
-                block.doom(error.aborts());
+                block.abort(error.aborts());
                 return None;
             }
             Some(block) => {
-                block.doom(Error::AbortedEarlier);
-                Work::Say(error_text(&error))
+                block.abort(Error::AbortedEarlier);
+                Work::Reply(encode_error(&error))
             }
             None => match (action, &error) {
                 // A `WATCH` without keys was to guard nothing.
                 (Some(Action::Control(Control::Watch)), error @ Error::Arity(_)) => {
-                    Work::Say(error_text(error))
+                    Work::Reply(encode_error(error))
                 }
                 (Some(Action::Control(Control::Watch)), _) => Work::FailWatch(error),
-                _ => Work::Say(error_text(&error)),
+                _ => Work::Reply(encode_error(&error)),
             },
         })
     }
@@ -284,7 +284,7 @@ fn answer(
     Ok(reply)
 }
 
-fn error_text(error: &Error) -> Text {
+fn encode_error(error: &Error) -> Encoded {
     let mut text = Vec::new();
     // Errors look the same in both versions.
     Writer { bytes: &mut text, protocol: Protocol::Resp2 }.error(error);

@@ -50,7 +50,7 @@ impl Login {
     }
 
     /// As on a new connection.
-    pub fn forgotten(self) -> Self {
+    pub fn reset(self) -> Self {
         if self == Self::Unneeded { self } else { Self::Awaited }
     }
 }

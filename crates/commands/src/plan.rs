@@ -61,14 +61,14 @@ impl Plan {
     }
 
     pub fn push_key(&mut self, key: Key, op: Op) -> Result<(), Error> {
-        self.make_room(1, key.name.len() + op.payload_bytes())?;
+        self.reserve(1, key.name.len() + op.payload_bytes())?;
         self.transaction.steps.push(Step { position: self.steps().len() as u32, key, op });
         Ok(())
     }
 
     /// Adds copies of all of `other`'s steps, or none of them.
     pub fn append(&mut self, other: &Self) -> Result<(), Error> {
-        self.make_room(other.steps().len(), other.payload_bytes)?;
+        self.reserve(other.steps().len(), other.payload_bytes)?;
         let first = self.steps().len() as u32;
         let moved = other.steps().iter().map(|step| Step { position: first + step.position, ..step.clone() });
         self.transaction.steps.extend(moved);
@@ -81,7 +81,7 @@ impl Plan {
     }
 
     /// Counts something against the limits, unless it would pass them.
-    pub fn make_room(&mut self, steps: usize, bytes: usize) -> Result<(), Error> {
+    pub fn reserve(&mut self, steps: usize, bytes: usize) -> Result<(), Error> {
         if self.steps().len() + steps > MAX_STEPS || self.payload_bytes + bytes > MAX_TRANSACTION_BYTES {
             return Err(Error::TransactionTooLarge);
         }

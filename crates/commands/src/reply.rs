@@ -61,12 +61,12 @@ pub(crate) struct Queued {
 }
 
 /// What a whole transaction's reply looks like.
-pub(crate) enum Form {
+pub(crate) enum ReplyFormat {
     Command(Shape),
     Block(Vec<Queued>),
 }
 
-impl Form {
+impl ReplyFormat {
     pub fn write(&self, answer: &Result<Answer, Error>, out: &mut Writer) {
         match answer {
             Ok(Answer::Committed(outputs)) => self.write_commit(outputs, out),
@@ -131,7 +131,7 @@ impl Form {
         }
     }
 
-    /// Roughly the memory that the form takes.
+    /// Roughly the memory that the format takes.
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Block(queued) => size_of_val(&queued[..]),

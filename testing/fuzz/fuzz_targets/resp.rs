@@ -3,7 +3,7 @@
 
 #![no_main]
 
-#[path = "../../../crates/commands/tests/door/memory.rs"]
+#[path = "../../../crates/commands/tests/session/memory.rs"]
 mod memory;
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::thread;
 use std::time::Duration;
 
-use skein_client::stand_in::{REPLICAS, Response, StandIn, Store};
+use skein_client::fake_cluster::{FakeCluster, REPLICAS, Response, Store};
 use skein_cluster::{Address, Config, NodeConfig, RemoteCluster, Target};
 use skein_data::{Answer, Condition, Op, Rejection, Step, Transaction};
 use skein_server::{ClusterId, ShardConfig};
@@ -20,7 +20,7 @@ fn scripts() -> Plan {
 }
 
 /// Nothing answers on the HTTP ports, so the report has no figures from the nodes.
-pub(crate) fn target(cluster: &StandIn, shards: usize) -> Target {
+pub(crate) fn target(cluster: &FakeCluster, shards: usize) -> Target {
     let node = |node: usize| NodeConfig {
         id: node.to_string(),
         client: cluster.address(node).parse().unwrap(),
@@ -38,7 +38,7 @@ fn run(
     plan: Plan,
     mut hook: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static,
 ) -> Report {
-    let cluster = StandIn::start(shards, move |_, store, transaction| hook(store, transaction)).unwrap();
+    let cluster = FakeCluster::start(shards, move |_, store, transaction| hook(store, transaction)).unwrap();
     bench(&target(&cluster, shards), &plan, None, &|_| ()).unwrap().unwrap()
 }
 
@@ -143,7 +143,7 @@ fn refused_bookings_count_against_the_bound() {
 
 #[test]
 fn workers_share_the_traffic_of_one_run_and_one_audits_it_all() {
-    let cluster = StandIn::start(4, |_, store, transaction| correct(store, transaction)).unwrap();
+    let cluster = FakeCluster::start(4, |_, store, transaction| correct(store, transaction)).unwrap();
     let target = target(&cluster, 4);
     let alone = bench(&target, &plan(), None, &|_| ()).unwrap().unwrap();
     let gather = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use skein_client::{Client, Map};
+use skein_client::{Client, ClusterMap};
 use skein_data::ShardId;
 
 use crate::Error;
@@ -45,13 +45,13 @@ pub(crate) fn join<T>(thread: thread::ScopedJoinHandle<'_, T>) -> T {
 
 /// Runs `work` for all of `shards` at once, spread over a few threads.
 pub(crate) fn on_shards<T: Send>(
-    map: &Map,
+    map: &ClusterMap,
     shards: &[ShardId],
     work: impl AsyncFn(&Client, ShardId) -> Result<T, Error> + Sync,
 ) -> Result<Vec<T>, Error> {
     let threads = cores().min(MAX_BULK_THREADS).min(shards.len());
     let results = on_threads(threads, |thread| {
-        let client = Client::new(map.clone()).with_patience(BULK_PATIENCE);
+        let client = Client::new(map.clone()).with_retry_timeout(BULK_PATIENCE);
         let mine = shards.iter().skip(thread).step_by(threads);
         block_on(try_join_all(mine.map(|&shard| work(&client, shard))))
     })?;

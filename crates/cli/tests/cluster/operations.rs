@@ -72,7 +72,8 @@ fn a_client_keeps_a_locked_shard_whose_living_servers_are_all_replaced_in_turn()
     let mut cluster = Cluster::start_like(Spec { locked: true, ..Spec::default() }, 1);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let (seed, credentials) = (cluster.node("s0a").client.to_string(), cluster.local.credentials().unwrap());
-    let client = runtime.block_on(Client::connect_as([seed], credentials)).unwrap().with_patience(PATIENCE);
+    let client =
+        runtime.block_on(Client::connect_as([seed], credentials)).unwrap().with_retry_timeout(PATIENCE);
     runtime.block_on(client.set("seat", "ada")).unwrap();
     let mut used: BTreeSet<_> = cluster.ids().into_iter().map(str::to_owned).collect();
     for replica in [0, 1, 2, 0] {

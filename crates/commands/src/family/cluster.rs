@@ -27,15 +27,15 @@ const CLUSTER: Subcommands = Subcommands {
 
 /// A reply that names leaders, and so is worth a moment's wait for the node to find them.
 #[derive(Clone, Copy)]
-pub(crate) enum Chart {
+pub(crate) enum Topology {
     Slots,
     Shards,
     Nodes,
 }
 
 pub fn cluster(Context { node, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
-    if let Some(chart) = Chart::asked_by("cluster", args) {
-        chart.draw(*node, out);
+    if let Some(topology) = Topology::parse("cluster", args) {
+        topology.write(*node, out);
         return Ok(());
     }
     match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
@@ -47,14 +47,14 @@ pub fn cluster(Context { node, out, .. }: &mut Context, args: Args) -> Result<()
     Ok(())
 }
 
-impl Chart {
-    pub fn asked_by(command: &str, args: Args) -> Option<Self> {
+impl Topology {
+    pub fn parse(command: &str, args: Args) -> Option<Self> {
         let ("cluster", [word]) = (command, args) else { return None };
-        let charts = [("slots", Self::Slots), ("shards", Self::Shards), ("nodes", Self::Nodes)];
-        charts.into_iter().find(|(name, _)| is(word, name)).map(|(_, chart)| chart)
+        let queries = [("slots", Self::Slots), ("shards", Self::Shards), ("nodes", Self::Nodes)];
+        queries.into_iter().find(|(name, _)| is(word, name)).map(|(_, topology)| topology)
     }
 
-    pub fn draw(self, node: &dyn NodeInfo, out: &mut Writer) {
+    pub fn write(self, node: &dyn NodeInfo, out: &mut Writer) {
         let shards = 0..node.slot_map().shards();
         let write_shard = match self {
             Self::Nodes => {

@@ -7,7 +7,7 @@ use super::strings::set_condition;
 use crate::Args;
 use crate::error::Error;
 use crate::plan::{Plan, integer, is, value};
-use crate::reply::{Form, Shape};
+use crate::reply::{ReplyFormat, Shape};
 
 /// `REQUIRE key EXISTS | ABSENT | EQ value | NE value | GE integer | LE integer`
 pub fn require(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
@@ -34,9 +34,9 @@ pub fn exec(plan: &mut Plan, mut args: Args) -> Result<(), Error> {
 }
 
 /// `WATCH` is a read of versions. No shard remembers it: the session turns them into guards at `EXEC`.
-pub fn watch(keys: Args) -> Result<(Plan, Form), Error> {
+pub fn watch(keys: Args) -> Result<(Plan, ReplyFormat), Error> {
     let mut plan = Plan::default();
     each(&mut plan, keys, Op::Version)?;
     let keys = plan.steps().iter().map(|step| step.key.clone()).collect();
-    Ok((plan, Form::Command(Shape::Watch(keys))))
+    Ok((plan, ReplyFormat::Command(Shape::Watch(keys))))
 }

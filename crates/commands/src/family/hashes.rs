@@ -2,8 +2,8 @@
 
 use skein_data::HashOp;
 
+use super::scan::ScanOptions;
 use super::strings::pairs;
-use super::walks::ScanOptions;
 use crate::Args;
 use crate::error::Error;
 use crate::plan::{Plan, integer, value};

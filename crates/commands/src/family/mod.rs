@@ -3,13 +3,13 @@
 pub(crate) mod cluster;
 pub(crate) mod conditions;
 pub(crate) mod connection;
+pub(crate) mod expiry;
 pub(crate) mod hashes;
 pub(crate) mod keys;
-pub(crate) mod lifetimes;
+pub(crate) mod scan;
 pub(crate) mod scripts;
 pub(crate) mod server;
 pub(crate) mod strings;
-pub(crate) mod walks;
 
 use crate::NodeInfo;
 use crate::error::{Error, quote};

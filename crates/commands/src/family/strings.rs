@@ -2,8 +2,8 @@
 
 use skein_data::{Condition, JointOp, LifetimeOp, Op};
 
+use super::expiry::ExpiryFormat;
 use super::keys::each;
-use super::lifetimes::Notation;
 use crate::Args;
 use crate::error::Error;
 use crate::plan::{Plan, integer, is, value};
@@ -30,7 +30,7 @@ pub fn strlen(plan: &mut Plan, args: Args) -> Planned {
 /// `SET key value [NX | XX | IFEQ old | IFNE old] [GET] [EX s | PX ms | EXAT unix-s | PXAT unix-ms | KEEPTTL]`
 pub fn set(plan: &mut Plan, args: Args) -> Planned {
     let SetOptions { condition, get, expiry, keeps_deadline } = SetOptions::parse(&args[2..])?;
-    let deadline = expiry.map(|(notation, time)| notation.read_positive(time, "set")).transpose()?;
+    let deadline = expiry.map(|(format, time)| format.read_positive(time, "set")).transpose()?;
     if get {
         plan.push(args[0], Op::Get)?;
     }
@@ -48,7 +48,7 @@ pub fn set(plan: &mut Plan, args: Args) -> Planned {
 struct SetOptions<'a> {
     condition: Option<Condition>,
     get: bool,
-    expiry: Option<(Notation, &'a [u8])>,
+    expiry: Option<(ExpiryFormat, &'a [u8])>,
     keeps_deadline: bool,
 }
 
@@ -58,18 +58,18 @@ impl<'a> SetOptions<'a> {
         let mut options = Self::default();
         while let [option, rest @ ..] = words {
             words = rest;
-            let is_sound = if let Some((condition, rest)) = set_condition(option, rest) {
+            let is_valid = if let Some((condition, rest)) = set_condition(option, rest) {
                 words = rest;
                 *options.condition.get_or_insert_with(|| condition.clone()) == condition
-            } else if let (Some(notation), [time, rest @ ..]) = (Notation::named(option), rest) {
+            } else if let (Some(format), [time, rest @ ..]) = (ExpiryFormat::named(option), rest) {
                 words = rest;
-                options.expiry.replace((notation, time)).is_none_or(|(earlier, _)| earlier == notation)
+                options.expiry.replace((format, time)).is_none_or(|(earlier, _)| earlier == format)
             } else {
                 options.get |= is(option, "GET");
                 options.keeps_deadline |= is(option, "KEEPTTL");
                 is(option, "GET") || is(option, "KEEPTTL")
             };
-            if !is_sound || (options.keeps_deadline && options.expiry.is_some()) {
+            if !is_valid || (options.keeps_deadline && options.expiry.is_some()) {
                 return Err(Error::Syntax);
             }
         }

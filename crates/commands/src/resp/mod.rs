@@ -6,5 +6,5 @@ mod reader;
 mod writer;
 
 pub(crate) use buffer::Buffer;
-pub(crate) use reader::{Frame, Reader};
+pub(crate) use reader::{RawCommand, Reader};
 pub(crate) use writer::{Protocol, Writer};

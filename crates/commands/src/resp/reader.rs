@@ -15,8 +15,8 @@ use crate::error::{Error, ProtocolError};
 use crate::limits::{MAX_INLINE_BYTES, MAX_REQUEST_BYTES, MAX_WORDS};
 
 /// Lengths beyond these are taken for garbage, not for an honest request that is too large.
-const CREDIBLE_WORDS: i64 = 1 << 20;
-const CREDIBLE_BULK_BYTES: i64 = 512 << 20;
+const MAX_PLAUSIBLE_WORDS: i64 = 1 << 20;
+const MAX_PLAUSIBLE_BULK_BYTES: i64 = 512 << 20;
 /// Room for a marker, any credible length, and CRLF.
 const MAX_HEADER_BYTES: usize = 16;
 /// With fewer bytes than this in hand, more are welcome even if there is a request left to read.
@@ -28,14 +28,14 @@ const WORD_WORK_BYTES: usize = 64;
 const KEPT_WORDS: usize = 256;
 
 /// One request.
-pub(crate) struct Frame<'a> {
+pub(crate) struct RawCommand<'a> {
     /// The command's name and arguments; of an oversized request, those before the limit was passed.
     pub words: SmallVec<[&'a [u8]; 8]>,
     /// The limit that the request passed.
     pub oversized: Option<Error>,
 }
 
-impl Frame<'_> {
+impl RawCommand<'_> {
     /// An upper bound on the bytes that it takes to plan the request. A command may repeat its key for every word.
     pub fn work_bytes(&self) -> usize {
         let key_bytes = self.words.get(1).map_or(0, |key| key.len().min(MAX_KEY_BYTES));
@@ -96,7 +96,7 @@ impl Reader {
     }
 
     /// The next request, if all of it is here. After an error the stream makes no sense any more.
-    pub fn next(&mut self) -> Result<Option<Frame<'_>>, ProtocolError> {
+    pub fn next(&mut self) -> Result<Option<RawCommand<'_>>, ProtocolError> {
         let found = self.find()?;
         self.starved = found.is_none();
         let (text, oversized) = match found {
@@ -105,7 +105,7 @@ impl Reader {
             Some(Found::InUnquoted) => (&self.unquoted[..], None),
             Some(Found::Oversized(error)) => (self.input.unread(), Some(error)),
         };
-        Ok(Some(Frame { words: self.words.iter().map(|word| &text[word.clone()]).collect(), oversized }))
+        Ok(Some(RawCommand { words: self.words.iter().map(|word| &text[word.clone()]).collect(), oversized }))
     }
 
     /// Has the request that was just found be found again.
@@ -133,7 +133,7 @@ impl Reader {
         }
     }
 
-    fn forget_understood(&mut self) {
+    fn discard_parsed(&mut self) {
         self.input.consume(std::mem::take(&mut self.cursor));
         self.words.clear();
         if self.words.capacity() > KEPT_WORDS {
@@ -142,11 +142,11 @@ impl Reader {
     }
 
     fn begin(&mut self) -> Result<bool, ProtocolError> {
-        self.forget_understood();
+        self.discard_parsed();
         match self.input.unread() {
             [] => return Ok(false),
             input @ [b'*', ..] => {
-                let header = header(input, i64::MIN..CREDIBLE_WORDS + 1, ProtocolError::ArrayLength)?;
+                let header = header(input, i64::MIN..MAX_PLAUSIBLE_WORDS + 1, ProtocolError::ArrayLength)?;
                 let Some((words_left, header_bytes)) = header else { return Ok(false) };
                 self.cursor = header_bytes;
                 if words_left > 0 {
@@ -183,7 +183,7 @@ impl Reader {
     }
 
     fn skip(&mut self, bytes_left: usize, words_left: usize) -> Result<bool, ProtocolError> {
-        self.forget_understood();
+        self.discard_parsed();
         let input = self.input.unread();
         if bytes_left > 0 {
             self.cursor = bytes_left.min(input.len());
@@ -228,7 +228,7 @@ fn bulk_header(input: &[u8]) -> Result<Option<(usize, usize)>, ProtocolError> {
             Ok(Some((10 * digit(tens) + digit(ones), 5)))
         }
         [] => Ok(None),
-        [b'$', ..] => header(input, 0..CREDIBLE_BULK_BYTES + 1, ProtocolError::BulkLength),
+        [b'$', ..] => header(input, 0..MAX_PLAUSIBLE_BULK_BYTES + 1, ProtocolError::BulkLength),
         [other, ..] => Err(ProtocolError::NotBulk(*other)),
     }
 }

@@ -12,7 +12,7 @@ use crate::family::{connection, server};
 use crate::login::Login;
 use crate::plan::Plan;
 use crate::resp::{Protocol, Writer};
-use crate::table::{self, Action, Command, Place, Planner};
+use crate::table::{self, Action, Command, Planner, Scope};
 
 /// The calls of one script.
 pub(super) struct Calls<'r, 'a> {
@@ -55,8 +55,8 @@ impl<'r, 'a> Calls<'r, 'a> {
 
     fn dispatch(&mut self, words: Args, out: &mut Writer) -> Result<(), Error> {
         let (command, args) = self.admit(words)?;
-        match (command.action, command.place, command.name) {
-            (Action::Data(planner), Place::Anywhere | Place::InBlock, _) => self.run(planner, args, out)?,
+        match (command.action, command.scope, command.name) {
+            (Action::Data(planner), Scope::Anywhere | Scope::InBlock, _) => self.run(planner, args, out)?,
             (_, _, "time") => server::write_time(self.unix_us, out),
             (_, _, "ping") => connection::write_pong(args, out)?,
             (_, _, "echo") => _ = out.bulk(args[0]),

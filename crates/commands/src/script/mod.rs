@@ -5,7 +5,7 @@
 
 mod cache;
 mod calls;
-mod knowledge;
+mod read_cache;
 mod run;
 
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use skein_data::script::{Cause, Expected, ScriptFailure};
 use skein_data::{Answer, HashOp, Key, Op, Record, Rejection, SlotMap, Step, Transaction};
 
 pub use self::cache::ScriptCache;
-use self::knowledge::Knowledge;
+use self::read_cache::ReadCache;
 pub(crate) use self::run::STEPS_PER_US;
 use self::run::{Limits, Run, split_position};
 pub use self::run::{rerun, rerun_by};
@@ -44,7 +44,7 @@ pub trait ScriptHost {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Execution {
     program: Arc<Transaction>,
-    knowledge: Knowledge,
+    read_cache: ReadCache,
     runs: u32,
     /// The stale runs that had nothing to fetch.
     conflicts: u32,
@@ -52,7 +52,7 @@ pub struct Execution {
     has_guessed: bool,
     /// It had to, and its answer has brought records that were unknown. A right guess brings none.
     is_fetching: bool,
-    /// See [`Progress::stuck_at`](knowledge::Progress::stuck_at).
+    /// See [`Progress::stuck_at`](read_cache::Progress::stuck_at).
     stuck_at: Option<Key>,
     /// The last attempt went only to the shard that was stuck before it.
     was_narrowed: bool,
@@ -98,7 +98,7 @@ impl Execution {
     pub fn new(program: Transaction, unix_us: u64) -> Self {
         Self {
             program: Arc::new(program),
-            knowledge: Knowledge::default(),
+            read_cache: ReadCache::default(),
             runs: 0,
             conflicts: 0,
             has_guessed: false,
@@ -119,7 +119,7 @@ impl Execution {
 
     /// Roughly the memory that it takes for the records that it has fetched.
     pub(crate) fn fetched_bytes(&self) -> usize {
-        self.knowledge.fetched_bytes
+        self.read_cache.fetched_bytes
     }
 
     /// As [`Execution::run`], unless that takes more than a few dozen microseconds.
@@ -149,7 +149,7 @@ impl Execution {
     /// Takes the answer to a [`Next::Commit`]. Returns the request's own answer, or else `None`, and then wants another run.
     pub fn on_answer(&mut self, answer: Answer) -> Option<Answer> {
         let Answer::Stale(snapshots) = answer else { return Some(in_programs_terms(answer)) };
-        let progress = self.knowledge.learn(snapshots);
+        let progress = self.read_cache.insert(snapshots);
         (self.is_fetching, self.stuck_at) = (self.has_guessed && progress.has_new_records, progress.stuck_at);
         self.conflicts += u32::from(!self.is_fetching && self.stuck_at.is_none());
         self.unknown_script()
@@ -166,7 +166,7 @@ impl Execution {
         if self.runs > 0 && !self.is_fetching {
             self.time_us = host.unix_us();
         }
-        let source = self.knowledge.over(host);
+        let source = self.read_cache.over(host);
         let Some(run) = run::run(&self.program, &source, (self.time_us, &|| host.cpu_us()), limits, work)
         else {
             self.is_slow = true;
@@ -174,23 +174,24 @@ impl Execution {
         };
         // Expectations do not cover the sizes of records, so this error must not rest on the store's guess.
         if run.is_too_expensive && source.has_used_store() {
-            self.knowledge.ignores_store = true;
+            self.read_cache.ignores_store = true;
             return self.run_within(limits, host, work);
         }
         let is_confirmed = source.is_confirmed() && !run.has_missed;
         self.has_guessed = source.has_missed() || run.has_missed;
         self.runs += 1;
         let only_reads = self.only_reads(&run);
-        let is_spent = self.runs > MAX_SCRIPT_RUNS || self.knowledge.fetched_bytes > MAX_SCRIPT_FETCH_BYTES;
+        let is_over_limit =
+            self.runs > MAX_SCRIPT_RUNS || self.read_cache.fetched_bytes > MAX_SCRIPT_FETCH_BYTES;
         let is_late =
             self.conflicts >= MIN_CONFLICTS && self.time_us.abs_diff(self.began_us) > SCRIPT_RETRY_US;
         let is_stuck = self.was_narrowed && self.stuck_at.is_some();
         if only_reads && is_confirmed {
             Next::Answer(in_programs_terms(run.into_answer()))
-        } else if is_stuck || (is_spent && !self.knowledge.has_changed) {
+        } else if is_stuck || (is_over_limit && !self.read_cache.has_changed) {
             let run = Run::failed(&self.program, Error::ScriptReadsTooMuch);
             Next::Commit(self.transaction(run).into())
-        } else if is_spent || is_late {
+        } else if is_over_limit || is_late {
             Next::GiveUp
         } else {
             Next::Commit(self.attempt(run, only_reads, &host.slot_map()))
@@ -208,7 +209,7 @@ impl Execution {
     fn attempt(&mut self, mut run: Run, only_reads: bool, slots: &SlotMap) -> Attempt {
         if run.has_missed && self.runs > 1 {
             let hashes =
-                run.missed_keys().into_iter().filter(|key| self.knowledge.is_better_fetched_whole(key));
+                run.missed_keys().into_iter().filter(|key| self.read_cache.is_better_fetched_whole(key));
             run.fetch(HashOp::All.into(), hashes);
         }
         self.was_narrowed = self.stuck_at.take().is_some_and(|key| run.narrow_to(&key, slots));
@@ -220,7 +221,7 @@ impl Execution {
             let declared = self.program.scripts().flat_map(|eval| &eval.words[..eval.keys]);
             run.fetch(
                 Op::Exists,
-                declared.map(|name| Key::data(name.clone())).filter(|key| !self.knowledge.has(key)),
+                declared.map(|name| Key::data(name.clone())).filter(|key| !self.read_cache.has(key)),
             );
         }
         let may_write = || self.program.scripts().any(|eval| eval.has_written && !eval.is_read_only);
@@ -231,7 +232,7 @@ impl Execution {
                 false => run.writes() || self.program.token.is_some() || run.has_one_shard(slots),
             };
         // Rather than validate a read, which a hot key would fail every time, fetch all its keys at one instant.
-        if only_reads && !is_for_leader && !self.knowledge.is_truncated {
+        if only_reads && !is_for_leader && !self.read_cache.is_truncated {
             run.steps.retain(|step| !matches!(step.op, Op::Return(_) | Op::Fail(_)));
             for step in &mut run.steps {
                 if let Op::Expect(expected) = &mut step.op {

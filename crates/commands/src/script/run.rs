@@ -162,7 +162,7 @@ pub(super) fn run(
         };
         run.steps.push(Step { position, key: Key::all(), op: Op::Fail(text) });
     }
-    Some(run.anchored(program.token.as_ref()))
+    Some(run.with_reply_key(program.token.as_ref()))
 }
 
 /// Runs one script, and returns the step that outputs its reply.
@@ -199,11 +199,11 @@ impl Run {
         let first = program.steps.iter().find(|step| matches!(step.op, Op::Eval(_)));
         let position = first.map_or(0, |step| step.position << CALL_BITS);
         let step = Step { position, key: Key::all(), op: Op::Fail(error.to_string().into()) };
-        Self { steps: vec![step], ..Self::default() }.anchored(program.token.as_ref())
+        Self { steps: vec![step], ..Self::default() }.with_reply_key(program.token.as_ref())
     }
 
     /// Sends the replies and the error to a shard that the transaction needs anyway.
-    fn anchored(mut self, token: Option<&Token>) -> Self {
+    fn with_reply_key(mut self, token: Option<&Token>) -> Self {
         let used = self.steps.iter().rfind(|step| step.op.uses_key()).map(|step| &step.key);
         let name = used.or(token.map(|token| &token.key)).map(|key| key.name.clone());
         let key = Key::data(name.unwrap_or_default());

@@ -1,6 +1,6 @@
 //! One client's connection: what to run next, and when to stop reading.
 
-mod ordered;
+mod pipeline;
 mod scripts;
 mod watches;
 
@@ -8,12 +8,12 @@ use std::fmt::Display;
 
 use skein_data::{Answer, Map};
 
-use self::ordered::Ordered;
+use self::pipeline::Pipeline;
 pub use self::scripts::SlowScript;
 use self::scripts::{AMPLE_BUDGET_BYTES, Need, Scripts};
 use crate::NodeInfo;
 use crate::error::{Error, ProtocolError};
-use crate::family::cluster::Chart;
+use crate::family::cluster::Topology;
 use crate::family::scripts::may_compile_long;
 use crate::interpreter::{Interpreter, Unit, Work};
 use crate::limits::{
@@ -21,7 +21,7 @@ use crate::limits::{
     MAX_UNREAD_OUTPUT_BYTES, MAX_WAITING_COMMANDS, PAUSE_OUTPUT_BYTES,
 };
 use crate::login::Login;
-use crate::reply::Form;
+use crate::reply::ReplyFormat;
 use crate::resp::{Buffer, Protocol, Reader, Writer};
 use crate::script::Attempt;
 
@@ -32,7 +32,7 @@ const FORMATTING_FACTOR: usize = 4;
 const HELD_OUTPUT_BYTES: usize = 1 << 10;
 
 /// Room for more `ASYNC` units than this is given back once it is mostly unused.
-const KEPT_FLIGHTS: usize = 256;
+const KEPT_ASYNC_UNITS: usize = 256;
 
 /// Names a request within its session. A script uses one for each of its runs, in turn. No other is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,7 +51,7 @@ pub enum Request {
 }
 
 /// An `ASYNC` unit that the node is working on.
-struct Flight {
+struct AsyncUnit {
     tag: u64,
     protocol: Protocol,
     size_bytes: usize,
@@ -59,8 +59,8 @@ struct Flight {
 }
 
 enum Awaited {
-    Answer(Form),
-    Leaders(Chart),
+    Answer(ReplyFormat),
+    Leaders(Topology),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,13 +83,13 @@ enum Phase {
 pub struct Session {
     reader: Reader,
     interpreter: Interpreter,
-    ordered: Ordered,
-    ordered_request: Option<RequestId>,
-    flights: Map<RequestId, Flight>,
-    flight_bytes: usize,
+    pipeline: Pipeline,
+    pipeline_request: Option<RequestId>,
+    async_units: Map<RequestId, AsyncUnit>,
+    async_bytes: usize,
     scripts: Scripts,
-    /// How many of the flights wait for the map.
-    map_flights: usize,
+    /// How many of the async_units wait for the map.
+    async_topology_queries: usize,
     ids_issued: u64,
     output: Buffer,
     /// A request or an `ASYNC` unit has been answered since the output was last written in full.
@@ -103,12 +103,12 @@ impl Session {
         Self {
             reader: Reader::default(),
             interpreter: Interpreter::new(client_id, Login::Unneeded),
-            ordered: Ordered::default(),
-            ordered_request: None,
-            flights: Map::default(),
-            flight_bytes: 0,
+            pipeline: Pipeline::default(),
+            pipeline_request: None,
+            async_units: Map::default(),
+            async_bytes: 0,
             scripts: Scripts::default(),
-            map_flights: 0,
+            async_topology_queries: 0,
             ids_issued: 0,
             output: Buffer::default(),
             has_answer: false,
@@ -153,23 +153,23 @@ impl Session {
             Phase::Finishing => true,
             Phase::Dropped => return true,
         };
-        exhausted && self.ordered.len() == 0 && self.flights.is_empty()
+        exhausted && self.pipeline.len() == 0 && self.async_units.is_empty()
     }
 
     /// Whether the client is between two pieces of work, so that it would lose nothing with its connection.
     pub fn is_idle(&self) -> bool {
-        let is_waiting = self.ordered.len() > 0 || !self.flights.is_empty();
+        let is_waiting = self.pipeline.len() > 0 || !self.async_units.is_empty();
         !is_waiting && self.buffered_bytes() == 0 && self.interpreter.is_between_units()
     }
 
     /// How many of its requests the node is working on.
     pub fn requests(&self) -> usize {
-        self.flights.len() + usize::from(self.ordered_request.is_some())
+        self.async_units.len() + usize::from(self.pipeline_request.is_some())
     }
 
     /// Whether it has more than one command to answer in order. A refusal of the first is then followed by more requests.
     pub fn has_queued_commands(&self) -> bool {
-        self.ordered.len() > 1
+        self.pipeline.len() > 1
     }
 
     /// The bytes to write to the client.
@@ -180,8 +180,8 @@ impl Session {
     /// Whether the output had better be written together with the answer that is awaited. That is so for the `QUEUED`s of
     /// a block that came at once, which would otherwise cost both sides a system call and a wake-up.
     pub fn output_can_wait(&self) -> bool {
-        self.ordered.runs_a_block()
-            && self.flights.is_empty()
+        self.pipeline.runs_a_block()
+            && self.async_units.is_empty()
             && !self.has_answer
             && self.output().len() <= HELD_OUTPUT_BYTES
     }
@@ -194,7 +194,7 @@ impl Session {
 
     /// Roughly the memory held for unparsed input, an open block, watches, pending requests and unread output.
     pub fn buffered_bytes(&self) -> usize {
-        let preparing = self.interpreter.size_bytes() + self.ordered.watched_bytes();
+        let preparing = self.interpreter.size_bytes() + self.pipeline.watched_bytes();
         self.reader.buffered_bytes() + preparing + self.pending_bytes() + self.output().len()
     }
 
@@ -242,16 +242,16 @@ impl Session {
             {
                 return None;
             }
-            let waiting = self.ordered.len();
-            if let Some(request) = self.ordered.advance(&mut self.output) {
+            let waiting = self.pipeline.len();
+            if let Some(request) = self.pipeline.advance(&mut self.output) {
                 let id = self.issue_id();
-                self.ordered_request = Some(id);
+                self.pipeline_request = Some(id);
                 if let Request::Run(Attempt { transaction, .. }) = &request {
                     *budget_bytes -= transaction.size_bytes() as isize;
                 }
                 return Some((id, request));
             }
-            if self.ordered.len() == waiting {
+            if self.pipeline.len() == waiting {
                 return None;
             }
         }
@@ -273,10 +273,10 @@ impl Session {
     }
 
     fn reply(&mut self, id: RequestId, answer: &Result<Answer, Error>) {
-        self.conclude(id, |flight, output, ordered| match flight {
-            None => ordered.complete(answer, output),
-            Some(Flight { tag, protocol, awaited: Awaited::Answer(form), .. }) => {
-                form.write(answer, Writer { bytes: output.tail(), protocol }.tag(tag));
+        self.finish_request(id, |unit, output, pipeline| match unit {
+            None => pipeline.complete(answer, output),
+            Some(AsyncUnit { tag, protocol, awaited: Awaited::Answer(format), .. }) => {
+                format.write(answer, Writer { bytes: output.tail(), protocol }.tag(tag));
             }
             Some(_) => panic!("{id:?} is not for a transaction"),
         });
@@ -284,48 +284,52 @@ impl Session {
 
     /// Ends a [`Request::FindLeaders`], with whatever `node` knows by now.
     pub fn leaders_found(&mut self, id: RequestId, node: &impl NodeInfo) {
-        self.conclude(id, |flight, output, ordered| match flight {
-            None => ordered.draw(node, output),
-            Some(Flight { tag, protocol, awaited: Awaited::Leaders(chart), .. }) => {
-                chart.draw(node, Writer { bytes: output.tail(), protocol }.tag(tag));
+        self.finish_request(id, |unit, output, pipeline| match unit {
+            None => pipeline.write_topology(node, output),
+            Some(AsyncUnit { tag, protocol, awaited: Awaited::Leaders(topology), .. }) => {
+                topology.write(node, Writer { bytes: output.tail(), protocol }.tag(tag));
             }
             Some(_) => panic!("{id:?} is for a transaction"),
         });
     }
 
-    /// Has `answer` write the reply for a request: that of a flight, or else of the ordered commands.
-    fn conclude(&mut self, id: RequestId, answer: impl FnOnce(Option<Flight>, &mut Buffer, &mut Ordered)) {
+    /// Has `answer` write the reply for a request: that of a unit, or else of the ordered commands.
+    fn finish_request(
+        &mut self,
+        id: RequestId,
+        answer: impl FnOnce(Option<AsyncUnit>, &mut Buffer, &mut Pipeline),
+    ) {
         if self.phase == Phase::Dropped {
             return;
         }
-        let flight = self.flights.remove(&id);
-        shrink_if_sparse(&mut self.flights);
-        match &flight {
-            Some(flight) => {
-                self.flight_bytes -= flight.size_bytes;
-                self.map_flights -= usize::from(matches!(flight.awaited, Awaited::Leaders(_)));
+        let unit = self.async_units.remove(&id);
+        shrink_if_sparse(&mut self.async_units);
+        match &unit {
+            Some(unit) => {
+                self.async_bytes -= unit.size_bytes;
+                self.async_topology_queries -= usize::from(matches!(unit.awaited, Awaited::Leaders(_)));
             }
-            None => assert_eq!(self.ordered_request.take(), Some(id), "each request is completed once"),
+            None => assert_eq!(self.pipeline_request.take(), Some(id), "each request is completed once"),
         }
-        answer(flight, &mut self.output, &mut self.ordered);
+        answer(unit, &mut self.output, &mut self.pipeline);
         self.has_answer = true;
         if self.output().len() > MAX_UNREAD_OUTPUT_BYTES {
-            self.hang_up();
+            self.disconnect();
         }
     }
 
-    fn hang_up(&mut self) {
+    fn disconnect(&mut self) {
         *self = Self { phase: Phase::Dropped, ..Self::new(0) };
     }
 
     fn pending_bytes(&self) -> usize {
-        self.flight_bytes + self.ordered.size_bytes() + self.scripts.fetched_bytes
+        self.async_bytes + self.pipeline.size_bytes() + self.scripts.fetched_bytes
     }
 
     fn has_room(&self) -> bool {
-        self.flights.len() < MAX_ASYNC_UNITS
-            && self.map_flights < MAX_ASYNC_MAPS
-            && self.ordered.len() < MAX_WAITING_COMMANDS
+        self.async_units.len() < MAX_ASYNC_UNITS
+            && self.async_topology_queries < MAX_ASYNC_MAPS
+            && self.pipeline.len() < MAX_WAITING_COMMANDS
             && self.pending_bytes() < MAX_PENDING_BYTES
             && self.output().len() < PAUSE_OUTPUT_BYTES
     }
@@ -345,7 +349,7 @@ impl Session {
             }
             let next = self.reader.next();
             if *budget_bytes < AMPLE_BUDGET_BYTES
-                && matches!(&next, Ok(Some(frame)) if may_compile_long(&frame.words))
+                && matches!(&next, Ok(Some(raw)) if may_compile_long(&raw.words))
             {
                 drop(next);
                 self.reader.put_back();
@@ -353,68 +357,69 @@ impl Session {
                 return None;
             }
             let unit = match next {
-                Ok(Some(frame)) => {
-                    let work_bytes = frame.work_bytes();
-                    let unit = self.interpreter.interpret(frame, node);
+                Ok(Some(raw)) => {
+                    let work_bytes = raw.work_bytes();
+                    let unit = self.interpreter.interpret(raw, node);
                     let written_bytes = std::mem::take(&mut self.interpreter.written_bytes);
                     *budget_bytes -= (work_bytes + FORMATTING_FACTOR * written_bytes) as isize;
                     unit
                 }
                 Ok(None) => break,
-                Err(error) => Some(self.interpreter.give_up(error)),
+                Err(error) => Some(self.interpreter.protocol_error(error)),
             };
             if unit.is_some() {
                 return unit;
             }
         }
-        let presumes = self.awaits_login() && self.reader.buffered_bytes() > MAX_REQUEST_BYTES_BEFORE_LOGIN;
-        presumes.then(|| self.interpreter.give_up(ProtocolError::Unauthenticated))
+        let is_too_large =
+            self.awaits_login() && self.reader.buffered_bytes() > MAX_REQUEST_BYTES_BEFORE_LOGIN;
+        is_too_large.then(|| self.interpreter.protocol_error(ProtocolError::Unauthenticated))
     }
 
     fn accept(&mut self, Unit { work, tag, protocol }: Unit) -> Option<(RequestId, Request)> {
         match (work, tag) {
-            (Work::Drop, _) => self.hang_up(),
-            (work, Some(tag)) => return self.launch(work, tag, protocol),
+            (Work::Drop, _) => self.disconnect(),
+            (work, Some(tag)) => return self.start_async(work, tag, protocol),
             (work, None) => {
                 if matches!(work, Work::Quit(_)) {
                     self.phase = Phase::Finishing;
                 }
-                self.ordered.push(work, protocol, &mut self.output);
+                self.pipeline.push(work, protocol, &mut self.output);
             }
         }
         None
     }
 
     /// Starts an `ASYNC` unit, which waits for nothing and has nothing to do with the watched keys.
-    fn launch(&mut self, work: Work, tag: u64, protocol: Protocol) -> Option<(RequestId, Request)> {
+    fn start_async(&mut self, work: Work, tag: u64, protocol: Protocol) -> Option<(RequestId, Request)> {
         let size_bytes = work.size_bytes();
         let (request, awaited) = match work {
-            Work::Run(plan, form) if !plan.is_empty() => {
-                (Request::Run(plan.transaction.into()), Awaited::Answer(form))
+            Work::Run(plan, format) if !plan.is_empty() => {
+                (Request::Run(plan.transaction.into()), Awaited::Answer(format))
             }
-            Work::Draw(chart) => (Request::FindLeaders, Awaited::Leaders(chart)),
+            Work::Topology(topology) => (Request::FindLeaders, Awaited::Leaders(topology)),
             local => {
                 self.has_answer = true;
                 let mut out = Writer { bytes: self.output.tail(), protocol };
                 match local {
-                    Work::Run(_, form) => form.write_commit(&[], out.tag(tag)),
-                    Work::Say(text) | Work::Unwatch(text) => _ = out.tag(tag).raw(&text),
+                    Work::Run(_, format) => format.write_commit(&[], out.tag(tag)),
+                    Work::Reply(text) | Work::Unwatch(text) => _ = out.tag(tag).raw(&text),
                     Work::FailWatch(error) => _ = out.tag(tag).error(&error),
-                    Work::Draw(_) | Work::Quit(_) | Work::Drop => unreachable!("these never wait here"),
+                    Work::Topology(_) | Work::Quit(_) | Work::Drop => unreachable!("these never wait here"),
                 }
                 return None;
             }
         };
         let id = self.issue_id();
-        self.flight_bytes += size_bytes;
-        self.map_flights += usize::from(matches!(awaited, Awaited::Leaders(_)));
-        self.flights.insert(id, Flight { tag, protocol, size_bytes, awaited });
+        self.async_bytes += size_bytes;
+        self.async_topology_queries += usize::from(matches!(awaited, Awaited::Leaders(_)));
+        self.async_units.insert(id, AsyncUnit { tag, protocol, size_bytes, awaited });
         Some((id, request))
     }
 }
 
 fn shrink_if_sparse<T>(requests: &mut Map<RequestId, T>) {
-    if requests.capacity() > KEPT_FLIGHTS.max(8 * requests.len()) {
+    if requests.capacity() > KEPT_ASYNC_UNITS.max(8 * requests.len()) {
         requests.shrink_to(2 * requests.len());
     }
 }

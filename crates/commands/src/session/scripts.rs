@@ -21,14 +21,14 @@ const LARGE_RESULT_BYTES: usize = 32 << 10;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SlowScript {
     execution: Execution,
-    result: Ran,
+    result: RunResult,
 }
 
-/// What a run has come to, and a seat that is given up once the session has acted on that.
+/// What a run has come to, and a permit that is given up once the session has acted on that.
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Ran {
+struct RunResult {
     next: Next,
-    seat: Option<Arc<()>>,
+    permit: Option<Arc<()>>,
 }
 
 impl SlowScript {
@@ -37,15 +37,15 @@ impl SlowScript {
         self.result.next = self.execution.run_slow(host);
     }
 
-    /// Holds a clone of `seats` until its session has taken its result, if that is large. A short request can leave megabytes,
+    /// Holds a clone of `permits` until its session has taken its result, if that is large. A short request can leave megabytes,
     /// and threads can leave them faster than a busy session takes them.
-    pub fn take_seat(&mut self, seats: &Arc<()>) {
+    pub fn take_permit(&mut self, permits: &Arc<()>) {
         let bytes = match &self.result.next {
             Next::Commit(attempt) => attempt.transaction.size_bytes(),
             Next::Answer(answer) => answer.size_bytes(),
             Next::RunSlow | Next::GiveUp => 0,
         };
-        self.result.seat = (bytes > LARGE_RESULT_BYTES).then(|| seats.clone());
+        self.result.permit = (bytes > LARGE_RESULT_BYTES).then(|| permits.clone());
     }
 }
 
@@ -54,7 +54,7 @@ pub(super) struct Scripts {
     /// Those whose transactions the node is working on.
     committing: Map<RequestId, Execution>,
     /// Those that are to run, and those that have.
-    ready: VecDeque<(RequestId, Execution, Option<Ran>)>,
+    ready: VecDeque<(RequestId, Execution, Option<RunResult>)>,
     /// A connection has one slow run at a time, so that it cannot take all the threads for those.
     slow: Option<RequestId>,
     waiting_slow: VecDeque<(RequestId, Execution)>,
@@ -81,8 +81,10 @@ impl Scripts {
             {
                 self.slow = Some(id);
                 self.fetched_bytes -= execution.fetched_bytes();
-                let slow =
-                    Box::new(SlowScript { execution, result: Ran { next: Next::RunSlow, seat: None } });
+                let slow = Box::new(SlowScript {
+                    execution,
+                    result: RunResult { next: Next::RunSlow, permit: None },
+                });
                 return Some((id, Need::Request(Request::RunSlow(slow))));
             }
             let (id, mut execution, ran) = self.ready.pop_front_if(|_| *budget_bytes > 0)?;

@@ -15,7 +15,7 @@ pub(super) struct Watches {
     key_bytes: usize,
     /// What the next `EXEC` is told, if a `WATCH` did not take. The client may have pipelined that `EXEC`
     /// without seeing the error, and it must not run unguarded.
-    spoilt: Option<Error>,
+    error: Option<Error>,
 }
 
 impl Watches {
@@ -28,7 +28,7 @@ impl Watches {
                 continue;
             }
             if self.versions.len() == MAX_STEPS || self.key_bytes + key.name.len() > MAX_TRANSACTION_BYTES {
-                return self.spoil(Error::TransactionTooLarge.aborts());
+                return self.fail(Error::TransactionTooLarge.aborts());
             }
             self.key_bytes += key.name.len();
             self.versions.insert(key.clone(), *version);
@@ -39,13 +39,13 @@ impl Watches {
         self.key_bytes + self.versions.len() * size_of::<(Key, Option<Version>)>()
     }
 
-    pub fn spoil(&mut self, reply: Error) {
-        self.spoilt.get_or_insert(reply);
+    pub fn fail(&mut self, reply: Error) {
+        self.error.get_or_insert(reply);
     }
 
     /// Makes `plan` depend on the watched keys.
     pub fn guard(self, plan: &mut Plan) -> Result<(), Error> {
-        self.spoilt.map_or(Ok(()), Err)?;
+        self.error.map_or(Ok(()), Err)?;
         let mut versions = self.versions.into_iter();
         versions
             .try_for_each(|(key, version)| plan.push_key(key, Op::Guard(Condition::Unchanged(version))))

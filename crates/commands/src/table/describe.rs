@@ -1,6 +1,6 @@
 //! `COMMAND`, from which `redis-cli` builds its help and cluster clients learn where the keys are.
 
-use super::{Action, Command, Keys, Place, all};
+use super::{Action, Command, Keys, Scope, all};
 use crate::Args;
 use crate::error::Error;
 use crate::family::{Context, Subcommands};
@@ -66,7 +66,7 @@ fn write_info(command: &Command, out: &mut Writer) {
         ("write", command.writes),
         ("readonly", !command.writes && !may_write && command.keys != Keys::None),
         ("movablekeys", command.keys == Keys::Counted),
-        ("no_multi", matches!(command.place, Place::OutsideBlock | Place::Alone)),
+        ("no_multi", matches!(command.scope, Scope::OutsideBlock | Scope::TopLevel)),
     ];
     let flags = flags.iter().filter(|(_, set)| *set);
     out.array(10).bulk(command.name).integer(command.arity).set(flags.clone().count());

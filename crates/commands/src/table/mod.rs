@@ -9,9 +9,7 @@ use skein_data::Rights;
 use crate::Args;
 use crate::error::Error;
 use crate::family::scripts::{self, Call};
-use crate::family::{
-    Context, cluster, conditions, connection, hashes, keys, lifetimes, server, strings, walks,
-};
+use crate::family::{Context, cluster, conditions, connection, expiry, hashes, keys, scan, server, strings};
 use crate::plan::{Plan, is};
 use crate::reply::Shape;
 
@@ -45,14 +43,14 @@ pub(crate) enum Control {
 
 /// Where a command may stand.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Place {
+pub(crate) enum Scope {
     Anywhere,
     InBlock,
     OutsideBlock,
     /// Not under `ASYNC`, because it changes the connection.
-    InOrder,
+    NotAsync,
     /// Neither in a block nor under `ASYNC`.
-    Alone,
+    TopLevel,
 }
 
 /// Which words are keys, counting the name as 0.
@@ -75,7 +73,7 @@ pub(crate) struct Command {
     pub writes: bool,
     /// The least rights that it takes. `None` if it may come before logging in.
     pub needs: Option<Rights>,
-    pub place: Place,
+    pub scope: Scope,
     pub action: Action,
     pub summary: &'static str,
 }
@@ -89,7 +87,7 @@ impl Command {
             }
             _ => Rights::ReadOnly,
         });
-        Self { name, arity, keys: Keys::None, writes: false, needs, place: Place::Anywhere, action, summary }
+        Self { name, arity, keys: Keys::None, writes: false, needs, scope: Scope::Anywhere, action, summary }
     }
 
     const fn reads(self, keys: Keys) -> Self {
@@ -108,12 +106,12 @@ impl Command {
         Self { needs: Some(Rights::Admin), ..self }
     }
 
-    const fn for_anybody(self) -> Self {
+    const fn before_login(self) -> Self {
         Self { needs: None, ..self }
     }
 
-    const fn only(self, place: Place) -> Self {
-        Self { place, ..self }
+    const fn only(self, scope: Scope) -> Self {
+        Self { scope, ..self }
     }
 
     pub fn check_arity(&self, words: usize) -> Result<(), Error> {
@@ -146,7 +144,7 @@ const fn control(name: &'static str, arity: i8, control: Control, summary: &'sta
 /// Commands in the groups of Redis's documentation.
 #[rustfmt::skip]
 pub(crate) static GROUPS: &[(&str, &[Command])] = {
-    use {Control::*, Keys::{All, First, Pairs}, Place::*};
+    use {Control::*, Keys::{All, First, Pairs}, Scope::*};
     &[
         ("string", &[
             data("get", 2, strings::get, "Returns a key's value.").reads(First),
@@ -154,8 +152,8 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("strlen", 2, strings::strlen, "Returns the length of a key's value.").reads(First),
             data("set", -3, strings::set, "Sets a key, if an optional condition holds.").writes(First),
             data("setnx", 3, strings::setnx, "Sets a key that does not exist.").writes(First),
-            data("setex", 4, lifetimes::setex, "Sets a key that ends after some seconds.").writes(First),
-            data("psetex", 4, lifetimes::psetex, "Sets a key that ends after some milliseconds.").writes(First),
+            data("setex", 4, expiry::setex, "Sets a key that ends after some seconds.").writes(First),
+            data("psetex", 4, expiry::psetex, "Sets a key that ends after some milliseconds.").writes(First),
             data("getset", 3, strings::getset, "Sets a key and returns its old value.").writes(First),
             data("getdel", 2, strings::getdel, "Deletes a key and returns its value.").writes(First),
             data("mset", -3, strings::mset, "Sets several keys at one instant.").writes(Pairs),
@@ -187,21 +185,21 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("unlink", -2, keys::del, "Deletes keys.").writes(All),
             data("exists", -2, keys::exists, "Counts the keys that exist.").reads(All),
             data("type", 2, keys::type_of, "Names the type of a key's value.").reads(First),
-            data("expire", -3, lifetimes::expire, "Ends a key after some seconds.").writes(First),
-            data("pexpire", -3, lifetimes::pexpire, "Ends a key after some milliseconds.").writes(First),
-            data("expireat", -3, lifetimes::expireat, "Ends a key at a Unix time.").writes(First),
-            data("pexpireat", -3, lifetimes::pexpireat, "Ends a key at a Unix time in ms.").writes(First),
-            data("ttl", 2, lifetimes::ttl, "Returns the seconds that a key has left.").reads(First),
-            data("pttl", 2, lifetimes::pttl, "Returns the milliseconds that a key has left.").reads(First),
-            data("persist", 2, lifetimes::persist, "Takes a key's deadline away.").writes(First),
-            data("scan", -2, walks::scan, "Returns some keys, and a cursor for more.").only(OutsideBlock),
+            data("expire", -3, expiry::expire, "Ends a key after some seconds.").writes(First),
+            data("pexpire", -3, expiry::pexpire, "Ends a key after some milliseconds.").writes(First),
+            data("expireat", -3, expiry::expireat, "Ends a key at a Unix time.").writes(First),
+            data("pexpireat", -3, expiry::pexpireat, "Ends a key at a Unix time in ms.").writes(First),
+            data("ttl", 2, expiry::ttl, "Returns the seconds that a key has left.").reads(First),
+            data("pttl", 2, expiry::pttl, "Returns the milliseconds that a key has left.").reads(First),
+            data("persist", 2, expiry::persist, "Takes a key's deadline away.").writes(First),
+            data("scan", -2, scan::scan, "Returns some keys, and a cursor for more.").only(OutsideBlock),
         ]),
         ("transactions", &[
             control("multi", 1, Multi, "Starts a transaction."),
             control("exec", -1, Exec, "Commits a transaction, if optional conditions hold."),
             control("discard", 1, Discard, "Drops a transaction."),
-            control("watch", -2, Watch, "Fails the next EXEC if these keys change.").reads(All).only(InOrder),
-            control("unwatch", 1, Unwatch, "Forgets the watched keys.").only(InOrder),
+            control("watch", -2, Watch, "Fails the next EXEC if these keys change.").reads(All).only(NotAsync),
+            control("unwatch", 1, Unwatch, "Forgets the watched keys.").only(NotAsync),
             data("require", -3, conditions::require, "Declines unless a test holds.").reads(First).only(InBlock),
             control("once", -2, Once, "Makes a transaction safe to resend.").writes(First).only(InBlock),
             control("outcome", -2, Outcome, "Settles how a token ended.").writes(First).only(OutsideBlock),
@@ -215,17 +213,17 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
         ]),
         ("connection", &[
             control("async", 2, Async, "Lets the next command or transaction be answered out of order."),
-            control("reset", 1, Reset, "Makes the connection as new.").only(InOrder).for_anybody(),
-            control("quit", -1, Quit, "Closes the connection.").only(InOrder).for_anybody(),
-            local("auth", -2, connection::auth, "Logs in.").only(Alone).for_anybody(),
-            local("hello", -1, connection::hello, "Chooses RESP2 or RESP3.").only(Alone).for_anybody(),
-            local("client", -2, connection::client, "Names or describes the connection.").only(Alone),
+            control("reset", 1, Reset, "Makes the connection as new.").only(NotAsync).before_login(),
+            control("quit", -1, Quit, "Closes the connection.").only(NotAsync).before_login(),
+            local("auth", -2, connection::auth, "Logs in.").only(TopLevel).before_login(),
+            local("hello", -1, connection::hello, "Chooses RESP2 or RESP3.").only(TopLevel).before_login(),
+            local("client", -2, connection::client, "Names or describes the connection.").only(TopLevel),
             local("ping", -1, connection::ping, "Returns PONG, or its argument."),
             local("echo", 2, connection::echo, "Returns its argument."),
             local("select", 2, connection::select, "Selects database 0, the only one."),
         ]),
         ("server", &[
-            data("dbsize", 1, walks::dbsize, "Counts all keys, one by one.").only(OutsideBlock),
+            data("dbsize", 1, scan::dbsize, "Counts all keys, one by one.").only(OutsideBlock),
             data("flushall", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
             data("flushdb", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
             local("info", -1, server::info, "Describes this node."),

@@ -82,7 +82,7 @@ fn work(pool: &Mutex<Pool>, host: &dyn ScriptHost) {
             done(None);
         } else {
             script.run(host);
-            script.take_seat(&seats);
+            script.take_permit(&seats);
             done(Some(script));
         }
     }

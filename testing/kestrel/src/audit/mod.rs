@@ -17,7 +17,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::try_join_all;
-use skein_client::Map;
+use skein_client::ClusterMap;
 use skein_data::ShardId;
 
 use crate::Error;
@@ -31,7 +31,12 @@ pub(crate) use source::Dump;
 use source::Source;
 
 /// Audits the whole of a run's record.
-pub(crate) fn audit(railway: &Railway, map: &Map, record: &Record, tell: Tell) -> Result<Findings, Error> {
+pub(crate) fn audit(
+    railway: &Railway,
+    map: &ClusterMap,
+    record: &Record,
+    tell: Tell,
+) -> Result<Findings, Error> {
     assert!(record.trains.iter().map(|train| train.train).eq(0..railway.trains.len()), "a record is missing");
     let keys_read = AtomicU64::new(0);
     let line = || format!("auditing: {} keys read back", count(keys_read.load(Relaxed)));

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use cpu_time::ThreadTime;
 use futures_util::future::join_all;
-use skein_client::{Client, Error as ClientError, Map};
+use skein_client::{Client, ClusterMap, Error as ClientError};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{sleep, timeout_at};
 
@@ -55,7 +55,7 @@ struct Tally {
 /// Offers this worker's part of the traffic, starting at `clock`'s zero.
 pub(crate) fn drive(
     railway: &Arc<Railway>,
-    map: &Map,
+    map: &ClusterMap,
     worker: Worker,
     clock: Clock,
     tell: Tell,

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use futures_util::future::join_all;
-use skein_client::{Client, Connection, DEFAULT_PATIENCE, Error};
+use skein_client::{Client, Connection, DEFAULT_RETRY_TIMEOUT, Error};
 use skein_data::ShardId;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -47,7 +47,9 @@ impl Pool {
             let connection = pool.connect(client, shard).await?;
             Ok(Lease { connection, pool, _vacancy: vacancy })
         };
-        timeout(DEFAULT_PATIENCE, lease).await.map_err(|_| Error::Refused("no connection is free".into()))?
+        timeout(DEFAULT_RETRY_TIMEOUT, lease)
+            .await
+            .map_err(|_| Error::Refused("no connection is free".into()))?
     }
 }
 

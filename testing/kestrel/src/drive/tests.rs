@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use skein_client::stand_in::{Response, StandIn};
+use skein_client::fake_cluster::{FakeCluster, Response};
 use skein_data::{Answer, Output};
 
 use super::*;
@@ -19,9 +19,9 @@ use crate::threads::block_on;
 const SHARDS: u16 = 4;
 
 /// A cluster that serves the riders' reads of one kind of key from a replica that stopped at its first read.
-fn stale(kind: &'static str) -> StandIn {
+fn stale(kind: &'static str) -> FakeCluster {
     let mut first_seen = HashMap::new();
-    let cluster = StandIn::start(SHARDS.into(), move |_, store, transaction| {
+    let cluster = FakeCluster::start(SHARDS.into(), move |_, store, transaction| {
         let mut answer = store.run(&transaction);
         if let (Answer::Committed(outputs), None, 1 | 2) =
             (&mut answer, &transaction.token, transaction.steps.len())
@@ -58,10 +58,10 @@ impl Lane {
     }
 }
 
-fn run_in_turn(cluster: &StandIn, traffic: Traffic) -> Findings {
+fn run_in_turn(cluster: &FakeCluster, traffic: Traffic) -> Findings {
     let target = target(cluster, SHARDS.into());
     let seeds = target.remote().config.nodes().map(|(_, node)| node.client.to_string());
-    let map = block_on(async { Ok(Map::fetch_as(seeds, None).await?) }).unwrap();
+    let map = block_on(async { Ok(ClusterMap::fetch_as(seeds, None).await?) }).unwrap();
     let railway = Arc::new(Railway::new(Plan { traffic, ..plan() }, SHARDS, 0).unwrap());
     load(&railway, &map, &Vec::from_iter(0..SHARDS), &|_| ()).unwrap();
     let record = LocalSet::new().block_on(&runtime().build().unwrap(), async {

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use skein_client::{Client, Command, Connection, Map, Reply};
+use skein_client::{Client, ClusterMap, Command, Connection, Reply};
 use skein_data::ShardId;
 use tokio::time::{sleep, timeout};
 
@@ -26,7 +26,7 @@ const BATCHES_BETWEEN_LOOKS: usize = 64;
 const LOOK_TIME: Duration = Duration::from_millis(100);
 
 /// Loads everything that lives on `shards`, except for archive that an earlier run left there.
-pub(crate) fn load(railway: &Railway, map: &Map, shards: &[ShardId], tell: Tell) -> Result<(), Error> {
+pub(crate) fn load(railway: &Railway, map: &ClusterMap, shards: &[ShardId], tell: Tell) -> Result<(), Error> {
     let pages = archived_pages(map)?..railway.plan.archive_pages();
     let pages_of = |shard: ShardId| {
         let riders = pages.start / PAGES_PER_RIDER..pages.end.div_ceil(PAGES_PER_RIDER);
@@ -61,7 +61,7 @@ pub(crate) fn load(railway: &Railway, map: &Map, shards: &[ShardId], tell: Tell)
 }
 
 /// Once every shard is loaded: leaves word for later runs of how much archive there is, and returns that.
-pub(crate) fn mark_archive(railway: &Railway, map: &Map) -> Result<u64, Error> {
+pub(crate) fn mark_archive(railway: &Railway, map: &ClusterMap) -> Result<u64, Error> {
     let (before, now) = (archived_pages(map)?, railway.plan.archive_pages());
     if now > before {
         on_shards(map, &[0], async |client, _| Ok(client.set(ARCHIVE_MARK, Name::of(now)).await?))?;
@@ -69,8 +69,8 @@ pub(crate) fn mark_archive(railway: &Railway, map: &Map) -> Result<u64, Error> {
     Ok(before.max(now) * PAGE_BYTES as u64)
 }
 
-fn archived_pages(map: &Map) -> Result<u64, Error> {
-    let client = Client::new(map.clone()).with_patience(Duration::from_secs(30));
+fn archived_pages(map: &ClusterMap) -> Result<u64, Error> {
+    let client = Client::new(map.clone()).with_retry_timeout(Duration::from_secs(30));
     block_on(async { Ok(parse(client.get(ARCHIVE_MARK).await?.as_ref()).unwrap_or(0)) })
 }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Instant;
 
-use skein_client::Map;
+use skein_client::ClusterMap;
 use skein_cluster::Target;
 
 use self::faults::FaultInjector;
@@ -33,7 +33,7 @@ pub fn bench(target: &Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> R
     plan.validate()?;
     let (cluster, injector) = (target.remote(), injector(target, plan.fault)?);
     let seeds = cluster.config.nodes().map(|(_, node)| node.client.to_string());
-    let map = block_on(async { Ok(Map::fetch_as(seeds, cluster.credentials.as_ref()).await?) })?;
+    let map = block_on(async { Ok(ClusterMap::fetch_as(seeds, cluster.credentials.as_ref()).await?) })?;
     let crew = Crew::meet(team, plan)?;
     let (worker, leads) = (crew.worker, crew.leads());
     let railway = Arc::new(Railway::new(plan.clone(), map.shards(), crew.run)?);

@@ -1,7 +1,7 @@
 //! The accounts of one run: their names, their shards, and how likely each is to be drawn.
 
 use fastrand::Rng;
-use skein_client::{Command, Map};
+use skein_client::{ClusterMap, Command};
 use skein_data::ShardId;
 
 use super::Workload;
@@ -24,7 +24,7 @@ pub(super) struct Accounts {
 
 impl Accounts {
     /// Creates the accounts, each with its opening balance.
-    pub fn load(workload: &Workload, map: &Map) -> Result<Self, Error> {
+    pub fn load(workload: &Workload, map: &ClusterMap) -> Result<Self, Error> {
         let accounts = Self::new(workload, map.shards(), |key| map.shard_of(key.as_bytes()));
         on_shards(map, &Vec::from_iter(0..map.shards()), async |client, shard| {
             for batch in batches(accounts.on(shard), KEYS_PER_BATCH) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
-use skein_client::{Client, Error as ClientError, Map, Token};
+use skein_client::{Client, ClusterMap, Error as ClientError, Token};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Plan;
@@ -40,7 +40,7 @@ pub struct Checked {
 pub(super) fn audit(
     plan: &Plan,
     accounts: &Accounts,
-    map: &Map,
+    map: &ClusterMap,
     record: &mut Record,
 ) -> Result<Checked, Error> {
     let mut checked = Checked { findings: std::mem::take(&mut record.findings), ..Checked::default() };

@@ -27,7 +27,7 @@ mod workload;
 
 use std::thread;
 
-use skein_client::Map;
+use skein_client::ClusterMap;
 use skein_cluster::{RemoteCluster, Target};
 
 use self::accounts::Accounts;
@@ -62,7 +62,7 @@ pub fn run(target: &Target, plan: &Plan, tell: Tell) -> Result<Report, Error> {
     Ok(Report::new(plan, &accounts, &record, &samples, outage.as_ref(), checked))
 }
 
-fn fetch_map(cluster: &RemoteCluster) -> Result<Map, Error> {
+fn fetch_map(cluster: &RemoteCluster) -> Result<ClusterMap, Error> {
     let seeds = cluster.config.nodes().map(|(_, node)| node.client.to_string());
-    block_on(async { Ok(Map::fetch_as(seeds, cluster.credentials.as_ref()).await?) })
+    block_on(async { Ok(ClusterMap::fetch_as(seeds, cluster.credentials.as_ref()).await?) })
 }

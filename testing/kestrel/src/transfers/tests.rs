@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use skein_client::stand_in::{Response, StandIn, Store};
+use skein_client::fake_cluster::{FakeCluster, Response, Store};
 use skein_data::{Answer, Op, Rejection, Step, TokenUse, Transaction};
 
 use super::*;
@@ -23,7 +23,7 @@ fn run_with(
     plan: &Plan,
     mut hook: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static,
 ) -> Report {
-    let cluster = StandIn::start(SHARDS, move |_, store, transaction| hook(store, transaction)).unwrap();
+    let cluster = FakeCluster::start(SHARDS, move |_, store, transaction| hook(store, transaction)).unwrap();
     run(&target(&cluster, SHARDS), plan, &|_| ()).unwrap()
 }
 

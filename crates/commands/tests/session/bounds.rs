@@ -306,7 +306,7 @@ fn a_large_result_of_a_slow_script_keeps_its_seat_until_the_session_takes_it() {
         panic!("it is slow")
     };
     script.run(&memory);
-    script.take_seat(&seats);
+    script.take_permit(&seats);
     session.slow_script_ran(id, *script);
     assert_eq!(Arc::strong_count(&seats), 2);
     assert!(matches!(session.poll_request(&memory), Some((_, Request::Run(_)))));

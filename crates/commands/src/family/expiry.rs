@@ -11,21 +11,21 @@ type Planned = Result<Shape, Error>;
 
 /// One of the four ways to write a deadline.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Notation {
+pub(super) struct ExpiryFormat {
     unit_ms: i64,
     is_unix_time: bool,
 }
 
-const EX: Notation = Notation { unit_ms: 1_000, is_unix_time: false };
-const PX: Notation = Notation { unit_ms: 1, is_unix_time: false };
-const EXAT: Notation = Notation { unit_ms: 1_000, is_unix_time: true };
-const PXAT: Notation = Notation { unit_ms: 1, is_unix_time: true };
+const EX: ExpiryFormat = ExpiryFormat { unit_ms: 1_000, is_unix_time: false };
+const PX: ExpiryFormat = ExpiryFormat { unit_ms: 1, is_unix_time: false };
+const EXAT: ExpiryFormat = ExpiryFormat { unit_ms: 1_000, is_unix_time: true };
+const PXAT: ExpiryFormat = ExpiryFormat { unit_ms: 1, is_unix_time: true };
 
-impl Notation {
+impl ExpiryFormat {
     /// The one that an option of `SET` names.
     pub fn named(option: &[u8]) -> Option<Self> {
         let all = [("EX", EX), ("PX", PX), ("EXAT", EXAT), ("PXAT", PXAT)];
-        all.into_iter().find_map(|(name, notation)| is(option, name).then_some(notation))
+        all.into_iter().find_map(|(name, format)| is(option, name).then_some(format))
     }
 
     /// Reads a deadline for a new value, which must be positive.
@@ -40,8 +40,8 @@ impl Notation {
     }
 }
 
-fn set(plan: &mut Plan, args: Args, notation: Notation, command: &'static str) -> Planned {
-    let deadline = Some(notation.read_positive(args[1], command)?);
+fn set(plan: &mut Plan, args: Args, format: ExpiryFormat, command: &'static str) -> Planned {
+    let deadline = Some(format.read_positive(args[1], command)?);
     plan.push(args[0], LifetimeOp::Set { value: value(args[2]), condition: None, deadline }.into())?;
     Ok(Shape::Ok)
 }
@@ -55,7 +55,7 @@ pub fn psetex(plan: &mut Plan, args: Args) -> Planned {
 }
 
 /// `key time [NX | XX] [GT | LT]`
-fn limit(plan: &mut Plan, args: Args, notation: Notation, command: &'static str) -> Planned {
+fn set_expiry(plan: &mut Plan, args: Args, format: ExpiryFormat, command: &'static str) -> Planned {
     const OPTIONS: [&str; 4] = ["NX", "XX", "GT", "LT"];
     if let Some(unknown) = args[2..].iter().find(|word| !OPTIONS.iter().any(|option| is(word, option))) {
         return Err(Error::UnsupportedOption(quote(unknown)));
@@ -67,24 +67,24 @@ fn limit(plan: &mut Plan, args: Args, notation: Notation, command: &'static str)
         return Err(Error::Invalid("GT and LT options at the same time are not compatible"));
     }
     let only = Only { having: (nx || xx).then_some(xx), later: (gt || lt).then_some(gt) };
-    plan.push(args[0], LifetimeOp::Limit(notation.read(args[1], command)?, only).into())?;
+    plan.push(args[0], LifetimeOp::Limit(format.read(args[1], command)?, only).into())?;
     Ok(Shape::First)
 }
 
 pub fn expire(plan: &mut Plan, args: Args) -> Planned {
-    limit(plan, args, EX, "expire")
+    set_expiry(plan, args, EX, "expire")
 }
 
 pub fn pexpire(plan: &mut Plan, args: Args) -> Planned {
-    limit(plan, args, PX, "pexpire")
+    set_expiry(plan, args, PX, "pexpire")
 }
 
 pub fn expireat(plan: &mut Plan, args: Args) -> Planned {
-    limit(plan, args, EXAT, "expireat")
+    set_expiry(plan, args, EXAT, "expireat")
 }
 
 pub fn pexpireat(plan: &mut Plan, args: Args) -> Planned {
-    limit(plan, args, PXAT, "pexpireat")
+    set_expiry(plan, args, PXAT, "pexpireat")
 }
 
 pub fn ttl(plan: &mut Plan, args: Args) -> Planned {

@@ -16,7 +16,7 @@ use crate::error::Error;
 use crate::interpreter::Work;
 use crate::limits::{MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
 use crate::plan::Plan;
-use crate::reply::{Form, Outputs, Shape, take_before};
+use crate::reply::{Outputs, ReplyFormat, Shape, take_before};
 use crate::resp::{Buffer, Protocol, Writer};
 
 /// Room for more waiting commands than this is given back when none is left.
@@ -27,21 +27,21 @@ struct Entry {
     protocol: Protocol,
     size_bytes: usize,
     /// Nothing after this entry may be merged with it, because that has been tried.
-    ends_run: bool,
+    ends_batch: bool,
 }
 
 impl Entry {
     /// The plan, if this is a transaction whose only way to be rejected is to fail.
     fn mergeable(&self) -> Option<&Plan> {
         match &self.work {
-            Work::Run(_, Form::Command(Shape::AllOrNone | Shape::Outcome)) => None,
-            Work::Run(plan, Form::Command(_)) => Some(plan).filter(|plan| !plan.walks()),
+            Work::Run(_, ReplyFormat::Command(Shape::AllOrNone | Shape::Outcome)) => None,
+            Work::Run(plan, ReplyFormat::Command(_)) => Some(plan).filter(|plan| !plan.walks()),
             _ => None,
         }
     }
 
     fn is_script(&self) -> bool {
-        matches!(self.work, Work::Run(_, Form::Command(Shape::Script)))
+        matches!(self.work, Work::Run(_, ReplyFormat::Command(Shape::Script)))
     }
 
     fn steps(&self) -> u32 {
@@ -54,7 +54,7 @@ impl Entry {
 }
 
 #[derive(Default)]
-pub(super) struct Ordered {
+pub(super) struct Pipeline {
     queue: VecDeque<Entry>,
     /// How many entries at the front the node is working on.
     running: usize,
@@ -62,13 +62,13 @@ pub(super) struct Ordered {
     watches: Watches,
 }
 
-impl Ordered {
+impl Pipeline {
     pub fn len(&self) -> usize {
         self.queue.len()
     }
 
     pub fn runs_a_block(&self) -> bool {
-        self.running > 0 && matches!(self.queue[0].work, Work::Run(_, Form::Block(_)))
+        self.running > 0 && matches!(self.queue[0].work, Work::Run(_, ReplyFormat::Block(_)))
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -80,12 +80,12 @@ impl Ordered {
     }
 
     pub fn push(&mut self, work: Work, protocol: Protocol, output: &mut Buffer) {
-        if let (Work::Say(text), true) = (&work, self.queue.is_empty()) {
+        if let (Work::Reply(text), true) = (&work, self.queue.is_empty()) {
             return output.tail().extend_from_slice(text);
         }
         let size_bytes = work.size_bytes();
         self.size_bytes += size_bytes;
-        self.queue.push_back(Entry { work, protocol, size_bytes, ends_run: false });
+        self.queue.push_back(Entry { work, protocol, size_bytes, ends_batch: false });
     }
 
     fn pop(&mut self) -> Entry {
@@ -103,22 +103,23 @@ impl Ordered {
             let entry = self.queue.front_mut()?;
             let mut out = entry.writer(output);
             match &mut entry.work {
-                Work::Say(text) | Work::Quit(text) => _ = out.raw(text),
+                Work::Reply(text) | Work::Quit(text) => _ = out.raw(text),
                 Work::Unwatch(text) => {
                     self.watches = Watches::default();
                     out.raw(text);
                 }
                 Work::FailWatch(error) => {
                     out.error(error);
-                    self.watches.spoil(error.clone().aborts());
+                    self.watches.fail(error.clone().aborts());
                 }
-                Work::Run(plan, form @ Form::Block(_)) => match std::mem::take(&mut self.watches).guard(plan)
-                {
-                    Err(error) => _ = out.error(&error),
-                    Ok(()) if plan.is_empty() => form.write_commit(&[], &mut out),
-                    Ok(()) => return Some(self.start()),
-                },
-                Work::Run(..) | Work::Draw(_) => return Some(self.start()),
+                Work::Run(plan, format @ ReplyFormat::Block(_)) => {
+                    match std::mem::take(&mut self.watches).guard(plan) {
+                        Err(error) => _ = out.error(&error),
+                        Ok(()) if plan.is_empty() => format.write_commit(&[], &mut out),
+                        Ok(()) => return Some(self.start()),
+                    }
+                }
+                Work::Run(..) | Work::Topology(_) => return Some(self.start()),
                 Work::Drop => unreachable!("the session hangs up at once"),
             }
             self.pop();
@@ -151,17 +152,20 @@ impl Ordered {
                 // A plain command is never stale, and must not share a script's fate.
                 Some(_) if entry.is_script() != of_scripts => break,
                 // Versions are read from before the transaction, and would miss its own writes.
-                Some(_) if writes && matches!(entry.work, Work::Run(_, Form::Command(Shape::Watch(_)))) => {
+                Some(_)
+                    if writes
+                        && matches!(entry.work, Work::Run(_, ReplyFormat::Command(Shape::Watch(_)))) =>
+                {
                     break;
                 }
                 Some(plan) if merged.append(plan).is_ok() => {
                     entries = index + 1;
                     writes |= plan.steps().iter().any(|step| step.op.writes());
                 }
-                None if matches!(entry.work, Work::Say(_)) => {}
+                None if matches!(entry.work, Work::Reply(_)) => {}
                 _ => break,
             }
-            if entry.ends_run {
+            if entry.ends_batch {
                 break;
             }
         }
@@ -176,18 +180,18 @@ impl Ordered {
             // The first command saw what it would have seen alone, so its failure is its answer.
             Ok(Answer::Rejected(Rejection::Failed { position, .. })) => match self.entry_at(*position) {
                 0 => self.answer_first(answer, output),
-                failed => self.queue[failed - 1].ends_run = true,
+                failed => self.queue[failed - 1].ends_batch = true,
             },
             // A refusal does not say which shard caused it, and the others' commands must not suffer.
-            _ => self.queue.iter_mut().take(entries).for_each(|entry| entry.ends_run = true),
+            _ => self.queue.iter_mut().take(entries).for_each(|entry| entry.ends_batch = true),
         }
     }
 
-    pub fn draw(&mut self, node: &dyn NodeInfo, output: &mut Buffer) {
+    pub fn write_topology(&mut self, node: &dyn NodeInfo, output: &mut Buffer) {
         self.running = 0;
         let entry = self.pop();
-        let Work::Draw(chart) = entry.work else { panic!("this request is for a transaction") };
-        chart.draw(node, &mut entry.writer(output));
+        let Work::Topology(topology) = entry.work else { panic!("this request is for a transaction") };
+        topology.write(node, &mut entry.writer(output));
     }
 
     /// The entry whose steps include `position` of the merged transaction.
@@ -202,17 +206,17 @@ impl Ordered {
 
     fn answer_first(&mut self, answer: &Result<Answer, Error>, output: &mut Buffer) {
         let entry = self.pop();
-        let Work::Run(_, form) = &entry.work else { panic!("this request is not for a transaction") };
-        match (form, answer) {
-            (Form::Command(Shape::Watch(keys)), Ok(Answer::Committed(outputs))) => {
+        let Work::Run(_, format) = &entry.work else { panic!("this request is not for a transaction") };
+        match (format, answer) {
+            (ReplyFormat::Command(Shape::Watch(keys)), Ok(Answer::Committed(outputs))) => {
                 self.watches.note(keys, outputs)
             }
-            (Form::Command(Shape::Watch(_)), _) => {
-                self.watches.spoil(Error::TryAgain("a WATCH was refused; start again from WATCH".into()));
+            (ReplyFormat::Command(Shape::Watch(_)), _) => {
+                self.watches.fail(Error::TryAgain("a WATCH was refused; start again from WATCH".into()));
             }
             _ => {}
         }
-        form.write(answer, &mut entry.writer(output));
+        format.write(answer, &mut entry.writer(output));
     }
 
     fn answer_merged(&mut self, entries: usize, mut outputs: Outputs, output: &mut Buffer) {
@@ -221,12 +225,12 @@ impl Ordered {
             let entry = self.pop();
             end += entry.steps();
             let own = take_before(&mut outputs, end);
-            if let Work::Run(_, Form::Command(Shape::Watch(keys))) = &entry.work {
+            if let Work::Run(_, ReplyFormat::Command(Shape::Watch(keys))) = &entry.work {
                 self.watches.note(keys, own);
             }
             match &entry.work {
-                Work::Run(_, form) => form.write_commit(own, &mut entry.writer(output)),
-                Work::Say(text) => _ = entry.writer(output).raw(text),
+                Work::Run(_, format) => format.write_commit(own, &mut entry.writer(output)),
+                Work::Reply(text) => _ = entry.writer(output).raw(text),
                 _ => unreachable!("nothing else is merged"),
             }
         }

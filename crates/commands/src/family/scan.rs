@@ -10,7 +10,7 @@ use crate::plan::{Plan, integer, is, value};
 use crate::reply::Shape;
 
 /// A larger `COUNT` counts as this.
-const MAX_NAMES: i64 = 2_000;
+const MAX_COUNT: i64 = 2_000;
 
 pub(super) struct ScanOptions {
     pub cursor: u64,
@@ -28,7 +28,7 @@ impl ScanOptions {
             match *pair {
                 [option, count] if is(option, "COUNT") => match integer(count)? {
                     ..=0 => return Err(Error::Syntax),
-                    count => options.count = count.min(MAX_NAMES) as u32,
+                    count => options.count = count.min(MAX_COUNT) as u32,
                 },
                 [option, pattern] if is(option, "MATCH") && pattern.len() > MAX_PATTERN_BYTES => {
                     return Err(Error::Invalid("pattern is too large: the limit is 256 bytes"));

@@ -68,7 +68,7 @@ pub enum Health {
 type Hook = Box<dyn FnMut(usize, &mut Store, Transaction) -> Response + Send>;
 
 /// The running stand-in. It stops when it is dropped.
-pub struct StandIn {
+pub struct FakeCluster {
     shared: Arc<Shared>,
     health: watch::Sender<Vec<Health>>,
 }
@@ -79,7 +79,7 @@ struct Shared {
     state: Mutex<(Store, Hook)>,
 }
 
-impl StandIn {
+impl FakeCluster {
     /// Starts `shards` shards, each led by its first replica. `hook` gets a node's number with each transaction.
     pub fn start(
         shards: usize,
@@ -207,7 +207,7 @@ impl ScriptHost for Node {
 
 impl NodeInfo for Node {
     fn id(&self) -> &str {
-        "stand-in"
+        "fake-cluster"
     }
 
     fn role(&self) -> &str {

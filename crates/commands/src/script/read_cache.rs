@@ -10,9 +10,9 @@ use skein_data::{Cost, Key, Record, ShardTime, Space, Value};
 use super::ScriptHost;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Knowledge {
+pub(super) struct ReadCache {
     /// Clients choose the keys, so this is no hash table.
-    keys: BTreeMap<Key, Known>,
+    keys: BTreeMap<Key, CachedKey>,
     /// How many answers it has learned from.
     answers: u32,
     /// One of them has left some records out.
@@ -26,7 +26,7 @@ pub(super) struct Knowledge {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Known {
+struct CachedKey {
     record: Option<Record>,
     pages: BTreeMap<Key, Option<Record>>,
     /// The size of the pages that came with all answers.
@@ -45,8 +45,8 @@ pub(super) struct Progress {
     pub stuck_at: Option<Key>,
 }
 
-impl Knowledge {
-    pub fn learn(&mut self, snapshots: Box<[Snapshot]>) -> Progress {
+impl ReadCache {
+    pub fn insert(&mut self, snapshots: Box<[Snapshot]>) -> Progress {
         let mut progress = Progress::default();
         self.answers += 1;
         for snapshot in snapshots {
@@ -62,8 +62,10 @@ impl Knowledge {
                 if key.space == Space::Data {
                     let (time, answer) = (snapshot.time, self.answers);
                     let fetched_bytes = self.keys.get(&key).map_or(0, |old| old.fetched_bytes);
-                    self.keys
-                        .insert(key, Known { record, pages: BTreeMap::new(), fetched_bytes, time, answer });
+                    self.keys.insert(
+                        key,
+                        CachedKey { record, pages: BTreeMap::new(), fetched_bytes, time, answer },
+                    );
                 } else if let Some(owner) = self.keys.get_mut(&Key::data(key.owner())) {
                     owner.fetched_bytes += Cost::of(&key, record.as_ref()).bytes;
                     owner.pages.insert(key, record);
@@ -81,7 +83,7 @@ impl Knowledge {
     /// Whether it has already taken more to fetch parts of this hash than to fetch all of it. Each round brings all the pages
     /// that the script has used so far, so one that finds them one by one would otherwise fetch a quadratic amount.
     pub fn is_better_fetched_whole(&self, key: &Key) -> bool {
-        let Some(Known { record: Some(Record { value: Value::Hash(hash), .. }), fetched_bytes, .. }) =
+        let Some(CachedKey { record: Some(Record { value: Value::Hash(hash), .. }), fetched_bytes, .. }) =
             self.keys.get(key)
         else {
             return false;
@@ -94,9 +96,9 @@ impl Knowledge {
     }
 
     /// The source for one run: this, and under it the node's own store.
-    pub fn over<'a>(&'a self, host: &'a dyn ScriptHost) -> Layers<'a> {
-        Layers {
-            knowledge: self,
+    pub fn over<'a>(&'a self, host: &'a dyn ScriptHost) -> LayeredSource<'a> {
+        LayeredSource {
+            read_cache: self,
             host,
             is_confirmed: true.into(),
             has_missed: false.into(),
@@ -105,15 +107,15 @@ impl Knowledge {
     }
 }
 
-pub(super) struct Layers<'a> {
-    knowledge: &'a Knowledge,
+pub(super) struct LayeredSource<'a> {
+    read_cache: &'a ReadCache,
     host: &'a dyn ScriptHost,
     is_confirmed: Cell<bool>,
     has_missed: Cell<bool>,
     has_used_store: Cell<bool>,
 }
 
-impl Layers<'_> {
+impl LayeredSource<'_> {
     /// Whether all that it has shown came with the last answer, and so held at one instant during the request.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed.get()
@@ -129,13 +131,13 @@ impl Layers<'_> {
     }
 }
 
-impl Source for Layers<'_> {
+impl Source for LayeredSource<'_> {
     fn lookup(&self, key: &Key) -> Option<Option<Record>> {
-        let Knowledge { keys, answers, .. } = self.knowledge;
+        let ReadCache { keys, answers, .. } = self.read_cache;
         let (found, answer) = match keys.get(key) {
             Some(known) => (Some(known.record.clone()), Some(known.answer)),
             None if key.space == Space::Data => {
-                let stored = (!self.knowledge.ignores_store).then(|| self.host.stored(key)).flatten();
+                let stored = (!self.read_cache.ignores_store).then(|| self.host.stored(key)).flatten();
                 self.has_used_store.update(|so_far| so_far || stored.is_some());
                 (stored, None)
             }
@@ -152,6 +154,6 @@ impl Source for Layers<'_> {
     }
 
     fn time(&self, key: &Key) -> Option<ShardTime> {
-        self.knowledge.keys.get(key).map(|known| known.time)
+        self.read_cache.keys.get(key).map(|known| known.time)
     }
 }
