@@ -8,14 +8,14 @@ use skein_data::{Key, Op, Part, Record, Space, View};
 use skein_env::mpsc;
 use skein_env::thread;
 use skein_protocol::{Checkpoint, Delivery, Index};
-use skein_storage::{Error, Skipped, Staged, Writer};
+use skein_storage::{Error, Skipped, StagedSnapshot, Writer};
 
 use super::{ForceApply, PREFETCHED_PARTS, Store};
 use crate::Event;
 
 /// No client waits for this thread, so it lets work gather instead of being woken for every block. A replica
-/// that does wait for it cuts the nap short, and so does a full batch.
-const NAP: Duration = Duration::from_millis(32);
+/// that does wait for it cuts the batching delay short, and so does a full batch.
+const BATCHING_DELAY: Duration = Duration::from_millis(32);
 
 /// More would save no time, and the leader keeps their writes in memory meanwhile.
 pub(super) const FULL_BATCH: usize = 192;
@@ -26,7 +26,7 @@ const DIRTY_BYTES: u64 = 128 << 20;
 pub(super) enum Job {
     Apply(Index, Vec<Delivery>),
     Checkpoint(Checkpoint),
-    Install(Staged),
+    Install(StagedSnapshot),
 }
 
 /// The store as a batch of deliveries sees it. Nobody has fetched a follower's keys, and one read after another is
@@ -103,6 +103,6 @@ pub(super) fn run(store: &Store, mut writer: Writer, force_apply: &ForceApply, j
                 }
             }
         }
-        thread::park_timeout(NAP);
+        thread::park_timeout(BATCHING_DELAY);
     }
 }

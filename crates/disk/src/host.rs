@@ -13,7 +13,7 @@ use skein_protocol::{
 use skein_storage::Error;
 
 use crate::reads::Reads;
-use crate::{DiskSpace, Repairing};
+use crate::{DiskSpace, RepairState};
 
 /// A [`Stream`] that stands still for this long fails. A snapshot is then begun again, with another peer.
 pub const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -93,7 +93,7 @@ pub struct DiskState {
     /// Free space.
     pub space: DiskSpace,
     /// Scrubs and repairs.
-    pub repairing: Repairing,
+    pub repair: RepairState,
     /// How long a save has taken lately.
     pub save_us: AtomicU64,
     /// How many transactions the store has applied since the start.
@@ -118,8 +118,8 @@ pub enum Event {
     /// A snapshot has been installed, or its transfer has failed.
     Snapshot(Option<Checkpoint>),
     /// A peer's message whose keys have been fetched from the disk.
-    Warmed(NodeId, Message),
-    /// The timetable has been read.
+    Prefetched(NodeId, Message),
+    /// The expiry index has been read.
     Due {
         /// Its entries that are due.
         due: Vec<Due>,
@@ -140,7 +140,7 @@ impl Event {
             Self::DiskFull(is_full) => replica.set_disk_full(is_full),
             Self::ReadsStuck(are_stuck) => replica.set_reads_stuck(are_stuck),
             Self::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
-            Self::Warmed(from, message) => replica.handle_message(from, message),
+            Self::Prefetched(from, message) => replica.handle_message(from, message),
             Self::Due { due, has_deadlines } => replica.handle_due(due, has_deadlines),
             Self::Walked(id, walked) => replica.handle_walked(id, walked),
         }

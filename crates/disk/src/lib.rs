@@ -10,16 +10,16 @@ mod applier;
 mod discard;
 mod host;
 mod load;
+mod log_writer;
 mod mismatch;
+mod prefetcher;
 mod quarantine;
 mod reads;
 mod repair;
 mod replace;
-mod saver;
+mod scanner;
 mod snapshot;
 mod space;
-mod walker;
-mod warmer;
 
 use std::io;
 use std::sync::Arc;
@@ -35,12 +35,12 @@ use self::applier::Job;
 pub use self::host::{DiskState, Event, Host, STREAM_TIMEOUT, Stream, Transfer};
 pub use self::load::load;
 pub use self::mismatch::ForceApply;
+pub use self::prefetcher::Prefetcher;
 pub use self::quarantine::ORIGIN_NOTE;
-pub use self::repair::Repairing;
-use self::repair::{patiently, patiently_until};
+pub use self::repair::RepairState;
+use self::repair::{retry_on_damage, retry_on_damage_until};
+use self::scanner::Scan;
 pub use self::space::DiskSpace;
-use self::walker::Scan;
-pub use self::warmer::Warmer;
 
 /// How many parts' keys are brought into the processor's cache together: enough to overlap the misses, and few enough
 /// to stay there until they are used.
@@ -75,7 +75,9 @@ impl Store {
 
     /// Returns the record's size, unless it is still damaged at `until_us`.
     fn warm(&self, key: &Key, until_us: u64) -> Option<usize> {
-        patiently_until(&self.node, until_us, || self.node.state().reads.count(|| self.reader.warm(key)))
+        retry_on_damage_until(&self.node, until_us, || {
+            self.node.state().reads.count(|| self.reader.warm(key))
+        })
     }
 
     fn get_if_cached(&self, key: &Key) -> Result<Option<Record>, Skipped> {
@@ -83,7 +85,7 @@ impl Store {
     }
 
     /// Waits for the disk, but not for a repair. It counts as a [read](reads) that a request waits for.
-    fn get_if_sound(&self, key: &Key) -> Result<Option<Record>, Skipped> {
+    fn get_if_intact(&self, key: &Key) -> Result<Option<Record>, Skipped> {
         let found = self.node.state().reads.count(|| self.reader.get_if_small(key));
         found.unwrap_or_else(|error| self.node.halt(error))
     }
@@ -91,7 +93,7 @@ impl Store {
 
 impl View for Store {
     fn get(&self, key: &Key) -> Option<Record> {
-        patiently(&self.node, || self.reader.get(key))
+        retry_on_damage(&self.node, || self.reader.get(key))
     }
 
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
@@ -139,22 +141,22 @@ impl Disk {
         let (view, folder) = (store.clone(), dir.clone());
         thread::Builder::new()
             .name("quarantine".into())
-            .spawn(move || quarantine::tend(&view.node, &folder, &view.reader))?;
+            .spawn(move || quarantine::run(&view.node, &folder, &view.reader))?;
         let view = store.clone();
         let watcher = thread::Builder::new()
             .name("disk-space".into())
             .spawn(move || space::run(&view.node, reserve, &view.reader))?;
         let (node, (saves, save_queue)) = (node.clone(), mpsc::channel());
         thread::Builder::new()
-            .name("saver".into())
-            .spawn(move || saver::run(&node, log, &save_queue, watcher.thread()))?;
+            .name("log-writer".into())
+            .spawn(move || log_writer::run(&node, log, &save_queue, watcher.thread()))?;
         let (jobs, job_queue) = mpsc::channel();
         let view = store.clone();
         let applier = thread::Builder::new()
             .name("applier".into())
             .spawn(move || applier::run(&view, writer, &force_apply, &job_queue))?;
-        let (view, (scans, scan_queue)) = (store.clone(), mpsc::sync_channel(walker::MAX_SCANS));
-        thread::Builder::new().name("walker".into()).spawn(move || walker::run(&view, &scan_queue))?;
+        let (view, (scans, scan_queue)) = (store.clone(), mpsc::sync_channel(scanner::MAX_SCANS));
+        thread::Builder::new().name("scanner".into()).spawn(move || scanner::run(&view, &scan_queue))?;
         Ok(Self {
             store,
             dir: dir.clone(),
@@ -168,8 +170,8 @@ impl Disk {
     }
 
     /// Starts the threads that fetch requests' records.
-    pub fn start_warmer(&self) -> io::Result<Warmer> {
-        Warmer::start(self.store.clone())
+    pub fn start_prefetcher(&self) -> io::Result<Prefetcher> {
+        Prefetcher::start(self.store.clone())
     }
 
     /// How much of the log the store shows.
@@ -180,7 +182,7 @@ impl Disk {
     /// Starts the work that `effect` asks of the disk, or gives it back if it asks for none.
     pub fn carry_out(&mut self, effect: Effect) -> Option<Effect> {
         match effect {
-            Effect::Save(save) => self.saves.send(save).expect("the saver outlives the event loop"),
+            Effect::Save(save) => self.saves.send(save).expect("the log writer outlives the event loop"),
             Effect::Apply { index, deliveries } => self.apply(index, deliveries),
             Effect::Checkpoint(checkpoint) => self.give(Job::Checkpoint(checkpoint)),
             Effect::FetchSnapshot { from, origin, beyond, tail, is_whole } => {
@@ -194,7 +196,7 @@ impl Disk {
     }
 
     /// Has what was given to the store applied without delay.
-    pub fn hurry(&mut self) {
+    pub fn wake_applier(&mut self) {
         self.gathered = 0;
         self.applier.unpark();
     }
@@ -203,7 +205,7 @@ impl Disk {
         self.gathered += deliveries.len();
         self.give(Job::Apply(index, deliveries));
         if self.gathered >= applier::FULL_BATCH {
-            self.hurry();
+            self.wake_applier();
         }
     }
 
@@ -234,7 +236,7 @@ pub fn serve(
     stream: Box<dyn Stream>,
 ) -> io::Result<()> {
     match transfer {
-        Transfer::Snapshot(origin) => snapshot::lend(node, reader, origin, stream),
+        Transfer::Snapshot(origin) => snapshot::send(node, reader, origin, stream),
         Transfer::Repair(origin) => repair::answer(node, reader, from, origin, stream)?,
     }
     Ok(())

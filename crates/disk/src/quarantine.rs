@@ -22,7 +22,7 @@ const ROUND: Duration = Duration::from_millis(200);
 const FIRST_ROUNDS: Duration = Duration::from_millis(10);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 
-pub(super) fn tend(node: &Arc<dyn Host>, dir: &DataDir, reader: &Reader) {
+pub(super) fn run(node: &Arc<dyn Host>, dir: &DataDir, reader: &Reader) {
     let mut settled = None;
     loop {
         // An operator may give a running node a new origin.

@@ -38,7 +38,7 @@ const MAX_REPLY_BYTES: usize = 8 * MAX_PATCH_BYTES;
 
 /// What these threads and the others tell each other.
 #[derive(Default)]
-pub struct Repairing {
+pub struct RepairState {
     /// What the scrub has read.
     pub scrubbed_bytes: AtomicU64,
     /// The tables that have been written anew.
@@ -52,7 +52,7 @@ pub struct Repairing {
     thread: OnceLock<Thread>,
 }
 
-impl Repairing {
+impl RepairState {
     pub(super) fn wake(&self) {
         self.thread.get().into_iter().for_each(Thread::unpark);
     }
@@ -68,12 +68,12 @@ pub(super) fn start(node: &Arc<dyn Host>, reader: &Reader) -> io::Result<()> {
 
 /// Makes a read of the store, and again if damage has to be repaired first. If that cannot be done the node
 /// restarts with another store.
-pub(super) fn patiently<T>(node: &Arc<dyn Host>, read: impl Fn() -> Result<T, Error>) -> T {
-    patiently_until(node, u64::MAX, read).expect("that time never comes")
+pub(super) fn retry_on_damage<T>(node: &Arc<dyn Host>, read: impl Fn() -> Result<T, Error>) -> T {
+    retry_on_damage_until(node, u64::MAX, read).expect("that time never comes")
 }
 
 /// The same, but it gives up if the damage is still there at `until_us`.
-pub(super) fn patiently_until<T>(
+pub(super) fn retry_on_damage_until<T>(
     node: &Arc<dyn Host>,
     until_us: u64,
     read: impl Fn() -> Result<T, Error>,
@@ -82,8 +82,8 @@ pub(super) fn patiently_until<T>(
         match read() {
             Ok(found) => return Some(found),
             Err(Error::Damaged { .. }) => {
-                node.state().repairing.is_awaited.store(true, Relaxed);
-                node.state().repairing.wake();
+                node.state().repair.is_awaited.store(true, Relaxed);
+                node.state().repair.wake();
                 if node.now_us() >= until_us {
                     return None;
                 }
@@ -98,14 +98,14 @@ fn scrub(node: &Arc<dyn Host>, reader: &Reader) {
     loop {
         thread::sleep(SCRUB_PAUSE);
         while let Some(bytes) = reader.scrub(SCRUB_BYTES_PER_S) {
-            node.state().repairing.scrubbed_bytes.fetch_add(bytes, Relaxed);
+            node.state().repair.scrubbed_bytes.fetch_add(bytes, Relaxed);
         }
     }
 }
 
 fn repair(node: &Arc<dyn Host>, reader: &Reader) {
-    let Repairing { repaired_tables, fetched_bytes, stalled_ranges, is_awaited, thread, .. } =
-        &node.state().repairing;
+    let RepairState { repaired_tables, fetched_bytes, stalled_ranges, is_awaited, thread, .. } =
+        &node.state().repair;
     thread.get_or_init(thread::current);
     let peers = node.peers();
     let (mut told, mut first_peer, mut missing_since) = (Vec::new(), 0, None);
@@ -179,8 +179,8 @@ fn origin(node: &Arc<dyn Host>) -> Option<Origin> {
 fn ask(node: &Arc<dyn Host>, peer: NodeId, request: &[u8]) -> io::Result<Vec<u8>> {
     let origin = origin(node).ok_or(io::ErrorKind::NotConnected)?;
     let mut stream = node.clone().dial(peer, Transfer::Repair(origin))?;
-    write_parcel(&mut stream, request)?;
-    let reply = read_parcel(&mut stream, MAX_REPLY_BYTES)?;
+    write_frame(&mut stream, request)?;
+    let reply = read_frame(&mut stream, MAX_REPLY_BYTES)?;
     if self::origin(node) == Some(origin) { Ok(reply) } else { Err(io::ErrorKind::NotConnected.into()) }
 }
 
@@ -192,12 +192,16 @@ pub(crate) fn answer(
     theirs: Origin,
     mut stream: Box<dyn Stream>,
 ) -> io::Result<()> {
-    let is_kin = move |node: &Arc<dyn Host>| from.shard == node.me().shard && origin(node) == Some(theirs);
+    let has_same_origin =
+        move |node: &Arc<dyn Host>| from.shard == node.me().shard && origin(node) == Some(theirs);
     let answer = move || {
-        let request = read_parcel(&mut stream, MAX_REQUEST_BYTES)?;
+        let request = read_frame(&mut stream, MAX_REQUEST_BYTES)?;
         // An operator may give a running node a new origin.
-        match is_kin(&node).then(|| reader.answer_repair(&request)).filter(|_| is_kin(&node)) {
-            Some(reply) => write_parcel(&mut stream, &reply),
+        match has_same_origin(&node)
+            .then(|| reader.answer_repair(&request))
+            .filter(|_| has_same_origin(&node))
+        {
+            Some(reply) => write_frame(&mut stream, &reply),
             None => Ok(()),
         }
     };
@@ -205,11 +209,11 @@ pub(crate) fn answer(
 }
 
 /// A length of four bytes, and then that many bytes.
-fn write_parcel(stream: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
+fn write_frame(stream: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
     stream.write_all(&[&(bytes.len() as u32).to_le_bytes(), bytes].concat())
 }
 
-fn read_parcel(stream: &mut impl Read, most_bytes: usize) -> io::Result<Vec<u8>> {
+fn read_frame(stream: &mut impl Read, most_bytes: usize) -> io::Result<Vec<u8>> {
     let (mut length, mut bytes) = ([0; 4], Vec::new());
     stream.read_exact(&mut length)?;
     let length = u32::from_le_bytes(length) as usize;

@@ -1,8 +1,8 @@
 //! Replacing a store that cannot be [repaired](crate::repair) by a peer's snapshot.
 //!
 //! A replica that is stuck on damage falls behind, and its peers soon no longer have the range as it needs it. But their
-//! whole stores will do, and its own log is sound. So it copies a snapshot and keeps the log. It forgets no ack and no
-//! promise, and never counts as a lost disk: any number of replicas may do this at once, and one sound peer is enough.
+//! whole stores will do, and its own log is intact. So it copies a snapshot and keeps the log. It forgets no ack and no
+//! promise, and never counts as a lost disk: any number of replicas may do this at once, and one intact peer is enough.
 //!
 //! The read that waits cannot be answered from the new store, nor can it be called off. So the snapshot is saved as the
 //! store for the next start, and the process restarts.

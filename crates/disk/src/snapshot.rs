@@ -9,7 +9,7 @@ use skein_env::sync::Mutex;
 use skein_env::thread;
 use skein_env::time::{Duration, Instant};
 use skein_protocol::{Index, NodeId, Origin, Position};
-use skein_storage::{DataDir, Error, Reader, Staged};
+use skein_storage::{DataDir, Error, Reader, StagedSnapshot};
 
 use super::{Job, Store};
 use crate::{Event, Host, Stream, Transfer, discard};
@@ -98,51 +98,51 @@ pub(super) fn stage(
     reader: &Reader,
     from: NodeId,
     origin: Option<Origin>,
-) -> Result<Staged, Error> {
-    let stock = reader.stock();
-    reader.stage(ask(node, from, origin, stock.checksums())?, stock)
+) -> Result<StagedSnapshot, Error> {
+    let local_tables = reader.local_tables();
+    reader.stage(ask(node, from, origin, local_tables.checksums())?, local_tables)
 }
 
-/// Asks a peer for its snapshot, without the tables that are `in_stock`.
+/// Asks a peer for its snapshot, without the tables that are `already_held`.
 pub(super) fn ask(
     node: &Arc<dyn Host>,
     from: NodeId,
     origin: Option<Origin>,
-    in_stock: HashSet<u128>,
+    already_held: HashSet<u128>,
 ) -> Result<Box<dyn Stream>, Error> {
     let mut stream = node.clone().dial(from, Transfer::Snapshot(origin)).map_err(Error::Transfer)?;
-    write_stock(&mut stream, in_stock).map_err(Error::Transfer)?;
+    write_local_tables(&mut stream, already_held).map_err(Error::Transfer)?;
     Ok(stream)
 }
 
 /// Sends this node's last checkpoint to a peer that asked for it, if their disks have the same `origin`.
-pub(crate) fn lend(node: Arc<dyn Host>, reader: Reader, origin: Option<Origin>, mut stream: Box<dyn Stream>) {
+pub(crate) fn send(node: Arc<dyn Host>, reader: Reader, origin: Option<Origin>, mut stream: Box<dyn Stream>) {
     if node.status().is_none_or(|status| status.origin != origin) {
         return;
     }
     node.clone().spawn_blocking(Box::new(move || {
         let export = || {
-            let in_stock = read_stock(&mut stream).map_err(Error::Transfer)?;
-            reader.export(stream, in_stock, BYTES_PER_S)
+            let already_held = read_local_tables(&mut stream).map_err(Error::Transfer)?;
+            reader.export(stream, already_held, BYTES_PER_S)
         };
         match export() {
             Ok(checkpoint) => tracing::info!(index = checkpoint.position.index, "sent a snapshot"),
             Err(error @ Error::Transfer(_)) => tracing::warn!("{error}"),
             // The repair thread reports each damaged table once, however often a peer asks for it.
-            Err(Error::Damaged { .. }) => node.state().repairing.wake(),
+            Err(Error::Damaged { .. }) => node.state().repair.wake(),
             Err(error) => node.end(error),
         }
     }));
 }
 
 /// The receiver begins by naming the tables that it has.
-fn write_stock(stream: &mut impl Write, checksums: HashSet<u128>) -> io::Result<()> {
+fn write_local_tables(stream: &mut impl Write, checksums: HashSet<u128>) -> io::Result<()> {
     let count = u16::try_from(checksums.len()).unwrap_or(u16::MAX);
     let checksums = checksums.into_iter().take(count.into()).flat_map(u128::to_le_bytes);
     stream.write_all(&count.to_le_bytes().into_iter().chain(checksums).collect::<Vec<_>>())
 }
 
-fn read_stock(stream: &mut impl Read) -> io::Result<HashSet<u128>> {
+fn read_local_tables(stream: &mut impl Read) -> io::Result<HashSet<u128>> {
     let mut count = [0; 2];
     stream.read_exact(&mut count)?;
     let mut checksums = vec![[0; 16]; u16::from_le_bytes(count).into()];

@@ -11,7 +11,7 @@ use skein_storage::{Reader, Reserve};
 
 use crate::{Event, Host};
 
-/// The saver asks for a review sooner when it writes much.
+/// The log writer asks for a review sooner when it writes much.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
 /// Reclaiming goes on for this long after the disk has room again, for the operator is probably still deleting.

@@ -68,9 +68,9 @@ impl EventLoop {
         poller: Poller,
         inbox: Inbox<Mail>,
     ) -> io::Result<()> {
-        let warmer = disk.start_warmer()?;
-        let links = Links::new(node.clone(), warmer.clone(), poller.registry()?)?;
-        let frontend = node.frontends.first_frontend(node, &warmer, &poller)?;
+        let prefetcher = disk.start_prefetcher()?;
+        let links = Links::new(node.clone(), prefetcher.clone(), poller.registry()?)?;
+        let frontend = node.frontends.first_frontend(node, &prefetcher, &poller)?;
         let (leaders_found_us, publish_us) = (u64::MAX, 0);
         let event_loop = Self {
             node: node.clone(),
@@ -112,7 +112,7 @@ impl EventLoop {
         self.publish(now_us);
         let mut store_us = u64::MAX;
         if self.replica.awaits_store() {
-            self.disk.hurry();
+            self.disk.wake_applier();
             store_us = now_us + STORE_POLL_US;
         }
         let is_saturated = |shard| self.replica.is_saturated(shard);

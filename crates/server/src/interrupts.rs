@@ -1,8 +1,8 @@
 //! Keeping the event loop off the cores that take the machine's interrupts.
 //!
 //! A disk with one queue sends all its interrupts to one core, which under load leaves that core little more than half of
-//! its speed. The scheduler counts it as a whole one, and even draws the event loop there: the interrupt wakes the saver,
-//! and the saver wakes the loop. A busy loop then never sleeps again, so it stays, and its line grows.
+//! its speed. The scheduler counts it as a whole one, and even draws the event loop there: the interrupt wakes the log writer,
+//! and the log writer wakes the loop. A busy loop then never sleeps again, so it stays, and its line grows.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! One Skein node: the protocol's [`Replica`](skein_protocol::Replica), given sockets, disks and clocks.
 //!
 //! ```text
-//!  clients ◀──▶ frontends ◀─┐                       ┌─▶ saver (skein_disk)    the log: one durable write at a time
+//!  clients ◀──▶ frontends ◀─┐                       ┌─▶ log writer (skein_disk)    the log: one durable write at a time
 //!                       ├──▶ event_loop ────────┤
 //!  peers ◀───▶ net ◀────┘    (owns the replica) └─▶ applier (skein_disk)  the store: deliveries and checkpoints
 //!

@@ -31,7 +31,7 @@ use crate::label::{Label, Owner};
 use crate::{Log, Quarantine, Reader, Writer, files, store};
 
 /// The version of everything in the folder, and of snapshots.
-pub(crate) const FORMAT: u32 = 6;
+pub(crate) const FORMAT: u32 = 7;
 
 const IDENTITY: &str = "identity";
 const LOG: &str = "log";

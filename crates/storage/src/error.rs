@@ -14,7 +14,7 @@ pub enum Error {
         /// What is wrong with it.
         what: String,
     },
-    /// A file is sound, but is not part of this node's data. [Quarantine](crate::DataDir::mark_foreign) the data and
+    /// A file is intact, but is not part of this node's data. [Quarantine](crate::DataDir::mark_foreign) the data and
     /// rebuild from peers.
     #[error(
         "{path} does not belong here ({what}); this node must quarantine its data and rebuild from its peers"
@@ -25,7 +25,7 @@ pub enum Error {
         /// Whose it is.
         what: String,
     },
-    /// Part of a table cannot be read. The rest of the store is sound, and the same call works again after a
+    /// Part of a table cannot be read. The rest of the store is intact, and the same call works again after a
     /// [repair](crate::Reader::repair).
     #[error("{path} is damaged ({what}); this node must repair that range from a peer")]
     Damaged {

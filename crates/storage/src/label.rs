@@ -7,8 +7,8 @@
 //! | --- | --- |
 //! | The log's list of segments | it names this cluster, shard and node |
 //! | A segment | it names the same copy as that list, and its own number |
-//! | The store's layout | it names the same copy as the log, and [the same history](Label::check_store) |
-//! | A table | it has the random salt that the layout lists for it. It may have been written by a peer |
+//! | The store's manifest | it names the same copy as the log, and [the same history](Label::check_store) |
+//! | A table | it has the random salt that the manifest lists for it. It may have been written by a peer |
 //! | A snapshot | it names this cluster and shard, and the origin that the log has saved |
 //! | A note | it names this cluster, shard and node |
 //!

@@ -13,7 +13,7 @@
 //! the node moves both to its [`Quarantine`], and its peers send it a snapshot. It does the same after [`Error::Foreign`], for
 //! every file says which cluster, shard and origin it belongs to.
 //!
-//! This is the store's interface. Tables, runs and merges do not show in it.
+//! This is the store's interface. Tables, runs and compactions do not show in it.
 //!
 //! | To | Call |
 //! | --- | --- |
@@ -41,4 +41,6 @@ pub use error::Error;
 pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};
 pub use reserve::Reserve;
-pub use store::{Direction, MAX_PATCH_BYTES, Pinned, Reader, Repairs, Skipped, Staged, Stock, Writer};
+pub use store::{
+    Direction, LocalTables, MAX_PATCH_BYTES, Pinned, Reader, Repairs, Skipped, StagedSnapshot, Writer,
+};

@@ -28,7 +28,7 @@ fn save_base(dir: &DataDir, index: u64) {
     let (hard, base) =
         (HardState { clock: 7, ..HardState::default() }, Position { index, ..Position::default() });
     let save = Save::new(hard, base, base, Vec::new(), true);
-    load(dir).and_then(|mut loaded| loaded.log.save(&save)).expect("the folder is sound");
+    load(dir).and_then(|mut loaded| loaded.log.save(&save)).expect("the folder is intact");
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn a_folder_marked_as_damaged_is_emptied_once() {
 /// Every file under `folder`, with its contents.
 #[test]
 fn an_obsolete_folder_keeps_its_hard_state_even_if_a_crash_interrupts_the_discarding() {
-    for lost in [None, Some("store/layout"), Some("store")] {
+    for lost in [None, Some("store/manifest"), Some("store")] {
         let folder = TempDir::new().unwrap();
         let dir = open(folder.path());
         save_base(&dir, 5);
@@ -120,7 +120,7 @@ fn each_damaged_copy_is_quarantined_untouched_beside_the_earlier_ones() {
     let (dir, mut damaged) = (open(folder.path()), Vec::new());
     for _ in 0..3 {
         save_base(&dir, 1);
-        // As if the layout were an old one, which does not list the newest table.
+        // As if the manifest were an old one, which does not list the newest table.
         fs::write(folder.path().join("store/00000099.table"), "rows").unwrap();
         damaged.push(contents(folder.path()));
         assert!(matches!(load(&dir), Err(Error::Corrupt { .. })));

@@ -92,7 +92,7 @@ fn copy(from: &Path, to: &Path) {
 
 #[test]
 fn any_file_of_anybody_else_is_caught_and_kept() {
-    let singles = ["store", "store/layout", "table", "log", "log/segments", "log/00000000.segment"];
+    let singles = ["store", "store/manifest", "table", "log", "log/segments", "log/00000000.segment"];
     // The last is a copy that this very node once had.
     for who in STRANGERS.into_iter().chain([SIBLING, OWN]) {
         let other = Node::new(who);
@@ -106,7 +106,7 @@ fn any_file_of_anybody_else_is_caught_and_kept() {
             node.dir.mark_foreign().unwrap();
             assert_eq!(node.load().unwrap().checkpoint, Checkpoint::default());
             node.dir.quarantine().release().unwrap();
-            assert!(node.path("quarantine/1.foreign/store/layout").exists());
+            assert!(node.path("quarantine/1.foreign/store/manifest").exists());
         }
     }
 }

@@ -35,12 +35,12 @@ fn volumes_that_are_mounted_under_running_nodes_are_not_written_to() {
         fs::rename(&data, data.with_extension("hidden")).unwrap();
         fs::rename(cluster.aside(id), data).unwrap();
     }
-    let layouts = || SHARD.map(|id| fs::read(cluster.local.data_dir(id).join("store/layout")).unwrap());
-    let real = layouts();
+    let manifests = || SHARD.map(|id| fs::read(cluster.local.data_dir(id).join("store/manifest")).unwrap());
+    let real = manifests();
     // Enough for new segments and tables.
     let value = || std::iter::repeat_with(fastrand::alphanumeric).take(100_000).collect::<String>();
     (0..100).for_each(|key| assert_eq!(cluster.ask("s0a", &[format!("SET {key} {}", value())]), ok()));
-    assert!(layouts() == real, "a stand-in has listed its tables in the real folder");
+    assert!(manifests() == real, "a stand-in has listed its tables in the real folder");
     for id in SHARD {
         cluster.wait_until_status_says(&format!("{id} does not run on the folder that is now at"));
     }

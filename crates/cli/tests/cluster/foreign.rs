@@ -10,12 +10,12 @@ use crate::harness::{Cluster, eventually, ok, skein, succeeds, text};
 /// Has every replica of the shard save a checkpoint under its present ballot.
 fn checkpoint(cluster: &Cluster, shard: u16) {
     let ids = cluster.replicas(shard);
-    let layout = |id: &String| fs::read(cluster.local.data_dir(id).join("store/layout")).unwrap();
-    let before = ids.each_ref().map(layout);
+    let manifest = |id: &String| fs::read(cluster.local.data_dir(id).join("store/manifest")).unwrap();
+    let before = ids.each_ref().map(manifest);
     let write = format!("SET {} {}", cluster.key(shard, "filler"), "x".repeat(100_000));
     eventually("a checkpoint", || {
         assert_eq!(cluster.ask(&ids[0], &[&write]), ok());
-        ids.iter().zip(&before).all(|(id, before)| layout(id) != *before)
+        ids.iter().zip(&before).all(|(id, before)| manifest(id) != *before)
     });
 }
 

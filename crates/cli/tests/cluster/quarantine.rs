@@ -27,15 +27,15 @@ pub fn archive() -> Cluster {
 pub fn archive_on(cluster: Cluster) -> Cluster {
     fill_archive(&cluster);
     for id in cluster.ids() {
-        wait_for_merges(&cluster, id);
+        wait_for_compactions(&cluster, id);
         cluster.fault(Fault::Restart, id);
         cluster.wait_until(ClusterStatus::is_whole);
     }
-    cluster.ids().into_iter().for_each(|id| wait_for_merges(&cluster, id));
+    cluster.ids().into_iter().for_each(|id| wait_for_compactions(&cluster, id));
     cluster
 }
 
-fn wait_for_merges(cluster: &Cluster, id: &str) {
+fn wait_for_compactions(cluster: &Cluster, id: &str) {
     eventually("the store to come to rest", || {
         let before = tables(&cluster.local.data_dir(id));
         sleep(Duration::from_millis(500));
@@ -222,7 +222,7 @@ fn a_copy_from_before_an_unsafe_recovery_is_left_to_the_operator() {
 fn a_running_node_that_no_peer_can_repair_keeps_its_copy() {
     let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 1);
     fill_archive(&cluster);
-    wait_for_merges(&cluster, "s0a");
+    wait_for_compactions(&cluster, "s0a");
     let damage = Damage::new(&cluster, "s0a", 1, |_, value| vec![value]);
     assert!(cluster.connect("s0a").call("GET past:1").map_or(true, |answer| answer.is_error("TRYAGAIN")));
     eventually("the quarantine", || damage.copy().exists());

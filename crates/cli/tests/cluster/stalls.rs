@@ -68,7 +68,7 @@ fn a_leader_whose_reads_hang_gives_way_although_it_can_save() {
     cluster.make_leader("s0a");
     // So many keys are fetched by this thread, whatever the system has cached.
     let keys: Vec<_> = (0..ARCHIVE_KEYS).map(|number| format!("past:{number}")).collect();
-    let hang = Hang::of_reads(&cluster, "s0a", "bulk-warmer");
+    let hang = Hang::of_reads(&cluster, "s0a", "bulk-prefetcher");
     let reply = cluster.ask("s0b", &[format!("EXISTS {}", keys.join(" "))]);
     assert_eq!(reply, Reply::Integer(ARCHIVE_KEYS as i64));
     cluster.wait_until_stalled("s0a", "its store has stalled");
@@ -83,7 +83,7 @@ fn reads_count_as_hung_although_other_requests_go_on() {
     cluster.make_leader("s0a");
     let keys: Vec<_> = (0..ARCHIVE_KEYS).map(|number| format!("past:{number}")).collect();
     let load = cluster.load();
-    let hang = Hang::of_reads(&cluster, "s0a", "bulk-warmer");
+    let hang = Hang::of_reads(&cluster, "s0a", "bulk-prefetcher");
     let reply = cluster.ask("s0b", &[format!("EXISTS {}", keys.join(" "))]);
     assert_eq!(reply, Reply::Integer(ARCHIVE_KEYS as i64));
     cluster.wait_until_stalled("s0a", "its store has stalled");

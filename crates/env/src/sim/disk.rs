@@ -19,15 +19,15 @@ pub type Tally = BTreeMap<&'static str, u64>;
 
 /// The chance of each fault, at each call that it can strike.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Chances {
+pub struct FaultRates {
     /// The process is killed, the power fails or a sync does.
     pub crash: f64,
     /// The next few calls find no room.
     pub full: f64,
     /// A write to a table is reported done, but is lost or lands elsewhere.
-    pub stray_in_tables: f64,
+    pub misdirected_in_tables: f64,
     /// The same for the other files of the log and the store.
-    pub stray_elsewhere: f64,
+    pub misdirected_elsewhere: f64,
     /// A read fails once.
     pub read_error: f64,
     /// What is read is not in the page cache.
@@ -60,12 +60,12 @@ pub struct Disk {
 
 pub(crate) struct State {
     pub image: Image,
-    chances: Chances,
+    chances: FaultRates,
     tally: Tally,
     /// Once the process has crashed, nothing more reaches the disk.
     has_crashed: bool,
     has_failed_sync: bool,
-    has_betrayed_log: bool,
+    has_lost_log_writes: bool,
     /// How many more calls find no room.
     full_for: u32,
     /// What its files may take, while another program has the rest.
@@ -82,11 +82,11 @@ impl Disk {
     pub fn new(root: impl Into<PathBuf>, seed: u64) -> Arc<Self> {
         let state = State {
             image: Image::new(),
-            chances: Chances::default(),
+            chances: FaultRates::default(),
             tally: Tally::new(),
             has_crashed: false,
             has_failed_sync: false,
-            has_betrayed_log: false,
+            has_lost_log_writes: false,
             full_for: 0,
             quota_bytes: None,
             hang: None,
@@ -131,12 +131,12 @@ impl Disk {
     }
 
     /// The chances of its faults.
-    pub fn chances(&self) -> Chances {
+    pub fn fault_rates(&self) -> FaultRates {
         self.state().chances
     }
 
     /// Changes them. What faults have done stays.
-    pub fn set_chances(&self, chances: Chances) {
+    pub fn set_fault_rates(&self, chances: FaultRates) {
         let state = &mut *self.state();
         (state.chances, state.full_for) = (chances, 0);
     }
@@ -198,8 +198,8 @@ impl Disk {
     }
 
     /// Whether a write to the log has gone astray.
-    pub fn has_betrayed_log(&self) -> bool {
-        self.state().has_betrayed_log
+    pub fn has_lost_log_writes(&self) -> bool {
+        self.state().has_lost_log_writes
     }
 
     /// Adds to its tally.
@@ -308,15 +308,15 @@ impl State {
         }
         let is_in = |part: &str| path.iter().any(|name| name == part);
         let chance = match path.extension() {
-            Some(extension) if extension == "table" => self.chances.stray_in_tables,
-            _ if is_in("log") || is_in("store") => self.chances.stray_elsewhere,
+            Some(extension) if extension == "table" => self.chances.misdirected_in_tables,
+            _ if is_in("log") || is_in("store") => self.chances.misdirected_elsewhere,
             _ => 0.0,
         };
         if self.rng.f64() >= chance {
             self.put(inode, bytes, offset);
             return Ok(());
         }
-        self.has_betrayed_log |= is_in("log");
+        self.has_lost_log_writes |= is_in("log");
         self.image.change(inode, Change::SetLength(length));
         if self.rng.bool() {
             self.count("lost write", 1);

@@ -13,5 +13,5 @@ pub(crate) mod scheduler;
 #[cfg(test)]
 mod tests;
 
-pub use self::disk::{Chances, Disk, Fill, Hang, Tally};
+pub use self::disk::{Disk, FaultRates, Fill, Hang, Tally};
 pub use self::scheduler::{Process, Simulation, is_active};

@@ -6,7 +6,7 @@ use std::thread;
 
 use parking_lot::Mutex;
 use skein_commands::SlowScript;
-use skein_disk::Warmer;
+use skein_disk::Prefetcher;
 use skein_protocol::{Refusal, Ticket};
 use skein_trust::Channel;
 
@@ -76,19 +76,24 @@ impl Frontends {
     }
 
     /// Makes the frontend that shares the event loop's thread. It must be made before anything else is called.
-    pub fn first_frontend(&self, node: &Arc<Node>, warmer: &Warmer, poller: &Poller) -> io::Result<Frontend> {
+    pub fn first_frontend(
+        &self,
+        node: &Arc<Node>,
+        prefetcher: &Prefetcher,
+        poller: &Poller,
+    ) -> io::Result<Frontend> {
         let (mailbox, inbox) = poller.mailbox();
         self.handles[0].mailbox.get_or_init(|| mailbox);
-        Ok(Frontend::new(0, node.clone(), warmer.clone(), poller.registry()?, inbox))
+        Ok(Frontend::new(0, node.clone(), prefetcher.clone(), poller.registry()?, inbox))
     }
 
     /// Starts a thread for the frontend with this number, unless it runs already.
-    pub(super) fn open(&self, number: usize, node: &Arc<Node>, warmer: &Warmer) -> io::Result<()> {
+    pub(super) fn open(&self, number: usize, node: &Arc<Node>, prefetcher: &Prefetcher) -> io::Result<()> {
         let _alone = self.opening.lock();
         if self.handles[number].mailbox.get().is_none() {
             let poller = Poller::new()?;
             let (mailbox, inbox) = poller.mailbox();
-            let frontend = Frontend::new(number, node.clone(), warmer.clone(), poller.registry()?, inbox);
+            let frontend = Frontend::new(number, node.clone(), prefetcher.clone(), poller.registry()?, inbox);
             poller.spawn(format!("frontend-{number}"), node.clone(), frontend)?;
             self.handles[number].mailbox.get_or_init(|| mailbox);
         }

@@ -22,7 +22,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use skein_commands::SlowScript;
 use skein_commands::script::Attempt;
 use skein_data::Answer;
-use skein_disk::Warmer;
+use skein_disk::Prefetcher;
 use skein_protocol::{Prepared, Refusal, Ticket};
 use skein_trust::Channel;
 
@@ -81,7 +81,7 @@ pub(crate) struct Frontend {
     node: Arc<Node>,
     clients: Clients,
     sampler: Sampler,
-    warmer: Warmer,
+    prefetcher: Prefetcher,
     inbox: Inbox<FrontendMail>,
     /// When its load was last weighed, the processor time that it had used by then, and what came out.
     weighed_us: u64,
@@ -115,7 +115,7 @@ impl Frontend {
     fn new(
         number: usize,
         node: Arc<Node>,
-        warmer: Warmer,
+        prefetcher: Prefetcher,
         registry: mio::Registry,
         inbox: Inbox<FrontendMail>,
     ) -> Self {
@@ -123,7 +123,7 @@ impl Frontend {
             number,
             clients: Clients::new(number, node.clone(), registry),
             sampler: Sampler::default(),
-            warmer,
+            prefetcher,
             inbox,
             weighed_us: node.clock.monotonic_us(),
             weighed_cpu_us: 0,
@@ -206,7 +206,7 @@ impl Frontend {
             self.clients.reply(ticket, Err(Refusal::Overloaded), now_us);
         }
         requests.iter().for_each(|(_, request)| request.encode());
-        self.warmer.pass_requests(requests);
+        self.prefetcher.pass_requests(requests);
     }
 
     fn part_from_flood(&mut self) {
@@ -237,7 +237,7 @@ impl Frontend {
             return;
         }
         let frontends = &self.node.frontends;
-        match frontends.open(to, &self.node, &self.warmer) {
+        match frontends.open(to, &self.node, &self.prefetcher) {
             Ok(()) => {
                 let movers = self.clients.hand_over(keys, to);
                 frontends.post(to, FrontendMail::Moved(movers));

@@ -165,17 +165,17 @@ fn counters(node: &Node, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sa
         (
             "skein_scrubbed_bytes",
             "Bytes of tables verified in the background.",
-            node.disk.repairing.scrubbed_bytes.load(Relaxed),
+            node.disk.repair.scrubbed_bytes.load(Relaxed),
         ),
         (
             "skein_tables_repaired",
             "Damaged tables that were replaced.",
-            node.disk.repairing.repaired_tables.load(Relaxed),
+            node.disk.repair.repaired_tables.load(Relaxed),
         ),
         (
             "skein_repair_fetched_bytes",
             "Bytes fetched from peers for that.",
-            node.disk.repairing.fetched_bytes.load(Relaxed),
+            node.disk.repair.fetched_bytes.load(Relaxed),
         ),
         ("skein_clients_dropped", "Clients that did not log in, stalled or held too much.", clients.dropped),
         ("skein_clients_moved", "Connections handed from one thread to another.", clients.moved),

@@ -28,7 +28,7 @@ const LAGGING_BLOCKS: u64 = 5_000;
 /// Such syncs leave little of a wait of 50 ms.
 const SLOW_SAVE_US: u64 = 25_000;
 
-/// Merging tables needs room in proportion to the store.
+/// Compaction needs room in proportion to the store.
 const LEAST_FREE_BYTES: u64 = 1 << 30;
 const LEAST_FREE_SHARE_OF_STORE: u64 = 4;
 
@@ -210,7 +210,7 @@ fn of_machine(node: &Node, folder: &DataFolder, findings: &Findings) -> Vec<Conc
         );
     }
     if findings.damaged_tables > 0 {
-        let ranges = node.disk.repairing.stalled_ranges.load(Relaxed);
+        let ranges = node.disk.repair.stalled_ranges.load(Relaxed);
         let advice = match ranges {
             0 => {
                 "it serves the rest, and repairs them from its peers; check that those are up, and check its disk"

@@ -131,7 +131,7 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
         disk_free_bytes: findings.disk_free_bytes,
         quarantined: findings.quarantined.iter().map(|copy| copy.path.display().to_string()).collect(),
         damaged_tables: findings.damaged_tables,
-        repaired_tables: node.disk.repairing.repaired_tables.load(Relaxed),
+        repaired_tables: node.disk.repair.repaired_tables.load(Relaxed),
         recent: findings.recent,
         followers: findings.followers,
         concerns: findings.concerns,

@@ -31,7 +31,7 @@ impl Node {
     }
 
     /// This node's own period, within a quarter of the `usual` one. A shard's replicas have the same log, and with the
-    /// same period they would all flush and merge at once, when the shard needs only two of them to be quick.
+    /// same period they would all flush and compact at once, when the shard needs only two of them to be quick.
     fn stagger(&self, usual: u64) -> u64 {
         let ordinal = u64::from(self.me.shard) * self.config.replicas() as u64 + u64::from(self.me.replica);
         // Steps of 0.618 of the way round keep any few neighbours far apart.

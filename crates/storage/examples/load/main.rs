@@ -114,7 +114,7 @@ fn main() -> Outcome<()> {
 fn node(args: &Args, path: &Path, gate: &Barrier) -> Outcome<Times> {
     let Loaded { log, reader, writer, .. } = load(args, path)?;
     let mut shard = Shard::load(reader, writer, args.riders, args.archive_mib << 20)?;
-    // Merges that the loading began should not count against the bookings.
+    // Compactions that the loading began should not count against the bookings.
     thread::sleep(Duration::from_secs(if args.riders > 0 { 5 } else { 0 }));
     gate.wait();
     let end = Instant::now() + Duration::from_secs(args.seconds);

@@ -1,4 +1,4 @@
-//! A replica on a faulty disk, which does what a node does, beside a peer on a sound one.
+//! A replica on a faulty disk, which does what a node does, beside a peer on an intact one.
 //!
 //! After every start its log must be as its last save left it, or the save that was under way, and its store must be
 //! exactly at a checkpoint no older than the last one reported. Every read must be right or fail. It may give up its
@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use skein_env::sim::{Chances, Disk, Tally};
+use skein_env::sim::{Disk, FaultRates, Tally};
 use skein_protocol::{Ballot, Block, HardState, Save, Stored};
 
 use super::workload::{History, checkpoint, position, writes_in};
@@ -88,23 +88,23 @@ pub fn run(seed: u64) -> Tally {
     let mut rng = Rng::with_seed(seed);
     let is_deceitful = rng.u8(..3) > 0;
     let mut chance = |most: f64, applies: bool| if applies && rng.bool() { most * rng.f64() } else { 0.0 };
-    let chances = Chances {
+    let chances = FaultRates {
         crash: chance(0.01, true) + chance(0.03, !is_deceitful),
         full: chance(0.01, true),
-        stray_in_tables: chance(0.01, is_deceitful) * chance(2.0, true),
-        stray_elsewhere: chance(0.03, is_deceitful) * chance(1.0, true),
+        misdirected_in_tables: chance(0.01, is_deceitful) * chance(2.0, true),
+        misdirected_elsewhere: chance(0.03, is_deceitful) * chance(1.0, true),
         read_error: chance(0.001, is_deceitful),
         uncached: 0.0,
     };
     let rot = chance(0.1, is_deceitful) + chance(0.1, is_deceitful);
-    let [disk, sound_disk] = ["/faulty", "/sound"].map(|root| Disk::new(root, seed));
-    disk.set_chances(chances);
+    let [disk, intact_disk] = ["/faulty", "/intact"].map(|root| Disk::new(root, seed));
+    disk.set_fault_rates(chances);
     disk.mount();
-    sound_disk.mount();
+    intact_disk.mount();
     let mut replica = Replica {
         disk,
         history: History::new(BLOCKS, &mut rng),
-        peer: Process::start(&open(&sound_disk).unwrap(), 1 << 20).unwrap().0,
+        peer: Process::start(&open(&intact_disk).unwrap(), 1 << 20).unwrap().0,
         memory_bytes: rng.choice([0, 1 << 20]).unwrap(),
         rng,
         rot,
@@ -116,7 +116,7 @@ pub fn run(seed: u64) -> Tally {
     };
     for start in 0.. {
         if start == FAULTY_STARTS {
-            replica.disk.set_chances(Chances::default());
+            replica.disk.set_fault_rates(FaultRates::default());
             replica.rot = 0.0;
         }
         let outcome = replica.live();
@@ -172,7 +172,7 @@ impl Replica {
             // No log can tell that from an earlier crash. It is why a replica asks its peers before it takes part.
             let (found, saved) = (stored.hard.clock, self.stored().hard.clock);
             assert!(
-                self.disk.has_betrayed_log(),
+                self.disk.has_lost_log_writes(),
                 "the log ends with save {found}, not {saved}, after {:?}",
                 self.disk.take_tally()
             );
@@ -256,16 +256,17 @@ impl Replica {
     }
 
     fn install(&mut self, process: &mut Process) -> Result<(), Error> {
-        let (stock, mut bytes) = (process.reader.stock(), Vec::new());
-        let index = self.peer.reader.export(&mut bytes, stock.checksums(), u64::MAX).unwrap().position.index;
-        let staged = process.reader.stage(&bytes[..], stock)?;
+        let (local_tables, mut bytes) = (process.reader.local_tables(), Vec::new());
+        let index =
+            self.peer.reader.export(&mut bytes, local_tables.checksums(), u64::MAX).unwrap().position.index;
+        let staged = process.reader.stage(&bytes[..], local_tables)?;
         process.writer.install(staged)?;
         (process.applied, process.asked, process.durable) = (index, index, index);
         self.count("snapshot installed", 1);
         self.square_log(process)
     }
 
-    /// The peer has checkpoints and merges of its own, and is now ahead and now behind.
+    /// The peer has checkpoints and compactions of its own, and is now ahead and now behind.
     fn advance_peer(&mut self, up_to: u64) {
         while self.peer.applied < up_to.min(self.history.end()) {
             self.peer.apply(&self.history.blocks[self.peer.applied as usize]);

@@ -44,23 +44,23 @@ pub(super) struct Body<Blocks = Vec<Block>> {
 }
 
 impl Body {
-    /// Reads the body of a sound [`Frame`].
+    /// Reads the body of an intact [`Frame`].
     pub fn decode(packed: &[u8]) -> Option<Self> {
         postcard::from_bytes(compression::unpack(packed, &mut Buffer::new())?).ok()
     }
 }
 
-/// A frame whose header is sound. Its body may not be.
+/// A frame whose header is intact. Its body may not be.
 pub(super) struct Frame {
     pub header: Header,
     /// The room that it takes.
     pub bytes: usize,
-    pub body: Result<Vec<u8>, Flaw>,
+    pub body: Result<Vec<u8>, DecodeError>,
 }
 
 /// Why a header or a body cannot be read.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Flaw {
+pub(super) enum DecodeError {
     /// It was never written, or only in part, or has been written over.
     Incomplete,
     Damaged,
@@ -98,9 +98,11 @@ pub(super) fn encode<'a>(
 }
 
 /// The frame that `pages` begin with.
-pub(super) fn decode(pages: &[u8], salt: u64) -> Result<Frame, Flaw> {
-    let flaw = |bytes| if sector::is_damaged(pages, bytes, salt) { Flaw::Damaged } else { Flaw::Incomplete };
-    let head = pages.get(..HEADER_BYTES).ok_or(Flaw::Incomplete)?;
+pub(super) fn decode(pages: &[u8], salt: u64) -> Result<Frame, DecodeError> {
+    let defect = |bytes| {
+        if sector::is_damaged(pages, bytes, salt) { DecodeError::Damaged } else { DecodeError::Incomplete }
+    };
+    let head = pages.get(..HEADER_BYTES).ok_or(DecodeError::Incomplete)?;
     let words: [u64; WORDS] = std::array::from_fn(|at| u64::from_le_bytes(head.as_chunks().0[at]));
     let [
         magic,
@@ -115,13 +117,13 @@ pub(super) fn decode(pages: &[u8], salt: u64) -> Result<Frame, Flaw> {
         checksum,
     ] = words;
     if magic != MAGIC || checksum != xxh3_64_with_seed(&head[..HEADER_BYTES - 8], salt) {
-        return Err(flaw(HEADER_BYTES));
+        return Err(defect(HEADER_BYTES));
     }
     let header = Header { number, is_edit: is_edit != 0, first_edit, end_edit, base_index, last_index };
     let content_bytes = HEADER_BYTES + length as usize;
     let mut body = sector::content(pages, content_bytes);
     body.drain(..HEADER_BYTES.min(body.len()));
     let body =
-        if xxh3_64_with_seed(&body, salt) == body_checksum { Ok(body) } else { Err(flaw(content_bytes)) };
+        if xxh3_64_with_seed(&body, salt) == body_checksum { Ok(body) } else { Err(defect(content_bytes)) };
     Ok(Frame { header, bytes: sector::room_for(content_bytes), body })
 }

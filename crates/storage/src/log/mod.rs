@@ -11,7 +11,6 @@
 //! frame says which edits are needed to put the log together again (see [`recover`]). A segment that holds
 //! none of those is reused, so a replica that saves nothing but its clock does not fill its disk.
 
-mod filling;
 mod frame;
 mod pool;
 mod recover;
@@ -19,6 +18,7 @@ mod sector;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod zero_fill;
 
 use std::collections::VecDeque;
 use std::io;
@@ -74,9 +74,9 @@ impl Log {
         let (pool, mut segments) = Pool::open(folder, owner)?;
         let found = recover::recover(folder, &pool.label.get(), pool.salt(), &mut segments)?;
         pool.label.set_origin(found.stored.hard.origin);
-        let strays = pool.strays()?;
-        strays.iter().try_for_each(|stray| recover::check_stray(stray, pool.salt(), found.newest))?;
-        strays.iter().for_each(|stray| files::remove(stray));
+        let orphans = pool.orphans()?;
+        orphans.iter().try_for_each(|orphan| recover::check_orphan(orphan, pool.salt(), found.newest))?;
+        orphans.iter().for_each(|orphan| files::remove(orphan));
         // The next save may have the same blocks, and if it is torn too, supply just the sectors that this one lacks.
         for &(at, offset) in &found.torn {
             segments[at].write(offset, Pages::default().get(files::PAGE_BYTES))?;

@@ -12,8 +12,8 @@ use skein_env::fs;
 use skein_env::thread::{self, JoinHandle};
 use skein_env::time::{Duration, Instant};
 
-use super::filling::Filling;
 use super::segment::Segment;
+use super::zero_fill::ZeroFill;
 use crate::files::Pages;
 use crate::label::{Label, OwnLabel, Owner};
 use crate::{Error, files};
@@ -47,8 +47,8 @@ pub(super) struct Pool {
     next_number: u64,
     spares: Vec<Segment>,
     /// The one change to the list that is under way. It yields the segment that it made, if any.
-    chore: Option<JoinHandle<Result<Option<Segment>, Error>>>,
-    filling: Filling,
+    job: Option<JoinHandle<Result<Option<Segment>, Error>>>,
+    zero_fill: ZeroFill,
     failed_at: Option<Instant>,
 }
 
@@ -83,18 +83,18 @@ impl Pool {
             label: OwnLabel::new(list.label.clone()),
             list,
             spares: Vec::new(),
-            chore: None,
-            filling: Filling::default(),
+            job: None,
+            zero_fill: ZeroFill::default(),
             failed_at: None,
         };
         Ok((pool, segments))
     }
 
     /// The segments that exist and are not listed, as a crash may leave them. They must be removed before the first save.
-    pub fn strays(&self) -> Result<Vec<PathBuf>, Error> {
+    pub fn orphans(&self) -> Result<Vec<PathBuf>, Error> {
         let numbers = files::numbers(&self.folder)?.into_iter();
-        let strays = numbers.filter(|number| !self.list.sizes.contains_key(number));
-        Ok(strays
+        let orphans = numbers.filter(|number| !self.list.sizes.contains_key(number));
+        Ok(orphans
             .map(|number| Segment::path(&self.folder, number))
             .filter(|path| fs::metadata(path).is_ok())
             .collect())
@@ -106,7 +106,7 @@ impl Pool {
 
     /// A spare, if one is ready.
     pub fn take(&mut self) -> Option<Segment> {
-        self.finish_chore();
+        self.finish_job();
         self.spares.pop()
     }
 
@@ -118,9 +118,9 @@ impl Pool {
     /// Starts making a spare if there is none, or removing some if there are too many. `saved_bytes` have
     /// just been written to the log.
     pub fn expect_demand(&mut self, saved_bytes: u64) {
-        self.filling.pay(saved_bytes);
-        self.finish_chore();
-        if self.chore.is_some() || self.failed_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_FAILURE) {
+        self.zero_fill.pay(saved_bytes);
+        self.finish_job();
+        if self.job.is_some() || self.failed_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_FAILURE) {
             return;
         }
         self.spares.sort_unstable_by_key(Segment::bytes);
@@ -133,23 +133,23 @@ impl Pool {
 
     /// Starts removing all spares but the smallest.
     pub fn release_spares(&mut self) {
-        self.finish_chore();
-        if self.spares.len() > 1 && self.chore.is_some() {
+        self.finish_job();
+        if self.spares.len() > 1 && self.job.is_some() {
             // A segment is being filled in step with the log, which may now all but stand still.
-            self.filling.hurry();
+            self.zero_fill.unthrottle();
         } else if self.spares.len() > 1 {
             self.spares.sort_unstable_by_key(|spare| std::cmp::Reverse(spare.bytes()));
             self.shrink(self.spares.len() - 1);
         }
     }
 
-    /// Waits for the chore, so that a test does not depend on its speed.
+    /// Waits for the job, so that a test does not depend on its speed.
     #[cfg(test)]
     pub fn settle(&mut self) {
-        self.filling.hurry();
-        while self.chore.is_some() {
+        self.zero_fill.unthrottle();
+        while self.job.is_some() {
             thread::sleep(Duration::from_millis(1));
-            self.finish_chore();
+            self.finish_job();
         }
     }
 
@@ -161,12 +161,12 @@ impl Pool {
         let (number, mut list) = (self.next_number, self.list_to_save());
         let bytes = (FIRST_SEGMENT_BYTES << list.sizes.len().min(16)).min(MAX_SEGMENT_BYTES);
         self.next_number += 1;
-        self.filling = Filling::default();
-        let filling = self.filling.clone();
-        self.start_chore(move |folder| {
+        self.zero_fill = ZeroFill::default();
+        let zero_fill = self.zero_fill.clone();
+        self.start_job(move |folder| {
             list.sizes.insert(number, bytes);
             let made = Segment::create(folder, number, &list.label).and_then(|mut segment| {
-                filling.fill(&mut segment, bytes)?;
+                zero_fill.fill(&mut segment, bytes)?;
                 files::sync_folder(folder)?;
                 list.save(folder).map(|()| Some(segment))
             });
@@ -182,24 +182,24 @@ impl Pool {
         let numbers: Vec<_> = self.spares.drain(..count).map(|spare| spare.number()).collect();
         self.list.sizes.retain(|listed, _| !numbers.contains(listed));
         let list = self.list_to_save();
-        self.start_chore(move |folder| {
+        self.start_job(move |folder| {
             list.save(folder)?;
             numbers.into_iter().for_each(|number| files::remove(&Segment::path(folder, number)));
             Ok(None)
         });
     }
 
-    fn start_chore(&mut self, chore: impl FnOnce(&Path) -> Result<Option<Segment>, Error> + Send + 'static) {
+    fn start_job(&mut self, job: impl FnOnce(&Path) -> Result<Option<Segment>, Error> + Send + 'static) {
         let folder = self.folder.clone();
-        match thread::Builder::new().name("log-pool".into()).spawn(move || chore(&folder)) {
-            Ok(thread) => self.chore = Some(thread),
+        match thread::Builder::new().name("log-pool".into()).spawn(move || job(&folder)) {
+            Ok(thread) => self.job = Some(thread),
             Err(source) => self.fail(&Error::Io { path: self.folder.clone(), source }),
         }
     }
 
-    fn finish_chore(&mut self) {
-        let Some(thread) = self.chore.take_if(|thread| thread.is_finished()) else { return };
-        match thread.join().expect("a chore does not panic") {
+    fn finish_job(&mut self) {
+        let Some(thread) = self.job.take_if(|thread| thread.is_finished()) else { return };
+        match thread.join().expect("a job does not panic") {
             Ok(None) => {}
             Ok(Some(segment)) => {
                 self.list.sizes.insert(segment.number(), segment.bytes());
@@ -209,7 +209,7 @@ impl Pool {
         }
     }
 
-    /// Nothing saved depends on a chore. If the disk is really full or broken, a save will find out.
+    /// Nothing saved depends on a job. If the disk is really full or broken, a save will find out.
     fn fail(&mut self, error: &Error) {
         if self.failed_at.replace(Instant::now()).is_none() {
             tracing::warn!(%error, "cannot prepare the log's next segment; saves will be slower");
@@ -219,9 +219,9 @@ impl Pool {
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        self.filling.hurry();
+        self.zero_fill.unthrottle();
         // Whoever opens the folder next must have it alone.
-        if let Some(thread) = self.chore.take() {
+        if let Some(thread) = self.job.take() {
             drop(thread.join());
         }
     }

@@ -1,6 +1,6 @@
 //! Puts the log together from its frames, and tells a torn tail from damage.
 //!
-//! Every page of every segment is looked at. The sound frame with the highest number is the log's end.
+//! Every page of every segment is looked at. The intact frame with the highest number is the log's end.
 //! Saves happen one at a time, so only the frame right after it can have been torn by a crash; that one was
 //! never acknowledged, and is ignored. A trace of any later frame, or the lack of any edit that the end
 //! depends on, is damage. So is a damaged [`sector`](super::sector) where that next frame is or would begin, for it may
@@ -14,7 +14,7 @@ use std::path::Path;
 
 use skein_protocol::Stored;
 
-use super::frame::{self, Body, Flaw, Frame, Header};
+use super::frame::{self, Body, DecodeError, Frame, Header};
 use super::segment::Segment;
 use crate::Error;
 use crate::files::PAGE_BYTES;
@@ -33,7 +33,7 @@ pub(super) struct Recovered {
     pub torn: Vec<(usize, u64)>,
 }
 
-/// A sound frame.
+/// An intact frame.
 struct Found {
     header: Header,
     body: Body,
@@ -43,9 +43,9 @@ struct Found {
 
 /// The frames found so far.
 #[derive(Default)]
-struct Survey {
+struct FrameScan {
     /// By their numbers.
-    sound: BTreeMap<u64, Found>,
+    intact: BTreeMap<u64, Found>,
     /// The highest number in any header, whatever the state of its body.
     highest_number: u64,
     /// The numbers of the frames whose bodies are damaged.
@@ -63,26 +63,26 @@ pub(super) fn recover(
     salt: u64,
     segments: &mut [Segment],
 ) -> Result<Recovered, Error> {
-    let mut survey = Survey::default();
+    let mut found_frames = FrameScan::default();
     for (at, segment) in segments.iter_mut().enumerate() {
         let path = Segment::path(folder, segment.number());
         let bytes = segment.read(label)?;
-        segment.end_edit = survey.scan(&bytes, salt, at).map_err(|what| Error::corrupt(&path, what))?;
+        segment.end_edit = found_frames.scan(&bytes, salt, at).map_err(|what| Error::corrupt(&path, what))?;
     }
-    survey.replay().map_err(|what| Error::corrupt(folder, what))
+    found_frames.replay().map_err(|what| Error::corrupt(folder, what))
 }
 
 /// Fails if a segment that the pool does not list holds a frame after the log's end. Then the list is an old one.
-pub(super) fn check_stray(path: &Path, salt: u64, newest: Header) -> Result<(), Error> {
-    let mut survey = Survey::default();
-    survey.scan(&Segment::read_file(path)?.1, salt, 0).map_err(|what| Error::corrupt(path, what))?;
-    if survey.highest_number > newest.number {
+pub(super) fn check_orphan(path: &Path, salt: u64, newest: Header) -> Result<(), Error> {
+    let mut found_frames = FrameScan::default();
+    found_frames.scan(&Segment::read_file(path)?.1, salt, 0).map_err(|what| Error::corrupt(path, what))?;
+    if found_frames.highest_number > newest.number {
         return Err(Error::corrupt(path, "it is in use, and not on the list of segments"));
     }
     Ok(())
 }
 
-impl Survey {
+impl FrameScan {
     /// Collects a segment's frames. Returns a number above that of all its edits.
     fn scan(&mut self, bytes: &[u8], salt: u64, segment_at: usize) -> Result<u64, String> {
         let (mut offset, mut end_edit) = (0, 0);
@@ -98,14 +98,14 @@ impl Survey {
             let number = header.number;
             let body = Body::decode(&body).ok_or_else(|| format!("frame {number} makes no sense"))?;
             let found = Found { header, body, segment_at, end_offset: offset as u64 };
-            if self.sound.insert(number, found).is_some() {
+            if self.intact.insert(number, found).is_some() {
                 return Err(format!("frame {number} is there twice"));
             }
         }
         Ok(end_edit)
     }
 
-    /// The header, the size and the body of the frame at `offset`, if it is sound. Otherwise it notes what is there.
+    /// The header, the size and the body of the frame at `offset`, if it is intact. Otherwise it notes what is there.
     fn read(
         &mut self,
         bytes: &[u8],
@@ -114,22 +114,22 @@ impl Survey {
         offset: usize,
     ) -> Option<(Header, usize, Vec<u8>)> {
         let frame = frame::decode(&bytes[offset..], salt);
-        if matches!(frame, Err(Flaw::Damaged)) {
+        if matches!(frame, Err(DecodeError::Damaged)) {
             self.damaged_headers.push((segment_at, offset as u64));
         }
         let Frame { header, bytes, body } = frame.ok()?;
         self.highest_number = self.highest_number.max(header.number);
-        if body == Err(Flaw::Damaged) {
+        if body == Err(DecodeError::Damaged) {
             self.damaged_bodies.insert(header.number);
         }
-        if body == Err(Flaw::Incomplete) {
+        if body == Err(DecodeError::Incomplete) {
             self.incomplete.push((header.number, (segment_at, offset as u64)));
         }
         Some((header, bytes, body.ok()?))
     }
 
     fn replay(self) -> Result<Recovered, String> {
-        let (_, end) = self.sound.last_key_value().ok_or("it has no sound frame")?;
+        let (_, end) = self.intact.last_key_value().ok_or("it has no intact frame")?;
         let (newest, segment_at, end_offset) = (end.header, end.segment_at, end.end_offset);
         if self.highest_number > newest.number + 1 {
             return Err(format!("frame {} is lost, and was not the last", newest.number + 1));
@@ -144,7 +144,7 @@ impl Survey {
         let mut stored = Stored { hard: end.body.hard, base: end.body.base, blocks: Vec::new() };
         let mut edits = VecDeque::new();
         let needed = |found: &Found| found.header.is_edit && found.header.end_edit > newest.first_edit;
-        for Found { header, body, .. } in self.sound.into_values().filter(needed) {
+        for Found { header, body, .. } in self.intact.into_values().filter(needed) {
             edits.push_back(header.last_index);
             if header.end_edit != newest.first_edit + edits.len() as u64 {
                 return Err(format!("a frame before frame {} is lost", header.number));

@@ -62,7 +62,7 @@ impl Segment {
         Ok(frames)
     }
 
-    /// A file's header, if that is sound, and its frames.
+    /// A file's header, if that is intact, and its frames.
     pub fn read_file(path: &Path) -> Result<(Option<Header>, Vec<u8>), Error> {
         let mut bytes = fs::read(path).at(path)?;
         let header: Vec<_> = bytes.drain(..HEADER_BYTES.min(bytes.len())).collect();

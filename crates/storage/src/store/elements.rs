@@ -48,8 +48,8 @@ impl Reader {
     fn element_names(&self, bounds: &Bounds, direction: Direction, most: usize) -> Result<Vec<Blob>, Error> {
         let [start, end] = [&bounds.0, &bounds.1].map(|bound| bound.as_ref().map(|key| &*key.name));
         // In this order: a flush shows its runs before it lets go of its rows.
-        let mut names = BTreeSet::from_iter(self.store.memory.elements((start, end), direction, most));
-        for run in self.store.catalog.layout().runs(Space::Element) {
+        let mut names = BTreeSet::from_iter(self.store.memtable.elements((start, end), direction, most));
+        for run in self.store.versions.manifest().runs(Space::Element) {
             let mut taken = 0;
             _ = run.scan(Space::Element, bounds, direction, |(key, _): OwnedRow| {
                 names.insert(key.name);
@@ -71,7 +71,7 @@ fn bounds_in<'a>(owner: &[u8], range: &impl RangeBounds<&'a [u8]>) -> Bounds {
     let mut after = first.name.to_vec();
     while after.pop_if(|byte| *byte == u8::MAX).is_some() {}
     after.last_mut().into_iter().for_each(|byte| *byte += 1);
-    let after = SortKey { place: first.place, name: after.into() };
+    let after = SortKey { prefix: first.prefix, name: after.into() };
     let or = |bound: Bound<SortKey>, widest| if bound == Unbounded { widest } else { bound };
     (or(range.start_bound().map(key), Included(first)), or(range.end_bound().map(key), Excluded(after)))
 }

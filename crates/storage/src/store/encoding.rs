@@ -10,33 +10,33 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::Error;
 
 /// Stands for "no record", in memory and on disk. No record's encoding is empty.
-pub(super) const ABSENT: &[u8] = &[];
+pub(super) const TOMBSTONE: &[u8] = &[];
 
 /// This much of an encoded record is enough for its [`deadline_ms`] and its [`kind`].
 pub(super) const HEADER_BYTES: usize = 64;
 
-/// Tests keep so few bits of a name's hash that different keys often share a place.
-const PLACE_HASH_BITS: u32 = if cfg!(test) { 1 } else { 32 };
+/// Tests keep so few bits of a name's hash that different keys often share a sort prefix.
+const PREFIX_HASH_BITS: u32 = if cfg!(test) { 1 } else { 32 };
 
 /// Where a key sorts: by its slot, so that a slot can be scanned or moved; then by its *family*, the part of
 /// its name before any digit or tag, so that small busy records are not strewn among large idle ones and fit
-/// in fewer cached pages; then by a hash of its name. Keys that share a place sort by name.
+/// in fewer cached pages; then by a hash of its name. Keys that share a sort prefix sort by name.
 ///
-/// Places compare in one instruction, and are the same on every replica, so one can serve as the cursor of a
+/// Sort prefixes compare in one instruction, and are the same on every replica, so one can serve as the cursor of a
 /// scan.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Place(pub u64);
+pub(super) struct SortPrefix(pub u64);
 
-impl Place {
+impl SortPrefix {
     pub const BITS_IN_SLOT: u32 = 48;
     /// After all others.
     pub const END: Self = Self((SLOTS as u64) << Self::BITS_IN_SLOT);
     /// What is left for a hash beside a time, which has room for the next five centuries.
     const BITS_IN_TIME: u32 = 18;
 
-    /// A hash's pages lie close together, a collection's elements share a place, and the timetable is in the order of time.
+    /// A hash's pages lie close together, a collection's elements share a sort prefix, and the expiry index is in the order of time.
     pub fn of(space: Space, name: &[u8]) -> Self {
-        let spread = |Self(place), bits: u32| Self(place >> bits << bits | xxh3_64(name) >> (64 - bits));
+        let spread = |Self(prefix), bits: u32| Self(prefix >> bits << bits | xxh3_64(name) >> (64 - bits));
         match space {
             Space::Page => spread(Self::of_key(Hash::in_page_name(name).0), 16),
             Space::Deadline => spread(Self::at_time(Due::in_entry(name).0), Self::BITS_IN_TIME),
@@ -45,7 +45,7 @@ impl Place {
         }
     }
 
-    /// The first place of this time in the timetable.
+    /// The first sort prefix of this time in the expiry index.
     pub fn at_time(time_ms: u64) -> Self {
         Self(time_ms.min((Self::END.0 >> Self::BITS_IN_TIME) - 1) << Self::BITS_IN_TIME)
     }
@@ -55,7 +55,7 @@ impl Place {
         Self(
             u64::from(slot_of(name)) << Self::BITS_IN_SLOT
                 | xxh3_64(family) >> 48 << 32
-                | xxh3_64(name) >> (64 - PLACE_HASH_BITS),
+                | xxh3_64(name) >> (64 - PREFIX_HASH_BITS),
         )
     }
 }
@@ -63,7 +63,7 @@ impl Place {
 /// A key of some space, as the store sorts it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct SortKey {
-    pub place: Place,
+    pub prefix: SortPrefix,
     pub name: Blob,
 }
 
@@ -72,11 +72,11 @@ pub(super) type Bounds = (Bound<SortKey>, Bound<SortKey>);
 
 impl SortKey {
     pub fn of(space: Space, name: &[u8]) -> Self {
-        Self { place: Place::of(space, name), name: name.into() }
+        Self { prefix: SortPrefix::of(space, name), name: name.into() }
     }
 
-    pub fn is_before(&self, place: Place, name: &[u8]) -> bool {
-        self.place.cmp(&place).then_with(|| (*self.name).cmp(name)).is_lt()
+    pub fn is_before(&self, prefix: SortPrefix, name: &[u8]) -> bool {
+        self.prefix.cmp(&prefix).then_with(|| (*self.name).cmp(name)).is_lt()
     }
 }
 
@@ -92,7 +92,7 @@ pub(super) fn may_meet(start: Bound<&SortKey>, end: Bound<&SortKey>) -> bool {
 }
 
 /// The hash by which a table finds a key. It is seeded at random, because clients choose the keys.
-pub(super) fn locator_hash(name: &[u8], seed: u64) -> u64 {
+pub(super) fn key_hash(name: &[u8], seed: u64) -> u64 {
     xxh3_64_with_seed(name, seed)
 }
 
@@ -115,14 +115,14 @@ pub(super) fn take_row<'a>(rows: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> 
     Some((name, value))
 }
 
-/// Appends a record to `bytes`. The deadline comes first, so that a merge need decode nothing else.
+/// Appends a record to `bytes`. The deadline comes first, so that a compaction need decode nothing else.
 pub(super) fn encode_record(record: &Record, bytes: &mut Vec<u8>) {
     let Record { value, version, deadline_ms } = record;
     postcard::to_io(&(deadline_ms, version, value), bytes).expect("a record can be encoded");
 }
 
 pub(super) fn decode_record(bytes: &[u8], folder: &Path) -> Result<Option<Record>, Error> {
-    if bytes == ABSENT {
+    if bytes == TOMBSTONE {
         return Ok(None);
     }
     let (deadline_ms, version, value) =

@@ -1,6 +1,6 @@
 //! One Bloom filter for many runs, which says in one cache line which of them may have a key.
 //!
-//! A lookup that asks each run's locator gets dearer with every flush, and merges must rewrite the data only to keep the
+//! A lookup that asks each run's hash index gets dearer with every flush, and compactions must rewrite the data only to keep the
 //! runs few. But flushes that follow each other can share a filter, and then cost a lookup about as much as one run.
 //!
 //! A key picks one line, and in it a few words and a rotation for each. Each member has one bit, which it sets in those
@@ -8,7 +8,7 @@
 //! The rotations spread each member over the whole line, so members need not be of one size.
 //!
 //! Filters are only in memory. Bits are never cleared, and no member's bit is given out twice, so a filter is right for
-//! every layout that refers to it, however old.
+//! every manifest that refers to it, however old.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -89,7 +89,7 @@ impl Member {
         })
     }
 
-    /// Enters keys by their locator hashes. Their cache misses overlap, if they are some dozens.
+    /// Enters keys by their key hashes. Their cache misses overlap, if they are some dozens.
     pub fn enter(&self, hashes: &[u64]) {
         hashes.iter().for_each(|&hash| self.filter.prefetch(hash));
         for (word, rotation) in hashes.iter().flat_map(|&hash| self.filter.probes(hash)) {
@@ -140,7 +140,7 @@ impl Group {
         self.filter.iter().for_each(|filter| filter.prefetch(hash));
     }
 
-    /// Those of its runs that may have the key with this locator hash, from the newest to the oldest.
+    /// Those of its runs that may have the key with this key hash, from the newest to the oldest.
     pub fn candidates(&self, hash: u64) -> impl Iterator<Item = usize> {
         let mut left =
             self.members & self.filter.as_ref().map_or(u32::MAX, |filter| filter.members_with(hash));

@@ -1,5 +1,5 @@
 //! The store's one standing worker. It writes checkpoints to disk, looks for garbage, starts a thread for
-//! each merge, and purges tables while the disk is full.
+//! each compaction, and purges tables while the disk is full.
 
 use std::hint::black_box;
 use std::mem;
@@ -11,37 +11,37 @@ use skein_data::Space;
 use skein_env::thread::{self, JoinHandle};
 use skein_env::time::{Duration, Instant};
 
-use super::catalog::{Pending, Task};
-use super::encoding::{self, Place};
+use super::compaction::Compaction;
+use super::encoding::{self, SortPrefix};
 use super::filter::{Group, Member};
-use super::layout::SPACES;
-use super::merge::Merge;
-use super::pace::Urgency;
+use super::manifest::SPACES;
 use super::purge::Purge;
+use super::rate_limiter::Urgency;
 use super::run::{ROWS_AT_ONCE, Run, RunWriter};
+use super::version_set::{PendingFlush, Task};
 use super::{Store, garbage, policy};
 use crate::error::{At, Error};
 use crate::files;
 
-/// A merge of old runs takes minutes, and must not hold up those of new ones.
-const MAX_MERGES_PER_SPACE: usize = 3;
-/// In a space this crowded, flushes wait for merges, so that reads cannot slow down without end.
-const MAX_CROWDING: usize = 2 * policy::CROWD;
-/// The part of the free space, as a divisor, that a merge may tie up until it ends. If writes fill the disk before that,
+/// A compaction of old runs takes minutes, and must not hold up those of new ones.
+const MAX_COMPACTIONS_PER_SPACE: usize = 3;
+/// In a space this crowded, flushes wait for compactions, so that reads cannot slow down without end.
+const WRITE_STALL_BACKLOG: usize = 2 * policy::BACKLOG_LIMIT;
+/// The part of the free space, as a divisor, that a compaction may tie up until it ends. If writes fill the disk before that,
 /// this replica is so much fuller than its peers, which go on taking data until its reserve is gone.
-const MERGE_SHARE: u64 = 8;
+const COMPACTION_SHARE: u64 = 8;
 /// One that gives space back may take more.
-const GARBAGE_MERGE_SHARE: u64 = 2;
-/// About what a table adds to a row: lengths, and a share of the locator and of a checksum.
+const GARBAGE_COMPACTION_SHARE: u64 = 2;
+/// About what a table adds to a row: lengths, and a share of the hash index and of a checksum.
 const ROW_OVERHEAD_BYTES: usize = 9;
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(if cfg!(test) { 5 } else { 500 });
-const SURVEY_EVERY: Duration = Duration::from_millis(if cfg!(test) { 20 } else { 1_000 });
+const ESTIMATE_EVERY: Duration = Duration::from_millis(if cfg!(test) { 20 } else { 1_000 });
 /// A store that has saved all its writes this long ago is idle.
 const IDLE_AFTER: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 5_000 });
 
 struct Flusher<'a> {
     store: &'a Arc<Store>,
-    merges: Vec<Merging>,
+    compactions: Vec<RunningCompaction>,
     /// Whether the last flush found the disk full.
     disk_full: bool,
     /// The tables that the present pass has yet to purge, the oldest last. Those are the likeliest to be dead.
@@ -50,16 +50,16 @@ struct Flusher<'a> {
     wants_pass: bool,
     /// The present pass has had to leave a table out.
     skipped: bool,
-    /// For each space with too much garbage, the ids of the runs to merge. The merge waits for others to end.
+    /// For each space with too much garbage, the ids of the runs to compact. The compaction waits for others to end.
     wasteful: [Option<Vec<u64>>; SPACES.len()],
     written_at: Instant,
-    surveyed_at: Instant,
-    /// Whether the last survey was of an idle store. `None` if the store has changed since.
-    surveyed_idle: Option<bool>,
+    estimated_at: Instant,
+    /// Whether the last estimate was of an idle store. `None` if the store has changed since.
+    estimated_idle: Option<bool>,
 }
 
-/// A merge under way.
-struct Merging {
+/// A compaction under way.
+struct RunningCompaction {
     id: u64,
     space: Space,
     /// The ids of its inputs and its output.
@@ -72,52 +72,53 @@ struct Merging {
 pub(super) fn run(store: &Arc<Store>) {
     let mut flusher = Flusher {
         store,
-        merges: Vec::new(),
+        compactions: Vec::new(),
         disk_full: false,
         unpurged: Vec::new(),
         wants_pass: true,
         skipped: false,
         wasteful: Default::default(),
         written_at: Instant::now(),
-        surveyed_at: Instant::now(),
-        surveyed_idle: None,
+        estimated_at: Instant::now(),
+        estimated_idle: None,
     };
     if let Err(error) = flusher.work() {
-        store.catalog.fail(error);
+        store.versions.fail(error);
     }
-    for merge in flusher.merges {
-        if let Ok(Err(error @ (Error::Corrupt { .. } | Error::Io { .. }))) = merge.thread.join() {
-            store.catalog.fail(error);
+    for compaction in flusher.compactions {
+        if let Ok(Err(error @ (Error::Corrupt { .. } | Error::Io { .. }))) = compaction.thread.join() {
+            store.versions.fail(error);
         }
     }
 }
 
 impl Flusher<'_> {
     fn work(&mut self) -> Result<(), Error> {
-        self.start_merges()?;
+        self.start_compactions()?;
         loop {
             let may_purge = self.wants_pass || self.skipped || !self.unpurged.is_empty();
-            let outcome = match self.store.catalog.next_task(!self.swamped(), may_purge, SURVEY_EVERY) {
-                Task::Stop => return Ok(()),
-                Task::Flush(pending) => self.flush(&pending).inspect_err(|error| {
-                    self.store.found_no_room.fetch_or(matches!(error, Error::DiskFull { .. }), Relaxed);
-                }),
-                Task::Collect(id) => self.collect(id),
-                Task::Purge => self.purge_next(),
-                Task::Rest => Ok(()),
-            };
+            let outcome =
+                match self.store.versions.next_task(!self.is_write_stalled(), may_purge, ESTIMATE_EVERY) {
+                    Task::Stop => return Ok(()),
+                    Task::Flush(pending) => self.flush(&pending).inspect_err(|error| {
+                        self.store.found_no_room.fetch_or(matches!(error, Error::DiskFull { .. }), Relaxed);
+                    }),
+                    Task::Join(id) => self.collect(id),
+                    Task::Purge => self.purge_next(),
+                    Task::Idle => Ok(()),
+                };
             match outcome {
                 // What ran into damage is planned anew once that has been repaired.
                 Ok(()) | Err(Error::Damaged { .. }) => {
-                    self.survey()?;
-                    self.start_merges()?;
+                    self.estimate()?;
+                    self.start_compactions()?;
                 }
-                // A flush stays in the queue. A merge is planned anew after the next flush.
+                // A flush stays in the queue. A compaction is planned anew after the next flush.
                 Err(error @ Error::DiskFull { .. }) => {
                     if !mem::replace(&mut self.disk_full, true) {
                         tracing::error!(%error, "the store cannot save, and will keep trying");
                     }
-                    self.store.catalog.pause(PAUSE_WHEN_FULL);
+                    self.store.versions.pause(PAUSE_WHEN_FULL);
                     self.make_room()?;
                 }
                 Err(error) => return Err(error),
@@ -127,7 +128,7 @@ impl Flusher<'_> {
 
     /// A flush that does not fit must not keep the tables from being purged, which may make room for it.
     fn make_room(&mut self) -> Result<(), Error> {
-        while self.store.catalog.is_reclaiming() && !self.store.catalog.stopped() {
+        while self.store.versions.is_reclaiming() && !self.store.versions.stopped() {
             match self.purge_next() {
                 Err(Error::DiskFull { .. } | Error::Damaged { .. }) => break,
                 result => result?,
@@ -141,19 +142,19 @@ impl Flusher<'_> {
 
     /// Purges one table, or begins another pass over them all.
     fn purge_next(&mut self) -> Result<(), Error> {
-        let layout = self.store.catalog.layout();
+        let manifest = self.store.versions.manifest();
         let Some((space, number)) = self.unpurged.pop() else {
             let (wants_pass, skipped) = (mem::take(&mut self.wants_pass), mem::take(&mut self.skipped));
             if skipped && !wants_pass {
-                self.store.catalog.pause(PAUSE_WHEN_FULL);
+                self.store.versions.pause(PAUSE_WHEN_FULL);
             }
             for space in SPACES.into_iter().filter(|_| wants_pass || skipped) {
-                let tables = layout.runs(space).iter().flat_map(|run| &run.tables);
+                let tables = manifest.runs(space).iter().flat_map(|run| &run.tables);
                 self.unpurged.extend(tables.map(|table| (space, table.file.number)));
             }
             return Ok(());
         };
-        let Some(purge) = Purge::new(&layout, space, number) else { return Ok(()) };
+        let Some(purge) = Purge::new(&manifest, space, number) else { return Ok(()) };
         // Some room is left for the log.
         let room_bytes = self.free_bytes() / 8 * 7;
         let done =
@@ -163,23 +164,27 @@ impl Flusher<'_> {
     }
 
     /// Looks for garbage, if it is time and anything has changed.
-    fn survey(&mut self) -> Result<(), Error> {
-        if self.surveyed_at.elapsed() < SURVEY_EVERY {
+    fn estimate(&mut self) -> Result<(), Error> {
+        if self.estimated_at.elapsed() < ESTIMATE_EVERY {
             return Ok(());
         }
         if self.store.unsaved_bytes() > 0 {
             self.written_at = Instant::now();
         }
-        let (layout, is_idle) = (self.store.catalog.layout(), self.written_at.elapsed() >= IDLE_AFTER);
-        if self.surveyed_idle.replace(is_idle) != Some(is_idle) {
+        let (manifest, is_idle) = (self.store.versions.manifest(), self.written_at.elapsed() >= IDLE_AFTER);
+        if self.estimated_idle.replace(is_idle) != Some(is_idle) {
             for space in SPACES {
-                let runs = layout.runs(space);
-                let is_collecting =
-                    self.merges.iter().any(|merge| merge.space == space && merge.is_for_garbage);
+                let runs = manifest.runs(space);
+                let is_collecting = self
+                    .compactions
+                    .iter()
+                    .any(|compaction| compaction.space == space && compaction.is_for_garbage);
                 let chosen = match is_collecting {
                     true => Ok(None),
                     false if runs.iter().any(Run::is_damaged) => Ok(None),
-                    false => garbage::survey(self.store, &layout, space, is_idle, |run| self.is_busy(run)),
+                    false => {
+                        garbage::estimate(self.store, &manifest, space, is_idle, |run| self.is_busy(run))
+                    }
                 };
                 self.wasteful[space as usize] = match chosen {
                     Err(Error::Damaged { .. }) => None,
@@ -187,56 +192,59 @@ impl Flusher<'_> {
                 };
             }
         }
-        if layout.tables().any(|table| table.damage().is_some()) {
-            self.surveyed_idle = None;
+        if manifest.tables().any(|table| table.damage().is_some()) {
+            self.estimated_idle = None;
         }
-        let is_wasteful =
-            self.wasteful.iter().any(Option::is_some) || self.merges.iter().any(|merge| merge.is_for_garbage);
-        self.store.shelf.pace.set_urgency(match (is_idle, is_wasteful) {
+        let is_wasteful = self.wasteful.iter().any(Option::is_some)
+            || self.compactions.iter().any(|compaction| compaction.is_for_garbage);
+        self.store.file_manager.rate_limiter.set_urgency(match (is_idle, is_wasteful) {
             (true, _) => Urgency::Idle,
             (_, true) => Urgency::Wasteful,
             _ => Urgency::Routine,
         });
-        self.surveyed_at = Instant::now();
+        self.estimated_at = Instant::now();
         Ok(())
     }
 
     fn is_busy(&self, run: &Run) -> bool {
-        run.is_damaged() || self.merges.iter().any(|merge| merge.runs.contains(&run.id))
+        run.is_damaged() || self.compactions.iter().any(|compaction| compaction.runs.contains(&run.id))
     }
 
     fn free_bytes(&self) -> u64 {
-        files::free_bytes(self.store.shelf.folder()).unwrap_or(u64::MAX)
+        files::free_bytes(self.store.file_manager.folder()).unwrap_or(u64::MAX)
     }
 
-    /// As many of the newest of the `chosen` runs as there is room to merge. Fewer than all are worth merging only in a crowd.
+    /// As many of the newest of the `chosen` runs as there is room to compact. Fewer than all are worth compacting only in a crowd.
     fn affordable(
         &self,
         runs: &[Run],
         mut chosen: Range<usize>,
-        is_crowded: bool,
+        is_backlogged: bool,
         is_for_garbage: bool,
     ) -> Option<Range<usize>> {
-        let room_bytes = self.free_bytes() / if is_for_garbage { GARBAGE_MERGE_SHARE } else { MERGE_SHARE };
+        let room_bytes =
+            self.free_bytes() / if is_for_garbage { GARBAGE_COMPACTION_SHARE } else { COMPACTION_SHARE };
         let largest_bytes = |run: &Run| run.tables.iter().map(|table| table.bytes()).max().unwrap_or(0);
         while runs[chosen.clone()].iter().map(largest_bytes).sum::<u64>() > room_bytes {
             chosen.end -= 1;
-            if chosen.len() < 2 || !is_crowded {
+            if chosen.len() < 2 || !is_backlogged {
                 return None;
             }
         }
         Some(chosen)
     }
 
-    fn swamped(&self) -> bool {
-        let layout = self.store.catalog.layout();
-        self.merges.iter().any(|merge| policy::crowding(layout.groups(merge.space)) >= MAX_CROWDING)
+    fn is_write_stalled(&self) -> bool {
+        let manifest = self.store.versions.manifest();
+        self.compactions
+            .iter()
+            .any(|compaction| policy::backlog(manifest.groups(compaction.space)) >= WRITE_STALL_BACKLOG)
     }
 
-    fn flush(&mut self, pending: &Arc<Pending>) -> Result<(), Error> {
+    fn flush(&mut self, pending: &Arc<PendingFlush>) -> Result<(), Error> {
         let runs = self.write_runs(pending)?;
-        self.store.catalog.commit_flush(pending, runs, &self.store.memory)?;
-        (self.wants_pass, self.surveyed_idle) = (true, None);
+        self.store.versions.commit_flush(pending, runs, &self.store.memtable)?;
+        (self.wants_pass, self.estimated_idle) = (true, None);
         if pending.bytes > 0 {
             self.written_at = Instant::now();
         }
@@ -246,27 +254,28 @@ impl Flusher<'_> {
         Ok(())
     }
 
-    fn write_runs(&self, pending: &Pending) -> Result<Vec<(Space, Run)>, Error> {
+    fn write_runs(&self, pending: &PendingFlush) -> Result<Vec<(Space, Run)>, Error> {
         let mut sorted = SPACES.map(|_| Vec::new());
         for row in pending.rows.iter().flat_map(|rows| rows.iter()) {
-            sorted[row.space as usize].push((Place::of(row.space, row.name), row.name, row.value));
+            sorted[row.space as usize].push((SortPrefix::of(row.space, row.name), row.name, row.value));
         }
-        let (seed, mut runs) = (self.store.catalog.layout().seed, Vec::new());
+        let (seed, mut runs) = (self.store.versions.manifest().seed, Vec::new());
         for (space, mut rows) in SPACES.into_iter().zip(sorted).filter(|(_, rows)| !rows.is_empty()) {
             rows.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
             let bytes: usize =
                 rows.iter().map(|(_, name, value)| name.len() + value.len() + ROW_OVERHEAD_BYTES).sum();
-            let mut writer = RunWriter::new(&self.store.shelf, seed, bytes as u64);
+            let mut writer = RunWriter::new(&self.store.file_manager, seed, bytes as u64);
             let member = self.join_filter(space, rows.len() as u64);
             let mut hashes = Vec::new();
             for some in rows.chunks(ROWS_AT_ONCE) {
                 // In this order the rows lie all over memory. These loads wait for their cache misses together.
                 let ends = some.iter().flat_map(|(_, name, value)| [name.first(), value.last()]);
                 black_box(ends.flatten().fold(0, |sum, byte| sum ^ byte));
-                some.iter().try_for_each(|&(place, name, value)| writer.add(place, name, value).map(drop))?;
+                some.iter()
+                    .try_for_each(|&(prefix, name, value)| writer.add(prefix, name, value).map(drop))?;
                 if let Some(member) = &member {
                     hashes.clear();
-                    hashes.extend(some.iter().map(|(_, name, _)| encoding::locator_hash(name, seed)));
+                    hashes.extend(some.iter().map(|(_, name, _)| encoding::key_hash(name, seed)));
                     member.enter(&hashes);
                 }
             }
@@ -278,28 +287,33 @@ impl Flusher<'_> {
     }
 
     fn join_filter(&self, space: Space, keys: u64) -> Option<Member> {
-        let (layout, most_bytes) = (self.store.catalog.layout(), self.store.shelf.filter_bytes);
-        policy::wants_filters(space).then(|| Member::above(layout.runs(space).first(), keys, most_bytes))?
+        let (manifest, most_bytes) = (self.store.versions.manifest(), self.store.file_manager.filter_bytes);
+        policy::wants_filters(space).then(|| Member::above(manifest.runs(space).first(), keys, most_bytes))?
     }
 
     fn collect(&mut self, id: u64) -> Result<(), Error> {
-        let at =
-            self.merges.iter().position(|merge| merge.id == id).expect("only a merge that began can end");
-        self.surveyed_idle = None;
-        self.merges.swap_remove(at).thread.join().expect("a merge does not panic")
+        let at = self
+            .compactions
+            .iter()
+            .position(|compaction| compaction.id == id)
+            .expect("only a compaction that began can end");
+        self.estimated_idle = None;
+        self.compactions.swap_remove(at).thread.join().expect("a compaction does not panic")
     }
 
-    fn start_merges(&mut self) -> Result<(), Error> {
-        let layout = self.store.catalog.layout();
+    fn start_compactions(&mut self) -> Result<(), Error> {
+        let manifest = self.store.versions.manifest();
         for space in SPACES {
-            let (runs, merges) =
-                (layout.runs(space), self.merges.iter().filter(|merge| merge.space == space).count());
-            let groups = layout.groups(space);
-            let is_crowded = policy::crowding(groups) >= policy::CROWD;
+            let (runs, compactions) = (
+                manifest.runs(space),
+                self.compactions.iter().filter(|compaction| compaction.space == space).count(),
+            );
+            let groups = manifest.groups(space);
+            let is_backlogged = policy::backlog(groups) >= policy::BACKLOG_LIMIT;
             let wasteful = self.wasteful[space as usize].as_ref().and_then(|ids| {
                 let first = runs.iter().position(|run| run.id == ids[0])?;
                 let end = 1 + runs.iter().position(|run| Some(&run.id) == ids.last())?;
-                // Runs that have come since the survey may have killed more.
+                // Runs that have come since the estimate may have killed more.
                 Some(if space == Space::Token { first } else { 0 }..end)
             });
             let (chosen, is_for_garbage) = match wasteful {
@@ -307,22 +321,22 @@ impl Flusher<'_> {
                     self.wasteful[space as usize] = None;
                     (Some(chosen), true)
                 }
-                Some(_) if !is_crowded => continue,
-                _ if merges >= MAX_MERGES_PER_SPACE => continue,
+                Some(_) if !is_backlogged => continue,
+                _ if compactions >= MAX_COMPACTIONS_PER_SPACE => continue,
                 _ => (self.choose(space, runs, groups), false),
             };
             if let Some(chosen) =
-                chosen.and_then(|chosen| self.affordable(runs, chosen, is_crowded, is_for_garbage))
+                chosen.and_then(|chosen| self.affordable(runs, chosen, is_backlogged, is_for_garbage))
             {
                 let bytes: u64 = runs[chosen.clone()].iter().map(Run::bytes).sum();
-                tracing::debug!(?space, runs = ?chosen, of = runs.len(), bytes, is_for_garbage, "merging");
-                self.start(space, Merge::new(&layout, space, chosen), is_for_garbage)?;
+                tracing::debug!(?space, runs = ?chosen, of = runs.len(), bytes, is_for_garbage, "compacting");
+                self.start(space, Compaction::new(&manifest, space, chosen), is_for_garbage)?;
             }
         }
         Ok(())
     }
 
-    /// The runs that the policy would merge.
+    /// The runs that the policy would compact.
     fn choose(&self, space: Space, runs: &[Run], groups: &[Group]) -> Option<Range<usize>> {
         let shape = |group: &Group| policy::Shape {
             bytes: runs[group.runs.clone()].iter().map(Run::bytes).sum(),
@@ -333,19 +347,19 @@ impl Flusher<'_> {
         Some(groups[chosen.start].runs.start..groups[chosen.end - 1].runs.end)
     }
 
-    fn start(&mut self, space: Space, merge: Merge, is_for_garbage: bool) -> Result<(), Error> {
-        let (id, runs, store) = (merge.id, merge.run_ids.clone(), self.store.clone());
-        let thread = thread::Builder::new().name("store-merge".into()).spawn(move || {
-            let outcome = merge.run(&store);
-            store.catalog.end_merge(id);
+    fn start(&mut self, space: Space, compaction: Compaction, is_for_garbage: bool) -> Result<(), Error> {
+        let (id, runs, store) = (compaction.id, compaction.run_ids.clone(), self.store.clone());
+        let thread = thread::Builder::new().name("store-compact".into()).spawn(move || {
+            let outcome = compaction.run(&store);
+            store.versions.end_compaction(id);
             outcome
         });
-        self.merges.push(Merging {
+        self.compactions.push(RunningCompaction {
             id,
             space,
             runs,
             is_for_garbage,
-            thread: thread.at(self.store.shelf.folder())?,
+            thread: thread.at(self.store.file_manager.folder())?,
         });
         Ok(())
     }

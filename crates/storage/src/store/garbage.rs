@@ -1,4 +1,4 @@
-//! How much of the store is garbage, and which merge gets rid of it.
+//! How much of the store is garbage, and which compaction gets rid of it.
 //!
 //! Sizes do not tell. A run on top of another may be all new keys or all overwrites, and a few bytes of deletes can kill
 //! gigabytes. So the store picks some rows at random, each byte on disk with the same chance, and looks whether they are
@@ -9,9 +9,9 @@ use std::ops::Range;
 
 use skein_data::Space;
 
-use super::encoding::ABSENT;
-use super::layout::Layout;
-use super::merge::Merge;
+use super::compaction::Compaction;
+use super::encoding::TOMBSTONE;
+use super::manifest::Manifest;
 use super::run::Run;
 use super::table::{OwnedRow, Table};
 use super::{Store, policy};
@@ -27,7 +27,7 @@ struct Tolerance {
 }
 
 impl Tolerance {
-    /// A quarter of what is alive. More gathers while the merge runs.
+    /// A quarter of what is alive. More gathers while the compaction runs.
     const ANY: Self = Self { one_part_in: 5, bytes: if cfg!(test) { 16 << 10 } else { 48 << 20 } };
     /// Who deletes expects the room back. Holding overwrites to this too would rewrite the store at every lull.
     const DELETED_WHEN_IDLE: Self =
@@ -38,34 +38,35 @@ impl Tolerance {
     }
 }
 
-/// If the space has too much garbage, the fewest neighbouring runs whose merge leaves a third of what it may hold.
-pub(super) fn survey(
+/// If the space has too much garbage, the fewest neighbouring runs whose compaction leaves a third of what it may hold.
+pub(super) fn estimate(
     store: &Store,
-    layout: &Layout,
+    manifest: &Manifest,
     space: Space,
     is_idle: bool,
-    is_merging: impl Fn(&Run) -> bool,
+    is_compacting: impl Fn(&Run) -> bool,
 ) -> Result<Option<Range<usize>>, Error> {
-    let runs = layout.runs(space);
+    let runs = manifest.runs(space);
     let bytes_in = |runs: &[Run]| runs.iter().map(Run::bytes).sum::<u64>();
     let bytes = bytes_in(runs);
     let for_deleted = if is_idle { Tolerance::DELETED_WHEN_IDLE } else { Tolerance::ANY };
     if bytes <= for_deleted.of(bytes) {
         return Ok(None);
     }
-    // For each dead sample, the run that a merge must take in to free it. Those that nothing has replaced are in both.
+    // For each dead sample, the run that a compaction must take in to free it. Those that nothing has replaced are in both.
     let (mut dead, mut deleted, step_bytes) = (Vec::new(), Vec::new(), bytes.div_ceil(SAMPLES));
-    let (mut rules, mut offset) = (Merge::new(layout, space, 0..runs.len()), fastrand::u64(..step_bytes));
+    let (mut rules, mut offset) =
+        (Compaction::new(manifest, space, 0..runs.len()), fastrand::u64(..step_bytes));
     for (at, run) in runs.iter().enumerate() {
         for table in &run.tables {
             while offset < table.bytes() {
                 let (key, value) = row_at(table, space, offset)?;
                 let (freed_at, successor_bytes) =
-                    match layout.value_bytes(space, ..at, key.place, &key.name)? {
-                        // The merge that took it over frees it, unless that was broken off.
-                        _ if key.place < run.first => ((!is_merging(run)).then_some(at), 0),
+                    match manifest.value_bytes(space, ..at, key.prefix, &key.name)? {
+                        // The compaction that took it over frees it, unless that was broken off.
+                        _ if key.prefix < run.first => ((!is_compacting(run)).then_some(at), 0),
                         Some(bytes) => (Some(at), bytes),
-                        None if value == ABSENT => {
+                        None if value == TOMBSTONE => {
                             (Some(if space == Space::Token { at } else { runs.len() - 1 }), 0)
                         }
                         None => (rules.is_dead(&key.name, &value, store)?.then_some(at), 0),
@@ -81,7 +82,7 @@ pub(super) fn survey(
     let choose = |mut samples: Vec<usize>, tolerance: Tolerance| {
         let allowed = (tolerance.of(bytes) / step_bytes) as usize;
         samples.sort_unstable();
-        // A token dies by itself, in the oldest runs. Any other row is killed by a newer one, which the merge must see.
+        // A token dies by itself, in the oldest runs. Any other row is killed by a newer one, which the compaction must see.
         (samples.len() > allowed).then(|| match space {
             Space::Token => samples[allowed / 3]..runs.len(),
             _ => 0..samples[samples.len() - 1 - allowed / 3] + 1,
@@ -89,7 +90,7 @@ pub(super) fn survey(
     };
     let chosen = [choose(dead, Tolerance::ANY), choose(deleted, for_deleted)].into_iter().flatten();
     Ok(chosen.max_by_key(Range::len).map(|chosen| {
-        // The output would at once be merged again with a small rest.
+        // The output would at once be compacted again with a small rest.
         let is_outgrown =
             bytes_in(&runs[chosen.end..]) * policy::growth(space) <= bytes_in(&runs[chosen.clone()]);
         if is_outgrown { chosen.start..runs.len() } else { chosen }

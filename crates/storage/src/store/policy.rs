@@ -1,4 +1,4 @@
-//! Which runs to merge.
+//! Which runs to compact.
 //!
 //! Keys are scattered over slots, so every flush overlaps all of the store, and keeping it in a few sorted
 //! levels would rewrite each record ten times or more. The disk is shared with the log, whereas one more run
@@ -8,7 +8,7 @@
 //! flushes, 32 to a filter ──two filters' worth──▶ runs without one ──by tiers──▶ larger runs
 //! ```
 //!
-//! The last hundred flushes or so share a few [filters](super::filter), and are left as they are. Older ones are merged
+//! The last hundred flushes or so share a few [filters](super::filter), and are left as they are. Older ones are compacted
 //! 64 at a time, and then by *tiers*: a run is rewritten only when many times its size has gathered on top of it.
 //!
 //! That bounds the number of runs and not the space that they waste, which [`garbage`](super::garbage) sees to.
@@ -21,27 +21,27 @@ use super::filter::Group;
 
 const GROWTH: u64 = 6;
 const GROWTH_WITH_FILTERS: u64 = 16;
-/// With more filters than this in a space, the runs of the oldest two are merged.
+/// With more filters than this in a space, the runs of the oldest two are compacted.
 pub(super) const FILTERS: usize = if cfg!(test) { 2 } else { 4 };
-/// Sizes that rise slowly and steadily would escape the tiers. At this many runs the newest are merged.
-pub(super) const CROWD: usize = 24;
+/// Sizes that rise slowly and steadily would escape the tiers. At this many runs the newest are compacted.
+pub(super) const BACKLOG_LIMIT: usize = 24;
 
 /// Whether the space is mostly read a key at a time. Reading a range costs a search in every run, and no filter helps it.
 pub(super) fn wants_filters(space: Space) -> bool {
     matches!(space, Space::Data | Space::Token | Space::Page)
 }
 
-/// A run is merged with all newer ones once they are this many times its size. Where filters stand for the newest
+/// A run is compacted with all newer ones once they are this many times its size. Where filters stand for the newest
 /// tier, a lookup can afford more runs in the others. Tests have few flushes.
 pub(super) fn growth(space: Space) -> u64 {
     if wants_filters(space) && !cfg!(test) { GROWTH_WITH_FILTERS } else { GROWTH }
 }
 
-/// How far merges are behind, as a number to hold against [`CROWD`]: the runs without a filter, or twice as many filters
+/// How far compactions are behind, as a number to hold against [`BACKLOG_LIMIT`]: the runs without a filter, or twice as many filters
 /// as there should be.
-pub(super) fn crowding(groups: &[Group]) -> usize {
+pub(super) fn backlog(groups: &[Group]) -> usize {
     let filters = groups.iter().filter(|group| group.has_filter()).count();
-    usize::max(groups.len() - filters, filters * CROWD / (2 * FILTERS))
+    usize::max(groups.len() - filters, filters * BACKLOG_LIMIT / (2 * FILTERS))
 }
 
 /// What the policy needs to know of a [`Group`].
@@ -49,7 +49,7 @@ pub(super) fn crowding(groups: &[Group]) -> usize {
 pub(super) struct Shape {
     pub bytes: u64,
     pub has_filter: bool,
-    /// Whether any of it is being merged, or waits for a repair.
+    /// Whether any of it is being compacted, or waits for a repair.
     pub busy: bool,
 }
 
@@ -66,10 +66,10 @@ pub(super) fn choose(groups: &[Shape], growth: u64) -> Option<Range<usize>> {
     outgrown.max(due.map(|due| due.end)).map(|end| start..end)
 }
 
-/// How many to merge: the newest, down to the oldest that they have outgrown.
+/// How many to compact: the newest, down to the oldest that they have outgrown.
 fn outgrown(groups: &[Shape], growth: u64) -> Option<usize> {
     let idle = groups.iter().take_while(|group| !group.busy).count();
-    let (mut newer_bytes, mut count) = (0, (idle >= CROWD).then_some(CROWD / 2));
+    let (mut newer_bytes, mut count) = (0, (idle >= BACKLOG_LIMIT).then_some(BACKLOG_LIMIT / 2));
     for (at, group) in groups[..idle].iter().enumerate() {
         if newer_bytes >= group.bytes * growth {
             count = Some(at + 1);
@@ -97,7 +97,7 @@ mod tests {
 
     /// Adds these groups one by one. Returns the bytes written for each byte added, and the most groups seen.
     fn grow(growth: u64, added: impl Iterator<Item = Shape>) -> (f64, usize) {
-        let (mut groups, mut flushed, mut merged, mut most_groups) = (Vec::new(), 0, 0, 0);
+        let (mut groups, mut flushed, mut compacted, mut most_groups) = (Vec::new(), 0, 0, 0);
         for shape in added {
             groups.insert(0, shape);
             flushed += shape.bytes;
@@ -105,16 +105,16 @@ mod tests {
             while let Some(chosen) = choose(&groups, growth) {
                 let bytes = groups[chosen.clone()].iter().map(|group| group.bytes).sum();
                 groups.splice(chosen, [run(bytes)]);
-                merged += bytes;
+                compacted += bytes;
             }
         }
-        (1.0 + merged as f64 / flushed as f64, most_groups)
+        (1.0 + compacted as f64 / flushed as f64, most_groups)
     }
 
     #[test]
     fn thirty_gigabytes_are_rewritten_only_a_few_times() {
         let (amplification, most) = grow(GROWTH, std::iter::repeat_n(run(32 << 20), 1000));
-        assert!(amplification < 5.0 && most <= CROWD, "{amplification} times, {most} runs");
+        assert!(amplification < 5.0 && most <= BACKLOG_LIMIT, "{amplification} times, {most} runs");
     }
 
     #[test]
@@ -123,7 +123,7 @@ mod tests {
             let (amplification, most) =
                 grow(GROWTH_WITH_FILTERS, std::iter::repeat_n(filtered(1 << 30), gigabytes));
             assert!(
-                amplification <= bound && most <= CROWD + FILTERS,
+                amplification <= bound && most <= BACKLOG_LIMIT + FILTERS,
                 "{amplification} times, {most} groups"
             );
         }
@@ -132,7 +132,7 @@ mod tests {
     #[test]
     fn ever_smaller_flushes_do_not_pile_up() {
         let sizes = (0..100).map(|step| (1e9 * 0.85_f64.powi(step)) as u64);
-        assert_eq!(grow(GROWTH, sizes.map(run)).1, CROWD);
+        assert_eq!(grow(GROWTH, sizes.map(run)).1, BACKLOG_LIMIT);
     }
 
     #[test]

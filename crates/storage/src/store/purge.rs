@@ -1,6 +1,6 @@
 //! Getting space back on a full disk, by rewriting one table at a time without its dead rows.
 //!
-//! A merge would do that too, but it frees no input before it has got to that table's end, so it may need room for a table
+//! A compaction would do that too, but it frees no input before it has got to that table's end, so it may need room for a table
 //! of each run. A purge needs room only for what is alive in one table.
 
 use std::sync::Arc;
@@ -8,10 +8,10 @@ use std::sync::Arc;
 use skein_data::Space;
 
 use super::Store;
-use super::cursors::Cursors;
-use super::encoding::{ABSENT, Place};
-use super::layout::Layout;
-use super::merge::Merge;
+use super::compaction::Compaction;
+use super::encoding::{SortPrefix, TOMBSTONE};
+use super::manifest::Manifest;
+use super::merging_cursor::MergingCursor;
 use super::run::{Run, RunWriter};
 use super::table::Table;
 use crate::Error;
@@ -21,23 +21,23 @@ const DEAD_SHARE: u64 = 64;
 
 /// One table, and where it lies.
 pub(super) struct Purge<'a> {
-    layout: &'a Layout,
+    manifest: &'a Manifest,
     space: Space,
     run_at: usize,
     table: &'a Arc<Table>,
 }
 
 impl<'a> Purge<'a> {
-    /// `None` if the layout no longer has this table.
-    pub fn new(layout: &'a Layout, space: Space, number: u64) -> Option<Self> {
-        layout.runs(space).iter().enumerate().find_map(|(run_at, run)| {
+    /// `None` if the manifest no longer has this table.
+    pub fn new(manifest: &'a Manifest, space: Space, number: u64) -> Option<Self> {
+        manifest.runs(space).iter().enumerate().find_map(|(run_at, run)| {
             let table = run.tables.iter().find(|table| table.file.number == number)?;
-            Some(Self { layout, space, run_at, table })
+            Some(Self { manifest, space, run_at, table })
         })
     }
 
     pub fn run(&self) -> &Run {
-        &self.layout.runs(self.space)[self.run_at]
+        &self.manifest.runs(self.space)[self.run_at]
     }
 
     /// Returns false if the table is worth rewriting, but what is alive in it takes more than `room_bytes`.
@@ -54,13 +54,13 @@ impl<'a> Purge<'a> {
         if new_bytes > room_bytes {
             return Ok(false);
         }
-        let mut output = RunWriter::new(&store.shelf, self.layout.seed, new_bytes);
-        self.visit_live(store, |place, name, value| output.add(place, name, value).map(drop))?;
+        let mut output = RunWriter::new(&store.file_manager, self.manifest.seed, new_bytes);
+        self.visit_live(store, |prefix, name, value| output.add(prefix, name, value).map(drop))?;
         output.finish_table()?;
-        store.catalog.commit_edit(|layout| {
-            layout.forget_deletes(self.space, layout.sequence);
-            layout.repairs == self.layout.repairs
-                && layout.replace(self.space, self.run().id, self.table, output.run.tables)
+        store.versions.commit_edit(|manifest| {
+            manifest.forget_deletes(self.space, manifest.sequence);
+            manifest.repairs == self.manifest.repairs
+                && manifest.replace(self.space, self.run().id, self.table, output.run.tables)
         })?;
         Ok(true)
     }
@@ -69,26 +69,27 @@ impl<'a> Purge<'a> {
     fn visit_live(
         &self,
         store: &Store,
-        mut visit: impl FnMut(Place, &[u8], &[u8]) -> Result<(), Error>,
+        mut visit: impl FnMut(SortPrefix, &[u8], &[u8]) -> Result<(), Error>,
     ) -> Result<u64, Error> {
-        let mut rules = Merge::new(self.layout, self.space, self.run_at..self.run_at + 1);
-        let mut cursors =
-            Cursors::new(vec![Run::new(vec![self.table.clone()])], self.space, Place::default())?;
+        let mut rules = Compaction::new(self.manifest, self.space, self.run_at..self.run_at + 1);
+        let mut cursor =
+            MergingCursor::new(vec![Run::new(vec![self.table.clone()])], self.space, SortPrefix::default())?;
         let (newer, older) = (..self.run_at, self.run_at + 1..);
         let mut all_bytes = 0;
-        while let Some(row) = cursors.row() {
-            let (place, name) = (row.place, row.name());
+        while let Some(row) = cursor.row() {
+            let (prefix, name) = (row.prefix, row.name());
             all_bytes += (name.len() + row.value().len()) as u64;
-            if place >= self.run().first && self.layout.value_bytes(self.space, newer, place, name)?.is_none()
+            if prefix >= self.run().first
+                && self.manifest.value_bytes(self.space, newer, prefix, name)?.is_none()
             {
-                let value = if rules.is_dead(name, row.value(), store)? { ABSENT } else { row.value() };
-                if value != ABSENT
-                    || self.layout.value_bytes(self.space, older.clone(), place, name)?.is_some()
+                let value = if rules.is_dead(name, row.value(), store)? { TOMBSTONE } else { row.value() };
+                if value != TOMBSTONE
+                    || self.manifest.value_bytes(self.space, older.clone(), prefix, name)?.is_some()
                 {
-                    visit(place, name, value)?;
+                    visit(prefix, name, value)?;
                 }
             }
-            cursors.advance()?;
+            cursor.advance()?;
         }
         Ok(all_bytes)
     }

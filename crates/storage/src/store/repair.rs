@@ -9,7 +9,7 @@
 //! run, which wins; and any other key has had one value all that time. The peer picks a number in that window which it
 //! can still show: any since its last checkpoint, for memory keeps every version, or else one between two of its runs.
 //!
-//! Rows that vanish without a trace would spoil this on either side, so a layout has a **horizon** for each space, and
+//! Rows that vanish without a trace would spoil this on either side, so a manifest has a **horizon** for each space, and
 //! no number below that is used.
 //!
 //! A block of a small run spans many keys, so a peer sends only those written since the run began, and reads none of its
@@ -29,8 +29,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::{Key, Space};
 
-use super::encoding::{self, ABSENT, Bounds, SortKey};
-use super::layout::{Layout, SPACES};
+use super::encoding::{self, Bounds, SortKey, TOMBSTONE};
+use super::manifest::{Manifest, SPACES};
 use super::run::{Run, RunWriter};
 use super::table::{Diagnosis, Direction, Hole, OwnedRow, Table};
 use super::{Reader, Store};
@@ -89,8 +89,8 @@ pub struct Repairs {
 }
 
 /// A damaged table, and where it lies.
-struct Site<'a> {
-    layout: &'a Layout,
+struct DamagedTable<'a> {
+    manifest: &'a Manifest,
     space: Space,
     /// Its run, and then the older ones.
     runs: &'a [Run],
@@ -103,7 +103,7 @@ impl Reader {
         let describe = |table: &Arc<Table>| {
             Some(Error::Damaged { path: table.file.path.clone(), what: table.damage()?.into() })
         };
-        self.store.catalog.layout().tables().filter_map(describe).collect()
+        self.store.versions.manifest().tables().filter_map(describe).collect()
     }
 
     /// Takes every damaged table as far toward its repair as it can now go. Only one thread may do so at a time.
@@ -115,24 +115,25 @@ impl Reader {
         peers: usize,
         mut ask: impl FnMut(usize, &[u8]) -> Option<Vec<u8>>,
     ) -> Result<Repairs, Error> {
-        let (layout, mut repairs) = (self.store.catalog.layout(), Repairs::default());
+        let (manifest, mut repairs) = (self.store.versions.manifest(), Repairs::default());
         let mut patched = Vec::new();
-        for site in layout.damaged() {
-            let diagnosis = site.table.diagnose(site.space);
-            for hole in diagnosis.holes.iter().filter(|hole| site.patch(hole).is_none()) {
-                site.fetch(&self.store, hole, peers, &mut ask, &mut repairs);
+        for damaged_table in manifest.damaged() {
+            let diagnosis = damaged_table.table.diagnose(damaged_table.space);
+            for hole in diagnosis.holes.iter().filter(|hole| damaged_table.patch(hole).is_none()) {
+                damaged_table.fetch(&self.store, hole, peers, &mut ask, &mut repairs);
             }
-            let patches: Option<Vec<_>> = diagnosis.holes.iter().map(|hole| site.patch(hole)).collect();
-            patched.extend(patches.map(|patches| (site, diagnosis, patches)));
+            let patches: Option<Vec<_>> =
+                diagnosis.holes.iter().map(|hole| damaged_table.patch(hole)).collect();
+            patched.extend(patches.map(|patches| (damaged_table, diagnosis, patches)));
         }
         // Only now, because lookups wait for the patches and this takes long.
-        for (site, diagnosis, patches) in patched {
-            if patches.iter().any(|patch| patch.sequence > layout.sequence) {
+        for (damaged_table, diagnosis, patches) in patched {
+            if patches.iter().any(|patch| patch.sequence > manifest.sequence) {
                 repairs.wants_checkpoint = true;
                 continue;
             }
-            match site.rewrite(&self.store, &diagnosis, &patches) {
-                Ok(true) => repairs.finished.push(site.table.file.path.clone()),
+            match damaged_table.rewrite(&self.store, &diagnosis, &patches) {
+                Ok(true) => repairs.finished.push(damaged_table.table.file.path.clone()),
                 Ok(false) | Err(Error::Damaged { .. } | Error::DiskFull { .. }) => {}
                 Err(error) => return Err(error),
             }
@@ -151,27 +152,27 @@ impl Store {
     fn read_range(&self, request: &Request) -> Reply {
         let Request { space, ref bounds, since, window: [least, most] } = *request;
         let mut rows = BTreeMap::new();
-        let (layout, sequence, is_intact) = self.catalog.hold(|layout| {
+        let (manifest, sequence, is_intact) = self.versions.hold(|manifest| {
             // Every later run would add its keys in the range to the patch, and there may be over a hundred.
-            let early = layout.first_shown(space, least.max(layout.horizon(space)));
-            let enough = if early < layout.sequence { early } else { self.memory.sequence() };
-            let sequence = layout.last_shown(space, most.min(enough));
-            let is_intact = sequence <= layout.sequence
-                || self.memory.history(space, [layout.sequence, sequence], |row| {
+            let early = manifest.first_shown(space, least.max(manifest.horizon(space)));
+            let enough = if early < manifest.sequence { early } else { self.memtable.sequence() };
+            let sequence = manifest.last_shown(space, most.min(enough));
+            let is_intact = sequence <= manifest.sequence
+                || self.memtable.history(space, [manifest.sequence, sequence], |row| {
                     let key = SortKey::of(space, row.name);
                     rows.extend(bounds.contains(&key).then(|| (key, row.value.to_vec())));
                 });
-            (layout, sequence, is_intact)
+            (manifest, sequence, is_intact)
         });
-        if sequence < least.max(layout.horizon(space)) || !is_intact {
-            return if is_intact && most < layout.sequence { Reply::Unable } else { Reply::Later };
+        if sequence < least.max(manifest.horizon(space)) || !is_intact {
+            return if is_intact && most < manifest.sequence { Reply::Unable } else { Reply::Later };
         }
         // Beyond this horizon every deleted key still has its row, so the older runs need not be read.
-        let wanted_since = Some(since).filter(|&since| since >= layout.deletes_horizon(space));
-        let mut since = wanted_since.map(|since| since.min(layout.sequence));
+        let wanted_since = Some(since).filter(|&since| since >= manifest.deletes_horizon(space));
+        let mut since = wanted_since.map(|since| since.min(manifest.sequence));
         let mut bytes: usize = rows.iter().map(|(key, value)| key.name.len() + value.len()).sum();
         let is_wanted = |run: &&Run| run.until <= sequence && Some(run.until) > wanted_since;
-        for run in layout.runs(space).iter().filter(is_wanted) {
+        for run in manifest.runs(space).iter().filter(is_wanted) {
             since = since.min(Some(run.since));
             let take = |(key, value): OwnedRow| {
                 bytes += key.name.len() + value.len();
@@ -192,7 +193,7 @@ impl Store {
     }
 }
 
-impl Layout {
+impl Manifest {
     /// The greatest sequence number up to `most` that does not fall inside a run.
     fn last_shown(&self, space: Space, mut most: u64) -> u64 {
         while let Some(run) = self.runs(space).iter().find(|run| run.since < most && most < run.until) {
@@ -210,12 +211,12 @@ impl Layout {
     }
 
     /// Within a space the oldest come first, for the repair of a newer one may have to read them.
-    fn damaged(&self) -> impl Iterator<Item = Site<'_>> {
+    fn damaged(&self) -> impl Iterator<Item = DamagedTable<'_>> {
         SPACES.into_iter().flat_map(move |space| {
             let runs = self.runs(space);
             (0..runs.len()).rev().flat_map(move |at| {
                 let damaged = runs[at].tables.iter().filter(|table| table.damage().is_some());
-                damaged.map(move |table| Site { layout: self, space, runs: &runs[at..], table })
+                damaged.map(move |table| DamagedTable { manifest: self, space, runs: &runs[at..], table })
             })
         })
     }
@@ -229,32 +230,34 @@ impl Layout {
         key: &Key,
         sequence: u64,
     ) -> Result<Option<Vec<u8>>, Error> {
-        let site = self.damaged().find(|site| std::ptr::eq(&**site.table, table));
-        let (Some(site), Some(diagnosis)) = (site, table.diagnosis()) else { return Err(error) };
+        let damaged_table = self.damaged().find(|damaged_table| std::ptr::eq(&**damaged_table.table, table));
+        let (Some(damaged_table), Some(diagnosis)) = (damaged_table, table.diagnosis()) else {
+            return Err(error);
+        };
         let key = SortKey::of(key.space, &key.name);
         if let Some(hole) = diagnosis.holes.iter().find(|hole| hole.bounds.contains(&key)) {
-            let patch = site.patch(hole).filter(|patch| patch.sequence <= sequence).ok_or(error)?;
+            let patch = damaged_table.patch(hole).filter(|patch| patch.sequence <= sequence).ok_or(error)?;
             return Ok(patch
                 .rows
                 .get(&key)
                 .cloned()
-                .or_else(|| patch.since.is_none().then(|| ABSENT.to_vec())));
+                .or_else(|| patch.since.is_none().then(|| TOMBSTONE.to_vec())));
         }
-        // The locator is damaged, or has sent the lookup to a hole in vain.
+        // The hash index is damaged, or has sent the lookup to a hole in vain.
         let (bounds, mut found) = ((Included(key.clone()), Included(key)), None);
         let mut take = |(_, value)| {
             found = Some(value);
             ControlFlow::Break(())
         };
-        let scanned = table.scan(site.space, &bounds, Direction::Ascending, &mut take);
+        let scanned = table.scan(damaged_table.space, &bounds, Direction::Ascending, &mut take);
         scanned.inspect_err(|_| table.forget_diagnosis()).map(|_| found)
     }
 }
 
-impl Site<'_> {
+impl DamagedTable<'_> {
     /// The least sequence number that can stand in for a hole.
     fn least_sequence(&self) -> u64 {
-        self.runs[0].until.max(self.layout.horizon(self.space))
+        self.runs[0].until.max(self.manifest.horizon(self.space))
     }
 
     /// The hole's patch, if it has one that is still good.
@@ -272,7 +275,7 @@ impl Site<'_> {
         ask: &mut impl FnMut(usize, &[u8]) -> Option<Vec<u8>>,
         repairs: &mut Repairs,
     ) {
-        let (run, window) = (&self.runs[0], [self.least_sequence(), store.memory.sequence()]);
+        let (run, window) = (&self.runs[0], [self.least_sequence(), store.memtable.sequence()]);
         let request = files::seal(&Request {
             space: self.space,
             bounds: hole.bounds.clone(),
@@ -297,14 +300,14 @@ impl Site<'_> {
         repairs.unable_peers.extend(unable);
     }
 
-    /// Replaces the table by its sound blocks and its patches. Returns false if the layout has changed too much meanwhile.
+    /// Replaces the table by its intact blocks and its patches. Returns false if the manifest has changed too much meanwhile.
     fn rewrite(&self, store: &Store, diagnosis: &Diagnosis, patches: &[Arc<Patch>]) -> Result<bool, Error> {
         let mut patched = BTreeMap::new();
         for (hole, patch) in diagnosis.holes.iter().zip(patches) {
             // What the patch does not have must not show through from below.
             for run in self.runs[1..].iter().filter(|_| patch.since.is_none()) {
                 let hide = |(key, _)| {
-                    patched.insert(key, ABSENT.to_vec());
+                    patched.insert(key, TOMBSTONE.to_vec());
                     ControlFlow::Continue(())
                 };
                 _ = run.scan(self.space, &hole.bounds, Direction::Ascending, hide)?;
@@ -312,14 +315,14 @@ impl Site<'_> {
             patched.extend(patch.rows.clone());
         }
         if let Some(member) = &self.runs[0].member {
-            let hash = |key: &SortKey| encoding::locator_hash(&key.name, self.layout.seed);
+            let hash = |key: &SortKey| encoding::key_hash(&key.name, self.manifest.seed);
             member.enter(&Vec::from_iter(patched.keys().map(hash)));
         }
-        store.shelf.pace.hurry();
-        let mut output = RunWriter::new(&store.shelf, self.layout.seed, self.table.bytes());
-        let mut add = |(key, value): OwnedRow| output.add(key.place, &key.name, &value).map(drop);
+        store.file_manager.rate_limiter.unthrottle();
+        let mut output = RunWriter::new(&store.file_manager, self.manifest.seed, self.table.bytes());
+        let mut add = |(key, value): OwnedRow| output.add(key.prefix, &key.name, &value).map(drop);
         let mut patched = patched.into_iter().peekable();
-        for &block in &diagnosis.sound {
+        for &block in &diagnosis.intact {
             let rows = self.table.rows(self.space, block).inspect_err(|_| self.table.forget_diagnosis())?;
             std::iter::from_fn(|| patched.next_if(|(key, _)| *key < rows[0].0)).try_for_each(&mut add)?;
             rows.into_iter().try_for_each(&mut add)?;
@@ -328,21 +331,21 @@ impl Site<'_> {
         output.finish_table()?;
         output.run.tables.iter().try_for_each(|table| table.verify(|_| ()))?;
 
-        store.catalog.commit_edit(|layout| {
-            if patches.iter().any(|patch| patch.sequence < layout.horizon(self.space)) {
+        store.versions.commit_edit(|manifest| {
+            if patches.iter().any(|patch| patch.sequence < manifest.horizon(self.space)) {
                 return false;
             }
-            layout.repairs += 1;
+            manifest.repairs += 1;
             for patch in patches {
-                layout.raise_horizon(self.space, patch.sequence);
+                manifest.raise_horizon(self.space, patch.sequence);
                 if patch.since.is_none() {
-                    layout.forget_deletes(self.space, self.runs[0].until);
+                    manifest.forget_deletes(self.space, self.runs[0].until);
                 }
-                for run in layout.runs_mut(self.space).iter_mut().filter(|run| run.id == patch.run) {
+                for run in manifest.runs_mut(self.space).iter_mut().filter(|run| run.id == patch.run) {
                     run.since = run.since.min(patch.since.unwrap_or(0));
                 }
             }
-            layout.replace(self.space, self.runs[0].id, self.table, output.run.tables)
+            manifest.replace(self.space, self.runs[0].id, self.table, output.run.tables)
         })
     }
 }

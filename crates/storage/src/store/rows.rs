@@ -10,7 +10,7 @@ use skein_data::{Key, Space};
 
 use super::encoding::HEADER_BYTES;
 use super::index::Index;
-use super::layout::SPACES;
+use super::manifest::SPACES;
 
 /// A row begins with its space, its name's length, its value's length and its sequence number.
 const HEAD_BYTES: usize = 1 + 4 + 4 + 4;

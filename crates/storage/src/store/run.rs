@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use skein_data::Space;
 
-use super::encoding::{self, Bounds, Place};
+use super::encoding::{self, Bounds, SortPrefix};
 use super::filter::Member;
-use super::table::{Builder, Cursor, Direction, OwnedRow, Shelf, Table, fresh_number};
+use super::table::{Builder, Cursor, Direction, FileManager, OwnedRow, Table, fresh_number};
 use crate::Error;
 
 /// Where a table of small rows runs out of blocks.
@@ -20,8 +20,8 @@ pub(super) const ROWS_AT_ONCE: usize = 32;
 pub(super) struct Run {
     /// Identifies the run while the store is open.
     pub id: u64,
-    /// Keys before this place have been merged into another run, and no longer count here.
-    pub first: Place,
+    /// Keys before this sort prefix have been compacted into another run, and no longer count here.
+    pub first: SortPrefix,
     /// Its rows were written after the first of these [sequence numbers](super::repair), and up to the second.
     pub since: u64,
     pub until: u64,
@@ -32,7 +32,7 @@ pub(super) struct Run {
 
 impl Run {
     pub fn new(tables: Vec<Arc<Table>>) -> Self {
-        Self { id: fresh_number(), first: Place::default(), since: 0, until: 0, tables, member: None }
+        Self { id: fresh_number(), first: SortPrefix::default(), since: 0, until: 0, tables, member: None }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -40,9 +40,9 @@ impl Run {
     }
 
     /// The only table that can hold this key.
-    pub fn table_for(&self, place: Place, name: &[u8]) -> Option<&Table> {
-        let at = self.tables.partition_point(|table| table.facts.last.is_before(place, name));
-        self.tables.get(at).filter(|_| place >= self.first).map(|table| &**table)
+    pub fn table_for(&self, prefix: SortPrefix, name: &[u8]) -> Option<&Table> {
+        let at = self.tables.partition_point(|table| table.metadata.last.is_before(prefix, name));
+        self.tables.get(at).filter(|_| prefix >= self.first).map(|table| &**table)
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -58,7 +58,7 @@ impl Run {
         mut visit: impl FnMut(OwnedRow) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, Error> {
         let mut visit =
-            |row: OwnedRow| if row.0.place < self.first { ControlFlow::Continue(()) } else { visit(row) };
+            |row: OwnedRow| if row.0.prefix < self.first { ControlFlow::Continue(()) } else { visit(row) };
         let mut tables = self.tables.iter();
         while let Some(table) =
             if direction == Direction::Ascending { tables.next() } else { tables.next_back() }
@@ -78,9 +78,9 @@ impl Run {
             if !goes_on() {
                 return Ok(());
             }
-            let mut cursor = Cursor::at(vec![table.clone()], space, Place::default())?;
+            let mut cursor = Cursor::at(vec![table.clone()], space, SortPrefix::default())?;
             while let Some(row) = &mut cursor {
-                hashes.push(encoding::locator_hash(row.name(), seed));
+                hashes.push(encoding::key_hash(row.name(), seed));
                 if !row.advance()? {
                     cursor = None;
                 }
@@ -92,16 +92,16 @@ impl Run {
         Ok(())
     }
 
-    /// Gives up the keys before `place`.
-    pub fn cut(&mut self, place: Place) {
-        self.tables.retain(|table| table.facts.last.place >= place);
-        self.first = self.first.max(place);
+    /// Gives up the keys before `prefix`.
+    pub fn cut(&mut self, prefix: SortPrefix) {
+        self.tables.retain(|table| table.metadata.last.prefix >= prefix);
+        self.first = self.first.max(prefix);
     }
 }
 
 /// Writes a run, starting a new table whenever one is full.
 pub(super) struct RunWriter {
-    shelf: Arc<Shelf>,
+    file_manager: Arc<FileManager>,
     seed: u64,
     expected_bytes: u64,
     builder: Option<Builder>,
@@ -109,16 +109,22 @@ pub(super) struct RunWriter {
 }
 
 impl RunWriter {
-    /// `seed` is that of the layout which the run will join.
-    pub fn new(shelf: &Arc<Shelf>, seed: u64, expected_bytes: u64) -> Self {
-        Self { shelf: shelf.clone(), seed, expected_bytes, builder: None, run: Run::new(Vec::new()) }
+    /// `seed` is that of the manifest which the run will join.
+    pub fn new(file_manager: &Arc<FileManager>, seed: u64, expected_bytes: u64) -> Self {
+        Self {
+            file_manager: file_manager.clone(),
+            seed,
+            expected_bytes,
+            builder: None,
+            run: Run::new(Vec::new()),
+        }
     }
 
-    /// Adds a record, or [`ABSENT`](encoding::ABSENT) to hide an older one, in the order of places and then of names. Returns
-    /// whether that finished a table, and `run` now holds exactly what was added before `place`.
-    pub fn add(&mut self, place: Place, name: &[u8], value: &[u8]) -> Result<bool, Error> {
+    /// Adds a record, or [`TOMBSTONE`](encoding::TOMBSTONE) to hide an older one, in the order of sort prefixes and then of names. Returns
+    /// whether that finished a table, and `run` now holds exactly what was added before `prefix`.
+    pub fn add(&mut self, prefix: SortPrefix, name: &[u8], value: &[u8]) -> Result<bool, Error> {
         let full_at =
-            self.builder.as_ref().filter(|builder| builder.is_full()).map(|builder| builder.last.place);
+            self.builder.as_ref().filter(|builder| builder.is_full()).map(|builder| builder.last.prefix);
         if full_at.is_some() {
             self.finish_table()?;
         }
@@ -128,11 +134,11 @@ impl RunWriter {
                 let usual_bytes = Builder::table_bytes(self.expected_bytes).min(USUAL_TABLE_BYTES);
                 let full_bytes = self.run.tables.last().map_or(usual_bytes, |table| table.bytes());
                 let bytes = self.expected_bytes.saturating_sub(self.run.bytes()).min(full_bytes);
-                none.insert(Builder::new(self.shelf.file_for(bytes), self.expected_bytes)?)
+                none.insert(Builder::new(self.file_manager.file_for(bytes), self.expected_bytes)?)
             }
         };
-        builder.add(place, encoding::locator_hash(name, self.seed), name, value)?;
-        Ok(full_at.is_some_and(|last| last < place))
+        builder.add(prefix, encoding::key_hash(name, self.seed), name, value)?;
+        Ok(full_at.is_some_and(|last| last < prefix))
     }
 
     /// Makes all that was added part of `run`.

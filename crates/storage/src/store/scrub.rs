@@ -6,7 +6,7 @@ use skein_env::time::{Duration, Instant};
 use super::Reader;
 
 /// Each table is verified as often as reading the whole store at this rate allows: every nine hours at 33 GB. So the cost
-/// is the same for any size, and a table that is soon merged away is never read.
+/// is the same for any size, and a table that is soon compacted away is never read.
 const MEAN_BYTES_PER_S: u64 = 1 << 20;
 const LEAST_PERIOD: Duration = Duration::from_secs(20);
 
@@ -16,8 +16,8 @@ impl Reader {
     pub fn scrub(&self, bytes_per_s: u64) -> Option<u64> {
         let period = LEAST_PERIOD.max(Duration::from_secs(self.disk_bytes() / MEAN_BYTES_PER_S));
         let table = {
-            let layout = self.store.catalog.layout();
-            layout
+            let manifest = self.store.versions.manifest();
+            manifest
                 .tables()
                 .filter(|table| table.damage().is_none())
                 .min_by_key(|table| table.verified_at())?

@@ -49,7 +49,7 @@ impl World {
                 self.warm_message(node, from, message);
                 return Ok(());
             }
-            Input::Disk(Event::Warmed(from, message)) => {
+            Input::Disk(Event::Prefetched(from, message)) => {
                 self.process(node).inputs.push_back(Input::Message(from, message))
             }
             Input::Admitted => {}
@@ -199,7 +199,7 @@ impl World {
         let alarm_us = if has_input { 0 } else { process.alarm_us };
         self.set_alarm(node, alarm_us);
         self.carry_out_all(node, effects)?;
-        self.hurry_store(node);
+        self.wake_applier(node);
         self.check_commit(node)
     }
 

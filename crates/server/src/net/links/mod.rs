@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use skein_disk::Warmer;
+use skein_disk::Prefetcher;
 use skein_protocol::NodeId;
 
 use super::peers::{LinkTask, PeerEvent, PeerTraffic, Peers};
@@ -33,7 +33,7 @@ const MAX_TASKS: usize = 1 << 16;
 /// The links, as the event loop sees them.
 pub(crate) struct Links {
     node: Arc<Node>,
-    warmer: Warmer,
+    prefetcher: Prefetcher,
     registry: mio::Registry,
     /// `None` while they are lent.
     peers: Option<Peers>,
@@ -64,9 +64,9 @@ struct Exchange {
 }
 
 impl Links {
-    pub fn new(node: Arc<Node>, warmer: Warmer, registry: mio::Registry) -> io::Result<Self> {
+    pub fn new(node: Arc<Node>, prefetcher: Prefetcher, registry: mio::Registry) -> io::Result<Self> {
         let peers = Some(Peers::new(node.clone(), registry.try_clone()?));
-        Ok(Self { node, warmer, registry, peers, thread: None, tasks: Vec::new() })
+        Ok(Self { node, prefetcher, registry, peers, thread: None, tasks: Vec::new() })
     }
 
     /// Tells of all that has happened on the links.
@@ -77,7 +77,7 @@ impl Links {
         }
         if let Some(peers) = &mut self.peers {
             peers.on_ready(events);
-            peers.receive(warmed(&self.warmer, tell));
+            peers.receive(prefetched(&self.prefetcher, tell));
         }
     }
 
@@ -131,7 +131,7 @@ impl Links {
     fn lend(&mut self) -> io::Result<()> {
         let thread = match self.thread.take() {
             Some(thread) => thread,
-            None => LinkThread::start(&self.node, &self.warmer)?,
+            None => LinkThread::start(&self.node, &self.prefetcher)?,
         };
         let Handle { shared, notifier, registry } = self.thread.insert(thread);
         let registry = registry.try_clone()?;
@@ -158,10 +158,13 @@ impl Links {
 }
 
 /// Has a peer's request fetched for before it is told.
-fn warmed(warmer: &Warmer, mut tell: impl FnMut(NodeId, PeerEvent)) -> impl FnMut(NodeId, PeerEvent) {
+fn prefetched(
+    prefetcher: &Prefetcher,
+    mut tell: impl FnMut(NodeId, PeerEvent),
+) -> impl FnMut(NodeId, PeerEvent) {
     let mut read_bytes = 0;
     move |peer, news| match news {
-        PeerEvent::Message(message) => warmer
+        PeerEvent::Message(message) => prefetcher
             .pass_message(peer, message, &mut read_bytes)
             .into_iter()
             .for_each(|message| tell(peer, PeerEvent::Message(message))),
@@ -171,16 +174,17 @@ fn warmed(warmer: &Warmer, mut tell: impl FnMut(NodeId, PeerEvent)) -> impl FnMu
 
 struct LinkThread {
     node: Arc<Node>,
-    warmer: Warmer,
+    prefetcher: Prefetcher,
     shared: Arc<Shared>,
     inbox: Inbox<()>,
 }
 
 impl LinkThread {
-    fn start(node: &Arc<Node>, warmer: &Warmer) -> io::Result<Handle> {
+    fn start(node: &Arc<Node>, prefetcher: &Prefetcher) -> io::Result<Handle> {
         let (poller, shared) = (Poller::new()?, Arc::<Shared>::default());
         let ((notifier, inbox), registry) = (poller.mailbox(), poller.registry()?);
-        let worker = Self { node: node.clone(), warmer: warmer.clone(), shared: shared.clone(), inbox };
+        let worker =
+            Self { node: node.clone(), prefetcher: prefetcher.clone(), shared: shared.clone(), inbox };
         poller.spawn("links".into(), node.clone(), worker)?;
         Ok(Handle { shared, notifier, registry })
     }
@@ -204,7 +208,7 @@ impl Worker for LinkThread {
 
         let mut news = Vec::new();
         if !is_blocked {
-            peers.receive(warmed(&self.warmer, |peer, item| news.push((peer, item))));
+            peers.receive(prefetched(&self.prefetcher, |peer, item| news.push((peer, item))));
         }
         if !news.is_empty() {
             let traffic = peers.traffic();

@@ -31,12 +31,12 @@ fn links(folder: &std::path::Path, delay: &str, poll: &mio::Poll) -> Links {
     let mut node = Node::new(config, me, &dir, None, mailbox, tokio::sync::mpsc::unbounded_channel().0);
     node.machine.has_spare_cores = true;
     let (node, Loaded { log, reader, writer, .. }) = (Arc::new(node), dir.load(1 << 26, |_| ()).unwrap());
-    let warmer =
+    let prefetcher =
         Disk::start(&(node.clone() as _), &dir, log, reader, writer, dir.reserve(0), Default::default())
             .unwrap()
-            .start_warmer()
+            .start_prefetcher()
             .unwrap();
-    Links::new(node, warmer, poll.registry().try_clone().unwrap()).unwrap()
+    Links::new(node, prefetcher, poll.registry().try_clone().unwrap()).unwrap()
 }
 
 fn echo() -> Box<Channel> {

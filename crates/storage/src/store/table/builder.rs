@@ -8,20 +8,20 @@ use skein_env::fs::File;
 use skein_env::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{Facts, Table, TableFile, block_checksum, locator, trailer};
+use super::{Table, TableFile, TableMetadata, block_checksum, footer, hash_index};
 use crate::compression;
 use crate::error::{At, Error};
 use crate::files::BURST_BYTES;
-use crate::store::encoding::{self, Place, SortKey};
+use crate::store::encoding::{self, SortKey, SortPrefix};
 
 /// A block ends with the row that takes it past this size, or to this many rows: a lookup copies and checks all of it.
 const BLOCK_BYTES: usize = 1 << 10;
 const BLOCK_ROWS: usize = 10;
-/// The locator numbers blocks with 16 bits.
+/// The hash index numbers blocks with 16 bits.
 const MAX_BLOCKS: usize = 1 << 16;
 /// Bounds the memory that building takes.
 const MAX_ROWS: usize = 1 << 20;
-/// A merge frees its inputs a table at a time, and may have over a hundred of them. So a run is cut into this many,
+/// A compaction frees its inputs a table at a time, and may have over a hundred of them. So a run is cut into this many,
 /// within these sizes. Tests use tiny tables.
 const TABLES_IN_RUN: u64 = 32;
 const TABLE_BYTES: [u64; 2] = if cfg!(test) { [4 << 10; 2] } else { [2 << 20, 128 << 20] };
@@ -43,7 +43,7 @@ pub(in crate::store) struct Builder {
     last_name: Range<usize>,
     block_rows: usize,
     ends: Vec<u32>,
-    /// Each row's locator hash and block.
+    /// Each row's key hash and block.
     keys: Vec<(u64, u16)>,
     first: Option<SortKey>,
     /// Its name is up to date only at the end of a block.
@@ -88,10 +88,10 @@ impl Builder {
             || (self.written_bytes + self.buffer.len()) as u64 >= Self::table_bytes(self.run_bytes)
     }
 
-    pub fn add(&mut self, place: Place, hash: u64, name: &[u8], value: &[u8]) -> Result<(), Error> {
-        assert!(place >= self.last.place, "rows come in order");
-        self.last.place = place;
-        self.first.get_or_insert_with(|| SortKey { place, name: name.into() });
+    pub fn add(&mut self, prefix: SortPrefix, hash: u64, name: &[u8], value: &[u8]) -> Result<(), Error> {
+        assert!(prefix >= self.last.prefix, "rows come in order");
+        self.last.prefix = prefix;
+        self.first.get_or_insert_with(|| SortKey { prefix, name: name.into() });
         // Reading a small row must not cost as much as a large one beside it.
         if name.len() + value.len() > 4 * BLOCK_BYTES
             && self.block_rows > 0
@@ -116,17 +116,17 @@ impl Builder {
         if self.block_rows > 0 {
             self.end_block();
         }
-        let buckets = locator::build(self.salt, &self.keys);
+        let buckets = hash_index::build(self.salt, &self.keys);
         for bucket in &buckets {
             self.buffer.extend_from_slice(&bucket.0);
             self.write_if_due()?;
         }
-        let label = self.file.shelf.label.get();
-        let trailer = trailer::append(&mut self.buffer, self.written_bytes, &self.ends, &label, self.salt);
+        let label = self.file.file_manager.label.get();
+        let footer = footer::append(&mut self.buffer, self.written_bytes, &self.ends, &label, self.salt);
         // The file may have held a longer table. The last write syncs its size too.
         self.handle.set_len((self.written_bytes + self.buffer.len()) as u64).at(&self.file.path)?;
         self.write()?;
-        let facts = Facts {
+        let metadata = TableMetadata {
             bytes: self.written_bytes as u64,
             checksum: self.hasher.digest128(),
             first: self.first.expect("a table has a row"),
@@ -135,10 +135,10 @@ impl Builder {
             is_in_large_run: self.run_bytes >= LARGE_RUN_BYTES,
             blocks: self.ends.len() as u32,
             buckets: buckets.len() as u32,
-            trailer,
+            footer,
             salt: self.salt,
         };
-        Table::open_new(self.file, facts)
+        Table::open_new(self.file, metadata)
     }
 
     fn end_block(&mut self) {
@@ -157,7 +157,7 @@ impl Builder {
         if self.buffer.len() < BURST_BYTES {
             return Ok(());
         }
-        self.file.shelf.pace.wait(self.written_at, self.buffer.len());
+        self.file.file_manager.rate_limiter.wait(self.written_at, self.buffer.len());
         self.written_at = Instant::now();
         self.write()
     }

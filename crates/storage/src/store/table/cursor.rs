@@ -9,7 +9,7 @@ use skein_data::Space;
 use super::Table;
 use crate::Error;
 use crate::compression::Buffer;
-use crate::store::encoding::{self, Place};
+use crate::store::encoding::{self, SortPrefix};
 
 const CHUNK_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
 
@@ -27,16 +27,16 @@ pub(in crate::store) struct Cursor {
     name: Range<usize>,
     value: Range<usize>,
     rest: Range<usize>,
-    pub place: Place,
+    pub prefix: SortPrefix,
 }
 
 impl Cursor {
     /// A cursor at the first row that is not before `from`, if there is one.
-    pub fn at(mut tables: Vec<Arc<Table>>, space: Space, from: Place) -> Result<Option<Self>, Error> {
-        tables.retain(|table| table.facts.last.place >= from);
+    pub fn at(mut tables: Vec<Arc<Table>>, space: Space, from: SortPrefix) -> Result<Option<Self>, Error> {
+        tables.retain(|table| table.metadata.last.prefix >= from);
         let Some(first) = tables.first() else { return Ok(None) };
         let mut cursor = Self {
-            next_block: first.last_block(space, |key| key.place < from)?,
+            next_block: first.last_block(space, |key| key.prefix < from)?,
             tables: tables.into(),
             space,
             chunk: Vec::new(),
@@ -45,10 +45,10 @@ impl Cursor {
             name: 0..0,
             value: 0..0,
             rest: 0..0,
-            place: Place::default(),
+            prefix: SortPrefix::default(),
         };
         while cursor.advance()? {
-            if cursor.place >= from {
+            if cursor.prefix >= from {
                 return Ok(Some(cursor));
             }
         }
@@ -71,7 +71,7 @@ impl Cursor {
         let mut rest = &self.rows[self.rest.clone()];
         let (name, value) = encoding::take_row(&mut rest)
             .ok_or_else(|| Error::corrupt(&self.tables[0].file.path, "a row makes no sense"))?;
-        self.place = Place::of(self.space, name);
+        self.prefix = SortPrefix::of(self.space, name);
         // A row ends with its name and then its value.
         self.rest.start = self.rest.end - rest.len();
         self.value = self.rest.start - value.len()..self.rest.start;

@@ -28,8 +28,8 @@ pub(super) struct Health {
 
 pub(in crate::store) struct Diagnosis {
     /// The blocks that can be read, in order.
-    pub sound: Vec<usize>,
-    /// In order. There is none if the damage is in the locator or the list of blocks, or only on disk and not in the cache.
+    pub intact: Vec<usize>,
+    /// In order. There is none if the damage is in the hash index or the list of blocks, or only on disk and not in the cache.
     pub holes: Vec<Hole>,
 }
 
@@ -70,9 +70,9 @@ impl Table {
         if let Some(diagnosis) = self.diagnosis() {
             return diagnosis;
         }
-        self.handle.read_ahead(self.facts.bytes as usize, 0);
-        let (mut sound, mut holes) = (Vec::new(), Vec::new());
-        let (mut start, mut is_in_hole) = (Included(self.facts.first.clone()), false);
+        self.handle.read_ahead(self.metadata.bytes as usize, 0);
+        let (mut intact, mut holes) = (Vec::new(), Vec::new());
+        let (mut start, mut is_in_hole) = (Included(self.metadata.first.clone()), false);
         let hole = |bounds| Hole { bounds, patch: Mutex::default() };
         for block in 0..self.ends.len() {
             let Ok(rows) = self.rows(space, block) else {
@@ -82,13 +82,13 @@ impl Table {
             let before = std::mem::replace(&mut start, Excluded(rows[rows.len() - 1].0.clone()));
             holes
                 .extend(std::mem::take(&mut is_in_hole).then(|| hole((before, Excluded(rows[0].0.clone())))));
-            sound.push(block);
+            intact.push(block);
         }
-        holes.extend(is_in_hole.then(|| hole((start, Included(self.facts.last.clone())))));
-        self.health.diagnosis.lock().insert(Arc::new(Diagnosis { sound, holes })).clone()
+        holes.extend(is_in_hole.then(|| hole((start, Included(self.metadata.last.clone())))));
+        self.health.diagnosis.lock().insert(Arc::new(Diagnosis { intact, holes })).clone()
     }
 
-    /// For when a block that was found sound has failed since.
+    /// For when a block that was found intact has failed since.
     pub fn forget_diagnosis(&self) {
         *self.health.diagnosis.lock() = None;
     }
@@ -106,8 +106,8 @@ impl Table {
         let file = files::open_for_direct_reads(&self.file.path);
         let (mut pages, mut hasher) = (Pages::default(), Xxh3Default::new());
         let mut hash = |file: &File| {
-            for offset in (0..self.facts.bytes).step_by(BURST_BYTES) {
-                let bytes = (self.facts.bytes - offset).min(BURST_BYTES as u64) as usize;
+            for offset in (0..self.metadata.bytes).step_by(BURST_BYTES) {
+                let bytes = (self.metadata.bytes - offset).min(BURST_BYTES as u64) as usize;
                 hasher.update(files::read_pages(file, &mut pages, bytes, offset)?);
                 pause(bytes);
             }
@@ -121,7 +121,7 @@ impl Table {
             // The file system has no direct reads, or the process is out of descriptors.
             Err(_) => hash(&self.handle),
         };
-        if checksum.map_err(|error| self.damaged(error.to_string()))? != self.facts.checksum {
+        if checksum.map_err(|error| self.damaged(error.to_string()))? != self.metadata.checksum {
             return Err(self.damaged("its checksum is wrong".into()));
         }
         self.set_verified_at(Some(Instant::now()));
@@ -131,13 +131,13 @@ impl Table {
     /// Shows `visit` the file, a chunk at a time, and then checks it.
     pub fn read_file(&self, mut visit: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
         let (mut chunk, mut hasher) = (Vec::new(), Xxh3Default::new());
-        for offset in (0..self.facts.bytes).step_by(BURST_BYTES) {
-            chunk.resize((self.facts.bytes - offset).min(BURST_BYTES as u64) as usize, 0);
+        for offset in (0..self.metadata.bytes).step_by(BURST_BYTES) {
+            chunk.resize((self.metadata.bytes - offset).min(BURST_BYTES as u64) as usize, 0);
             self.read_at(&mut chunk, offset)?;
             hasher.update(&chunk);
             visit(&chunk)?;
         }
-        if hasher.digest128() == self.facts.checksum {
+        if hasher.digest128() == self.metadata.checksum {
             Ok(())
         } else {
             Err(self.damaged("its checksum is wrong".into()))

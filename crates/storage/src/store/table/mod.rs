@@ -1,23 +1,23 @@
 //! Tables: immutable files of rows, made to be asked for one key at a time.
 //!
 //! ```text
-//! block | block | ... | the locator's buckets | trailer | zeros to a whole page | trailer
-//! trailer = where each block ends | who wrote the table, and its salt
-//! block = rows in the order of their places, compressed if that pays | checksum
+//! block | block | ... | the hash index's buckets | footer | zeros to a whole page | footer
+//! footer = where each block ends | who wrote the table, and its salt
+//! block = rows in the order of their sort prefixes, compressed if that pays | checksum
 //! ```
 //!
 //! On a busy server a lookup's cost is its cache misses. A Bloom filter, an index and a block cache take
-//! dozens between them. Here one cache line of the [`locator`] says whether the table has the key, and in
+//! dozens between them. Here one cache line of the [`hash_index`] says whether the table has the key, and in
 //! which block; and one small read fetches that block, from the operating system's cache if it is there.
 
 mod builder;
 mod cursor;
 mod damage;
-mod locator;
+mod file_manager;
+mod footer;
+mod hash_index;
 mod scan;
-mod shelf;
 mod spares;
-mod trailer;
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -33,19 +33,19 @@ pub(super) use self::builder::Builder;
 pub(super) use self::cursor::Cursor;
 use self::damage::Health;
 pub(super) use self::damage::{Diagnosis, Hole};
-use self::locator::{BUCKET_BYTES, Bucket};
+pub(super) use self::file_manager::{FileManager, TableFile, fresh_number};
+use self::hash_index::{BUCKET_BYTES, Bucket};
 pub use self::scan::Direction;
 pub(super) use self::scan::OwnedRow;
-pub(super) use self::shelf::{Shelf, TableFile, fresh_number};
 use super::Skipped;
 use super::encoding::{self, SortKey};
 use crate::Error;
 use crate::compression::{self, Buffer};
 use crate::files::{self, BURST_BYTES};
 
-/// What the layout records about a table.
+/// What the manifest records about a table.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Facts {
+pub(super) struct TableMetadata {
     pub bytes: u64,
     /// XXH3 of the whole file.
     pub checksum: u128,
@@ -56,46 +56,46 @@ pub(super) struct Facts {
     is_in_large_run: bool,
     blocks: u32,
     buckets: u32,
-    trailer: trailer::Location,
+    footer: footer::Location,
     /// Goes into the checksums of blocks and buckets, so that those of a table that had the file before fail.
     salt: u64,
 }
 
 /// Whether a lookup may wait for the disk. All but `Wait` skip a large row.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Patience {
+pub(super) enum ReadMode {
     Wait,
     WaitIfSmall,
-    GiveUp,
+    CachedOnly,
     /// Give up, but have the disk start on what was missing.
     ReadAhead,
 }
 
 /// Why a lookup has no answer.
-pub(super) enum Unanswered {
+pub(super) enum LookupError {
     Skipped(Skipped),
     Failed(Error),
 }
 
-impl Unanswered {
+impl LookupError {
     /// What came of a lookup that was told to wait.
     pub fn after_waiting<T>(lookup: Result<T, Self>) -> Result<T, Error> {
-        lookup.map_err(|unanswered| match unanswered {
+        lookup.map_err(|error| match error {
             Self::Failed(error) => error,
             Self::Skipped(_) => unreachable!("the lookup was told to wait"),
         })
     }
 }
 
-impl Patience {
+impl ReadMode {
     /// Fails if this many bytes are too many to copy.
-    pub fn allows(self, bytes: usize) -> Result<(), Unanswered> {
+    pub fn allows(self, bytes: usize) -> Result<(), LookupError> {
         let is_allowed = self == Self::Wait || bytes as u64 <= CHEAP_COST_BYTES;
-        if is_allowed { Ok(()) } else { Err(Unanswered::Skipped(Skipped::Large)) }
+        if is_allowed { Ok(()) } else { Err(LookupError::Skipped(Skipped::Large)) }
     }
 }
 
-impl From<Error> for Unanswered {
+impl From<Error> for LookupError {
     fn from(error: Error) -> Self {
         Self::Failed(error)
     }
@@ -103,30 +103,30 @@ impl From<Error> for Unanswered {
 
 /// An open table.
 pub(super) struct Table {
-    /// The locator. Until it is loaded, or if the memory budget had no room for it, it is read from the file.
+    /// The hash index. Until it is loaded, or if the memory budget had no room for it, it is read from the file.
     buckets: OnceLock<Box<[Bucket]>>,
-    has_room_for_locator: bool,
+    has_room_for_hash_index: bool,
     health: Health,
     /// Where each block ends.
     ends: Box<[u32]>,
-    pub facts: Facts,
+    pub metadata: TableMetadata,
     /// Declared before `file`, and so closed before the file is removed.
     handle: File,
     pub file: TableFile,
 }
 
 impl Table {
-    pub fn open(mut file: TableFile, facts: Facts) -> Result<Arc<Self>, Error> {
+    pub fn open(mut file: TableFile, metadata: TableMetadata) -> Result<Arc<Self>, Error> {
         let path = &file.path;
         let handle = files::open_for_random_reads(path)?;
-        let ends = trailer::read_ends(&handle, &file, &facts)?;
+        let ends = footer::read_ends(&handle, &file, &metadata)?;
         Ok(Arc::new(Self {
             buckets: OnceLock::new(),
-            has_room_for_locator: file
-                .reserve(u64::from(facts.buckets) * BUCKET_BYTES as u64, facts.is_in_large_run),
+            has_room_for_hash_index: file
+                .reserve(u64::from(metadata.buckets) * BUCKET_BYTES as u64, metadata.is_in_large_run),
             health: Health::new(),
             ends,
-            facts,
+            metadata,
             handle,
             file,
         }))
@@ -134,8 +134,8 @@ impl Table {
 
     /// Opens a table that has just been written. It is not part of the store yet, so if it cannot be read back the disk
     /// has failed, but nothing is damaged, and a rebuild would only fail in the same way.
-    pub fn open_new(file: TableFile, facts: Facts) -> Result<Arc<Self>, Error> {
-        Self::open(file, facts).inspect(|table| table.load_locator()).map_err(|error| match error {
+    pub fn open_new(file: TableFile, metadata: TableMetadata) -> Result<Arc<Self>, Error> {
+        Self::open(file, metadata).inspect(|table| table.load_hash_index()).map_err(|error| match error {
             Error::Corrupt { path, what } | Error::Foreign { path, what } => Error::Io {
                 path,
                 source: std::io::Error::other(format!("it has just been written, but {what}")),
@@ -144,9 +144,9 @@ impl Table {
         })
     }
 
-    /// Brings the locator into memory, if there is room. A failure leaves the table marked as damaged.
-    pub fn load_locator(&self) {
-        if self.has_room_for_locator
+    /// Brings the hash index into memory, if there is room. A failure leaves the table marked as damaged.
+    pub fn load_hash_index(&self) {
+        if self.has_room_for_hash_index
             && self.buckets.get().is_none()
             && let Ok(buckets) = self.read_buckets()
         {
@@ -158,40 +158,40 @@ impl Table {
         self.buckets.get().map_or(&[], |buckets| buckets)
     }
 
-    /// The size of its blocks and its locator. The padded trailer would make small tables look like garbage to merges.
+    /// The size of its blocks and its hash index. The padded footer would make small tables look like garbage to compactions.
     pub fn bytes(&self) -> u64 {
-        self.facts.trailer.start()
+        self.metadata.footer.start()
     }
 
     /// Has the processor start on the cache line at which a lookup of `hash` will begin, and on the next. One lookup in
     /// six goes on to that, which with a dozen tables to ask would be two misses in a row.
     pub fn prefetch(&self, hash: u64) {
         if let Some(last) = self.buckets().len().checked_sub(1) {
-            let home = locator::home(hash, self.facts.buckets) as usize;
+            let home = hash_index::home(hash, self.metadata.buckets) as usize;
             prefetch_index(self.buckets(), home);
             prefetch_index(self.buckets(), last.min(home + 1));
         }
     }
 
-    /// Shows `read` the value under `name`, whose locator hash is `hash`, if the table has one.
+    /// Shows `read` the value under `name`, whose key hash is `hash`, if the table has one.
     pub fn get<T>(
         &self,
         name: &[u8],
         hash: u64,
-        patience: Patience,
+        mode: ReadMode,
         read: &mut impl FnMut(&[u8]) -> T,
-    ) -> Result<Option<T>, Unanswered> {
-        for number in locator::path(hash, self.facts.buckets) {
+    ) -> Result<Option<T>, LookupError> {
+        for number in hash_index::path(hash, self.metadata.buckets) {
             let fetched;
             let bucket = match self.buckets().get(number as usize) {
                 Some(bucket) => bucket,
                 None => {
-                    fetched = self.fetch_bucket(number, patience)?;
+                    fetched = self.fetch_bucket(number, mode)?;
                     &fetched
                 }
             };
             for block in bucket.blocks_for(hash) {
-                if let Some(found) = self.search(block.into(), name, patience, read)? {
+                if let Some(found) = self.search(block.into(), name, mode, read)? {
                     return Ok(Some(found));
                 }
             }
@@ -206,15 +206,15 @@ impl Table {
         &self,
         block: usize,
         name: &[u8],
-        patience: Patience,
+        mode: ReadMode,
         read: &mut impl FnMut(&[u8]) -> T,
-    ) -> Result<Option<T>, Unanswered> {
+    ) -> Result<Option<T>, LookupError> {
         let span = self.span(block);
-        patience.allows(span.len())?;
+        mode.allows(span.len())?;
         let (mut bytes, mut buffer) = (Buffer::from_elem(0, span.len()), Buffer::new());
-        self.read(&mut bytes, span.start as u64, patience)?;
+        self.read(&mut bytes, span.start as u64, mode)?;
         let packed = self.checked(block, &bytes)?;
-        patience.allows(compression::unpacked_bytes(packed))?;
+        mode.allows(compression::unpacked_bytes(packed))?;
         let mut rows = self.unpack(packed, &mut buffer)?;
         while let Some((row_name, value)) = encoding::take_row(&mut rows) {
             if row_name == name {
@@ -231,7 +231,9 @@ impl Table {
     /// The packed rows of the block numbered `block`, given its bytes.
     fn checked<'a>(&self, block: usize, bytes: &'a [u8]) -> Result<&'a [u8], Error> {
         match bytes.split_last_chunk() {
-            Some((rows, checksum)) if *checksum == block_checksum(self.facts.salt, block, rows) => Ok(rows),
+            Some((rows, checksum)) if *checksum == block_checksum(self.metadata.salt, block, rows) => {
+                Ok(rows)
+            }
             _ => Err(self.damaged(format!("block {block} fails its checksum"))),
         }
     }
@@ -241,14 +243,14 @@ impl Table {
             .ok_or_else(|| Error::corrupt(&self.file.path, "a block makes no sense"))
     }
 
-    fn read(&self, bytes: &mut [u8], offset: u64, patience: Patience) -> Result<(), Unanswered> {
-        if matches!(patience, Patience::GiveUp | Patience::ReadAhead)
+    fn read(&self, bytes: &mut [u8], offset: u64, mode: ReadMode) -> Result<(), LookupError> {
+        if matches!(mode, ReadMode::CachedOnly | ReadMode::ReadAhead)
             && let Some(was_cached) = self.handle.read_if_cached(bytes, offset)
         {
-            if !was_cached && patience == Patience::ReadAhead {
+            if !was_cached && mode == ReadMode::ReadAhead {
                 self.handle.read_ahead(bytes.len(), offset);
             }
-            return if was_cached { Ok(()) } else { Err(Unanswered::Skipped(Skipped::Uncached)) };
+            return if was_cached { Ok(()) } else { Err(LookupError::Skipped(Skipped::Uncached)) };
         }
         Ok(self.read_at(bytes, offset)?)
     }
@@ -263,18 +265,18 @@ impl Table {
     }
 
     fn checked_bucket(&self, number: u32, bytes: [u8; BUCKET_BYTES]) -> Result<Bucket, Error> {
-        Bucket::unseal(self.facts.salt, number, bytes)
+        Bucket::unseal(self.metadata.salt, number, bytes)
             .ok_or_else(|| self.damaged(format!("bucket {number} fails its checksum")))
     }
 
-    fn fetch_bucket(&self, number: u32, patience: Patience) -> Result<Bucket, Unanswered> {
+    fn fetch_bucket(&self, number: u32, mode: ReadMode) -> Result<Bucket, LookupError> {
         let mut bytes = [0; BUCKET_BYTES];
-        self.read(&mut bytes, self.bucket_offset(number), patience)?;
+        self.read(&mut bytes, self.bucket_offset(number), mode)?;
         Ok(self.checked_bucket(number, bytes)?)
     }
 
     fn read_buckets(&self) -> Result<Box<[Bucket]>, Error> {
-        let count = self.facts.buckets as usize;
+        let count = self.metadata.buckets as usize;
         let mut buckets = Vec::with_capacity(count);
         let mut chunk = vec![[0; BUCKET_BYTES]; count.min(BURST_BYTES / BUCKET_BYTES)];
         while buckets.len() < count {
@@ -289,7 +291,7 @@ impl Table {
     }
 }
 
-/// Includes the block's number, so that a sound block in the wrong place fails too.
+/// Includes the block's number, so that an intact block in the wrong place fails too.
 fn block_checksum(salt: u64, block: usize, rows: &[u8]) -> [u8; 8] {
     (xxh3_64(rows) ^ xxh3_64_with_seed(&[], salt ^ block as u64)).to_le_bytes()
 }

@@ -56,7 +56,7 @@ impl Table {
         block_at: impl Fn(usize) -> usize,
         is_early: impl Fn(&SortKey) -> bool,
     ) -> Result<usize, Error> {
-        let (mut low, mut high) = (0, if is_early(&self.facts.first) { count } else { 0 });
+        let (mut low, mut high) = (0, if is_early(&self.metadata.first) { count } else { 0 });
         while high > low + 1 {
             let middle = low.midpoint(high);
             *if is_early(&self.rows(space, block_at(middle))?[0].0) { &mut low } else { &mut high } = middle;
@@ -74,7 +74,7 @@ impl Table {
     ) -> Result<ControlFlow<()>, Error> {
         let (start, end) = (bounds.start_bound(), bounds.end_bound());
         let overlaps = |from, to| may_meet(start, to) && may_meet(from, end);
-        if !overlaps(Included(&self.facts.first), Included(&self.facts.last)) {
+        if !overlaps(Included(&self.metadata.first), Included(&self.metadata.last)) {
             return Ok(ControlFlow::Continue(()));
         }
         let diagnosis = self.diagnosis();
@@ -82,8 +82,8 @@ impl Table {
         if holes.any(|hole| overlaps(hole.bounds.start_bound(), hole.bounds.end_bound())) {
             return Err(self.damaged("the range is being repaired".into()));
         }
-        let count = diagnosis.as_ref().map_or(self.ends.len(), |diagnosis| diagnosis.sound.len());
-        let block_at = |at: usize| diagnosis.as_ref().map_or(at, |diagnosis| diagnosis.sound[at]);
+        let count = diagnosis.as_ref().map_or(self.ends.len(), |diagnosis| diagnosis.intact.len());
+        let block_at = |at: usize| diagnosis.as_ref().map_or(at, |diagnosis| diagnosis.intact[at]);
         let (is_too_early, is_too_late) =
             (|key: &_| !may_meet(start, Included(key)), |key: &_| !may_meet(Included(key), end));
         let mut at = match direction {

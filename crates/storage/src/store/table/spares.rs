@@ -1,9 +1,9 @@
 //! What becomes of dead tables' files: most are kept for a while, for new tables to be written over.
 //!
-//! Merges free about as much as they write. Giving those blocks back and asking for others makes work for every
+//! Compactions free about as much as they write. Giving those blocks back and asking for others makes work for every
 //! layer below, and under a virtual disk that work can hold up the log for a tenth of a second.
 //!
-//! A spare keeps its name, and is one only in memory. After a crash it is a stray like any other, and is removed.
+//! A spare keeps its name, and is one only in memory. After a crash it is an orphan like any other, and is removed.
 
 use std::path::{Path, PathBuf};
 
@@ -24,7 +24,7 @@ const MIN_FREE_BYTES: u64 = 16 * MAX_BYTES;
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 /// A file that nothing refers to.
-pub(super) struct Dead {
+pub(super) struct ObsoleteFile {
     pub number: u64,
     pub reusable: bool,
 }
@@ -65,10 +65,10 @@ impl Spares {
     }
 
     /// Keeps or removes the files that arrive, until no more can. Then removes the spares.
-    pub fn tend(&self, arrivals: &Receiver<Dead>) {
+    pub fn run(&self, arrivals: &Receiver<ObsoleteFile>) {
         loop {
-            let patience = if self.kept.lock().is_empty() { Duration::MAX } else { CHECK_EVERY };
-            match arrivals.recv_timeout(patience) {
+            let timeout = if self.kept.lock().is_empty() { Duration::MAX } else { CHECK_EVERY };
+            match arrivals.recv_timeout(timeout) {
                 Ok(dead) => self.receive(&dead),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return self.trim(0, Instant::now()),
@@ -77,7 +77,7 @@ impl Spares {
         }
     }
 
-    fn receive(&self, &Dead { number, reusable }: &Dead) {
+    fn receive(&self, &ObsoleteFile { number, reusable }: &ObsoleteFile) {
         match self.bytes_if_unshared(number).filter(|&bytes| reusable && bytes <= MAX_BYTES) {
             Some(bytes) => self.kept.lock().push(Spare { number, bytes, since: Instant::now() }),
             None => files::remove(&self.path(number)),
@@ -110,7 +110,7 @@ mod tests {
         let spares = Spares::new(folder.path());
         for (number, &bytes) in (0..).zip(sizes) {
             fs::write(spares.path(number), vec![1; bytes as usize]).unwrap();
-            spares.receive(&Dead { number, reusable: true });
+            spares.receive(&ObsoleteFile { number, reusable: true });
         }
         (spares, folder)
     }

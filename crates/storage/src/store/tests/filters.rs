@@ -21,15 +21,15 @@ impl Rig {
     }
 
     fn runs(&self) -> usize {
-        self.reader.store.catalog.layout().runs(Space::Data).len()
+        self.reader.store.versions.manifest().runs(Space::Data).len()
     }
 
     /// Reads every key. Returns whether that took little more than one table for each.
     fn asks_few_tables(&self) -> bool {
-        let layout = self.reader.store.catalog.layout();
+        let manifest = self.reader.store.versions.manifest();
         let ask = |(key, record): (&Key, &Record)| {
-            assert_eq!(layout.record(key, self.folder.path()).unwrap().as_ref(), Some(record));
-            layout.prefetch_tables(key, layout.prefetch_filters(key)).len()
+            assert_eq!(manifest.record(key, self.folder.path()).unwrap().as_ref(), Some(record));
+            manifest.prefetch_tables(key, manifest.prefetch_filters(key)).len()
         };
         self.model.iter().map(ask).sum::<usize>() < self.model.len() * 11 / 10
     }
@@ -42,11 +42,11 @@ fn with_full_filters() -> Rig {
 }
 
 #[test]
-fn only_the_flushes_of_the_oldest_filters_are_merged() {
+fn only_the_flushes_of_the_oldest_filters_are_compacted() {
     let mut rig = with_full_filters();
     assert!(rig.runs() == FLUSHES && rig.asks_few_tables());
     rig.flush_new_keys();
-    eventually("a merge", || rig.runs() == FLUSHES + 2 - 2 * filter::MEMBERS as usize);
+    eventually("a compaction", || rig.runs() == FLUSHES + 2 - 2 * filter::MEMBERS as usize);
     rig.asks_few_tables();
 }
 
@@ -67,7 +67,7 @@ fn a_key_of_a_run_that_could_not_be_read_into_its_filter_is_not_taken_for_absent
         fs::write(path, bytes).unwrap();
     };
     let rig = with_full_filters().reopen(damage).unwrap();
-    rig.reader.store.catalog.layout().load_filters(|| true);
+    rig.reader.store.versions.manifest().load_filters(|| true);
     let found = Vec::from_iter(rig.model.keys().map(|key| rig.reader.get(key)));
     assert!(found.iter().all(|found| matches!(found, Ok(Some(_)) | Err(Error::Damaged { .. }))));
     assert!(found.iter().any(Result::is_err));

@@ -1,4 +1,4 @@
-//! What the store finds without being given its keys: walks, the timetable, and pages that nobody needs.
+//! What the store finds without being given its keys: walks, the expiry index, and pages that nobody needs.
 
 use skein_data::{HashOp, Op, Part, SLOTS, Stamp, TokenWindow, Walk, Walked, apply_alone, cursor_at};
 
@@ -34,7 +34,7 @@ impl Rig {
 }
 
 #[test]
-fn merges_drop_the_pages_of_overwritten_hashes_and_no_others() {
+fn compactions_drop_the_pages_of_overwritten_hashes_and_no_others() {
     let mut rig = Rig::new(0);
     rig.fill_hash("kept", 100);
     rig.fill_hash("lost", 100);

@@ -127,9 +127,9 @@ impl Rig {
 
     /// Returns the size of the snapshot.
     fn install_from(&mut self, other: &Self) -> usize {
-        let (stock, mut bytes) = (self.reader.stock(), Vec::new());
-        other.reader.export(&mut bytes, stock.checksums(), u64::MAX).unwrap();
-        let staged = self.reader.stage(&bytes[..], stock).unwrap();
+        let (local_tables, mut bytes) = (self.reader.local_tables(), Vec::new());
+        other.reader.export(&mut bytes, local_tables.checksums(), u64::MAX).unwrap();
+        let staged = self.reader.stage(&bytes[..], local_tables).unwrap();
         let checkpoint = staged.checkpoint().clone();
         self.writer.install(staged).unwrap();
         self.reports.try_iter().for_each(|report| assert!(report.is_ok()));
@@ -185,7 +185,7 @@ enum Step {
     Checkpoint {
         floor_rise_ms: u64,
     },
-    /// Enters deadlines in the timetable, or strikes them.
+    /// Enters deadlines in the expiry index, or strikes them.
     Schedule(Vec<(u64, bool)>),
     Flush,
     Reclaim(bool),
@@ -241,7 +241,7 @@ proptest! {
 }
 
 #[test]
-fn a_merge_that_stops_midway_revives_no_deleted_key() {
+fn a_compaction_that_stops_midway_revives_no_deleted_key() {
     let mut rig = Rig::new(0);
     rig.fill(1);
     for round in 0..40 {
@@ -260,23 +260,25 @@ fn a_merge_that_stops_midway_revives_no_deleted_key() {
 }
 
 #[test]
-fn keys_that_a_run_has_given_up_stay_out_of_later_merges() {
+fn keys_that_a_run_has_given_up_stay_out_of_later_compactions() {
     let mut rig = Rig::new(0);
     rig.fill(1);
-    // This is what a merge leaves when it stops after dropping every key before `place`.
-    let place = encoding::Place::of(Space::Data, &key(7).name);
-    let cut = |layout: &mut Layout| {
-        layout.runs_mut(Space::Data)[0].cut(place);
+    // This is what a compaction leaves when it stops after dropping every key before `prefix`.
+    let prefix = encoding::SortPrefix::of(Space::Data, &key(7).name);
+    let cut = |manifest: &mut Manifest| {
+        manifest.runs_mut(Space::Data)[0].cut(prefix);
         true
     };
-    rig.reader.store.catalog.commit_edit(cut).unwrap();
-    rig.model.retain(|key, _| key.space != Space::Data || encoding::Place::of(key.space, &key.name) >= place);
+    rig.reader.store.versions.commit_edit(cut).unwrap();
+    rig.model.retain(|key, _| {
+        key.space != Space::Data || encoding::SortPrefix::of(key.space, &key.name) >= prefix
+    });
     rig.check();
 
     rig.write(Key::data("large"), Some(record(2, 500_000)));
     rig.checkpoint(0);
     rig.settle();
-    eventually("a merge", || rig.reader.store.catalog.layout().runs(Space::Data).len() == 1);
+    eventually("a compaction", || rig.reader.store.versions.manifest().runs(Space::Data).len() == 1);
     rig.check();
 }
 
@@ -350,7 +352,7 @@ fn a_missing_table_is_noticed() {
 }
 
 #[test]
-fn a_merge_reports_the_damage_that_it_finds() {
+fn a_compaction_reports_the_damage_that_it_finds() {
     let mut rig = Rig::new(0);
     rig.fill(1);
     let path = &paths(rig.folder.path())[0];
@@ -400,7 +402,7 @@ fn a_second_snapshot_brings_only_the_tables_that_are_new() {
 }
 
 #[test]
-fn a_snapshot_outlasts_the_merging_of_its_tables() {
+fn a_snapshot_outlasts_the_compaction_of_its_tables() {
     let (mut sender, mut receiver) = (Rig::new(0), Rig::new(0));
     (0..3).for_each(|_| sender.fill(1));
     let (reader, expected) = (sender.reader.clone(), sender.model.clone());
@@ -413,7 +415,7 @@ fn a_snapshot_outlasts_the_merging_of_its_tables() {
     std::io::Read::read_exact(&mut source, &mut first).unwrap();
     sender.write(Key::data("larger"), Some(record(2, 16 << 20)));
     sender.fill(2);
-    eventually("a merge", || sender.reader.store.catalog.layout().runs(Space::Data).len() == 1);
+    eventually("a compaction", || sender.reader.store.versions.manifest().runs(Space::Data).len() == 1);
 
     let staged = receiver.reader.stage(std::io::Read::chain(&first[..], source), Default::default()).unwrap();
     assert_eq!(*staged.checkpoint(), export.join().unwrap());
@@ -426,7 +428,7 @@ fn a_snapshot_outlasts_the_merging_of_its_tables() {
 #[test]
 fn a_checkpoint_waits_out_a_full_disk() {
     let mut rig = Rig::new(0);
-    let draft = rig.folder.path().join("layout.new");
+    let draft = rig.folder.path().join("manifest.new");
     std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
     rig.write(key(1), Some(record(1, 10)));
     rig.checkpoint(0);

@@ -71,7 +71,7 @@ fn slots_move_to_another_store_with_all_that_they_own() {
         slots.contains(&slot_of(name))
     };
     let expected: Model = source.model.clone().into_iter().filter(|(key, _)| is_moved(key)).collect();
-    assert!(layout::SPACES.iter().all(|&space| expected.keys().any(|key| key.space == space)));
+    assert!(manifest::SPACES.iter().all(|&space| expected.keys().any(|key| key.space == space)));
     (2..20).for_each(|stamp| source.fill(stamp));
 
     let exported = pinned.export_slots(slots.clone(), |key, record| {

@@ -9,7 +9,7 @@ impl Rig {
 
     /// Damages the first block of a run, and has that noticed.
     fn damage(&self, space: Space, run_at: usize) {
-        let table = self.reader.store.catalog.layout().runs(space)[run_at].tables[0].clone();
+        let table = self.reader.store.versions.manifest().runs(space)[run_at].tables[0].clone();
         let mut bytes = fs::read(&table.file.path).unwrap();
         bytes[3] ^= 1;
         fs::write(&table.file.path, bytes).unwrap();
@@ -20,10 +20,12 @@ impl Rig {
         self.reader.repair(1, |_, request| Some(peer.reader.answer_repair(request))).unwrap()
     }
 
-    /// Merges one run and all older ones.
-    fn merge_from(&self, space: Space, run_at: usize) {
-        let layout = self.reader.store.catalog.layout();
-        merge::Merge::new(&layout, space, run_at..layout.runs(space).len()).run(&self.reader.store).unwrap();
+    /// Compactions one run and all older ones.
+    fn compaction_from(&self, space: Space, run_at: usize) {
+        let manifest = self.reader.store.versions.manifest();
+        compaction::Compaction::new(&manifest, space, run_at..manifest.runs(space).len())
+            .run(&self.reader.store)
+            .unwrap();
     }
 
     fn change_some(&mut self, stamp: u64) {
@@ -65,7 +67,7 @@ fn a_patch_from_after_the_checkpoint_serves_reads_and_stays_off_the_disk() {
 fn any_one_bad_sector_of_a_table_is_repaired() {
     let peer = replica();
     let files = |rig: &Rig| -> Vec<_> {
-        rig.reader.store.catalog.layout().tables().map(|table| table.file.path.clone()).collect()
+        rig.reader.store.versions.manifest().tables().map(|table| table.file.path.clone()).collect()
     };
     for (table, path) in files(&peer).iter().enumerate() {
         for sector in 0..path.metadata().unwrap().len().div_ceil(4096) as usize {
@@ -98,8 +100,8 @@ fn a_peer_that_no_longer_has_the_old_values_says_so() {
     let (rig, mut peer) = (replica(), replica());
     rig.damage_newest();
     (3..12).for_each(|stamp| peer.fill(stamp));
-    eventually("a merge", || {
-        peer.reader.store.catalog.layout().horizon(Space::Data) > rig.reader.store.memory.sequence()
+    eventually("a compaction", || {
+        peer.reader.store.versions.manifest().horizon(Space::Data) > rig.reader.store.memtable.sequence()
     });
     assert!(rig.repair_from(&peer).is_hopeless);
     assert!(matches!(rig.try_check(), Err(Error::Damaged { .. })));
@@ -133,20 +135,20 @@ fn repaired_and_purged<T>(memory_bytes: u64, meanwhile: impl FnOnce(&Store) -> T
     rig.write(key(0), None);
     let seen = meanwhile(&rig.reader.store);
     // The peer can then send only all keys of the range.
-    let forget = |layout: &mut Layout| {
-        layout.forget_deletes(Space::Data, layout.sequence);
+    let forget = |manifest: &mut Manifest| {
+        manifest.forget_deletes(Space::Data, manifest.sequence);
         true
     };
-    peer.reader.store.catalog.commit_edit(forget).unwrap();
-    let table = rig.reader.store.catalog.layout().runs(Space::Data)[0].tables[0].clone();
-    let sound = fs::read(&table.file.path).unwrap();
+    peer.reader.store.versions.commit_edit(forget).unwrap();
+    let table = rig.reader.store.versions.manifest().runs(Space::Data)[0].tables[0].clone();
+    let intact = fs::read(&table.file.path).unwrap();
     rig.damage_newest();
     assert_eq!(rig.repair_from(&peer).finished.len(), 1);
     // Whoever still holds the old table finds it well again, as after a passing read error.
-    fs::write(&table.file.path, sound).unwrap();
-    let layout = rig.reader.store.catalog.layout();
-    for table in &layout.runs(Space::Data)[1].tables {
-        let purge = purge::Purge::new(&layout, Space::Data, table.file.number).unwrap();
+    fs::write(&table.file.path, intact).unwrap();
+    let manifest = rig.reader.store.versions.manifest();
+    for table in &manifest.runs(Space::Data)[1].tables {
+        let purge = purge::Purge::new(&manifest, Space::Data, table.file.number).unwrap();
         purge.carry_out(&rig.reader.store, u64::MAX).unwrap();
     }
     (rig, seen)
@@ -163,23 +165,24 @@ fn older_keys_that_a_repair_has_brought_into_a_run_survive_its_next_repair() {
 #[test]
 fn they_are_found_there_through_its_filter() {
     let (rig, ()) = repaired_and_purged(1 << 20, |_| ());
-    let layout = rig.reader.store.catalog.layout();
-    assert!(layout.groups(Space::Data)[0].has_filter());
-    for (key, value) in layout.runs(Space::Data)[0].tables[0].rows(Space::Data, 0).unwrap() {
-        assert_eq!(layout.value_bytes(Space::Data, ..1, key.place, &key.name).unwrap(), Some(value.len()));
+    let manifest = rig.reader.store.versions.manifest();
+    assert!(manifest.groups(Space::Data)[0].has_filter());
+    for (key, value) in manifest.runs(Space::Data)[0].tables[0].rows(Space::Data, 0).unwrap() {
+        assert_eq!(manifest.value_bytes(Space::Data, ..1, key.prefix, &key.name).unwrap(), Some(value.len()));
     }
     rig.check();
 }
 
 #[test]
-fn a_merge_that_began_before_a_repair_does_not_undo_it() {
-    let (rig, merge) =
-        repaired_and_purged(0, |store| merge::Merge::new(&store.catalog.layout(), Space::Data, 0..1));
-    merge.run(&rig.reader.store).unwrap();
+fn a_compaction_that_began_before_a_repair_does_not_undo_it() {
+    let (rig, compaction) = repaired_and_purged(0, |store| {
+        compaction::Compaction::new(&store.versions.manifest(), Space::Data, 0..1)
+    });
+    compaction.run(&rig.reader.store).unwrap();
     rig.check();
 }
 
-/// A replica with three runs of tokens, of which the first has died and been merged away.
+/// A replica with three runs of tokens, of which the first has died and been compacted away.
 fn replica_with_old_tokens() -> Rig {
     let mut rig = Rig::new(0);
     for (stamp, count) in [(1, 40), (2, 60), (3, 9)] {
@@ -188,7 +191,7 @@ fn replica_with_old_tokens() -> Rig {
         rig.checkpoint(stamp.min(2));
     }
     rig.settle();
-    rig.merge_from(Space::Token, 2);
+    rig.compaction_from(Space::Token, 2);
     rig
 }
 
@@ -212,7 +215,7 @@ fn a_peer_that_has_dropped_tokens_which_still_count_here_cannot_help() {
     peer.write(key(1), None);
     peer.checkpoint(3);
     peer.settle();
-    peer.merge_from(Space::Token, 1);
+    peer.compaction_from(Space::Token, 1);
     rig.damage(Space::Token, 1);
     assert!(rig.repair_from(&peer).is_hopeless);
 }
@@ -220,7 +223,7 @@ fn a_peer_that_has_dropped_tokens_which_still_count_here_cannot_help() {
 #[test]
 fn a_delete_that_peers_have_no_trace_of_does_not_come_undone() {
     let brief = Key::data("brief");
-    let [rig, repaired, merged] = [true, false, false].map(|saves_it| {
+    let [rig, repaired, compacted] = [true, false, false].map(|saves_it| {
         let mut rig = Rig::new(0);
         rig.fill(1);
         rig.write(brief.clone(), Some(record(2, 1)));
@@ -232,8 +235,8 @@ fn a_delete_that_peers_have_no_trace_of_does_not_come_undone() {
         rig.settle();
         rig
     });
-    merged.merge_from(Space::Data, 0);
-    for (rig, peer) in [(&repaired, &merged), (&rig, &repaired)] {
+    compacted.compaction_from(Space::Data, 0);
+    for (rig, peer) in [(&repaired, &compacted), (&rig, &repaired)] {
         rig.damage_newest();
         assert_eq!(rig.repair_from(peer).finished.len(), 1);
         assert_eq!(rig.reader.get(&brief).unwrap(), None);

@@ -10,8 +10,8 @@ fn until_reused(rig: &mut Rig) {
     for stamp in 1..1_000 {
         rig.fill(stamp);
         rig.check();
-        for table in rig.reader.store.catalog.layout().tables() {
-            if *seen.entry(table.file.number).or_insert(table.facts.checksum) != table.facts.checksum {
+        for table in rig.reader.store.versions.manifest().tables() {
+            if *seen.entry(table.file.number).or_insert(table.metadata.checksum) != table.metadata.checksum {
                 return;
             }
         }
@@ -26,7 +26,7 @@ fn files_are_reused_and_none_is_left_over() {
     let only_listed = |folder: &Path| {
         let before = paths(folder);
         drop(
-            Layout::load(&Shelf::new(folder, OwnLabel::default(), 0, 0).unwrap(), &Stored::default())
+            Manifest::load(&FileManager::new(folder, OwnLabel::default(), 0, 0).unwrap(), &Stored::default())
                 .unwrap(),
         );
         assert_eq!(paths(folder), before);
@@ -39,7 +39,7 @@ fn a_file_with_a_second_link_is_never_written_over() {
     let (mut rig, backup) = (Rig::new(0), TempDir::new().unwrap());
     rig.fill(0);
     let mut linked = Vec::new();
-    for table in rig.reader.store.catalog.layout().tables() {
+    for table in rig.reader.store.versions.manifest().tables() {
         let link = backup.path().join(table.file.path.file_name().unwrap());
         fs::hard_link(&table.file.path, &link).unwrap();
         linked.push((fs::read(&link).unwrap(), link));
@@ -51,23 +51,23 @@ fn a_file_with_a_second_link_is_never_written_over() {
 #[test]
 fn a_spare_that_gains_a_link_is_passed_over() {
     let folder = TempDir::new().unwrap();
-    let shelf = Shelf::new(folder.path(), OwnLabel::default(), 0, 0).unwrap();
-    let (file, link) = (shelf.new_file(), folder.path().join("backup"));
+    let file_manager = FileManager::new(folder.path(), OwnLabel::default(), 0, 0).unwrap();
+    let (file, link) = (file_manager.new_file(), folder.path().join("backup"));
     let path = file.path.clone();
     fs::write(&path, "rows").unwrap();
     file.set_listed(true);
     file.set_listed(false);
     drop(file);
     // Files are seen to in order, so once this one is gone the other is a spare.
-    let marker = shelf.new_file();
+    let marker = file_manager.new_file();
     let marker_path = marker.path.clone();
     fs::write(&marker_path, "").unwrap();
     drop(marker);
     eventually("a removal", || !marker_path.exists());
 
     fs::hard_link(&path, &link).unwrap();
-    assert_ne!(shelf.file_for(4).path, path);
-    drop(shelf);
+    assert_ne!(file_manager.file_for(4).path, path);
+    drop(file_manager);
     assert_eq!((paths(folder.path()), fs::read(&link).unwrap()), (vec![link], b"rows".to_vec()));
 }
 
@@ -75,8 +75,8 @@ fn a_spare_that_gains_a_link_is_passed_over() {
 fn a_table_that_is_held_is_never_written_over() {
     let mut rig = Rig::new(0);
     rig.fill(0);
-    let layout = rig.reader.store.catalog.layout();
-    let contents = || layout.tables().map(|table| fs::read(&table.file.path).unwrap()).collect::<Vec<_>>();
+    let manifest = rig.reader.store.versions.manifest();
+    let contents = || manifest.tables().map(|table| fs::read(&table.file.path).unwrap()).collect::<Vec<_>>();
     let before = contents();
     until_reused(&mut rig);
     assert!(contents() == before);
@@ -90,7 +90,7 @@ fn a_write_that_the_disk_lost_does_not_bring_back_the_table_before() {
         rig.write(key(1), Some(record(stamp, 40)));
         rig.checkpoint(0);
         rig.settle();
-        let path = rig.reader.store.catalog.layout().runs(Space::Data)[0].tables[0].file.path.clone();
+        let path = rig.reader.store.versions.manifest().runs(Space::Data)[0].tables[0].file.path.clone();
         before.push((fs::read(&path).unwrap(), path));
     }
     // The two tables are alike in all but the value.

@@ -20,7 +20,7 @@ impl Rig {
 
     fn is_wasteful_when_idle(&self) -> bool {
         let store = &self.reader.store;
-        garbage::survey(store, &store.catalog.layout(), Space::Data, true, |_| false).unwrap().is_some()
+        garbage::estimate(store, &store.versions.manifest(), Space::Data, true, |_| false).unwrap().is_some()
     }
 }
 
@@ -30,7 +30,7 @@ fn overwrites_do_not_pile_up_on_a_store_that_is_never_idle() {
     rig.set(0..1_000, Some(0));
     (1..=15).for_each(|stamp| rig.set((0..200).map(|step| (stamp * 200 + step) % 1_000), Some(stamp)));
     rig.write(key(1), None);
-    eventually("a merge", || rig.reader.disk_bytes() < LIVE_BYTES * 3 / 2);
+    eventually("a compaction", || rig.reader.disk_bytes() < LIVE_BYTES * 3 / 2);
 }
 
 #[test]
@@ -38,7 +38,7 @@ fn an_idle_store_gives_back_the_room_of_what_was_deleted() {
     let mut rig = Rig::new(0);
     rig.set(0..1_000, Some(0));
     rig.set(0..150, None);
-    eventually("a merge", || rig.reader.disk_bytes() < LIVE_BYTES * 95 / 100);
+    eventually("a compaction", || rig.reader.disk_bytes() < LIVE_BYTES * 95 / 100);
     rig.set(150..1_000, None);
     eventually("another", || rig.reader.disk_bytes() == 0);
 }
@@ -64,17 +64,19 @@ fn an_idle_store_gives_back_the_room_of_values_that_have_shrunk() {
     rig.set(0..1_000, Some(0));
     rig.write_all((0..180).map(|number| (Key::data(format!("{number}")), Some(record(1, 1)))).collect());
     rig.checkpoint(0);
-    eventually("a merge", || rig.reader.disk_bytes() < LIVE_BYTES * 95 / 100);
+    eventually("a compaction", || rig.reader.disk_bytes() < LIVE_BYTES * 95 / 100);
 }
 
 #[test]
-fn what_a_merge_has_taken_over_is_garbage_only_once_that_merge_is_gone() {
+fn what_a_compaction_has_taken_over_is_garbage_only_once_that_compaction_is_gone() {
     let mut rig = Rig::new(0);
     rig.set(0..1_000, Some(0));
-    let mut layout = Layout::clone(&rig.reader.store.catalog.layout());
-    layout.runs_mut(Space::Data)[0].first = encoding::Place::END;
-    let survey = |is_merging| garbage::survey(&rig.reader.store, &layout, Space::Data, false, |_| is_merging);
-    assert_eq!([true, false].map(|is_merging| survey(is_merging).unwrap()), [None, Some(0..1)]);
+    let mut manifest = Manifest::clone(&rig.reader.store.versions.manifest());
+    manifest.runs_mut(Space::Data)[0].first = encoding::SortPrefix::END;
+    let estimate = |is_compacting| {
+        garbage::estimate(&rig.reader.store, &manifest, Space::Data, false, |_| is_compacting)
+    };
+    assert_eq!([true, false].map(|is_compacting| estimate(is_compacting).unwrap()), [None, Some(0..1)]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use skein_disk::{Disk, DiskState, Event, Host, STREAM_TIMEOUT, Stream, Transfer, Warmer};
+use skein_disk::{Disk, DiskState, Event, Host, Prefetcher, STREAM_TIMEOUT, Stream, Transfer};
 use skein_env::sync::Mutex;
 use skein_env::time::{Duration, Instant};
 use skein_env::{mpsc, thread};
@@ -35,7 +35,7 @@ pub(in crate::world) struct Started {
     pub checkpoint: Checkpoint,
     pub dir: DataDir,
     pub disk: Disk,
-    pub warmer: Warmer,
+    pub prefetcher: Prefetcher,
     pub reader: Reader,
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use skein_disk::{Disk, ForceApply, Host};
-use skein_env::sim::Chances;
+use skein_env::sim::FaultRates;
 use skein_env::time::Instant;
 use skein_protocol::{NodeId, Save, Stored};
 use skein_storage::{DataDir, Error, Loaded};
@@ -30,21 +30,21 @@ fn open(host: &Arc<dyn Host>, memory_bytes: u64) -> Result<Started, Error> {
     let reserve = dir.reserve(memory_bytes);
     let Loaded { log, stored, reader, writer, checkpoint } = skein_disk::load(host, &dir, memory_bytes)?;
     let disk = Disk::start(host, &dir, log, reader.clone(), writer, reserve, ForceApply::default());
-    let (warmer, disk) =
-        disk.and_then(|disk| Ok((disk.start_warmer()?, disk))).expect("a simulated thread can start");
-    Ok(Started { stored, checkpoint, dir, disk, warmer, reader })
+    let (prefetcher, disk) =
+        disk.and_then(|disk| Ok((disk.start_prefetcher()?, disk))).expect("a simulated thread can start");
+    Ok(Started { stored, checkpoint, dir, disk, prefetcher, reader })
 }
 
 impl World {
     /// Starts the node's process. It has a replica once it has loaded its disk.
     pub(in crate::world) fn start_process(&mut self, node: NodeId) {
         let (life, latency_us) = (self.machine(node).life, self.weather.disk_us / 2);
-        // With no memory a store has no filters, so its runs are merged soonest.
+        // With no memory a store has no filters, so its runs are compacted soonest.
         let (memory_bytes, uncached) =
             (self.dice.pick(&[0, 0, 1 << 20]), self.dice.pick(&[0.0, 0.0, 0.3, 1.0]));
         let files = self.volume(node).files.clone();
         files.set_latency(latency_us);
-        files.set_chances(Chances { uncached, ..files.chances() });
+        files.set_fault_rates(FaultRates { uncached, ..files.fault_rates() });
         let (replicas, storage) = (self.settings.replicas, self.storage());
         let threads = storage.simulation.new_process(files);
         storage.owners.push((node, life));
@@ -68,7 +68,7 @@ impl World {
     }
 
     pub(super) fn on_loaded(&mut self, node: NodeId, started: Started) -> Verdict {
-        let Started { stored, checkpoint, dir, disk, warmer, reader } = started;
+        let Started { stored, checkpoint, dir, disk, prefetcher, reader } = started;
         self.check_log(node, stored)?;
         let (index, volume) = (checkpoint.position.index, self.volume(node));
         volume.failed_starts = 0;
@@ -86,7 +86,7 @@ impl World {
         self.narrate(node, Topic::Disk, || format!("has loaded its disk, at checkpoint {index}"));
         self.machine_mut(node).disk.store = image.map(|image| (checkpoint, image));
         let disk = Rc::new(RefCell::new(disk));
-        self.runtime(node).opened = Some(Opened { dir, disk, warmer, reader, awaited: None });
+        self.runtime(node).opened = Some(Opened { dir, disk, prefetcher, reader, awaited: None });
         self.start_replica(node);
         Ok(())
     }
@@ -192,7 +192,7 @@ impl World {
         }
         if let Some(runtime) = &machines[number].runtime {
             coverage
-                .count(Outcome::TableRepaired, runtime.host.state.repairing.repaired_tables.swap(0, Relaxed));
+                .count(Outcome::TableRepaired, runtime.host.state.repair.repaired_tables.swap(0, Relaxed));
         }
     }
 

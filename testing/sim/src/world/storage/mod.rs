@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use skein_data::ShardId;
-use skein_disk::{Disk, Event, Host, Transfer, Warmer};
+use skein_disk::{Disk, Event, Host, Prefetcher, Transfer};
 use skein_env::sim::{self, Simulation};
 use skein_protocol::{Checkpoint, Effect, Index, Message, NodeId, Now, Position, Prepared, Status, Ticket};
 use skein_storage::{DataDir, Reader};
@@ -58,7 +58,7 @@ struct Opened {
     dir: DataDir,
     /// The event loop's thread has it for as long as a turn lasts.
     disk: Rc<RefCell<Disk>>,
-    warmer: Warmer,
+    prefetcher: Prefetcher,
     reader: Reader,
     /// If the replica waits for the store, how far that had come at its last turn.
     awaited: Option<Index>,
@@ -199,29 +199,29 @@ impl World {
     }
 
     /// Hurries the store if the replica waits for it, as a server does at the end of a turn.
-    pub(super) fn hurry_store(&mut self, node: NodeId) {
+    pub(super) fn wake_applier(&mut self, node: NodeId) {
         let Some(runtime) = &mut self.machine_mut(node).runtime else { return };
         let Opened { disk, awaited, .. } = runtime.opened();
         if awaited.is_some() {
-            disk.borrow_mut().hurry();
+            disk.borrow_mut().wake_applier();
         }
     }
 
-    /// Has the warmer fetch what a peer's request needs, and then pass it on.
+    /// Has the prefetcher fetch what a peer's request needs, and then pass it on.
     pub(super) fn warm_message(&mut self, node: NodeId, from: NodeId, message: Message) {
         let runtime = self.runtime(node);
-        let (host, warmer) = (runtime.host.clone(), runtime.opened().warmer.clone());
+        let (host, prefetcher) = (runtime.host.clone(), runtime.opened().prefetcher.clone());
         self.spawn(node, move || {
-            if let Some(message) = warmer.pass_message(from, message, &mut 0) {
-                host.post(Event::Warmed(from, message));
+            if let Some(message) = prefetcher.pass_message(from, message, &mut 0) {
+                host.post(Event::Prefetched(from, message));
             }
         });
     }
 
     /// The same for clients' requests.
     pub(super) fn warm_requests(&mut self, node: NodeId, requests: Vec<(Ticket, Prepared)>) {
-        let warmer = self.runtime(node).opened().warmer.clone();
-        self.spawn(node, move || warmer.pass_requests(requests));
+        let prefetcher = self.runtime(node).opened().prefetcher.clone();
+        self.spawn(node, move || prefetcher.pass_requests(requests));
     }
 
     /// Gives an effect to the real disk threads and to the model, or gives it back if it is not for a disk.
@@ -322,10 +322,10 @@ impl World {
         let (runtime, files) = (machine.runtime.as_ref()?, &machine.disk.volume.as_ref()?.files);
         let Opened { reader, dir, .. } = runtime.opened.as_ref()?;
         let (reader, dir, found) = (reader.clone(), dir.clone(), Rc::new(RefCell::new(None)));
-        let (slot, chances) = (found.clone(), files.chances());
-        files.set_chances(sim::Chances { uncached: 0.0, ..chances });
+        let (slot, chances) = (found.clone(), files.fault_rates());
+        files.set_fault_rates(sim::FaultRates { uncached: 0.0, ..chances });
         runtime.threads.run(move || drop(slot.replace(Some(look(&reader, &dir)))));
-        files.set_chances(chances);
+        files.set_fault_rates(chances);
         found.take()
     }
 }

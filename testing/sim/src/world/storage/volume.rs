@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use skein_env::sim::{self, Chances, Fill, Hang};
+use skein_env::sim::{self, FaultRates, Fill, Hang};
 use skein_protocol::{Index, NodeId, Save};
 
 use crate::world::{Event, Topic, World};
@@ -77,11 +77,11 @@ impl Volume {
         let troubles = || self.faults.iter().map(|&(trouble, _)| trouble);
         let chance =
             |of: Trouble, chance: f64| if troubles().any(|trouble| trouble == of) { chance } else { 0.0 };
-        self.files.set_chances(Chances {
+        self.files.set_fault_rates(FaultRates {
             crash: chance(Trouble::FailWrites, 0.1),
-            stray_in_tables: chance(Trouble::LoseWrites, 0.3),
+            misdirected_in_tables: chance(Trouble::LoseWrites, 0.3),
             read_error: chance(Trouble::FailReads, 0.2),
-            ..self.files.chances()
+            ..self.files.fault_rates()
         });
         let hangs = troubles()
             .filter_map(|trouble| if let Trouble::Hang(hang) = trouble { Some(hang) } else { None });

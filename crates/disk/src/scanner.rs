@@ -1,10 +1,10 @@
-//! The thread that reads the store in order: legs of walks, and the timetable.
+//! The thread that reads the store in order: legs of walks, and the expiry index.
 
 use skein_data::{Key, View};
 use skein_env::mpsc;
 use skein_protocol::Leg;
 
-use super::{Store, patiently};
+use super::{Store, retry_on_damage};
 use crate::Event;
 
 /// With this many scans waiting, a leg is dropped. Its delegate asks again, or refuses.
@@ -20,13 +20,13 @@ pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
     for scan in scans.iter() {
         node.post(match scan {
             Scan::FindDue { now_ms, most } => {
-                let due = patiently(node, || reader.due(now_ms, most));
+                let due = retry_on_damage(node, || reader.due(now_ms, most));
                 // The event loop is about to look them up, and should not wait for the disk.
                 due.iter().for_each(|due| drop(store.get(&Key::data(due.name.clone()))));
                 Event::Due { due, has_deadlines: reader.has_deadlines() }
             }
             Scan::Walk(Leg { id, walk, end, now_ms }) => {
-                Event::Walked(id, patiently(node, || reader.walk(&walk, end, now_ms)))
+                Event::Walked(id, retry_on_damage(node, || reader.walk(&walk, end, now_ms)))
             }
         });
     }

@@ -1,4 +1,4 @@
-//! The layout: which tables make up the store, and which checkpoint they stand for.
+//! The manifest: which tables make up the store, and which checkpoint they stand for.
 
 use std::collections::HashSet;
 use std::ops::RangeBounds;
@@ -10,14 +10,14 @@ use skein_data::{Key, Record, Space};
 use skein_protocol::{Checkpoint, Stored};
 use smallvec::SmallVec;
 
-use super::encoding::{self, ABSENT, Place};
+use super::encoding::{self, SortPrefix, TOMBSTONE};
 use super::filter::{Group, Member};
 use super::run::Run;
-use super::table::{Facts, Patience, Shelf, Table, Unanswered};
+use super::table::{FileManager, LookupError, ReadMode, Table, TableMetadata};
 use crate::label::{Label, Owner};
 use crate::{Error, files};
 
-const FILE: &str = "layout";
+const FILE: &str = "manifest";
 
 /// Each space has its own runs, because each has its own order, or its own way for records to die.
 pub(super) const SPACES: [Space; 5] =
@@ -25,15 +25,15 @@ pub(super) const SPACES: [Space; 5] =
 
 /// The store as of one checkpoint.
 #[derive(Clone, Default)]
-pub(super) struct Layout {
+pub(super) struct Manifest {
     pub checkpoint: Checkpoint,
     /// The [sequence number](super::repair) of the last write that it holds.
     pub sequence: u64,
     horizons: [Horizons; SPACES.len()],
     /// Counts the repairs since it was opened. A repair may put keys in a run that had none of them, and other work may come
-    /// to rely on those. So a merge or a purge that began before one must not take effect after it.
+    /// to rely on those. So a compaction or a purge that began before one must not take effect after it.
     pub repairs: u64,
-    /// Of the locator hash in all its tables.
+    /// Of the key hash in all its tables.
     pub seed: u64,
     /// For each space, its runs from the newest to the oldest.
     runs: [Vec<Run>; SPACES.len()],
@@ -50,101 +50,109 @@ struct Horizons {
     deletes: u64,
 }
 
-/// A layout as it is saved, and sent at the head of a snapshot.
+/// A manifest as it is saved, and sent at the head of a snapshot.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Listing {
+pub(super) struct SavedManifest {
     pub label: Label,
     pub checkpoint: Checkpoint,
     sequence: u64,
     horizons: [Horizons; SPACES.len()],
     seed: u64,
-    runs: [Vec<ListedRun>; SPACES.len()],
+    runs: [Vec<SavedRun>; SPACES.len()],
 }
 
 #[derive(Serialize, Deserialize)]
-struct ListedRun {
-    first: Place,
+struct SavedRun {
+    first: SortPrefix,
     since: u64,
     until: u64,
     has_filter: bool,
-    tables: Vec<(u64, Facts)>,
+    tables: Vec<(u64, TableMetadata)>,
 }
 
-/// Fails if the store in `folder` can be seen to be another node's. Damage is left for [`Layout::load`] to find.
+/// Fails if the store in `folder` can be seen to be another node's. Damage is left for [`Manifest::load`] to find.
 pub(crate) fn check_owner(folder: &Path, owner: &Owner) -> Result<(), Error> {
     let path = folder.join(FILE);
-    files::read_sealed(&path).map_or(Ok(()), |listing: Listing| listing.label.check_owner(&path, owner))
+    files::read_sealed(&path)
+        .map_or(Ok(()), |saved_manifest: SavedManifest| saved_manifest.label.check_owner(&path, owner))
 }
 
-impl Layout {
+impl Manifest {
     pub fn empty() -> Self {
         Self { seed: skein_env::random_u64(), ..Self::default() }
     }
 
-    /// Reads the saved layout, opens its tables, and has all others removed. Nothing is removed from a damaged store.
-    pub fn load(shelf: &Arc<Shelf>, log: &Stored) -> Result<Self, Error> {
-        let path = shelf.folder().join(FILE);
-        let listing: Listing = files::read_sealed(&path)?;
-        listing.label.check_store(&path, listing.checkpoint.position, &shelf.label.get(), log)?;
-        let (saved, log_base) = (listing.checkpoint.position.index, log.base.index);
+    /// Reads the saved manifest, opens its tables, and has all others removed. Nothing is removed from a damaged store.
+    pub fn load(file_manager: &Arc<FileManager>, log: &Stored) -> Result<Self, Error> {
+        let path = file_manager.folder().join(FILE);
+        let saved_manifest: SavedManifest = files::read_sealed(&path)?;
+        saved_manifest.label.check_store(
+            &path,
+            saved_manifest.checkpoint.position,
+            &file_manager.label.get(),
+            log,
+        )?;
+        let (saved, log_base) = (saved_manifest.checkpoint.position.index, log.base.index);
         if log_base > saved {
             let what = format!("it ends at block {saved}, but the log begins after block {log_base}");
-            return Err(Error::corrupt(shelf.folder(), what));
+            return Err(Error::corrupt(file_manager.folder(), what));
         }
-        // The layout that we read may be newer than the one that a power cut would leave.
-        files::sync_folder(shelf.folder())?;
-        let layout = Self::from_listing(listing, shelf, |number, facts| {
-            Table::open(shelf.listed_file(number), facts)
+        // The manifest that we read may be newer than the one that a power cut would leave.
+        files::sync_folder(file_manager.folder())?;
+        let manifest = Self::from_saved_manifest(saved_manifest, file_manager, |number, metadata| {
+            Table::open(file_manager.listed_file(number), metadata)
         })?;
-        layout.tables().for_each(|table| table.set_verified_at(None));
-        let listed: HashSet<_> = layout.tables().map(|table| table.file.number).collect();
-        for stray in files::numbers(shelf.folder())?.into_iter().filter(|number| !listed.contains(number)) {
-            shelf.listed_file(stray).set_listed(false);
+        manifest.tables().for_each(|table| table.set_verified_at(None));
+        let listed: HashSet<_> = manifest.tables().map(|table| table.file.number).collect();
+        for orphan in
+            files::numbers(file_manager.folder())?.into_iter().filter(|number| !listed.contains(number))
+        {
+            file_manager.listed_file(orphan).set_listed(false);
         }
-        Ok(layout)
+        Ok(manifest)
     }
 
     pub fn save(&self, folder: &Path, label: Label) -> Result<(), Error> {
         // The tables' names must be durable before anything lists them.
         files::sync_folder(folder)?;
-        files::replace(folder, FILE, &files::seal(&self.listing(label)))
+        files::replace(folder, FILE, &files::seal(&self.saved_manifest(label)))
     }
 
-    pub fn listing(&self, label: Label) -> Listing {
-        let list = |run: &Run| ListedRun {
+    pub fn saved_manifest(&self, label: Label) -> SavedManifest {
+        let list = |run: &Run| SavedRun {
             first: run.first,
             since: run.since,
             until: run.until,
             has_filter: run.member.is_some(),
-            tables: run.tables.iter().map(|table| (table.file.number, table.facts.clone())).collect(),
+            tables: run.tables.iter().map(|table| (table.file.number, table.metadata.clone())).collect(),
         };
         let runs = self.runs.each_ref().map(|runs| runs.iter().map(list).collect());
         let Self { sequence, horizons, seed, .. } = *self;
-        Listing { label, checkpoint: self.checkpoint.clone(), sequence, horizons, seed, runs }
+        SavedManifest { label, checkpoint: self.checkpoint.clone(), sequence, horizons, seed, runs }
     }
 
     /// Gets each listed table from `open`, in the order of [`tables`](Self::tables). The filters rule nothing out
     /// until they are [loaded](Self::load_filters).
-    pub fn from_listing(
-        listing: Listing,
-        shelf: &Shelf,
-        mut open: impl FnMut(u64, Facts) -> Result<Arc<Table>, Error>,
+    pub fn from_saved_manifest(
+        saved_manifest: SavedManifest,
+        file_manager: &FileManager,
+        mut open: impl FnMut(u64, TableMetadata) -> Result<Arc<Table>, Error>,
     ) -> Result<Self, Error> {
-        let Listing { checkpoint, sequence, horizons, seed, runs, .. } = listing;
-        let mut layout = Self { checkpoint, sequence, horizons, seed, ..Self::default() };
-        for (runs, listed) in layout.runs.iter_mut().zip(runs) {
+        let SavedManifest { checkpoint, sequence, horizons, seed, runs, .. } = saved_manifest;
+        let mut manifest = Self { checkpoint, sequence, horizons, seed, ..Self::default() };
+        for (runs, listed) in manifest.runs.iter_mut().zip(runs) {
             let with_filter = Vec::from_iter((0..listed.len()).filter(|&at| listed[at].has_filter));
-            for ListedRun { first, since, until, tables, .. } in listed {
-                let tables = tables.into_iter().map(|(number, facts)| open(number, facts));
+            for SavedRun { first, since, until, tables, .. } in listed {
+                let tables = tables.into_iter().map(|(number, metadata)| open(number, metadata));
                 let run = Run::new(tables.collect::<Result<_, _>>()?);
                 runs.push(Run { first, since, until, ..run });
             }
             for at in with_filter.into_iter().rev() {
-                let keys = runs[at].tables.iter().map(|table| u64::from(table.facts.rows)).sum();
-                runs[at].member = Member::above(runs.get(at + 1), keys, shelf.filter_bytes);
+                let keys = runs[at].tables.iter().map(|table| u64::from(table.metadata.rows)).sum();
+                runs[at].member = Member::above(runs.get(at + 1), keys, file_manager.filter_bytes);
             }
         }
-        Ok(layout)
+        Ok(manifest)
     }
 
     /// Reads the runs that have filters, for as long as `goes_on` says so. One that cannot be read is marked as damaged, and
@@ -203,22 +211,22 @@ impl Layout {
 
     /// The record that was under `key` at the checkpoint.
     pub fn record(&self, key: &Key, folder: &Path) -> Result<Option<Record>, Error> {
-        Unanswered::after_waiting(
-            self.get(key, self.sequence, Patience::Wait, |value| encoding::decode_record(value, folder)),
+        LookupError::after_waiting(
+            self.get(key, self.sequence, ReadMode::Wait, |value| encoding::decode_record(value, folder)),
         )?
     }
 
-    /// Has the processor start on the lines at which a lookup of `key` begins. Returns the key's locator hash.
+    /// Has the processor start on the lines at which a lookup of `key` begins. Returns the key's key hash.
     pub fn prefetch_filters(&self, key: &Key) -> u64 {
-        let hash = encoding::locator_hash(&key.name, self.seed);
+        let hash = encoding::key_hash(&key.name, self.seed);
         self.groups(key.space).iter().for_each(|group| group.prefetch(hash));
         hash
     }
 
-    /// The tables that may hold `key`, from the newest to the oldest. Has the processor start on their locators.
+    /// The tables that may hold `key`, from the newest to the oldest. Has the processor start on their hash indexes.
     pub fn prefetch_tables(&self, key: &Key, hash: u64) -> SmallVec<[&Table; 32]> {
-        let (runs, place) = (self.runs(key.space), Place::of(key.space, &key.name));
-        let tables = self.candidates(key.space, hash).filter_map(|at| runs[at].table_for(place, &key.name));
+        let (runs, prefix) = (self.runs(key.space), SortPrefix::of(key.space, &key.name));
+        let tables = self.candidates(key.space, hash).filter_map(|at| runs[at].table_for(prefix, &key.name));
         tables.inspect(|table| table.prefetch(hash)).collect()
     }
 
@@ -231,13 +239,13 @@ impl Layout {
         &self,
         space: Space,
         runs: impl RangeBounds<usize>,
-        place: Place,
+        prefix: SortPrefix,
         name: &[u8],
     ) -> Result<Option<usize>, Error> {
-        let hash = encoding::locator_hash(name, self.seed);
+        let hash = encoding::key_hash(name, self.seed);
         let candidates = self.candidates(space, hash).filter(|at| runs.contains(at));
-        for table in candidates.filter_map(|at| self.runs(space)[at].table_for(place, name)) {
-            let found = Unanswered::after_waiting(table.get(name, hash, Patience::Wait, &mut <[u8]>::len))?;
+        for table in candidates.filter_map(|at| self.runs(space)[at].table_for(prefix, name)) {
+            let found = LookupError::after_waiting(table.get(name, hash, ReadMode::Wait, &mut <[u8]>::len))?;
             if found.is_some() {
                 return Ok(found);
             }
@@ -246,28 +254,28 @@ impl Layout {
     }
 
     /// Shows `read` the newest thing that any run says about `key`. The caller has seen no write of it up to `sequence`
-    /// that the layout lacks.
+    /// that the manifest lacks.
     pub fn get<T>(
         &self,
         key: &Key,
         sequence: u64,
-        patience: Patience,
+        mode: ReadMode,
         mut read: impl FnMut(&[u8]) -> T,
-    ) -> Result<T, Unanswered> {
+    ) -> Result<T, LookupError> {
         // The processor waits for all the cache misses of each step at once.
         let hash = self.prefetch_filters(key);
         for table in self.prefetch_tables(key, hash) {
-            match table.get(&key.name, hash, patience, &mut read) {
+            match table.get(&key.name, hash, mode, &mut read) {
                 Ok(None) => {}
                 Ok(Some(found)) => return Ok(found),
-                Err(Unanswered::Failed(error @ Error::Damaged { .. })) => {
+                Err(LookupError::Failed(error @ Error::Damaged { .. })) => {
                     if let Some(value) = self.get_despite(error, table, key, sequence)? {
-                        return patience.allows(value.len()).map(|()| read(&value));
+                        return mode.allows(value.len()).map(|()| read(&value));
                     }
                 }
-                Err(unanswered) => return Err(unanswered),
+                Err(error) => return Err(error),
             }
         }
-        Ok(read(ABSENT))
+        Ok(read(TOMBSTONE))
     }
 }

@@ -1,6 +1,6 @@
-//! Merges neighbouring runs into one, keeping only the newest record of each key.
+//! Compacts neighbouring runs into one, keeping only the newest record of each key.
 //!
-//! A merge saves its progress as it goes: the output so far joins the layout, and the inputs give up the keys
+//! A compaction saves its progress as it goes: the output so far joins the manifest, and the inputs give up the keys
 //! that it covers. So it needs little spare disk however large it is, and a restart wastes little of it.
 
 use std::ops::Range;
@@ -8,18 +8,18 @@ use std::ops::Range;
 use skein_data::{Hash, Key, Record, Space};
 
 use super::Store;
-use super::catalog::Catalog;
-use super::cursors::Cursors;
-use super::encoding::{self, ABSENT, Place};
-use super::layout::Layout;
+use super::encoding::{self, SortPrefix, TOMBSTONE};
+use super::manifest::Manifest;
+use super::merging_cursor::MergingCursor;
 use super::run::{Run, RunWriter};
 use super::table::fresh_number;
+use super::version_set::VersionSet;
 use crate::Error;
 
 /// How many records pass between two looks at whether the store has stopped.
 const RECORDS_PER_CHECK: usize = 1024;
 
-pub(super) struct Merge {
+pub(super) struct Compaction {
     /// The id of the output.
     pub id: u64,
     /// The ids of the inputs and of the output.
@@ -40,18 +40,18 @@ pub(super) struct Merge {
     owner: Option<(Key, Option<Record>)>,
 }
 
-impl Merge {
-    pub fn new(layout: &Layout, space: Space, chosen: Range<usize>) -> Self {
-        let (id, runs) = (fresh_number(), layout.runs(space));
+impl Compaction {
+    pub fn new(manifest: &Manifest, space: Space, chosen: Range<usize>) -> Self {
+        let (id, runs) = (fresh_number(), manifest.runs(space));
         Self {
             id,
             run_ids: runs[chosen.clone()].iter().map(|run| run.id).chain([id]).collect(),
             space,
-            seed: layout.seed,
-            repairs: layout.repairs,
+            seed: manifest.seed,
+            repairs: manifest.repairs,
             reaches_bottom: chosen.end == runs.len(),
             inputs: runs[chosen].to_vec(),
-            floor_ms: layout.checkpoint.token_floor_ms,
+            floor_ms: manifest.checkpoint.token_floor_ms,
             has_judged: false,
             has_erased: false,
             owner: None,
@@ -60,32 +60,33 @@ impl Merge {
 
     /// Runs to the end, unless the store stops or is replaced first.
     pub fn run(mut self, store: &Store) -> Result<(), Error> {
-        let Store { catalog, shelf, .. } = store;
+        let Store { versions, file_manager, .. } = store;
         let input_bytes = self.inputs.iter().map(Run::bytes).sum();
         let written = self
             .inputs
             .iter()
             .fold((u64::MAX, 0), |(since, until), run| (since.min(run.since), until.max(run.until)));
-        let mut cursors = Cursors::new(std::mem::take(&mut self.inputs), self.space, Place::default())?;
-        let mut output = RunWriter::new(shelf, self.seed, input_bytes);
+        let mut cursor =
+            MergingCursor::new(std::mem::take(&mut self.inputs), self.space, SortPrefix::default())?;
+        let mut output = RunWriter::new(file_manager, self.seed, input_bytes);
         (output.run.since, output.run.until) = written;
         for count in 0.. {
-            let Some(row) = cursors.row() else { break };
+            let Some(row) = cursor.row() else { break };
             let dead = self.is_dead(row.name(), row.value(), store)?;
-            let value = if dead { ABSENT } else { row.value() };
-            let needed = value != ABSENT || !self.reaches_bottom;
+            let value = if dead { TOMBSTONE } else { row.value() };
+            let needed = value != TOMBSTONE || !self.reaches_bottom;
             self.has_judged |= dead;
             self.has_erased |= !needed;
-            let finished_table = needed && output.add(row.place, row.name(), value)?;
-            if finished_table && !self.commit(catalog, &output.run, Some(row.place))?
-                || count % RECORDS_PER_CHECK == 0 && catalog.stopped()
+            let finished_table = needed && output.add(row.prefix, row.name(), value)?;
+            if finished_table && !self.commit(versions, &output.run, Some(row.prefix))?
+                || count % RECORDS_PER_CHECK == 0 && versions.stopped()
             {
                 return Ok(());
             }
-            cursors.advance()?;
+            cursor.advance()?;
         }
         output.finish_table()?;
-        self.commit(catalog, &output.run, None).map(drop)
+        self.commit(versions, &output.run, None).map(drop)
     }
 
     /// A page is judged by a checkpoint that is no older than the inputs. If its hash has come to need a page of that
@@ -93,29 +94,30 @@ impl Merge {
     pub fn is_dead(&mut self, name: &[u8], value: &[u8], store: &Store) -> Result<bool, Error> {
         let find = |key: &Key| {
             if self.owner.as_ref().is_none_or(|(owner, _)| owner != key) {
-                self.owner = Some((key.clone(), store.catalog.layout().record(key, store.shelf.folder())?));
+                self.owner =
+                    Some((key.clone(), store.versions.manifest().record(key, store.file_manager.folder())?));
             }
             Ok::<_, Error>(self.owner.as_ref().and_then(|(_, record)| record.clone()))
         };
         Ok(match self.space {
             Space::Token => encoding::deadline_ms(value) < self.floor_ms,
-            Space::Page => value != ABSENT && !Hash::needs_page(name, find)?,
+            Space::Page => value != TOMBSTONE && !Hash::needs_page(name, find)?,
             _ => false,
         })
     }
 
-    /// Puts the output in the place of the inputs, for the keys `before` a place or else for all. Returns
+    /// Puts the output in the place of the inputs, for the keys `before` a sort prefix or else for all. Returns
     /// false if the inputs are gone, because a snapshot has been installed or all keys removed, or if a repair has come between.
-    fn commit(&self, catalog: &Catalog, output: &Run, before: Option<Place>) -> Result<bool, Error> {
-        catalog.commit_edit(|layout| {
-            if layout.repairs != self.repairs {
+    fn commit(&self, versions: &VersionSet, output: &Run, before: Option<SortPrefix>) -> Result<bool, Error> {
+        versions.commit_edit(|manifest| {
+            if manifest.repairs != self.repairs {
                 return false;
             }
-            let runs = layout.runs_mut(self.space);
+            let runs = manifest.runs_mut(self.space);
             let Some(at) = runs.iter().position(|run| self.run_ids.contains(&run.id)) else { return false };
             for run in runs.iter_mut().filter(|run| self.run_ids.contains(&run.id)) {
                 match before {
-                    Some(place) if run.id != self.id => run.cut(place),
+                    Some(prefix) if run.id != self.id => run.cut(prefix),
                     _ => run.tables.clear(),
                 }
             }
@@ -123,12 +125,12 @@ impl Merge {
             runs.retain(|run| !run.tables.is_empty());
             // Tokens and pages are judged by a checkpoint that may be later than the inputs.
             if self.has_judged {
-                layout.raise_horizon(self.space, layout.sequence);
+                manifest.raise_horizon(self.space, manifest.sequence);
             } else if self.reaches_bottom {
-                layout.raise_horizon(self.space, output.until);
+                manifest.raise_horizon(self.space, output.until);
             }
             if self.has_erased {
-                layout.forget_deletes(self.space, output.until);
+                manifest.forget_deletes(self.space, output.until);
             }
             true
         })

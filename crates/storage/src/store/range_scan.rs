@@ -1,24 +1,24 @@
-//! Reading the store in the order of its places, a bounded stretch at a time.
+//! Reading the store in the order of its sort prefixes, a bounded batch at a time.
 //!
-//! The rows in memory are in no order, because every write would pay for one. So each stretch copies and sifts them
-//! all, which takes milliseconds: this is for a background thread, and for stretches of a thousand rows or more.
+//! The rows in memory are in no order, because every write would pay for one. So each batch copies and sifts them
+//! all, which takes milliseconds: this is for a background thread, and for batches of a thousand rows or more.
 
 use std::sync::atomic::Ordering::SeqCst;
 
 use skein_data::{CURSOR_BITS_IN_SLOT, Due, Space, Walk, Walked};
 
 use super::Reader;
-use super::cursors::Cursors;
-use super::encoding::{self, ABSENT, Place};
+use super::encoding::{self, SortPrefix, TOMBSTONE};
+use super::merging_cursor::MergingCursor;
 use crate::Error;
 
-/// A stretch ends only where a place is a multiple of this, so that a cursor can leave out the bits below.
-const GRAIN: u64 = 1 << (Place::BITS_IN_SLOT - CURSOR_BITS_IN_SLOT);
+/// A batch ends only where a sort prefix is a multiple of this, so that a cursor can leave out the bits below.
+const GRAIN: u64 = 1 << (SortPrefix::BITS_IN_SLOT - CURSOR_BITS_IN_SLOT);
 
-/// The rows in a stretch, whether they are records or hide one. Tests have few keys.
+/// The rows in a batch, whether they are records or hide one. Tests have few keys.
 const FEWEST_ROWS: usize = if cfg!(test) { 8 } else { 1 << 10 };
 const MAX_ROWS: usize = 64 * FEWEST_ROWS;
-/// What a stretch reads at most, and what it returns of names.
+/// What a batch reads at most, and what it returns of names.
 const MAX_BYTES: usize = 16 << 20;
 const MAX_NAME_BYTES: usize = 1 << 20;
 /// A leg ends once it has met about this much that is due, for all of that is then expired in one transaction.
@@ -32,8 +32,8 @@ impl Reader {
         let rows =
             walk.names_wanted.map_or(MAX_ROWS, |wanted| (wanted as usize).clamp(FEWEST_ROWS, MAX_ROWS));
         let (mut walked, mut name_bytes, mut due_bytes) = (Walked::default(), 0, 0);
-        let span = [walk.cursor.min(end), end].map(|cursor| Place(cursor * GRAIN));
-        let next = self.stretch(Space::Data, span, rows, |name, value| {
+        let span = [walk.cursor.min(end), end].map(|cursor| SortPrefix(cursor * GRAIN));
+        let next = self.scan_batch(Space::Data, span, rows, |name, value| {
             if encoding::deadline_ms(value) <= now_ms {
                 walked.due.push(name.into());
                 due_bytes += name.len() + value.len();
@@ -41,7 +41,7 @@ impl Reader {
             }
             walked.count += 1;
             if walk.names_wanted.is_some() {
-                walked.keys.push((name.into(), encoding::kind(value, self.store.shelf.folder())?));
+                walked.keys.push((name.into(), encoding::kind(value, self.store.file_manager.folder())?));
                 name_bytes += name.len();
             }
             Ok(name_bytes < MAX_NAME_BYTES)
@@ -49,7 +49,7 @@ impl Reader {
         Ok(Walked { next: next.0 / GRAIN, ..walked })
     }
 
-    /// The first `most` entries of the timetable, as far as their deadlines are not after `now_ms`. Only one thread
+    /// The first `most` entries of the expiry index, as far as their deadlines are not after `now_ms`. Only one thread
     /// may ask at a time.
     ///
     /// The store remembers how early the first entry can be. So this costs nothing while none is due, and the
@@ -65,10 +65,10 @@ impl Reader {
     }
 
     fn due_from(&self, from_ms: u64, now_ms: u64, most: usize) -> Result<Vec<Due>, Error> {
-        let (earliest_ms, mut from) = (&self.store.earliest_ms, Place::at_time(from_ms));
+        let (earliest_ms, mut from) = (&self.store.earliest_ms, SortPrefix::at_time(from_ms));
         let (mut due, mut wants_more) = (Vec::new(), true);
-        while wants_more && from < Place::END {
-            from = self.stretch(Space::Deadline, [from, Place::END], MAX_ROWS, |entry, _| {
+        while wants_more && from < SortPrefix::END {
+            from = self.scan_batch(Space::Deadline, [from, SortPrefix::END], MAX_ROWS, |entry, _| {
                 let (deadline_ms, name) = Due::in_entry(entry);
                 earliest_ms.fetch_min(deadline_ms, SeqCst);
                 wants_more &= deadline_ms <= now_ms && due.len() < most;
@@ -79,50 +79,50 @@ impl Reader {
         Ok(due)
     }
 
-    /// False only if the last call of [`due`](Self::due) found the timetable empty, and nothing has been entered since.
+    /// False only if the last call of [`due`](Self::due) found the expiry index empty, and nothing has been entered since.
     pub fn has_deadlines(&self) -> bool {
         self.store.earliest_ms.load(SeqCst) < u64::MAX
     }
 
-    /// Shows `visit` the names, and at least the headers of the records, from one place toward another, for about `rows` rows or until it says
-    /// that it has had enough. Returns the first place that was not reached.
-    fn stretch(
+    /// Shows `visit` the names, and at least the headers of the records, from one sort prefix toward another, for about `rows` rows or until it says
+    /// that it has had enough. Returns the first sort prefix that was not reached.
+    fn scan_batch(
         &self,
         space: Space,
-        [from, mut end]: [Place; 2],
+        [from, mut end]: [SortPrefix; 2],
         rows: usize,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
-    ) -> Result<Place, Error> {
+    ) -> Result<SortPrefix, Error> {
         // In this order: a flush shows its runs before it lets go of its rows.
-        let copy = self.store.memory.copy(space);
-        let mut disk = Cursors::new(self.store.catalog.layout().runs(space).to_vec(), space, from)?;
+        let copy = self.store.memtable.copy(space);
+        let mut disk = MergingCursor::new(self.store.versions.manifest().runs(space).to_vec(), space, from)?;
 
-        let placed = copy.rows().map(|row| (Place::of(space, row.name), row.name, row.value));
-        let mut memory: Vec<_> = placed.filter(|(place, ..)| (from..end).contains(place)).collect();
-        if memory.len() > rows {
-            let mut places: Vec<_> = memory.iter().map(|(place, ..)| *place).collect();
-            end = end.min(grain_after(*places.select_nth_unstable(rows).1));
-            memory.retain(|(place, ..)| *place < end);
+        let prefixed = copy.rows().map(|row| (SortPrefix::of(space, row.name), row.name, row.value));
+        let mut memtable: Vec<_> = prefixed.filter(|(prefix, ..)| (from..end).contains(prefix)).collect();
+        if memtable.len() > rows {
+            let mut prefixes: Vec<_> = memtable.iter().map(|(prefix, ..)| *prefix).collect();
+            end = end.min(grain_after(*prefixes.select_nth_unstable(rows).1));
+            memtable.retain(|(prefix, ..)| *prefix < end);
         }
         // The newest of each key comes last, and is then the first to be taken off.
-        memory.sort_by(|a, b| (b.0, b.1).cmp(&(a.0, a.1)));
+        memtable.sort_by(|a, b| (b.0, b.1).cmp(&(a.0, a.1)));
 
         let (mut seen_rows, mut seen_bytes) = (0, 0);
         loop {
-            let on_disk = disk.row().map(|row| (row.place, row.name(), row.value()));
-            let (in_memory, key_of) = (memory.last().copied(), |row: &(Place, _, _)| (row.0, row.1));
+            let on_disk = disk.row().map(|row| (row.prefix, row.name(), row.value()));
+            let (in_memory, key_of) = (memtable.last().copied(), |row: &(SortPrefix, _, _)| (row.0, row.1));
             let first = in_memory.into_iter().chain(on_disk).min_by_key(key_of);
-            let Some(row @ (place, name, value)) = first.filter(|(place, ..)| *place < end) else {
+            let Some(row @ (prefix, name, value)) = first.filter(|(prefix, ..)| *prefix < end) else {
                 return Ok(end);
             };
             let is_at = |other: Option<_>| other.is_some_and(|other| key_of(&other) == key_of(&row));
-            let is_record = value != ABSENT && (is_at(in_memory) || !copy.hides(name));
+            let is_record = value != TOMBSTONE && (is_at(in_memory) || !copy.hides(name));
             let wants_more = !is_record || visit(name, value)?;
             (seen_rows, seen_bytes) = (seen_rows + 1, seen_bytes + name.len() + value.len());
             if !wants_more || seen_rows >= rows || seen_bytes >= MAX_BYTES {
-                end = end.min(grain_after(place));
+                end = end.min(grain_after(prefix));
             }
-            while memory.pop_if(|other| (other.0, other.1) == (place, name)).is_some() {}
+            while memtable.pop_if(|other| (other.0, other.1) == (prefix, name)).is_some() {}
             if is_at(on_disk) {
                 disk.advance()?;
             }
@@ -130,6 +130,6 @@ impl Reader {
     }
 }
 
-fn grain_after(place: Place) -> Place {
-    Place((place.0 / GRAIN + 1) * GRAIN)
+fn grain_after(prefix: SortPrefix) -> SortPrefix {
+    SortPrefix((prefix.0 / GRAIN + 1) * GRAIN)
 }

@@ -1,4 +1,4 @@
-//! The locator: a hash table from each of a table's keys to the block that holds it.
+//! The hash index: a hash table from each of a table's keys to the block that holds it.
 //!
 //! It stores no keys, only a 16-bit tag of each, so it takes about six bytes a key and sends about one lookup
 //! in 6,000 to a block in vain. A bucket is one cache line. A key lies in the first bucket from its home on
@@ -49,7 +49,7 @@ impl Bucket {
     }
 }
 
-/// Makes the locator for keys with these hashes and blocks.
+/// Makes the hash index for keys with these hashes and blocks.
 pub(super) fn build(salt: u64, keys: &[(u64, u16)]) -> Vec<Bucket> {
     let count = keys.len() / MEAN_ENTRIES + 1;
     let (mut buckets, mut used) = (vec![Bucket([0; BUCKET_BYTES]); count], vec![0_u8; count]);

@@ -1,10 +1,10 @@
-//! Who may change the layout, and when.
+//! Who may change the manifest, and when.
 //!
 //! Three locks, taken in this order, so that nobody on a booking's path waits for a disk:
 //!
-//! - `editing` is held across the saving of a layout, by background threads and by an install;
+//! - `editing` is held across the saving of a manifest, by background threads and by an install;
 //! - `work` guards the queue of checkpoints, and is held for moments;
-//! - `layout` is held by readers, just long enough to clone a pointer.
+//! - `manifest` is held by readers, just long enough to clone a pointer.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -16,8 +16,8 @@ use skein_data::Space;
 use skein_env::sync::{Condvar, Mutex, RwLock};
 use skein_protocol::Checkpoint;
 
-use super::layout::{Layout, SPACES};
-use super::memory::{Frozen, Memory};
+use super::manifest::{Manifest, SPACES};
+use super::memtable::{ImmutableMemtable, Memtable};
 use super::policy;
 use super::run::Run;
 use crate::Error;
@@ -29,46 +29,46 @@ const MAX_PENDING_CHECKPOINTS: usize = 2;
 pub(crate) type Listener = Box<dyn Fn(Result<u64, Error>) + Send + Sync>;
 
 /// A checkpoint that is not durable yet.
-pub(super) struct Pending {
+pub(super) struct PendingFlush {
     pub checkpoint: Checkpoint,
-    pub rows: Frozen,
+    pub rows: ImmutableMemtable,
     sequence: u64,
     pub bytes: u64,
 }
 
-pub(super) struct Catalog {
+pub(super) struct VersionSet {
     folder: PathBuf,
     label: OwnLabel,
     listener: Listener,
     editing: Mutex<()>,
     work: Mutex<Work>,
     changed: Condvar,
-    layout: RwLock<Arc<Layout>>,
+    manifest: RwLock<Arc<Manifest>>,
 }
 
 #[derive(Default)]
 struct Work {
     /// Oldest first. Each stays until it is durable.
-    pending: VecDeque<Arc<Pending>>,
-    /// The ids of merges that have ended, for the flusher to collect.
-    ended_merges: Vec<u64>,
+    pending: VecDeque<Arc<PendingFlush>>,
+    /// The ids of compactions that have ended, for the flusher to collect.
+    ended_compactions: Vec<u64>,
     reclaiming: bool,
     stopped: bool,
-    /// The disk has another layout than readers see, which must not be saved over.
+    /// The disk has another manifest than readers see, which must not be saved over.
     replaced: bool,
 }
 
 /// What the flusher should do next.
 pub(super) enum Task {
-    Flush(Arc<Pending>),
-    Collect(u64),
+    Flush(Arc<PendingFlush>),
+    Join(u64),
     Purge,
-    Rest,
+    Idle,
     Stop,
 }
 
-impl Catalog {
-    pub fn new(folder: &Path, label: OwnLabel, layout: Layout, listener: Listener) -> Self {
+impl VersionSet {
+    pub fn new(folder: &Path, label: OwnLabel, manifest: Manifest, listener: Listener) -> Self {
         Self {
             folder: folder.to_owned(),
             label,
@@ -76,32 +76,36 @@ impl Catalog {
             editing: Mutex::default(),
             work: Mutex::default(),
             changed: Condvar::new(),
-            layout: RwLock::new(Arc::new(layout)),
+            manifest: RwLock::new(Arc::new(manifest)),
         }
     }
 
-    /// The saved layout.
-    pub fn layout(&self) -> Arc<Layout> {
-        self.layout.read().clone()
+    /// The saved manifest.
+    pub fn manifest(&self) -> Arc<Manifest> {
+        self.manifest.read().clone()
     }
 
     /// Whether the last checkpoint is not durable yet, or runs are piling up.
     pub fn is_behind(&self) -> bool {
         let flushing = !self.work.lock().pending.is_empty();
-        flushing || SPACES.iter().any(|&space| policy::crowding(self.layout().groups(space)) > policy::CROWD)
+        flushing
+            || SPACES
+                .iter()
+                .any(|&space| policy::backlog(self.manifest().groups(space)) > policy::BACKLOG_LIMIT)
     }
 
     pub fn wait_for_room(&self) {
         self.changed.wait_while(&mut self.work.lock(), |work| !work.has_room());
     }
 
-    pub fn enqueue(&self, checkpoint: Checkpoint, memory: &Memory, bytes: u64) {
-        let pending = Pending { checkpoint, rows: memory.freeze(), sequence: memory.sequence(), bytes };
+    pub fn enqueue(&self, checkpoint: Checkpoint, memtable: &Memtable, bytes: u64) {
+        let pending =
+            PendingFlush { checkpoint, rows: memtable.freeze(), sequence: memtable.sequence(), bytes };
         self.update(|work| work.pending.push_back(Arc::new(pending)));
     }
 
-    pub fn end_merge(&self, id: u64) {
-        self.update(|work| work.ended_merges.push(id));
+    pub fn end_compaction(&self, id: u64) {
+        self.update(|work| work.ended_compactions.push(id));
     }
 
     pub fn pending_bytes(&self) -> u64 {
@@ -118,20 +122,20 @@ impl Catalog {
         self.work.lock().reclaiming
     }
 
-    /// Sleeps until there is something to do, or for about `patience`.
-    pub fn next_task(&self, may_flush: bool, may_purge: bool, patience: Duration) -> Task {
+    /// Sleeps until there is something to do, or for about `timeout`.
+    pub fn next_task(&self, may_flush: bool, may_purge: bool, timeout: Duration) -> Task {
         let mut work = self.work.lock();
         loop {
             if work.stopped {
                 return Task::Stop;
-            } else if let Some(id) = work.ended_merges.pop() {
-                return Task::Collect(id);
+            } else if let Some(id) = work.ended_compactions.pop() {
+                return Task::Join(id);
             } else if let Some(pending) = work.pending.front().filter(|_| may_flush) {
                 return Task::Flush(pending.clone());
             } else if work.reclaiming && may_purge {
                 return Task::Purge;
-            } else if !self.changed.wait_for(&mut work, patience) {
-                return Task::Rest;
+            } else if !self.changed.wait_for(&mut work, timeout) {
+                return Task::Idle;
             }
         }
     }
@@ -159,90 +163,90 @@ impl Catalog {
     /// Makes a checkpoint durable, given the runs that hold its rows, unless an install has dropped it.
     pub fn commit_flush(
         &self,
-        pending: &Arc<Pending>,
+        pending: &Arc<PendingFlush>,
         runs: Vec<(Space, Run)>,
-        memory: &Memory,
+        memtable: &Memtable,
     ) -> Result<(), Error> {
         let _editing = self.editing.lock();
         if !self.work.lock().pending.front().is_some_and(|front| Arc::ptr_eq(front, pending)) {
             return Ok(());
         }
-        let mut layout = Layout::clone(&self.layout());
-        layout.checkpoint = pending.checkpoint.clone();
-        let (since, until) = (mem::replace(&mut layout.sequence, pending.sequence), pending.sequence);
+        let mut manifest = Manifest::clone(&self.manifest());
+        manifest.checkpoint = pending.checkpoint.clone();
+        let (since, until) = (mem::replace(&mut manifest.sequence, pending.sequence), pending.sequence);
         if pending.rows.iter().any(|rows| rows.hides_older) {
             for space in SPACES.into_iter().filter(|space| space.is_flushed()) {
-                layout.runs_mut(space).clear();
-                layout.forget_deletes(space, until);
+                manifest.runs_mut(space).clear();
+                manifest.forget_deletes(space, until);
             }
         }
         for (space, run) in runs {
-            layout.runs_mut(space).insert(0, Run { since, until, ..run });
+            manifest.runs_mut(space).insert(0, Run { since, until, ..run });
         }
-        self.publish(layout)?;
-        memory.retire(pending.sequence);
+        self.publish(manifest)?;
+        memtable.retire(pending.sequence);
         self.update(|work| drop(work.pending.pop_front()));
         (self.listener)(Ok(pending.checkpoint.position.index));
         Ok(())
     }
 
-    /// Saves the layout as `edit` leaves it, if that returns true. Returns the same.
-    pub fn commit_edit(&self, edit: impl FnOnce(&mut Layout) -> bool) -> Result<bool, Error> {
+    /// Saves the manifest as `edit` leaves it, if that returns true. Returns the same.
+    pub fn commit_edit(&self, edit: impl FnOnce(&mut Manifest) -> bool) -> Result<bool, Error> {
         let _editing = self.editing.lock();
-        let mut layout = Layout::clone(&self.layout());
-        if !edit(&mut layout) {
+        let mut manifest = Manifest::clone(&self.manifest());
+        if !edit(&mut manifest) {
             return Ok(false);
         }
-        self.publish(layout).map(|()| true)
+        self.publish(manifest).map(|()| true)
     }
 
     /// Runs `read` while no row moves from memory to disk, and no snapshot is installed.
-    pub fn hold<T>(&self, read: impl FnOnce(Arc<Layout>) -> T) -> T {
+    pub fn hold<T>(&self, read: impl FnOnce(Arc<Manifest>) -> T) -> T {
         let _editing = self.editing.lock();
-        read(self.layout())
+        read(self.manifest())
     }
 
     /// Replaces the whole store.
-    pub fn install(&self, layout: Layout, memory: &Memory) -> Result<(), Error> {
+    pub fn install(&self, manifest: Manifest, memtable: &Memtable) -> Result<(), Error> {
         let _editing = self.editing.lock();
-        let sequence = layout.sequence;
-        self.publish(layout)?;
-        memory.clear(sequence);
+        let sequence = manifest.sequence;
+        self.publish(manifest)?;
+        memtable.clear(sequence);
         self.update(|work| work.pending.clear());
         Ok(())
     }
 
     /// See [`Reader::replace_at_next_start`](super::Reader::replace_at_next_start).
-    pub fn replace_at_next_start(&self, layout: &Layout) -> Result<bool, Error> {
+    pub fn replace_at_next_start(&self, manifest: &Manifest) -> Result<bool, Error> {
         let _editing = self.editing.lock();
-        if layout.checkpoint.position.index < self.layout().checkpoint.position.index {
+        if manifest.checkpoint.position.index < self.manifest().checkpoint.position.index {
             return Ok(false);
         }
-        let saved = layout.save(&self.folder, self.label.get());
-        // After any other failure the disk may hold either layout. The next start removes the tables of the other.
+        let saved = manifest.save(&self.folder, self.label.get());
+        // After any other failure the disk may hold either manifest. The next start removes the tables of the other.
         if !matches!(saved, Err(Error::DiskFull { .. })) {
-            layout.tables().for_each(|table| table.file.set_listed(true));
+            manifest.tables().for_each(|table| table.file.set_listed(true));
             self.update(|work| work.replaced = true);
         }
         saved.map(|()| true)
     }
 
-    /// Saves `layout`, and then shows it to readers.
-    fn publish(&self, layout: Layout) -> Result<(), Error> {
+    /// Saves `manifest`, and then shows it to readers.
+    fn publish(&self, manifest: Manifest) -> Result<(), Error> {
         if self.work.lock().replaced {
             return Err(Error::Replaced);
         }
-        let saved = layout.save(&self.folder, self.label.get());
+        let saved = manifest.save(&self.folder, self.label.get());
         match saved {
-            Ok(()) => self.layout().tables().for_each(|table| table.file.set_listed(false)),
+            Ok(()) => self.manifest().tables().for_each(|table| table.file.set_listed(false)),
             Err(Error::DiskFull { .. }) => return saved,
-            // The disk may hold either layout, so the tables of both must stay.
+            // The disk may hold either manifest, so the tables of both must stay.
             Err(_) => self.stop(),
         }
-        layout.tables().for_each(|table| table.file.set_listed(true));
+        manifest.tables().for_each(|table| table.file.set_listed(true));
         saved?;
-        let old = mem::replace(&mut *self.layout.write(), Arc::new(layout));
-        // Frees locators, which readers should not wait for.
+        let old = mem::replace(&mut *self.manifest.write(), Arc::new(manifest));
+        // Frees hash indexes, which readers should not wait for.
         drop(old);
         Ok(())
     }

@@ -6,13 +6,13 @@ use std::collections::binary_heap::PeekMut;
 
 use skein_data::Space;
 
-use super::encoding::Place;
+use super::encoding::SortPrefix;
 use super::run::Run;
 use super::table::Cursor;
 use crate::Error;
 
 /// Stands at one key after another, and shows the newest row of each.
-pub(super) struct Cursors {
+pub(super) struct MergingCursor {
     least: Option<Source>,
     /// The other runs that have rows left.
     others: BinaryHeap<Reverse<Source>>,
@@ -21,19 +21,19 @@ pub(super) struct Cursors {
 /// A cursor in one run. These sort by their keys, and then from the newest to the oldest.
 struct Source {
     /// The cursor's, kept here because it settles nearly every comparison.
-    place: Place,
+    prefix: SortPrefix,
     age: usize,
     cursor: Box<Cursor>,
 }
 
-impl Cursors {
+impl MergingCursor {
     /// Stands at the first key that is not before `from`. The runs go from the newest to the oldest.
-    pub fn new(runs: Vec<Run>, space: Space, from: Place) -> Result<Self, Error> {
+    pub fn new(runs: Vec<Run>, space: Space, from: SortPrefix) -> Result<Self, Error> {
         let mut others = BinaryHeap::new();
         for (age, Run { tables, first, .. }) in runs.into_iter().enumerate() {
             let cursor = Cursor::at(tables, space, first.max(from))?;
             others.extend(
-                cursor.map(|cursor| Reverse(Source { place: cursor.place, age, cursor: cursor.into() })),
+                cursor.map(|cursor| Reverse(Source { prefix: cursor.prefix, age, cursor: cursor.into() })),
             );
         }
         Ok(Self { least: others.pop().map(|Reverse(source)| source), others })
@@ -64,11 +64,11 @@ impl Cursors {
 
 impl Source {
     fn advance(&mut self) -> Result<bool, Error> {
-        self.cursor.advance().inspect(|_| self.place = self.cursor.place)
+        self.cursor.advance().inspect(|_| self.prefix = self.cursor.prefix)
     }
 
     fn compare_keys(&self, other: &Self) -> Ordering {
-        self.place.cmp(&other.place).then_with(|| self.cursor.name().cmp(other.cursor.name()))
+        self.prefix.cmp(&other.prefix).then_with(|| self.cursor.name().cmp(other.cursor.name()))
     }
 }
 

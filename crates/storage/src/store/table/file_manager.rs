@@ -1,8 +1,8 @@
 //! The lives of table files.
 //!
-//! A file dies when the last handle on it goes, unless the saved layout lists it. That one rule cleans
-//! up after merges, failed flushes and broken transfers, and lets a snapshot keep reading tables that have
-//! been merged away. A dead file is removed, or joins the [`Spares`].
+//! A file dies when the last handle on it goes, unless the saved manifest lists it. That one rule cleans
+//! up after compactions, failed flushes and broken transfers, and lets a snapshot keep reading tables that have
+//! been compacted away. A dead file is removed, or joins the [`Spares`].
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,10 +12,10 @@ use skein_env::mpsc;
 use skein_env::sync::ProcessCounter;
 use skein_env::thread::{self, JoinHandle};
 
-use super::spares::{Dead, Spares};
+use super::spares::{ObsoleteFile, Spares};
 use crate::error::{At, Error};
 use crate::label::OwnLabel;
-use crate::store::pace::Pace;
+use crate::store::rate_limiter::RateLimiter;
 
 /// Shared by all stores in the process, so that a handle that outlives its store cannot remove a file of
 /// the store that is opened after it.
@@ -27,56 +27,56 @@ pub(in crate::store) fn fresh_number() -> u64 {
 }
 
 /// The folder of tables, and the memory and the disk time that they share.
-pub(in crate::store) struct Shelf {
+pub(in crate::store) struct FileManager {
     folder: PathBuf,
     pub label: OwnLabel,
-    pub pace: Pace,
+    pub rate_limiter: RateLimiter,
     /// The most that one filter may take.
     pub filter_bytes: u64,
-    /// What the locators take, and may take.
+    /// What the hash indexes take, and may take.
     reserved_bytes: AtomicU64,
     memory_bytes: u64,
     spares: Arc<Spares>,
     /// Removing a file can take long, and the last handle may be the event loop's. The queue is bounded by
     /// the number of files.
-    doomed: mpsc::Sender<Dead>,
-    /// Declared after `doomed`, whose closing ends the thread.
-    _reaper: Reaper,
+    obsolete_files: mpsc::Sender<ObsoleteFile>,
+    /// Declared after `obsolete_files`, whose closing ends the thread.
+    _cleaner: Cleaner,
 }
 
 /// Waits for the last removals when dropped: whoever opens the folder next must have it alone.
-struct Reaper(Option<JoinHandle<()>>);
+struct Cleaner(Option<JoinHandle<()>>);
 
-impl Drop for Reaper {
+impl Drop for Cleaner {
     fn drop(&mut self) {
         drop(self.0.take().map(JoinHandle::join));
     }
 }
 
-impl Shelf {
+impl FileManager {
     pub fn new(
         folder: &Path,
         label: OwnLabel,
         memory_bytes: u64,
         filter_bytes: u64,
     ) -> Result<Arc<Self>, Error> {
-        let (doomed, arrivals) = mpsc::channel();
+        let (obsolete_files, arrivals) = mpsc::channel();
         let spares = Arc::new(Spares::new(folder));
-        let reap = {
+        let cleanup = {
             let spares = spares.clone();
-            move || spares.tend(&arrivals)
+            move || spares.run(&arrivals)
         };
-        let reaper = thread::Builder::new().name("store-reap".into()).spawn(reap).at(folder)?;
+        let cleaner = thread::Builder::new().name("store-cleanup".into()).spawn(cleanup).at(folder)?;
         Ok(Arc::new(Self {
             folder: folder.to_owned(),
             label,
-            pace: Pace::new(),
+            rate_limiter: RateLimiter::new(),
             filter_bytes,
             reserved_bytes: 0.into(),
             memory_bytes,
             spares,
-            doomed,
-            _reaper: Reaper(Some(reaper)),
+            obsolete_files,
+            _cleaner: Cleaner(Some(cleaner)),
         }))
     }
 
@@ -97,25 +97,32 @@ impl Shelf {
         spare.unwrap_or_else(|| self.new_file())
     }
 
-    /// A file that the saved layout lists.
+    /// A file that the saved manifest lists.
     pub fn listed_file(self: &Arc<Self>, number: u64) -> TableFile {
         NEXT_NUMBER.skip(number);
         self.file(number, true)
     }
 
     fn file(self: &Arc<Self>, number: u64, listed: bool) -> TableFile {
-        let (shelf, path) = (self.clone(), self.spares.path(number));
-        TableFile { shelf, number, path, listed: listed.into(), reusable: false.into(), reserved_bytes: 0 }
+        let (file_manager, path) = (self.clone(), self.spares.path(number));
+        TableFile {
+            file_manager,
+            number,
+            path,
+            listed: listed.into(),
+            reusable: false.into(),
+            reserved_bytes: 0,
+        }
     }
 }
 
 /// Owns a file, finished or not.
 pub(in crate::store) struct TableFile {
-    pub(super) shelf: Arc<Shelf>,
+    pub(super) file_manager: Arc<FileManager>,
     pub number: u64,
     pub path: PathBuf,
     listed: AtomicBool,
-    /// Whether this store has saved a layout that lists it. No other file is kept as a spare: a stray may yet be
+    /// Whether this store has saved a manifest that lists it. No other file is kept as a spare: an orphan may yet be
     /// removed by a handle that has outlived its store, and what a failure left may be what filled the disk.
     reusable: AtomicBool,
     reserved_bytes: u64,
@@ -127,12 +134,16 @@ impl TableFile {
         self.reusable.fetch_or(listed, Relaxed);
     }
 
-    /// Asks for memory in which to hold the table's locator. Every lookup visits every run, so a byte saves
+    /// Asks for memory in which to hold the table's hash index. Every lookup visits every run, so a byte saves
     /// the most reads in a small run, and a quarter of the budget is kept for those.
     pub(super) fn reserve(&mut self, bytes: u64, in_large_run: bool) -> bool {
-        let limit = if in_large_run { self.shelf.memory_bytes / 4 * 3 } else { self.shelf.memory_bytes };
+        let limit = if in_large_run {
+            self.file_manager.memory_bytes / 4 * 3
+        } else {
+            self.file_manager.memory_bytes
+        };
         let within_limit = |reserved: u64| Some(reserved + bytes).filter(|&sum| sum <= limit);
-        let granted = self.shelf.reserved_bytes.fetch_update(Relaxed, Relaxed, within_limit).is_ok();
+        let granted = self.file_manager.reserved_bytes.fetch_update(Relaxed, Relaxed, within_limit).is_ok();
         if granted {
             self.reserved_bytes += bytes;
         }
@@ -142,9 +153,13 @@ impl TableFile {
 
 impl Drop for TableFile {
     fn drop(&mut self) {
-        self.shelf.reserved_bytes.fetch_sub(self.reserved_bytes, Relaxed);
+        self.file_manager.reserved_bytes.fetch_sub(self.reserved_bytes, Relaxed);
         if !self.listed.load(Relaxed) {
-            drop(self.shelf.doomed.send(Dead { number: self.number, reusable: self.reusable.load(Relaxed) }));
+            drop(
+                self.file_manager
+                    .obsolete_files
+                    .send(ObsoleteFile { number: self.number, reusable: self.reusable.load(Relaxed) }),
+            );
         }
     }
 }

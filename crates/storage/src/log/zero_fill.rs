@@ -19,9 +19,9 @@ const STEP_BYTES: u64 = 256 << 10;
 
 /// The zeros that have been paid for.
 #[derive(Clone, Default)]
-pub(super) struct Filling(Arc<(Mutex<u64>, Condvar)>);
+pub(super) struct ZeroFill(Arc<(Mutex<u64>, Condvar)>);
 
-impl Filling {
+impl ZeroFill {
     pub fn pay(&self, saved_bytes: u64) {
         let (paid_bytes, changed) = &*self.0;
         let mut paid_bytes = paid_bytes.lock();
@@ -31,7 +31,7 @@ impl Filling {
         }
     }
 
-    pub fn hurry(&self) {
+    pub fn unthrottle(&self) {
         self.pay(u64::MAX);
     }
 

@@ -9,17 +9,17 @@ use serde::{Deserialize, Serialize};
 use skein_env::fs::File;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Facts, TableFile};
+use super::{TableFile, TableMetadata};
 use crate::error::{At, Error};
 use crate::files::{self, PAGE_BYTES};
 use crate::label::Label;
 
-/// What the layout records about a table's trailer.
+/// What the manifest records about a table's footer.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Location {
     offsets: [u64; 2],
     bytes: usize,
-    /// Covers the table's salt, so that no other table's trailer passes.
+    /// Covers the table's salt, so that no other table's footer passes.
     checksum: u64,
 }
 
@@ -37,26 +37,30 @@ pub(super) fn append(
     label: &Label,
     salt: u64,
 ) -> Location {
-    let mut trailer: Vec<_> = ends.iter().flat_map(|end| end.to_le_bytes()).collect();
-    trailer.extend(files::seal_with_length(&(label, salt)));
+    let mut footer: Vec<_> = ends.iter().flat_map(|end| end.to_le_bytes()).collect();
+    footer.extend(files::seal_with_length(&(label, salt)));
     let first = buffer_offset + buffer.len();
-    let second = (first + trailer.len()).next_multiple_of(PAGE_BYTES);
-    buffer.extend_from_slice(&trailer);
+    let second = (first + footer.len()).next_multiple_of(PAGE_BYTES);
+    buffer.extend_from_slice(&footer);
     buffer.resize(second - buffer_offset, 0);
-    buffer.extend_from_slice(&trailer);
-    Location { offsets: [first as u64, second as u64], bytes: trailer.len(), checksum: xxh3_64(&trailer) }
+    buffer.extend_from_slice(&footer);
+    Location { offsets: [first as u64, second as u64], bytes: footer.len(), checksum: xxh3_64(&footer) }
 }
 
-/// Where each block ends, if the file is the table that `facts` describe.
-pub(super) fn read_ends(handle: &File, file: &TableFile, facts: &Facts) -> Result<Box<[u32]>, Error> {
-    let Location { offsets, bytes, checksum } = facts.trailer;
-    let (file_bytes, mut trailer) = (handle.metadata().at(&file.path)?.len(), vec![0; bytes]);
-    let is_sound =
-        |offset| handle.read_exact_at(&mut trailer, offset).is_ok() && xxh3_64(&trailer) == checksum;
-    let flaw = if file_bytes != facts.bytes {
+/// Where each block ends, if the file is the table that `metadata` describe.
+pub(super) fn read_ends(
+    handle: &File,
+    file: &TableFile,
+    metadata: &TableMetadata,
+) -> Result<Box<[u32]>, Error> {
+    let Location { offsets, bytes, checksum } = metadata.footer;
+    let (file_bytes, mut footer) = (handle.metadata().at(&file.path)?.len(), vec![0; bytes]);
+    let is_intact =
+        |offset| handle.read_exact_at(&mut footer, offset).is_ok() && xxh3_64(&footer) == checksum;
+    let defect = if file_bytes != metadata.bytes {
         "its size is wrong"
-    } else if offsets.into_iter().any(is_sound) {
-        return Ok(trailer.as_chunks().0[..facts.blocks as usize]
+    } else if offsets.into_iter().any(is_intact) {
+        return Ok(footer.as_chunks().0[..metadata.blocks as usize]
             .iter()
             .copied()
             .map(u32::from_le_bytes)
@@ -64,10 +68,10 @@ pub(super) fn read_ends(handle: &File, file: &TableFile, facts: &Facts) -> Resul
     } else {
         "its list of blocks cannot be read, or fails its checksum"
     };
-    let own = file.shelf.label.get();
+    let own = file.file_manager.label.get();
     Err(match read_label(handle, file_bytes) {
-        Some((label, salt)) if salt != facts.salt && label != own => label.foreign(&file.path, own),
-        _ => Error::corrupt(&file.path, flaw),
+        Some((label, salt)) if salt != metadata.salt && label != own => label.foreign(&file.path, own),
+        _ => Error::corrupt(&file.path, defect),
     })
 }
 

@@ -1,4 +1,4 @@
-//! How fast flushes and merges may write.
+//! How fast flushes and compactions may write.
 //!
 //! The disk serves requests in turn, so the log's saves wait behind whatever else is queued. Replicas under
 //! like loads reach their checkpoints together, and if they share a disk and all write at full speed, every
@@ -12,13 +12,13 @@ use skein_env::time::{Duration, Instant};
 #[derive(Clone, Copy)]
 pub(super) enum Urgency {
     Routine,
-    /// Much of the store is garbage. Small deletes can make a lot, and overwrites make more until the merge has ended.
+    /// Much of the store is garbage. Small deletes can make a lot, and overwrites make more until the compaction has ended.
     Wasteful,
     /// Nothing is being written, so there is no save to hold up.
     Idle,
 }
 
-pub(super) struct Pace {
+pub(super) struct RateLimiter {
     limit: Mutex<Limit>,
     changed: Condvar,
 }
@@ -30,7 +30,7 @@ struct Limit {
 }
 
 impl Limit {
-    /// For each flush and each merge.
+    /// For each flush and each compaction.
     fn bytes_per_s(&self) -> f64 {
         let (headroom, least) = match self.urgency {
             Urgency::Routine => (3.0, 2e6),
@@ -41,7 +41,7 @@ impl Limit {
     }
 }
 
-impl Pace {
+impl RateLimiter {
     pub fn new() -> Self {
         Self {
             limit: Mutex::new(Limit { bytes_per_s: 0.0, urgency: Urgency::Routine }),
@@ -49,13 +49,13 @@ impl Pace {
         }
     }
 
-    /// Sets the pace for a store that has taken in `bytes` over `time`.
+    /// Sets the rate for a store that has taken in `bytes` over `time`.
     pub fn follow(&self, bytes: u64, time: Duration) {
         self.set(bytes as f64 / time.as_secs_f64());
     }
 
     /// Lifts the limit, until the next [`follow`](Self::follow).
-    pub fn hurry(&self) {
+    pub fn unthrottle(&self) {
         self.set(f64::INFINITY);
     }
 

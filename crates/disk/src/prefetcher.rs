@@ -21,10 +21,10 @@ use super::{PREFETCHED_PARTS, Store};
 use crate::{Event, Host};
 
 /// Requests that one thread fetches for in a row. Fewer cost more wake-ups; more make each wait for the others.
-const ERRAND_REQUESTS: usize = 4;
+const TASK_REQUESTS: usize = 4;
 
-/// With this many errands waiting, the disk is the limit, and more threads or a longer line would not help.
-const MAX_ERRANDS: usize = 4096;
+/// With this many tasks waiting, the disk is the limit, and more threads or a longer line would not help.
+const MAX_TASKS: usize = 4096;
 
 /// The most steps of a request that is not expensive for their number alone.
 const MAX_CHEAP_STEPS: usize = (CHEAP_COST_BYTES / RECORD_COST_BYTES) as usize;
@@ -47,9 +47,9 @@ const REPAIR_WAIT_US: u64 = 5_000_000;
 
 /// Fetches the records that requests need, on their way to the event loop.
 #[derive(Clone)]
-pub struct Warmer {
+pub struct Prefetcher {
     store: Store,
-    errands: Arc<AtomicUsize>,
+    tasks: Arc<AtomicUsize>,
     /// The expensive requests, each with the time at which it came.
     bulk: mpsc::Sender<(u64, Bulk)>,
     /// The same for those that need damaged records.
@@ -61,7 +61,7 @@ enum Bulk {
     Peer(NodeId, Message),
 }
 
-impl Warmer {
+impl Prefetcher {
     pub(super) fn start(store: Store) -> io::Result<Self> {
         let start = |name: &str, threads, wait_us| {
             let (sender, queue) = mpsc::channel();
@@ -72,9 +72,9 @@ impl Warmer {
             }
             io::Result::Ok(sender)
         };
-        let bulk = start("bulk-warmer", BULK_THREADS, BULK_WAIT_US)?;
-        let damaged = start("repair-warmer", 1, u64::MAX)?;
-        Ok(Self { store, errands: Arc::default(), bulk, damaged })
+        let bulk = start("bulk-prefetcher", BULK_THREADS, BULK_WAIT_US)?;
+        let damaged = start("repair-prefetcher", 1, u64::MAX)?;
+        Ok(Self { store, tasks: Arc::default(), bulk, damaged })
     }
 
     /// Passes clients' requests on to the event loop.
@@ -100,8 +100,8 @@ impl Warmer {
                 }
             }
             while !cold.is_empty() {
-                let errand = cold.split_off(cold.len().saturating_sub(ERRAND_REQUESTS));
-                self.run_errand(move |warmer| warmer.fetch_and_admit(errand));
+                let task = cold.split_off(cold.len().saturating_sub(TASK_REQUESTS));
+                self.run_task(move |prefetcher| prefetcher.fetch_and_admit(task));
             }
         }
         admit(&self.store.node, requests);
@@ -126,11 +126,11 @@ impl Warmer {
             Some(Err(reason @ (Skipped::Large | Skipped::Damaged))) => {
                 self.divert(Bulk::Peer(from, message), reason)
             }
-            Some(Err(Skipped::Uncached)) => self.run_errand(move |warmer| {
-                if let Some(Err(reason)) = share_in(&message).map(|share| warmer.fetch_uncached(share)) {
-                    warmer.divert(Bulk::Peer(from, message), reason);
+            Some(Err(Skipped::Uncached)) => self.run_task(move |prefetcher| {
+                if let Some(Err(reason)) = share_in(&message).map(|share| prefetcher.fetch_uncached(share)) {
+                    prefetcher.divert(Bulk::Peer(from, message), reason);
                 } else {
-                    warmer.store.node.post(Event::Warmed(from, message));
+                    prefetcher.store.node.post(Event::Prefetched(from, message));
                 }
             }),
         }
@@ -140,18 +140,18 @@ impl Warmer {
     fn divert(&self, request: Bulk, reason: Skipped) {
         let now_us = self.store.node.now_us();
         let queue = if reason == Skipped::Damaged { &self.damaged } else { &self.bulk };
-        queue.send((now_us, request)).expect("the bulk warmers outlive every sender");
+        queue.send((now_us, request)).expect("the bulk prefetchers outlive every sender");
     }
 
-    fn run_errand(&self, errand: impl FnOnce(&Self) + Send + 'static) {
-        if self.errands.load(Relaxed) >= MAX_ERRANDS {
-            return errand(self);
+    fn run_task(&self, task: impl FnOnce(&Self) + Send + 'static) {
+        if self.tasks.load(Relaxed) >= MAX_TASKS {
+            return task(self);
         }
-        self.errands.fetch_add(1, Relaxed);
-        let warmer = self.clone();
+        self.tasks.fetch_add(1, Relaxed);
+        let prefetcher = self.clone();
         self.store.node.spawn_blocking(Box::new(move || {
-            errand(&warmer);
-            warmer.errands.fetch_sub(1, Relaxed);
+            task(&prefetcher);
+            prefetcher.tasks.fetch_sub(1, Relaxed);
         }));
     }
 
@@ -167,7 +167,7 @@ impl Warmer {
     }
 
     fn fetch_uncached(&self, share: &Share) -> Result<(), Skipped> {
-        self.fetch_cheap(share, |key| self.store.get_if_sound(key))
+        self.fetch_cheap(share, |key| self.store.get_if_intact(key))
     }
 
     /// Fetches what the share needs, unless that is expensive or `get` skips some of it.
@@ -211,12 +211,12 @@ fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>, wait_us: 
             Bulk::Peer(_, message) => share_in(message),
         };
         let share = share.filter(|_| node.now_us() < came_us.saturating_add(wait_us));
-        let is_sound = share.is_none_or(|share| fetch_expensive(store, share, came_us + REPAIR_WAIT_US));
+        let is_intact = share.is_none_or(|share| fetch_expensive(store, share, came_us + REPAIR_WAIT_US));
         match request {
-            Bulk::Client(ticket, _) if !is_sound => node.refuse(ticket, Refusal::Damaged(node.me().shard)),
-            Bulk::Peer(..) if !is_sound => {}
+            Bulk::Client(ticket, _) if !is_intact => node.refuse(ticket, Refusal::Damaged(node.me().shard)),
+            Bulk::Peer(..) if !is_intact => {}
             Bulk::Client(ticket, request) => admit(node, vec![(ticket, request)]),
-            Bulk::Peer(from, message) => node.post(Event::Warmed(from, message)),
+            Bulk::Peer(from, message) => node.post(Event::Prefetched(from, message)),
         }
     }
 }
@@ -224,25 +224,25 @@ fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>, wait_us: 
 /// Has the system cache what the share will read, as far as the cost limit lets it get. Returns false if some of that is
 /// still damaged at `until_us`.
 fn fetch_expensive(store: &Store, share: &Share, until_us: u64) -> bool {
-    let (mut cost, mut seen, mut is_sound) = (Cost::default(), BTreeMap::<Key, Option<Record>>::new(), true);
+    let (mut cost, mut seen, mut is_intact) = (Cost::default(), BTreeMap::<Key, Option<Record>>::new(), true);
     let mut look = |key: &Key| {
         cost.records += 1;
         let record = seen.entry(key.clone()).or_insert_with(|| {
-            let record = store.get_if_sound(key).unwrap_or_else(|_| {
+            let record = store.get_if_intact(key).unwrap_or_else(|_| {
                 let bytes = store.warm(key, until_us);
-                is_sound &= bytes.is_some();
+                is_intact &= bytes.is_some();
                 cost.bytes += bytes? as u64;
-                store.get_if_sound(key).ok()?
+                store.get_if_intact(key).ok()?
             });
             cost.bytes += Cost::of(key, record.as_ref()).bytes;
             record
         });
-        (is_sound && cost.total_bytes() <= MAX_COST_BYTES).then(|| record.clone())
+        (is_intact && cost.total_bytes() <= MAX_COST_BYTES).then(|| record.clone())
     };
     if share.lookups().all(|(_, key)| look(key).is_some()) {
         fetch_pages(&share.steps, &mut look);
     }
-    is_sound
+    is_intact
 }
 
 fn share_in(message: &Message) -> Option<&Share> {

@@ -17,22 +17,22 @@ use foldhash::quality::SeedableRandomState;
 use skein_data::{Blob, Key, Record, Space};
 use skein_env::sync::Mutex;
 
-use super::encoding::{self, ABSENT};
+use super::encoding::{self, TOMBSTONE};
 use super::rows::{Hashed, Row, Rows};
 use super::table::Direction;
 
 const STRIPES: usize = 32;
 
 /// The writes between two checkpoints: one map from each stripe.
-pub(super) type Frozen = Vec<Arc<Rows>>;
+pub(super) type ImmutableMemtable = Vec<Arc<Rows>>;
 
-pub(super) struct Memory {
+pub(super) struct Memtable {
     stripes: Box<[Stripe]>,
     /// Seeded at random, because clients choose the keys.
     hasher: SeedableRandomState,
     generation_bytes: usize,
     /// The [sequence number](super::repair) of the last write that is complete, and of the last `FLUSHALL` that has begun.
-    sequence: Apart,
+    sequence: CachePadded,
     emptied_at: AtomicU64,
     /// The names of the written elements, each with its last sequence number. Only that space pays for an order.
     elements: Mutex<BTreeMap<Blob, u64>>,
@@ -40,7 +40,7 @@ pub(super) struct Memory {
 
 /// Changes with every write, so it shares no cache line with what readers need.
 #[repr(align(128))]
-struct Apart(AtomicU64);
+struct CachePadded(AtomicU64);
 
 /// Aligned so that two stripes' locks share no cache line.
 #[derive(Default)]
@@ -72,12 +72,12 @@ pub(super) struct Miss<'a> {
 }
 
 /// Where in memory a key would be.
-pub(super) struct Spot<'a> {
+pub(super) struct PrefetchHint<'a> {
     key: Hashed<'a>,
     stripe: &'a Stripe,
 }
 
-impl<'a> Spot<'a> {
+impl<'a> PrefetchHint<'a> {
     /// Has the processor start on the key's row. Gives the key back if it has none.
     pub fn prefetch_row(self) -> Option<&'a Key> {
         let found = self.stripe.0.lock().all().any(|rows| rows.prefetch_row(self.key.hash));
@@ -87,7 +87,7 @@ impl<'a> Spot<'a> {
 
 /// The written rows of one space, as each stripe had them at some moment.
 pub(super) struct WrittenRows<'a> {
-    memory: &'a Memory,
+    memtable: &'a Memtable,
     space: Space,
     buffer: Vec<u8>,
     /// The stripes for whose keys the disk no longer counts.
@@ -104,13 +104,13 @@ impl WrittenRows<'_> {
     pub fn hides(&self, name: &[u8]) -> bool {
         !self.hiding.is_empty() && {
             let key = Key { space: self.space, name: name.into() };
-            let own = self.memory.locate(&key).1;
+            let own = self.memtable.locate(&key).1;
             self.hiding.iter().any(|stripe| std::ptr::eq(*stripe, own))
         }
     }
 }
 
-impl Memory {
+impl Memtable {
     pub fn new(cache_bytes: u64, sequence: u64) -> Self {
         let shared_seed = if skein_env::sim::is_active() {
             SharedSeed::global_fixed()
@@ -121,7 +121,7 @@ impl Memory {
             stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
             hasher: SeedableRandomState::with_seed(skein_env::random_u64(), shared_seed),
             generation_bytes: cache_bytes as usize / STRIPES / 2,
-            sequence: Apart(sequence.into()),
+            sequence: CachePadded(sequence.into()),
             emptied_at: 0.into(),
             elements: Mutex::default(),
         }
@@ -144,10 +144,10 @@ impl Memory {
     }
 
     /// Has the processor start on all that reading or writing `key` will look at first.
-    pub fn prefetch_indexes<'a>(&'a self, key: &'a Key) -> Spot<'a> {
+    pub fn prefetch_indexes<'a>(&'a self, key: &'a Key) -> PrefetchHint<'a> {
         let (key, stripe) = self.locate(key);
         stripe.0.lock().all().for_each(|rows| rows.prefetch_index(key.hash));
-        Spot { key, stripe }
+        PrefetchHint { key, stripe }
     }
 
     /// Caches what the disk held for a key, unless the key may have been written since it was missed.
@@ -209,7 +209,7 @@ impl Memory {
 
     /// Copies the written rows of a space that `FLUSHALL` empties.
     pub fn copy(&self, space: Space) -> WrittenRows<'_> {
-        let mut copy = WrittenRows { memory: self, space, buffer: Vec::new(), hiding: Vec::new() };
+        let mut copy = WrittenRows { memtable: self, space, buffer: Vec::new(), hiding: Vec::new() };
         let mut active = Vec::new();
         for stripe in &self.stripes {
             let layers = stripe.0.lock();
@@ -253,7 +253,7 @@ impl Memory {
     }
 
     /// Sets the active rows aside. They stay readable until they are [`retire`](Self::retire)d.
-    pub fn freeze(&self) -> Frozen {
+    pub fn freeze(&self) -> ImmutableMemtable {
         let freeze = |stripe: &Stripe| {
             let layers = &mut *stripe.0.lock();
             let mut next = layers.retired.take().and_then(Arc::into_inner).unwrap_or_default();
@@ -295,7 +295,7 @@ impl Memory {
 impl Layers {
     fn written(&self, key: Hashed<'_>) -> Option<&[u8]> {
         let is_hidden = |rows: &Rows| rows.hides_older && key.key.space.is_flushed();
-        self.newest_first().find_map(|rows| rows.get(key).or_else(|| is_hidden(rows).then_some(ABSENT)))
+        self.newest_first().find_map(|rows| rows.get(key).or_else(|| is_hidden(rows).then_some(TOMBSTONE)))
     }
 
     fn all(&self) -> impl Iterator<Item = &Rows> {
