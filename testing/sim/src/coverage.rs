@@ -8,12 +8,12 @@ use skein_data::{Answer, Rejection};
 use skein_env::sim::Tally;
 use skein_protocol::{Mark, Refusal};
 
-use crate::fault::{DiskFault, Fault, LastingFault, Provocation};
-use crate::listed::listed;
+use crate::enum_with_all::enum_with_all;
+use crate::fault::{DiskFault, Fault, FollowUp, PersistentFault};
 
-listed! {
+enum_with_all! {
     /// Something that befell a request, a message or a disk.
-    pub(crate) enum Sight {
+    pub(crate) enum Observation {
         Committed,
         Conflict,
         Declined,
@@ -43,9 +43,9 @@ listed! {
     }
 }
 
-listed! {
+enum_with_all! {
     /// What came of a fault of the real log and store.
-    pub(crate) enum Outcome {
+    pub(crate) enum StorageOutcome {
         ReserveReleased,
         SnapshotInstalled,
         TableRepaired,
@@ -62,7 +62,7 @@ listed! {
 
 /// Why a shard has waited instead. A sweep need not reach these.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Excuse {
+pub(crate) enum AllowedWait {
     /// A replica has restarted, and a silent peer was not yet excluded.
     SilentPeer,
     /// A member cannot save the readmission of an excluded replica.
@@ -97,23 +97,23 @@ impl Counted for DiskFault {
     const TITLE: &str = "Faults of disks";
 }
 
-impl Counted for LastingFault {
-    const TITLE: &str = "Faults of disks that last";
+impl Counted for PersistentFault {
+    const TITLE: &str = "Persistent disk faults";
 }
 
-impl Counted for Provocation {
-    const TITLE: &str = "Provocations while they last";
+impl Counted for FollowUp {
+    const TITLE: &str = "Follow-up actions";
 }
 
-impl Counted for Outcome {
+impl Counted for StorageOutcome {
     const TITLE: &str = "What came of them";
 }
 
-impl Counted for Excuse {
+impl Counted for AllowedWait {
     const TITLE: &str = "Waits that the promises allow";
 }
 
-impl Sight {
+impl Observation {
     pub fn of(reply: &Result<Answer, Refusal>) -> Self {
         match reply {
             Ok(Answer::Committed(_)) => Self::Committed,
@@ -143,29 +143,29 @@ impl Sight {
 pub struct Coverage {
     pub(crate) marks: [u64; Mark::ALL.len()],
     pub(crate) faults: [u64; Fault::ALL.len()],
-    pub(crate) sights: [u64; Sight::ALL.len()],
+    pub(crate) observations: [u64; Observation::ALL.len()],
     /// By title and name. Empty but in a joint run.
     storage: BTreeMap<&'static str, BTreeMap<String, u64>>,
 }
 
 impl Default for Coverage {
     fn default() -> Self {
-        Self { marks: [0; _], faults: [0; _], sights: [0; _], storage: BTreeMap::new() }
+        Self { marks: [0; _], faults: [0; _], observations: [0; _], storage: BTreeMap::new() }
     }
 }
 
 impl Coverage {
-    pub(crate) fn see(&mut self, sight: Sight) {
-        self.sights[sight as usize] += 1;
+    pub(crate) fn observe(&mut self, observation: Observation) {
+        self.observations[observation as usize] += 1;
     }
 
     /// One that also knows what a joint run can reach.
     pub(crate) fn with_storage() -> Self {
         let mut coverage = Self::default();
         DiskFault::ALL.iter().for_each(|&fault| coverage.count(fault, 0));
-        LastingFault::ALL.iter().for_each(|&fault| coverage.count(fault, 0));
-        Provocation::ALL.iter().for_each(|&provocation| coverage.count(provocation, 0));
-        Outcome::ALL.iter().for_each(|&outcome| coverage.count(outcome, 0));
+        PersistentFault::ALL.iter().for_each(|&fault| coverage.count(fault, 0));
+        FollowUp::ALL.iter().for_each(|&follow_up| coverage.count(follow_up, 0));
+        StorageOutcome::ALL.iter().for_each(|&outcome| coverage.count(outcome, 0));
         coverage.add_tally(FILE_SYSTEM_FAULTS.map(|name| (name, 0)).into());
         coverage
     }
@@ -190,7 +190,7 @@ impl Coverage {
         [
             ("Branches of the protocol", named(Mark::ALL, &self.marks)),
             (FAULTS, named(Fault::ALL, &self.faults)),
-            ("Answers and mishaps", named(Sight::ALL, &self.sights)),
+            ("Answers and mishaps", named(Observation::ALL, &self.observations)),
         ]
         .into_iter()
         .chain(storage)
@@ -206,8 +206,9 @@ impl Coverage {
 
 impl AddAssign<&Self> for Coverage {
     fn add_assign(&mut self, other: &Self) {
-        let own = self.marks.iter_mut().chain(&mut self.faults).chain(&mut self.sights);
-        own.zip(other.marks.iter().chain(&other.faults).chain(&other.sights)).for_each(|(sum, n)| *sum += n);
+        let own = self.marks.iter_mut().chain(&mut self.faults).chain(&mut self.observations);
+        own.zip(other.marks.iter().chain(&other.faults).chain(&other.observations))
+            .for_each(|(sum, n)| *sum += n);
         for (title, counts) in &other.storage {
             counts.iter().for_each(|(name, &times)| self.add(title, name.clone(), times));
         }

@@ -9,14 +9,14 @@ use crate::world::Volume;
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
     pub(crate) log: Stored,
-    pub(crate) store: Option<(Checkpoint, Image)>,
+    pub(crate) store: Option<(Checkpoint, StoreImage)>,
     /// In a joint simulation, the files of the real log and store. The other fields are then a model of those.
     pub(crate) volume: Option<Volume>,
 }
 
 /// A store's contents.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Image {
+pub(crate) struct StoreImage {
     pub data: Records,
     /// How many deliveries it reflects.
     pub deliveries: usize,
@@ -65,7 +65,7 @@ impl Disk {
     }
 }
 
-impl Image {
+impl StoreImage {
     /// Takes the writes of one delivery.
     pub fn write(&mut self, writes: Vec<Write>) {
         self.data.write(writes);

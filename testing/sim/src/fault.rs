@@ -1,8 +1,8 @@
 //! The things that can be done to a cluster. Each is done to a node, or to its shard, and ends by itself.
 
-use crate::listed::listed;
+use crate::enum_with_all::enum_with_all;
 
-listed! {
+enum_with_all! {
     pub(crate) enum Fault {
         Crash,
         CrashLeader,
@@ -18,7 +18,7 @@ listed! {
         ReplaceTwice,
         /// The node is started on a second machine, from an empty disk or an earlier copy. The first runs on, and many go
         /// on talking to it.
-        Twin,
+        Duplicate,
         /// The node is asked to stop, and does a little later.
         Stop,
         /// The leader crashes, just as a follower loses its disk.
@@ -34,9 +34,9 @@ listed! {
         Pause,
         PauseLeader,
         /// The leader is cut off from its followers, but still talks to clients and to other shards.
-        Depose,
+        CutFromFollowers,
         /// The leader is cut off from everybody, and is let back in by other shards before it is by its own.
-        Exile,
+        IsolateLeader,
         /// The node is cut off from everybody.
         Isolate,
         /// The node either hears nobody, or is heard by nobody.
@@ -46,12 +46,12 @@ listed! {
         /// The nodes are split in two at random.
         Partition,
         /// Most nodes outside the shard stop hearing it.
-        Muffle,
+        MuteShard,
         /// The leader is cut off from other shards for long, but not from its own.
-        Seclude,
+        CutFromShards,
         Flap,
         /// Some nodes are told that their connection with the leader broke, though it did not.
-        FalseAlarm,
+        FalseDisconnect,
         HandOver,
         HangLog,
         /// Neither saves nor checkpoints get through.
@@ -63,21 +63,21 @@ listed! {
         HangStore,
         SlowSnapshot,
         /// While the node waits for a snapshot and hears nothing, its leader is deposed and comes back.
-        Maroon,
+        ReelectInSnapshot,
         EarlyCheckpoint,
         ClockJump,
         /// Other links become the slow ones.
-        ShiftStarvation,
+        ShiftSlowLinks,
     }
 }
 
-listed! {
+enum_with_all! {
     /// What a storm can do only to the real log and store.
     pub(crate) enum DiskFault {
         /// Another program takes the free space.
         Fill,
         /// It also takes whatever the node frees, its reserve included.
-        FillGreedily,
+        FillContinuously,
         HangWrites,
         HangAll,
         FailWrites,
@@ -95,11 +95,11 @@ impl DiskFault {
     }
 }
 
-listed! {
+enum_with_all! {
     /// What befalls a minority of a shard's disks, and does not end by itself.
-    pub(crate) enum LastingFault {
+    pub(crate) enum PersistentFault {
         Full,
-        FullGreedily,
+        ContinuouslyFull,
         HungWrites,
         HungAll,
         Damage,
@@ -115,9 +115,9 @@ listed! {
     }
 }
 
-listed! {
+enum_with_all! {
     /// What is done to a shard while such a fault lasts.
-    pub(crate) enum Provocation {
+    pub(crate) enum FollowUp {
         Nothing,
         HandOver,
         /// A replica with a sound disk is restarted.

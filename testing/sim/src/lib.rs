@@ -6,26 +6,26 @@
 //! - [`world`] is the cluster and its surroundings. It does what it is told, and shows all that happens to the
 //!   checkers.
 //! - `check` has one checker for each invariant. They know of the world only what it shows them.
-//! - `storm` is the adversary. From the seed it draws a cluster, a workload and faults, many of them aimed at the
+//! - `nemesis` is the adversary. From the seed it draws a cluster, a workload and faults, many of them aimed at the
 //!   moments at which they hurt most.
-//! - `calm` ends a run: the faults stop, and it looks the world over to see that everything finishes.
-//! - `lasting` follows that in a joint run, where nodes have the real log and store: a shard must serve while a minority of
+//! - `liveness` ends a run: the faults stop, and it looks the world over to see that everything finishes.
+//! - `persistent` follows that in a joint run, where nodes have the real log and store: a shard must serve while a minority of
 //!   its disks stay bad.
 //! - `load` takes the place of those two in a load run: steady traffic, one fault, and bounds on the recovery.
 //! - `run` and `sweep` play one seed and many.
 
-mod agenda;
-mod calm;
 mod check;
 mod coverage;
-mod dice;
 mod disk;
+mod enum_with_all;
+mod event_queue;
 mod fault;
-mod lasting;
-mod listed;
+mod liveness;
 mod load;
+mod nemesis;
+mod persistent;
+mod rng;
 mod run;
-mod storm;
 mod sweep;
 pub mod world;
 
@@ -33,6 +33,6 @@ pub use check::{Invariant, Violation};
 pub use coverage::Coverage;
 pub use disk::Disk;
 pub use load::{Family, Report};
+pub use nemesis::eval;
 pub use run::{Run, STORAGE_RUNS_LEAK, run, run_load, run_storage, trace, trace_storage};
-pub use storm::eval;
 pub use sweep::{Summary, sweep};

@@ -6,11 +6,11 @@ use std::io::{self, Write};
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
-use crate::check::{Invariant, Verdict, Violation};
+use crate::check::{CheckResult, Invariant, Violation};
 use crate::coverage::Coverage;
 use crate::load::{Family, Load, Report};
-use crate::storm::{Disks, Storm};
-use crate::world::{Line, World};
+use crate::nemesis::{Disks, Nemesis};
+use crate::world::{TraceLine, World};
 
 /// What came of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,8 +44,8 @@ pub fn run_storage(seed: u64) -> Run {
 pub const STORAGE_RUNS_LEAK: bool = skein_env::sim::Simulation::LEAKS;
 
 fn run_on(disks: Disks, seed: u64) -> Run {
-    let (mut world, storm) = Storm::draw(seed, disks);
-    play(seed, &mut world, |world| weather_out(storm, world))
+    let (mut world, nemesis) = Nemesis::draw(seed, disks);
+    play(seed, &mut world, |world| run_phases(nemesis, world))
 }
 
 /// Plays the load run of `seed` in `family`. There is a report unless it failed before its end.
@@ -65,29 +65,29 @@ pub fn trace_storage(seed: u64, out: &mut impl Write) -> io::Result<Run> {
 }
 
 fn trace_on(disks: Disks, seed: u64, out: &mut impl Write) -> io::Result<Run> {
-    let (mut world, storm) = Storm::draw(seed, disks);
-    writeln!(out, "{:?}\n{:?}\ntime in ticks of {} us", world.settings, world.weather, storm.tick_us)?;
-    let tick_us = storm.tick_us as f64;
-    world.take_lines();
-    let run = play(seed, &mut world, |world| weather_out(storm, world));
-    for Line { at_us, node, text, .. } in world.take_lines() {
+    let (mut world, nemesis) = Nemesis::draw(seed, disks);
+    writeln!(out, "{:?}\n{:?}\ntime in ticks of {} us", world.settings, world.conditions, nemesis.tick_us)?;
+    let tick_us = nemesis.tick_us as f64;
+    world.take_trace();
+    let run = play(seed, &mut world, |world| run_phases(nemesis, world));
+    for TraceLine { at_us, node, text, .. } in world.take_trace() {
         writeln!(out, "{:8.2} {node:?} {text}", at_us as f64 / tick_us)?;
     }
     Ok(run)
 }
 
-fn weather_out(mut storm: Storm, world: &mut World) -> Verdict {
-    storm.rage(world)?;
-    crate::calm::settle(world, &storm)?;
+fn run_phases(mut nemesis: Nemesis, world: &mut World) -> CheckResult {
+    nemesis.run(world)?;
+    crate::liveness::settle(world, &nemesis)?;
     if world.has_real_storage() {
-        crate::lasting::play(world, &storm)?;
-        crate::calm::settle(world, &storm)?;
+        crate::persistent::play(world, &nemesis)?;
+        crate::liveness::settle(world, &nemesis)?;
         world.nodes().for_each(|node| world.count_storage(node));
     }
     Ok(())
 }
 
-fn play(seed: u64, world: &mut World, course: impl FnOnce(&mut World) -> Verdict) -> Run {
+fn play(seed: u64, world: &mut World, course: impl FnOnce(&mut World) -> CheckResult) -> Run {
     blame_panics_on_seeds();
     SEED.set(Some(seed));
     let verdict = panic::catch_unwind(AssertUnwindSafe(|| course(world)));

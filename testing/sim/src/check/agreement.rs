@@ -3,7 +3,7 @@
 use skein_data::{Map, Stamp};
 use skein_protocol::{NodeId, Outcome, TxnId};
 
-use super::{Invariant, Verdict, ensure};
+use super::{CheckResult, Invariant, ensure};
 
 /// The first that anybody knew of each.
 #[derive(Default)]
@@ -16,7 +16,7 @@ pub(crate) struct Agreement {
 }
 
 impl Agreement {
-    pub fn on_final(&mut self, node: NodeId, id: TxnId, stamp: Stamp) -> Verdict {
+    pub fn on_final(&mut self, node: NodeId, id: TxnId, stamp: Stamp) -> CheckResult {
         let first = *self.stamps.entry(id).or_insert(stamp);
         ensure!(
             first == stamp,
@@ -29,7 +29,7 @@ impl Agreement {
     }
 
     /// Returns whether `node` is the first to know.
-    pub fn on_outcome(&mut self, node: NodeId, id: TxnId, outcome: &Outcome) -> Verdict<bool> {
+    pub fn on_outcome(&mut self, node: NodeId, id: TxnId, outcome: &Outcome) -> CheckResult<bool> {
         if let Outcome::Decided(decision) = outcome {
             self.on_final(node, id, decision.stamp)?;
         }
@@ -41,13 +41,13 @@ impl Agreement {
         Ok(false)
     }
 
-    pub fn on_read_answered(&mut self, id: TxnId) -> Verdict {
+    pub fn on_read_answered(&mut self, id: TxnId) -> CheckResult {
         let stands = *self.reads.entry(id).or_insert(true);
         ensure!(stands, Invariant::Agreement, "{id:?} is answered, but a shard has given it up");
         Ok(())
     }
 
-    pub fn on_read_refused(&mut self, node: NodeId, id: TxnId) -> Verdict {
+    pub fn on_read_refused(&mut self, node: NodeId, id: TxnId) -> CheckResult {
         let was_answered = *self.reads.entry(id).or_insert(false);
         ensure!(!was_answered, Invariant::Agreement, "{id:?} was answered, but {node:?} has it refused");
         Ok(())

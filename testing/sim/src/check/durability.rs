@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use skein_data::{ShardId, Stamp};
 use skein_protocol::{Ballot, Block, Entry, NodeId, Position};
 
-use super::{Invariant, Verdict, ensure};
+use super::{CheckResult, Invariant, ensure};
 use crate::disk::Disk;
 
 /// No replica that lacks a committed block could win an election, were the power to fail now.
@@ -16,7 +16,7 @@ pub(crate) fn check_committed<'a>(
     node: NodeId,
     committed: Position,
     shard: impl ExactSizeIterator<Item = &'a Disk> + Clone,
-) -> Verdict {
+) -> CheckResult {
     for rival in shard.clone().filter(|disk| !disk.reaches(committed)) {
         let tail = rival.tail();
         let voters = shard.clone().filter(|voter| voter.tail() <= tail).count();
@@ -49,7 +49,7 @@ impl Finality {
         *latest = (ballot, self.highest.get(&shard).copied().unwrap_or_default()).max(*latest);
     }
 
-    pub fn on_blocks(&self, node: NodeId, blocks: &[Block]) -> Verdict {
+    pub fn on_blocks(&self, node: NodeId, blocks: &[Block]) -> CheckResult {
         let Some(&(ballot, floor)) = self.floors.get(&node.shard) else { return Ok(()) };
         let own = blocks.iter().filter(|block| block.ballot == ballot && ballot.owner == Some(node.replica));
         for entry in own.flat_map(Entry::all_in) {

@@ -7,24 +7,24 @@
 use skein_data::{Key, Map, ShardId, SlotMap, Space, Transaction};
 use skein_protocol::{Evidence, Message, NodeId, Request, Ticket, TxnId};
 
-use super::{Invariant, Verdict, ensure};
+use super::{CheckResult, Invariant, ensure};
 
 pub(crate) struct Genuineness {
     slots: SlotMap,
     /// By ticket.
-    requests: Vec<Circle>,
-    attempts: Map<TxnId, Circle>,
+    requests: Vec<Participants>,
+    attempts: Map<TxnId, Participants>,
 }
 
 /// Those whom a request concerns.
 #[derive(Clone, Copy)]
-struct Circle {
+struct Participants {
     delegate: NodeId,
     /// One bit each.
     shards: u64,
 }
 
-impl Circle {
+impl Participants {
     fn holds(self, nodes: [NodeId; 2]) -> bool {
         nodes.iter().all(|&node| node == self.delegate || self.shards >> node.shard & 1 == 1)
     }
@@ -45,7 +45,7 @@ impl Genuineness {
         (0..self.slots.shards()).filter(move |shard| shards >> shard & 1 == 1)
     }
 
-    fn circle(&self, delegate: NodeId, transaction: &Transaction) -> Circle {
+    fn participants(&self, delegate: NodeId, transaction: &Transaction) -> Participants {
         let bit = |shard: ShardId| 1 << shard;
         let bits = |key: &Key| match key.space {
             Space::All => bit(self.slots.shards()) - 1,
@@ -53,28 +53,32 @@ impl Genuineness {
         };
         let keys =
             transaction.steps.iter().map(|step| &step.key).chain(transaction.token.iter().map(|t| &t.key));
-        Circle { delegate, shards: keys.fold(0, |shards, key| shards | bits(key)) }
+        Participants { delegate, shards: keys.fold(0, |shards, key| shards | bits(key)) }
     }
 
     pub fn on_request(&mut self, delegate: NodeId, transaction: &Transaction) {
-        self.requests.push(self.circle(delegate, transaction));
+        self.requests.push(self.participants(delegate, transaction));
     }
 
     pub fn on_expiring(&mut self, id: TxnId, transaction: &Transaction) {
-        self.attempts.insert(id, self.circle(id.delegate, transaction));
+        self.attempts.insert(id, self.participants(id.delegate, transaction));
     }
 
     pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) {
         self.attempts.insert(id, self.requests[ticket as usize]);
     }
 
-    pub fn on_send(&self, from: NodeId, to: NodeId, message: &Message) -> Verdict {
+    pub fn on_send(&self, from: NodeId, to: NodeId, message: &Message) -> CheckResult {
         let named = named_in(message);
         let allowed = match named {
             [] if from.shard == to.shard => true,
-            [] if is_search(message) => self.requests.iter().any(|circle| circle.widened().holds([from, to])),
-            [] => self.requests.iter().any(|circle| circle.holds([from, to])),
-            ids => ids.iter().all(|id| self.attempts.get(id).is_some_and(|circle| circle.holds([from, to]))),
+            [] if is_search(message) => {
+                self.requests.iter().any(|participants| participants.widened().holds([from, to]))
+            }
+            [] => self.requests.iter().any(|participants| participants.holds([from, to])),
+            ids => ids
+                .iter()
+                .all(|id| self.attempts.get(id).is_some_and(|participants| participants.holds([from, to]))),
         };
         ensure!(allowed, Invariant::Genuineness, "{from:?} has no business sending {to:?} {message:?}");
         Ok(())

@@ -5,7 +5,7 @@ use skein_data::script::Expected;
 use skein_data::{Answer, Map, Op, Output, Stamp, Step, Transaction};
 use skein_protocol::{Decision, Delivery, NodeId, Refusal, Ticket, TxnId};
 
-use super::{Invariant, Verdict, ensure};
+use super::{CheckResult, Invariant, ensure};
 
 #[derive(Default)]
 pub(crate) struct History {
@@ -28,7 +28,7 @@ pub(crate) struct History {
 pub(crate) struct Call {
     pub node: NodeId,
     pub transaction: Transaction,
-    pub role: Role,
+    pub role: CallRole,
     pub asked: u64,
     /// `u64::MAX` while there is no answer.
     pub answered: u64,
@@ -39,7 +39,7 @@ pub(crate) struct Call {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Role {
+pub(crate) enum CallRole {
     /// A client's request that goes to the replica as it is.
     Plain,
     /// A client's request that has scripts, or asks about a token that was used for one.
@@ -60,24 +60,24 @@ pub(crate) struct Decided {
 
 impl Call {
     pub fn writes(&self) -> bool {
-        self.transaction.writes() || matches!(self.role, Role::Attempt { has_program: true, .. })
+        self.transaction.writes() || matches!(self.role, CallRole::Attempt { has_program: true, .. })
     }
 
     pub fn is_from_client(&self) -> bool {
-        !matches!(self.role, Role::Attempt { .. })
+        !matches!(self.role, CallRole::Attempt { .. })
     }
 
     pub fn is_awaited(&self) -> bool {
         self.reply.is_none() && !self.hung_up
     }
 
-    fn decide(&mut self, ticket: Ticket, id: TxnId, decided: Decided) -> Verdict {
+    fn decide(&mut self, ticket: Ticket, id: TxnId, decided: Decided) -> CheckResult {
         let again = self.decided.replace(decided).is_some() && self.writes();
         ensure!(!again, Invariant::DefiniteOutcomes, "#{ticket} is decided a second time, as {id:?}");
         self.check_refusal(ticket)
     }
 
-    fn check_refusal(&self, ticket: Ticket) -> Verdict {
+    fn check_refusal(&self, ticket: Ticket) -> CheckResult {
         let lied = matches!(self.reply, Some(Err(_))) && self.decided.is_some() && self.writes();
         ensure!(!lied, Invariant::DefiniteOutcomes, "#{ticket} was both refused and decided");
         Ok(())
@@ -95,7 +95,7 @@ impl History {
         Call {
             node,
             transaction,
-            role: Role::Plain,
+            role: CallRole::Plain,
             asked,
             answered,
             reply: None,
@@ -105,18 +105,18 @@ impl History {
     }
 
     /// The role of a client's next request. A saved answer names the steps of a run, and an execution translates those.
-    pub fn role_of(&self, request: &Transaction) -> Role {
+    pub fn role_of(&self, request: &Transaction) -> CallRole {
         let token = |request: &Transaction| request.token.as_ref().map(|token| token.key.clone());
         let is_about_script = || {
             self.calls
                 .iter()
-                .any(|call| call.role == Role::Script && token(&call.transaction) == token(request))
+                .any(|call| call.role == CallRole::Script && token(&call.transaction) == token(request))
         };
         let is_script = request.scripts().next().is_some() || (request.steps.is_empty() && is_about_script());
-        if is_script { Role::Script } else { Role::Plain }
+        if is_script { CallRole::Script } else { CallRole::Plain }
     }
 
-    pub fn on_request(&mut self, node: NodeId, transaction: Transaction, role: Role) -> Ticket {
+    pub fn on_request(&mut self, node: NodeId, transaction: Transaction, role: CallRole) -> Ticket {
         let call = Call { role, ..self.call(node, transaction) };
         self.calls.push(call);
         self.calls.len() as Ticket - 1
@@ -136,9 +136,9 @@ impl History {
         self.last_attempts.get(&ticket).copied()
     }
 
-    pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) -> Verdict {
+    pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) -> CheckResult {
         self.last_attempts.insert(ticket, id);
-        if let Role::Attempt { request, .. } = self.calls[ticket as usize].role {
+        if let CallRole::Attempt { request, .. } = self.calls[ticket as usize].role {
             self.last_attempts.insert(request, id);
         }
         let earlier = self.attempts.insert(id, ticket);
@@ -159,12 +159,12 @@ impl History {
     pub fn on_final(&mut self, id: TxnId, stamp: Stamp) {
         // A script that has waited for its turn may be run before its stamp is final.
         let role = self.ticket(id).map(|ticket| self.calls[ticket as usize].role);
-        if !matches!(role, Some(Role::Attempt { has_program: true, .. })) {
+        if !matches!(role, Some(CallRole::Attempt { has_program: true, .. })) {
             self.ran_ahead.remove(&(id, stamp));
         }
     }
 
-    pub fn on_decided(&mut self, id: TxnId, decision: &Decision) -> Verdict {
+    pub fn on_decided(&mut self, id: TxnId, decision: &Decision) -> CheckResult {
         let (now, answer) = (self.tick(), Answer::of(&decision.verdicts));
         let instant = self.ran_ahead.get(&(id, decision.stamp)).copied().unwrap_or(now);
         let expired = matches!(answer, Answer::TokenExpired | Answer::SentInFuture);
@@ -180,7 +180,7 @@ impl History {
         let call = &mut self.calls[ticket as usize];
         call.decide(ticket, id, decided)?;
         match call.role {
-            Role::Attempt { request, .. } if call.writes() && !matches!(answer, Answer::Stale(_)) => {
+            CallRole::Attempt { request, .. } if call.writes() && !matches!(answer, Answer::Stale(_)) => {
                 self.calls[request as usize].decide(request, id, decided)
             }
             _ => Ok(()),
@@ -190,7 +190,7 @@ impl History {
     /// Takes each shard's delivery once.
     pub fn on_applied(&mut self, Delivery { id, proposed, decision, .. }: &Delivery) {
         let Some(call) = self.ticket(*id).map(|ticket| &self.calls[ticket as usize]) else { return };
-        let Role::Attempt { request, .. } = call.role else { return };
+        let CallRole::Attempt { request, .. } = call.role else { return };
         if call.writes()
             && decision.verdicts.iter().all(|verdict| matches!(verdict, skein_data::Verdict::Yes(_)))
         {
@@ -219,7 +219,7 @@ impl History {
         self.applied.get(&request).filter(|(missing, _)| *missing == 0).map(|(_, steps)| &steps[..])
     }
 
-    pub fn on_reply(&mut self, ticket: Ticket, reply: Result<Answer, Refusal>) -> Verdict {
+    pub fn on_reply(&mut self, ticket: Ticket, reply: Result<Answer, Refusal>) -> CheckResult {
         let instant = self.tick();
         let call = &mut self.calls[ticket as usize];
         ensure!(call.is_awaited(), Invariant::DefiniteOutcomes, "#{ticket} is answered twice");

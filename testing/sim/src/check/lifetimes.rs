@@ -8,7 +8,7 @@ use skein_data::{Answer, Deadline, Key, LifetimeOp, Map, Op, Output, ShardId, Sl
 use skein_data::{Transaction, Version, Write};
 use skein_protocol::{Delivery, Ticket};
 
-use super::{Invariant, Verdict, ensure};
+use super::{CheckResult, Invariant, ensure};
 
 pub(crate) struct Lifetimes {
     slots: SlotMap,
@@ -38,7 +38,7 @@ impl Lifetimes {
         delivery: &Delivery,
         ticket: Option<Ticket>,
         true_us: u64,
-    ) -> Verdict {
+    ) -> CheckResult {
         let logged_ms = &mut self.logged_ms[usize::from(shard)];
         *logged_ms = delivery.proposed.window.now_ms.max(*logged_ms);
         let verdicts = &delivery.decision.verdicts;
@@ -84,7 +84,7 @@ impl Lifetimes {
     }
 
     /// A shard's time never goes back, so a read must not see what was due by the log before it was asked.
-    pub fn on_answer(&self, ticket: Ticket, asked: &Transaction, answer: &Answer) -> Verdict {
+    pub fn on_answer(&self, ticket: Ticket, asked: &Transaction, answer: &Answer) -> CheckResult {
         let mut seen = Vec::new();
         match answer {
             // A token may repeat an old answer.

@@ -2,13 +2,13 @@
 
 use skein_protocol::{NodeId, Settings, Status};
 
-use super::{Invariant, Verdict, ensure};
+use super::{CheckResult, Invariant, ensure};
 
 /// The most that one request adds to a log in the simulator's workloads.
 const REQUEST_BYTES: u64 = 600;
 
 /// Holds at all times.
-pub(crate) fn check_bounds(node: NodeId, status: &Status, settings: &Settings) -> Verdict {
+pub(crate) fn check_bounds(node: NodeId, status: &Status, settings: &Settings) -> CheckResult {
     let limits = &settings.limits;
     // What is kept for a peer, what the store has yet to save, and what the majority has yet to take; and each
     // transaction that was admitted by then may still log its end.

@@ -20,7 +20,7 @@ use skein_protocol::{Delivery, Event, NodeId, Outcome, Refusal, Settings, Ticket
 use self::agreement::Agreement;
 use self::durability::Finality;
 use self::genuineness::Genuineness;
-use self::history::{History, Role};
+use self::history::{CallRole, History};
 use self::lifetimes::Lifetimes;
 use self::order::Order;
 use self::replication::Replication;
@@ -82,7 +82,7 @@ pub struct Violation {
     pub evidence: String,
 }
 
-pub(crate) type Verdict<T = ()> = Result<T, Violation>;
+pub(crate) type CheckResult<T = ()> = Result<T, Violation>;
 
 macro_rules! ensure {
     ($holds:expr, $invariant:expr, $($evidence:tt)*) => {
@@ -126,17 +126,22 @@ impl Checkers {
         &mut self,
         node: NodeId,
         transaction: &Transaction,
-        role: Role,
+        role: CallRole,
         true_wall_us: u64,
     ) -> Ticket {
         self.lifetimes.on_request(true_wall_us);
         // Only a script's attempts say which shards it concerns.
         let nothing = Transaction::default();
-        self.genuineness.on_request(node, if role == Role::Script { &nothing } else { transaction });
+        self.genuineness.on_request(node, if role == CallRole::Script { &nothing } else { transaction });
         self.history.on_request(node, transaction.clone(), role)
     }
 
-    pub fn on_reply(&mut self, ticket: Ticket, reply: Result<Answer, Refusal>, true_wall_us: u64) -> Verdict {
+    pub fn on_reply(
+        &mut self,
+        ticket: Ticket,
+        reply: Result<Answer, Refusal>,
+        true_wall_us: u64,
+    ) -> CheckResult {
         if let Ok(answer) = &reply {
             let call = &self.history.calls[ticket as usize];
             let asked = &call.transaction;
@@ -150,7 +155,7 @@ impl Checkers {
                 )?;
             }
             // If its leader has run the request again, the outputs name that run's steps. They are checked in the client's answer.
-            let may_have_rerun = matches!(call.role, Role::Attempt { has_program: true, .. });
+            let may_have_rerun = matches!(call.role, CallRole::Attempt { has_program: true, .. });
             if !(may_have_rerun && matches!(answer, Answer::Committed(_))) {
                 self.lifetimes.on_answer(ticket, asked, answer)?;
             }
@@ -161,7 +166,7 @@ impl Checkers {
         self.history.on_reply(ticket, reply)
     }
 
-    pub fn on_event(&mut self, node: NodeId, event: &Event) -> Verdict {
+    pub fn on_event(&mut self, node: NodeId, event: &Event) -> CheckResult {
         match event {
             Event::Elected(ballot) => {
                 self.finality.on_elected(node.shard, *ballot);
@@ -202,7 +207,7 @@ impl Checkers {
     }
 
     /// A follower may be the first to know, by applying what its leader ran at once.
-    fn on_outcome(&mut self, node: NodeId, id: TxnId, outcome: &Outcome) -> Verdict {
+    fn on_outcome(&mut self, node: NodeId, id: TxnId, outcome: &Outcome) -> CheckResult {
         // A shard may give up a read that others decide. Its answer is held to the history like any other.
         if *outcome == Outcome::Refused && self.is_read(id) {
             return self.agreement.on_read_refused(node, id);
@@ -221,7 +226,7 @@ impl Checkers {
         earlier: usize,
         delivery: &Delivery,
         true_wall_us: u64,
-    ) -> Verdict {
+    ) -> CheckResult {
         self.on_outcome(node, delivery.id, &Outcome::Decided(delivery.decision.clone()))?;
         if self.replication.on_applied(node, earlier, delivery.id)? {
             self.history.on_applied(delivery);

@@ -3,7 +3,7 @@
 use skein_data::{Claim, Key, Map, ShardId, Stamp};
 use skein_protocol::{Delivery, Settings};
 
-use super::{Invariant, Verdict, ensure};
+use super::{CheckResult, Invariant, ensure};
 
 pub(crate) struct Order {
     /// Each shard's last stamp, under total order.
@@ -26,7 +26,7 @@ impl Order {
         Self { last, keys: Map::default() }
     }
 
-    pub fn on_delivery(&mut self, shard: ShardId, delivery: &Delivery) -> Verdict {
+    pub fn on_delivery(&mut self, shard: ShardId, delivery: &Delivery) -> CheckResult {
         let (id, stamp) = (delivery.id, delivery.decision.stamp);
         if let Some(last) = &mut self.last {
             let last = std::mem::replace(&mut last[usize::from(shard)], stamp);

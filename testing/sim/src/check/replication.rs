@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use skein_data::{Map, ShardId};
 use skein_protocol::{Ballot, NodeId, TxnId};
 
-use super::{Invariant, Verdict, ensure};
+use super::{CheckResult, Invariant, ensure};
 
 pub(crate) struct Replication {
     elected: BTreeSet<(ShardId, u64)>,
@@ -31,14 +31,14 @@ impl Replication {
         self.delivered.contains_key(&(shard, id))
     }
 
-    pub fn on_elected(&mut self, node: NodeId, ballot: Ballot) -> Verdict {
+    pub fn on_elected(&mut self, node: NodeId, ballot: Ballot) -> CheckResult {
         let is_new = self.elected.insert((node.shard, ballot.number()));
         ensure!(is_new, Invariant::Replication, "{node:?} is elected under {ballot:?} for the second time");
         Ok(())
     }
 
     /// Returns whether `node` is the first to apply it.
-    pub fn on_applied(&mut self, node: NodeId, earlier: usize, id: TxnId) -> Verdict<bool> {
+    pub fn on_applied(&mut self, node: NodeId, earlier: usize, id: TxnId) -> CheckResult<bool> {
         let deliveries = &mut self.deliveries[usize::from(node.shard)];
         if let Some(&first) = deliveries.get(earlier) {
             ensure!(

@@ -26,14 +26,14 @@ pub(super) fn writes(call: &Call, applied: Option<&[Step]>, state: &Records) -> 
         Verdict::No(rejection) => (Answer::Rejected(rejection), state.clone()),
         _ => match steps.iter().find(|step| matches!(&step.op, Op::Eval(eval) if eval.source.is_none())) {
             Some(step) => return is_told(&failure(step.position, Cause::NoSuchScript)).then(Vec::new),
-            None => Machine::new(state, stamp).run(steps),
+            None => Model::new(state, stamp).run(steps),
         },
     };
     let is_as_logged = applied.is_none_or(|steps| {
-        let mut machine = Machine::new(state, stamp);
+        let mut model = Model::new(state, stamp);
         // A step that fails changes nothing, and a script may have caught that.
-        steps.iter().for_each(|step| _ = machine.step(&step.key, &step.op));
-        machine.state == after
+        steps.iter().for_each(|step| _ = model.step(&step.key, &step.op));
+        model.state == after
     });
     let keys: BTreeSet<_> = state.keys().chain(after.keys()).collect();
     let changed = keys.into_iter().filter(|&key| state.get(key) != after.get(key));
@@ -53,7 +53,7 @@ fn failure(position: u32, cause: Cause) -> Answer {
     Answer::ScriptFailed(Box::new(ScriptFailure { position, cause }))
 }
 
-struct Machine<'a> {
+struct Model<'a> {
     before: &'a Records,
     state: Records,
     stamp: Stamp,
@@ -64,7 +64,7 @@ struct Machine<'a> {
     rejections: Vec<(Rejection, Option<u32>)>,
 }
 
-impl<'a> Machine<'a> {
+impl<'a> Model<'a> {
     fn new(before: &'a Records, stamp: Stamp) -> Self {
         Self { before, state: before.clone(), stamp, position: 0, call: None, rejections: Vec::new() }
     }
@@ -139,7 +139,7 @@ impl<'a> Machine<'a> {
     }
 }
 
-impl Host for Machine<'_> {
+impl Host for Model<'_> {
     fn call(&mut self, words: &[&[u8]], _: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
         self.call = Some(self.call.map_or(0, |call| call + 1));
         let words: Vec<_> =

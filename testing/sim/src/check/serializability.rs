@@ -8,9 +8,9 @@
 
 use skein_data::{Answer, MapStore, Part, Records, Step, TokenWindow, Write};
 
-use super::history::{Call, History, Role};
+use super::history::{Call, CallRole, History};
 use super::verdicts::Verdicts;
-use super::{Invariant, Verdict, Violation, ensure, hidden, scripts};
+use super::{CheckResult, Invariant, Violation, ensure, hidden, scripts};
 
 /// The search gives up after trying this many requests in vain.
 const MAX_WRONG_GUESSES: u32 = 20_000;
@@ -39,7 +39,7 @@ struct Search<'a> {
     best: (usize, usize),
 }
 
-pub(crate) fn check(history: &History, shards: &Verdicts) -> Verdict {
+pub(crate) fn check(history: &History, shards: &Verdicts) -> CheckResult {
     // Numbers past the last ticket name what is hidden.
     let walked = hidden::reads_in_walks(&history.calls);
     let calls = history.calls.iter().chain(&history.expiries).chain(&walked);
@@ -58,24 +58,24 @@ pub(crate) fn check(history: &History, shards: &Verdicts) -> Verdict {
 
 /// For histories too long to search. It tries one order only: each write where the replicas decided it, and whatever
 /// changed nothing at the first moment after its asking at which it fits. Each must have its place before its answer.
-pub(crate) fn check_without_search(history: &History) -> Verdict {
+pub(crate) fn check_without_search(history: &History) -> CheckResult {
     let candidates: Vec<_> =
         history.calls.iter().enumerate().filter_map(|call| Candidate::of(call, history)).collect();
-    let mut moments = Vec::new();
+    let mut triggers = Vec::new();
     for one in &candidates {
         match one.call.decided {
-            Some(decided) if !one.inert => moments.push((decided.instant, one)),
-            _ if one.answer.is_some() => moments.push((one.call.asked, one)),
+            Some(decided) if !one.inert => triggers.push((decided.instant, one)),
+            _ if one.answer.is_some() => triggers.push((one.call.asked, one)),
             _ => {}
         }
     }
-    moments.sort_by_key(|(instant, _)| *instant);
+    triggers.sort_by_key(|(instant, _)| *instant);
     let (mut state, mut unplaced) = (State::new(), Vec::<&Candidate>::new());
     let unexplained = |one: &Candidate| Violation {
         invariant: Invariant::StrictSerializability,
         evidence: format!("the order of the decisions does not explain the answer to #{}", one.ticket),
     };
-    for (instant, next) in moments {
+    for (instant, next) in triggers {
         if instant == next.call.asked {
             unplaced.extend((!next.fits_without_effect(&state)).then_some(next));
             continue;
@@ -104,7 +104,7 @@ impl<'a> Candidate<'a> {
         // A full shard answers for a token by reading it, which fits only where the token is saved already.
         let recalled = whole.token.is_some() && answer.is_some() && call.decided.is_none();
         let applied = history.applied_steps(ticket as u64);
-        let has_only_read = call.role == Role::Script
+        let has_only_read = call.role == CallRole::Script
             && answer.is_some()
             && (call.decided.is_none() || (whole.token.is_none() && applied.is_some_and(<[_]>::is_empty)));
         let inert = !call.writes() || (rejected && whole.token.is_none()) || recalled || has_only_read;
@@ -121,7 +121,7 @@ impl<'a> Candidate<'a> {
 
     /// What it writes in `state`, if it fits.
     fn writes(&self, state: &State) -> Option<Vec<Write>> {
-        if self.call.role == Role::Script {
+        if self.call.role == CallRole::Script {
             return scripts::writes(self.call, self.applied, state);
         }
         let stamp = self.call.decided.map(|decided| decided.stamp).unwrap_or_default();

@@ -11,7 +11,7 @@ use skein_data::script::Cause;
 use skein_data::{Answer, Key, Map, Transaction};
 use skein_protocol::{Delivery, Effect, Ticket, TxnId};
 
-use super::{Invariant, Verdict, ensure};
+use super::{CheckResult, Invariant, ensure};
 
 pub(crate) struct Tokens {
     keep_ms: u64,
@@ -59,7 +59,7 @@ impl Tokens {
         asked: &Transaction,
         answer: &Answer,
         now_us: u64,
-    ) -> Verdict {
+    ) -> CheckResult {
         let Some(token) = &asked.token else { return Ok(()) };
         // No simulated clock is wrong by a day.
         let is_in_future = token.sent_ms.is_some_and(|sent_ms| sent_ms > now_us / 1_000 + 86_400_000);

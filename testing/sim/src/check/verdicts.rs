@@ -7,7 +7,7 @@ use skein_data::limits::MAX_COST_BYTES;
 use skein_data::{Budget, Fault, Part, Rejection, SlotMap, Stamp, TokenWindow, Transaction, View, Write};
 use skein_protocol::{Delivery, NodeId, Settings};
 
-use super::{Invariant, Verdict, Violation, ensure};
+use super::{CheckResult, Invariant, Violation, ensure};
 
 pub(crate) struct Verdicts {
     slots: SlotMap,
@@ -25,7 +25,7 @@ impl Verdicts {
     }
 
     /// The writes that `node` makes for a delivery.
-    pub fn apply(&self, node: NodeId, delivery: &Delivery, store: &impl View) -> Verdict<Vec<Write>> {
+    pub fn apply(&self, node: NodeId, delivery: &Delivery, store: &impl View) -> CheckResult<Vec<Write>> {
         let Delivery { id, proposed, decision, .. } = delivery;
         let (part, voted) = (proposed.part.unpack(), proposed.own_verdict(decision));
         let found = self.certify(&part, proposed.window, store);

@@ -1,16 +1,16 @@
 //! Open-loop clients. Requests arrive at random, however the cluster fares. After a refusal, a broken connection or a
 //! timeout, a client sends the same token to another node.
 //!
-//! Only the members of a [crowd](super::scenario::Fault::Crowd) are closed-loop.
+//! Only the members of a [crowd](super::scenario::LoadFault::Crowd) are closed-loop.
 
 use skein_data::{Answer, Condition, Key, Op, Output, ShardId, SlotMap, Token, TokenUse, Transaction};
 use skein_protocol::{NodeId, Ticket};
 
 use super::scenario::{Hot, SECOND, Scenario, Skew, Workload};
-use crate::agenda::Agenda;
-use crate::check::Verdict;
-use crate::dice::Dice;
-use crate::storm::transaction;
+use crate::check::CheckResult;
+use crate::event_queue::EventQueue;
+use crate::nemesis::transaction;
+use crate::rng::Rng;
 use crate::world::World;
 
 pub(super) struct Clients {
@@ -23,8 +23,8 @@ pub(super) struct Clients {
     hot_traffic: Option<HotTraffic>,
     /// For each account, its weight and those of all before it.
     weights: Vec<u64>,
-    dice: Dice,
-    agenda: Agenda<Timer>,
+    rng: Rng,
+    event_queue: EventQueue<Timer>,
     /// Requests a second.
     pub rate: u64,
     /// In the order of their arrival.
@@ -117,8 +117,8 @@ impl Clients {
             total += weight;
             total
         });
-        let mut agenda = Agenda::new();
-        agenda.add(world.now_us(), Timer::Arrival);
+        let mut event_queue = EventQueue::new();
+        event_queue.add(world.now_us(), Timer::Arrival);
         Self {
             nodes: world.nodes().collect(),
             accounts: (0..workload.accounts).map(account).collect(),
@@ -126,8 +126,8 @@ impl Clients {
             hot_traffic: None,
             weights: weights.collect(),
             workload,
-            dice: Dice::new(seed),
-            agenda,
+            rng: Rng::new(seed),
+            event_queue,
             rate,
             requests: Vec::new(),
             tries: Vec::new(),
@@ -139,16 +139,16 @@ impl Clients {
     }
 
     /// Plays the cluster and its clients up to `until_us`.
-    pub fn run_until(&mut self, until_us: u64, world: &mut World) -> Verdict {
+    pub fn run_until(&mut self, until_us: u64, world: &mut World) -> CheckResult {
         loop {
-            let next_us = self.agenda.next_us().unwrap_or(until_us).min(until_us);
+            let next_us = self.event_queue.next_us().unwrap_or(until_us).min(until_us);
             if world.step(next_us)? {
                 for at in 0..world.answered.len() {
                     self.on_reply(world.answered[at], world);
                 }
                 continue;
             }
-            match self.agenda.pop_due(next_us) {
+            match self.event_queue.pop_due(next_us) {
                 Some((_, Timer::Arrival)) => self.arrive(world),
                 Some((_, Timer::HotArrival)) => self.arrive_hot(world),
                 Some((_, Timer::Timeout(ticket))) => {
@@ -172,7 +172,7 @@ impl Clients {
 
     pub fn start_hot_traffic(&mut self, hot: Hot, rate: u64, now_us: u64) {
         self.hot_traffic = Some(HotTraffic::Open(hot, rate));
-        self.agenda.add(now_us, Timer::HotArrival);
+        self.event_queue.add(now_us, Timer::HotArrival);
     }
 
     pub fn start_crowd(&mut self, hot: Hot, clients: usize, world: &mut World) {
@@ -190,12 +190,12 @@ impl Clients {
     fn plan_arrival(&mut self, timer: Timer, rate: u64, now_us: u64) {
         // A geometric distribution stands in for the exponential one, for it needs no floating point.
         let tenths =
-            1 + std::iter::repeat_with(|| self.dice.percent(90)).take_while(|&more| more).count() as u64;
-        self.agenda.add(now_us + (tenths * SECOND / 10 + rate / 2) / rate, timer);
+            1 + std::iter::repeat_with(|| self.rng.percent(90)).take_while(|&more| more).count() as u64;
+        self.event_queue.add(now_us + (tenths * SECOND / 10 + rate / 2) / rate, timer);
     }
 
     fn first_node(&mut self, shard: ShardId) -> NodeId {
-        if self.workload.to_leader { NodeId { shard, replica: 0 } } else { self.dice.pick(&self.nodes) }
+        if self.workload.to_leader { NodeId { shard, replica: 0 } } else { self.rng.pick(&self.nodes) }
     }
 
     fn arrive_hot(&mut self, world: &mut World) {
@@ -211,7 +211,7 @@ impl Clients {
             Hot::Pair => [first, second].map(|key| (key, Op::Set(number.to_string().into()))),
             Hot::Counter => {
                 let shards = self.nodes.last().expect("a cluster has nodes").shard;
-                let shard = 1 + self.dice.index(shards.into()) as ShardId;
+                let shard = 1 + self.rng.index(shards.into()) as ShardId;
                 let wallet = key_on(shard, &format!("wallet{number}"), &world.settings.slots);
                 [(first, Op::Increment(1)), (wallet, Op::Add(-1))]
             }
@@ -226,8 +226,8 @@ impl Clients {
         }
         self.plan_arrival(Timer::Arrival, self.rate, world.now_us());
         let (number, accounts) = (self.requests.len(), self.draw_accounts());
-        let reads = self.dice.percent(self.workload.reads_percent);
-        let writes_next = !reads && self.dice.percent(self.workload.optimistic_percent);
+        let reads = self.rng.percent(self.workload.reads_percent);
+        let writes_next = !reads && self.rng.percent(self.workload.optimistic_percent);
         let shard = world.settings.slots.shard_of(&self.accounts[accounts[0]].name);
         let node = self.first_node(shard);
         let transaction =
@@ -252,7 +252,7 @@ impl Clients {
     fn draw_accounts(&mut self) -> Vec<usize> {
         let mut accounts = Vec::new();
         while accounts.len() < self.workload.width {
-            let point = self.dice.up_to(self.weights[self.weights.len() - 1] - 1);
+            let point = self.rng.up_to(self.weights[self.weights.len() - 1] - 1);
             let account = self.weights.partition_point(|&weight| weight <= point);
             accounts.extend((!accounts.contains(&account)).then_some(account));
         }
@@ -266,7 +266,7 @@ impl Clients {
 
     /// What a transfer adds to each of its accounts. The first half pay.
     fn draw_changes(&mut self) -> Vec<i64> {
-        let (width, amount) = (self.workload.width, 1 + self.dice.up_to(9) as i64);
+        let (width, amount) = (self.workload.width, 1 + self.rng.up_to(9) as i64);
         let mut changes: Vec<_> =
             (0..width).map(|at| if at < width / 2 { -amount } else { amount }).collect();
         changes[0] -= changes.iter().sum::<i64>();
@@ -318,7 +318,7 @@ impl Clients {
             replied_us: None,
         });
         if !(request.is_hot && matches!(self.hot_traffic, Some(HotTraffic::Closed(_)))) {
-            self.agenda.add(world.now_us() + self.workload.timeout_us, Timer::Timeout(ticket));
+            self.event_queue.add(world.now_us() + self.workload.timeout_us, Timer::Timeout(ticket));
         }
     }
 
@@ -361,7 +361,7 @@ impl Clients {
 
     fn back_off(&mut self, number: usize, now_us: u64) {
         let backoff_us = self.workload.backoff_us;
-        self.agenda.add(now_us + backoff_us + self.dice.up_to(4 * backoff_us), Timer::Resend(number));
+        self.event_queue.add(now_us + backoff_us + self.rng.up_to(4 * backoff_us), Timer::Resend(number));
     }
 
     fn resend(&mut self, number: usize, world: &mut World) {
@@ -372,7 +372,7 @@ impl Clients {
         }
         let last = request.node;
         while request.node == last {
-            request.node = self.dice.pick(&self.nodes);
+            request.node = self.rng.pick(&self.nodes);
         }
         self.send(number, world);
     }

@@ -15,11 +15,11 @@ use self::clients::Clients;
 pub use self::report::Report;
 use self::report::{LATENCY_US, Period};
 pub use self::scenario::Family;
-use self::scenario::{DELAY_US, Fault, MS, SECOND, Scenario};
+use self::scenario::{DELAY_US, LoadFault, MS, SECOND, Scenario};
 use self::service::{Outage, Service};
-use crate::calm::settled;
-use crate::check::{Invariant, Verdict, Violation, ensure, serializability};
-use crate::dice::Dice;
+use crate::check::{CheckResult, Invariant, Violation, ensure, serializability};
+use crate::liveness::settled;
+use crate::rng::Rng;
 use crate::world::World;
 
 /// By then a new cluster has its leaders.
@@ -41,7 +41,7 @@ const LOW_RATE: u64 = 30;
 /// One seed's load run.
 pub(crate) struct Load {
     scenario: Scenario,
-    dice: Dice,
+    rng: Rng,
     /// Once the capacity is known.
     pub report: Option<Report>,
 }
@@ -57,21 +57,21 @@ impl Load {
     /// The cluster is a stand-in until [`Load::play`] has found the scale.
     pub fn draw(family: Family, seed: u64) -> (World, Self) {
         // Generators whose seeds are close begin with related numbers.
-        let mut dice = Dice::new(Dice::new(seed).any());
-        let scenario = Scenario::draw(family, seed, &mut dice);
-        (scenario.cluster(0), Self { scenario, dice, report: None })
+        let mut rng = Rng::new(Rng::new(seed).any());
+        let scenario = Scenario::draw(family, seed, &mut rng);
+        (scenario.cluster(0), Self { scenario, rng, report: None })
     }
 
-    pub fn play(&mut self, world: &mut World) -> Verdict {
+    pub fn play(&mut self, world: &mut World) -> CheckResult {
         let (rate, capacity) = match self.scenario.rate {
             Some(rate) => (rate, None),
             None => self.find_capacity().map(|capacity| (capacity * 7 / 10, Some(capacity)))?,
         };
-        *world = self.scenario.cluster(self.dice.any());
+        *world = self.scenario.cluster(self.rng.any());
         let Scenario { fault, fault_us, .. } = self.scenario;
-        let mut bench = Bench::start(&self.scenario, rate, world, self.dice.any())?;
+        let mut bench = Bench::start(&self.scenario, rate, world, self.rng.any())?;
         bench.run_period(SECOND, false)?;
-        let struck_us = bench.world.now_us();
+        let injected_us = bench.world.now_us();
         let nodes = bench.begin_fault(fault, fault_us);
         bench.run(fault_us, true)?;
         bench.end_fault(fault);
@@ -97,7 +97,7 @@ impl Load {
         }
         let recovery_us = report::recovery_us(&clients.requests, healed_us, last_arrival_us);
         let refusals = periods.iter().map(|period| period.refusals).sum();
-        let outage = Outage { span_us: struck_us..healed_us, nodes, refusals };
+        let outage = Outage { span_us: injected_us..healed_us, nodes, refusals };
         let service = Service::of(&self.scenario, capacity, &clients, &outage);
         let report = self.report.insert(Report {
             scenario: self.scenario.clone(),
@@ -116,7 +116,7 @@ impl Load {
     }
 
     /// The highest rate at which p99 is within its bound without a fault, to within a fifth.
-    fn find_capacity(&mut self) -> Verdict<u64> {
+    fn find_capacity(&mut self) -> CheckResult<u64> {
         let mut rate = HIGH_RATE.min(self.scenario.max_rate);
         while self.holds(rate)? {
             if rate == self.scenario.max_rate {
@@ -137,9 +137,9 @@ impl Load {
     }
 
     /// Tries the rate on a new cluster, for a second or for as long as a thousand requests take.
-    fn holds(&mut self, rate: u64) -> Verdict<bool> {
-        let world = &mut self.scenario.cluster(self.dice.any());
-        let Bench { mut clients, .. } = Bench::start(&self.scenario, rate, world, self.dice.any())?;
+    fn holds(&mut self, rate: u64) -> CheckResult<bool> {
+        let world = &mut self.scenario.cluster(self.rng.any());
+        let Bench { mut clients, .. } = Bench::start(&self.scenario, rate, world, self.rng.any())?;
         let ends_us = BOOT_US + SECOND.max(1_000 * SECOND / rate);
         while world.now_us() < ends_us + LATENCY_US {
             clients.run_until(world.now_us() + LATENCY_US, world)?;
@@ -152,7 +152,7 @@ impl Load {
     }
 }
 
-fn check_drained(clients: &Clients, world: &World) -> Verdict {
+fn check_drained(clients: &Clients, world: &World) -> CheckResult {
     let as_backlog = |violation: Violation| Violation { invariant: Invariant::Recovery, ..violation };
     ensure!(clients.backlog == 0, Invariant::Recovery, "{} requests are left over", clients.backlog);
     settled::check_answered(world).map_err(as_backlog)?;
@@ -160,17 +160,17 @@ fn check_drained(clients: &Clients, world: &World) -> Verdict {
 }
 
 impl<'a> Bench<'a> {
-    fn start(scenario: &Scenario, rate: u64, world: &'a mut World, seed: u64) -> Verdict<Self> {
+    fn start(scenario: &Scenario, rate: u64, world: &'a mut World, seed: u64) -> CheckResult<Self> {
         world.run_until(BOOT_US)?;
         Ok(Self { clients: Clients::new(scenario, rate, world, seed), world, periods: Vec::new() })
     }
 
-    fn run(&mut self, for_us: u64, is_faulty: bool) -> Verdict {
+    fn run(&mut self, for_us: u64, is_faulty: bool) -> CheckResult {
         let mut starts = (0..for_us).step_by(PERIOD_US as usize);
         starts.try_for_each(|start_us| self.run_period(PERIOD_US.min(for_us - start_us), is_faulty))
     }
 
-    fn run_period(&mut self, for_us: u64, is_faulty: bool) -> Verdict {
+    fn run_period(&mut self, for_us: u64, is_faulty: bool) -> CheckResult {
         let Self { world, clients, periods } = self;
         let (began_us, earlier_marks) = (world.now_us(), world.coverage.marks);
         (clients.answers, clients.refusals, world.meter) = Default::default();
@@ -192,38 +192,38 @@ impl<'a> Bench<'a> {
     }
 
     /// Returns the nodes that fail, if they are of one shard.
-    fn begin_fault(&mut self, fault: Fault, for_us: u64) -> Vec<NodeId> {
+    fn begin_fault(&mut self, fault: LoadFault, for_us: u64) -> Vec<NodeId> {
         let world = &mut *self.world;
         let failed = match fault {
-            Fault::ShardDown(shard) | Fault::ShardPause(shard) => world.replicas_of(shard).collect(),
-            Fault::Cut(shard) => vec![world.leader(shard).unwrap_or(NodeId { shard, replica: 0 })],
+            LoadFault::ShardDown(shard) | LoadFault::ShardPause(shard) => world.replicas_of(shard).collect(),
+            LoadFault::Cut(shard) => vec![world.leader(shard).unwrap_or(NodeId { shard, replica: 0 })],
             _ => Vec::new(),
         };
         match fault {
-            Fault::ShardDown(shard) => world.replicas_of(shard).for_each(|node| self.kill(node)),
-            Fault::ShardPause(shard) => self.pause(shard, for_us),
-            Fault::Cut(_) => {
+            LoadFault::ShardDown(shard) => world.replicas_of(shard).for_each(|node| self.kill(node)),
+            LoadFault::ShardPause(shard) => self.pause(shard, for_us),
+            LoadFault::Cut(_) => {
                 let leader = failed[0];
                 for node in world.nodes() {
                     world.hold(leader, node, for_us);
                     world.hold(node, leader, for_us);
                 }
             }
-            Fault::PauseAll => world.nodes().for_each(|node| world.pause(node, for_us)),
-            Fault::Overload(factor) => self.clients.rate *= factor,
-            Fault::CrashAll(shard) => {
+            LoadFault::PauseAll => world.nodes().for_each(|node| world.pause(node, for_us)),
+            LoadFault::Overload(factor) => self.clients.rate *= factor,
+            LoadFault::CrashAll(shard) => {
                 self.pause(shard, for_us);
                 self.clients.rate *= 3;
             }
-            Fault::HotKey(hot, rate) => self.clients.start_hot_traffic(hot, rate, world.now_us()),
-            Fault::Crowd(hot, clients) => self.clients.start_crowd(hot, clients, world),
+            LoadFault::HotKey(hot, rate) => self.clients.start_hot_traffic(hot, rate, world.now_us()),
+            LoadFault::Crowd(hot, clients) => self.clients.start_crowd(hot, clients, world),
         }
         failed
     }
 
-    fn end_fault(&mut self, fault: Fault) {
+    fn end_fault(&mut self, fault: LoadFault) {
         self.clients.stop_hot_traffic();
-        if matches!(fault, Fault::CrashAll(_)) {
+        if matches!(fault, LoadFault::CrashAll(_)) {
             self.world.nodes().for_each(|node| self.kill(node));
         }
         self.world.nodes().for_each(|node| self.world.start(node));
@@ -245,9 +245,11 @@ mod tests {
     use super::*;
 
     /// No planted bug has these effects, so they are staged.
-    fn staged(change: fn(&mut Bench)) -> Verdict<Report> {
-        let scenario =
-            Scenario { fault: Fault::Overload(1), ..Scenario::draw(Family::Transfers, 0, &mut Dice::new(0)) };
+    fn staged(change: fn(&mut Bench)) -> CheckResult<Report> {
+        let scenario = Scenario {
+            fault: LoadFault::Overload(1),
+            ..Scenario::draw(Family::Transfers, 0, &mut Rng::new(0))
+        };
         let world = &mut scenario.cluster(0);
         let mut bench = Bench::start(&scenario, 2_000, world, 0)?;
         bench.run(PERIOD_US, false)?;
@@ -263,7 +265,7 @@ mod tests {
     }
 
     #[test]
-    fn an_election_under_overload_is_noticed() -> Verdict {
+    fn an_election_under_overload_is_noticed() -> CheckResult {
         staged(|_| {})?.check_leaders()?;
         let report = staged(|bench| bench.world.hand_over(NodeId { shard: 0, replica: 0 }))?;
         assert!(report.check_leaders().is_err());
@@ -271,9 +273,9 @@ mod tests {
     }
 
     #[test]
-    fn long_turns_and_dear_requests_are_noticed() -> Verdict {
+    fn long_turns_and_dear_requests_are_noticed() -> CheckResult {
         staged(|_| {})?.check_work()?;
-        let report = staged(|bench| bench.world.weather.cpu.slowdown = 2_000)?;
+        let report = staged(|bench| bench.world.conditions.cpu.slowdown = 2_000)?;
         assert!(report.check_work().is_err_and(|violation| violation.evidence.starts_with("a turn")));
         // All the heartbeats are then charged to a few requests.
         let report = staged(|bench| bench.clients.rate = 4)?;

@@ -5,9 +5,9 @@ use std::fmt;
 use skein_protocol::Mark;
 
 use super::clients::Request;
-use super::scenario::{Fault, MS, SECOND, Scenario};
+use super::scenario::{LoadFault, MS, SECOND, Scenario};
 use super::service::Service;
-use crate::check::{Invariant, Verdict, ensure};
+use crate::check::{CheckResult, Invariant, ensure};
 use crate::world::Meter;
 
 /// The bound on p99.
@@ -66,7 +66,7 @@ pub(super) fn recovery_us(requests: &[Request], healed_us: u64, last_arrival_us:
     starts.take_while(holds).last()
 }
 
-impl Fault {
+impl LoadFault {
     /// The bound on the recovery.
     pub(super) fn recovery_us(self) -> u64 {
         if matches!(self, Self::CrashAll(_)) { 5 * SECOND } else { 2 * SECOND }
@@ -106,7 +106,7 @@ impl Report {
         format!("{fault:?}, recovery ms {recovery}{}{}", patience.unwrap_or_default(), self.service)
     }
 
-    pub(super) fn check_recovery(&self) -> Verdict {
+    pub(super) fn check_recovery(&self) -> CheckResult {
         let (fault, bound_us) = (self.scenario.fault, self.scenario.fault.recovery_us());
         let is_backlog = self.recovery_us.is_some() && self.recovery_us <= self.scenario.backlog_us();
         ensure!(
@@ -120,15 +120,15 @@ impl Report {
         Ok(())
     }
 
-    pub(super) fn check_leaders(&self) -> Verdict {
+    pub(super) fn check_leaders(&self) -> CheckResult {
         let elections: u64 = self.periods.iter().map(Period::elections).sum();
         let fault = self.scenario.fault;
-        let is_stable = elections == 0 || !matches!(fault, Fault::Overload(_));
+        let is_stable = elections == 0 || !matches!(fault, LoadFault::Overload(_));
         ensure!(is_stable, Invariant::StableLeaders, "{elections} leaders are elected under {fault:?}");
         Ok(())
     }
 
-    pub(super) fn check_work(&self) -> Verdict {
+    pub(super) fn check_work(&self) -> CheckResult {
         let usual_ns = self.periods[0].request_ns();
         for period in &self.periods {
             if let Some(turn) = &period.meter.longest_turn {

@@ -6,8 +6,8 @@
 use skein_data::{ShardId, SlotMap};
 use skein_protocol::{Limits, Settings};
 
-use crate::dice::Dice;
-use crate::world::{Cpu, Weather, World};
+use crate::rng::Rng;
+use crate::world::{Conditions, Cpu, World};
 
 pub(super) const MS: u64 = 1_000;
 pub(super) const SECOND: u64 = 1_000 * MS;
@@ -48,7 +48,7 @@ pub(super) struct Scenario {
     /// The search for the capacity stops here, to keep the run short.
     pub max_rate: u64,
     pub workload: Workload,
-    pub fault: Fault,
+    pub fault: LoadFault,
     pub fault_us: u64,
 }
 
@@ -81,7 +81,7 @@ pub(super) enum Skew {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Fault {
+pub(super) enum LoadFault {
     ShardDown(ShardId),
     ShardPause(ShardId),
     /// The shard's leader is cut off from all other nodes, though not from its clients.
@@ -118,14 +118,14 @@ impl Hot {
 
 impl Scenario {
     /// Of every twenty seeds of transfers, the first two are the benchmark's named workloads, and the next two are fixed too.
-    pub fn draw(family: Family, seed: u64, dice: &mut Dice) -> Self {
+    pub fn draw(family: Family, seed: u64, rng: &mut Rng) -> Self {
         match (family, seed % 20) {
             (Family::Transfers, 0) => Self::tight_accounts(),
             (Family::Transfers, 1) => Self::cross_shard_reads(),
             (Family::Transfers, 2) => Self::busy_leaders(),
             (Family::Transfers, 3) => Self::overloaded_leaders(),
-            (Family::Transfers, _) => Self::random(dice),
-            (Family::Large, _) => Self::large(dice),
+            (Family::Transfers, _) => Self::random(rng),
+            (Family::Large, _) => Self::large(rng),
             (Family::HotKey, _) => Self::hot_key(seed),
             (Family::Crowd, _) => Self::crowd(seed),
         }
@@ -151,7 +151,7 @@ impl Scenario {
             rate: Some(2_400),
             max_rate: u64::MAX,
             workload,
-            fault: Fault::ShardDown(1),
+            fault: LoadFault::ShardDown(1),
             fault_us: SECOND,
         }
     }
@@ -166,15 +166,15 @@ impl Scenario {
     fn busy_leaders() -> Self {
         let tight = Self::tight_accounts();
         let workload = Workload { accounts: 3_000, ..tight.workload };
-        Self { shards: 3, scale: 16, rate: Some(4_000), workload, fault: Fault::ShardPause(1), ..tight }
+        Self { shards: 3, scale: 16, rate: Some(4_000), workload, fault: LoadFault::ShardPause(1), ..tight }
     }
 
     fn overloaded_leaders() -> Self {
-        Self { fault: Fault::Overload(10), ..Self::busy_leaders() }
+        Self { fault: LoadFault::Overload(10), ..Self::busy_leaders() }
     }
 
     /// Light traffic on cold keys. Successive seeds go through the sizes of cluster, and both ways of choosing a node.
-    fn beside(fault: Fault, seed: u64) -> Self {
+    fn beside(fault: LoadFault, seed: u64) -> Self {
         let tight = Self::tight_accounts();
         let to_leader = seed % 2 == 1;
         let workload = Workload {
@@ -190,58 +190,55 @@ impl Scenario {
 
     fn hot_key(seed: u64) -> Self {
         let (hot, rate) = [(Hot::Pair, 3_000), (Hot::Counter, 25_000)][(seed / 6 % 2) as usize];
-        Self { fault_us: 2 * SECOND, ..Self::beside(Fault::HotKey(hot, rate), seed) }
+        Self { fault_us: 2 * SECOND, ..Self::beside(LoadFault::HotKey(hot, rate), seed) }
     }
 
     fn crowd(seed: u64) -> Self {
-        Self::beside(Fault::Crowd(Hot::Pair, [256, 64, 400][(seed / 6 % 3) as usize]), seed)
+        Self::beside(LoadFault::Crowd(Hot::Pair, [256, 64, 400][(seed / 6 % 3) as usize]), seed)
     }
 
     /// Keys are few, so that they limit the rate.
-    fn large(dice: &mut Dice) -> Self {
-        let small = Self::random(dice);
-        let workload = Workload {
-            accounts: dice.pick(&[60, 120]),
-            balance: dice.pick(&[10, 20, 100]),
-            ..small.workload
-        };
+    fn large(rng: &mut Rng) -> Self {
+        let small = Self::random(rng);
+        let workload =
+            Workload { accounts: rng.pick(&[60, 120]), balance: rng.pick(&[10, 20, 100]), ..small.workload };
         let fault_us = small.fault_us.min(2 * SECOND);
         Self { shards: 60, scale: 4, max_rate: 2_000, workload, fault_us, ..small }
     }
 
-    fn random(dice: &mut Dice) -> Self {
-        let (shards, width) = (dice.pick(&[2, 3, 3, 4]), dice.pick(&[2, 2, 2, 3, 4, 6, 8]));
+    fn random(rng: &mut Rng) -> Self {
+        let (shards, width) = (rng.pick(&[2, 3, 3, 4]), rng.pick(&[2, 2, 2, 3, 4, 6, 8]));
         let workload = Workload {
-            accounts: dice.pick(&[8, 12, 24, 60, 300, 3_000]).max(3 * width),
-            skew: dice.pick(&[Skew::Even, Skew::Even, Skew::SquareRoot, Skew::Zipf]),
-            balance: dice.pick(&[10, 20, 100, 1_000, 1_000_000, 1_000_000]),
+            accounts: rng.pick(&[8, 12, 24, 60, 300, 3_000]).max(3 * width),
+            skew: rng.pick(&[Skew::Even, Skew::Even, Skew::SquareRoot, Skew::Zipf]),
+            balance: rng.pick(&[10, 20, 100, 1_000, 1_000_000, 1_000_000]),
             width,
-            reads_percent: dice.pick(&[0, 0, 2, 20, 50, 90]),
-            optimistic_percent: dice.pick(&[0, 0, 0, 5, 30, 100]),
-            to_leader: dice.percent(50),
-            timeout_us: dice.pick(&[250, 500, 500, 1_000]) * MS,
-            backoff_us: dice.pick(&[5, 10, 10, 50]) * MS,
-            give_up_us: Some(dice.pick(&[250, 500, 1_000, 1_500]) * MS),
+            reads_percent: rng.pick(&[0, 0, 2, 20, 50, 90]),
+            optimistic_percent: rng.pick(&[0, 0, 0, 5, 30, 100]),
+            to_leader: rng.percent(50),
+            timeout_us: rng.pick(&[250, 500, 500, 1_000]) * MS,
+            backoff_us: rng.pick(&[5, 10, 10, 50]) * MS,
+            give_up_us: Some(rng.pick(&[250, 500, 1_000, 1_500]) * MS),
         };
-        let shard = dice.index(shards.into()) as ShardId;
-        let fault = dice.pick(&[
-            Fault::ShardDown(shard),
-            Fault::ShardPause(shard),
-            Fault::Cut(shard),
-            Fault::PauseAll,
-            Fault::Overload(3),
-            Fault::Overload(10),
-            Fault::CrashAll(shard),
+        let shard = rng.index(shards.into()) as ShardId;
+        let fault = rng.pick(&[
+            LoadFault::ShardDown(shard),
+            LoadFault::ShardPause(shard),
+            LoadFault::Cut(shard),
+            LoadFault::PauseAll,
+            LoadFault::Overload(3),
+            LoadFault::Overload(10),
+            LoadFault::CrashAll(shard),
         ]);
         let lengths_ms: &[u64] = match fault {
-            Fault::ShardDown(_) | Fault::ShardPause(_) => &[200, 1_000, 1_000, 3_000, 8_000],
-            Fault::Cut(_) | Fault::PauseAll => &[200, 1_000, 3_000],
+            LoadFault::ShardDown(_) | LoadFault::ShardPause(_) => &[200, 1_000, 1_000, 3_000, 8_000],
+            LoadFault::Cut(_) | LoadFault::PauseAll => &[200, 1_000, 3_000],
             _ => &[1_000, 2_000],
         };
-        let fault_us = dice.pick(lengths_ms) * MS;
+        let fault_us = rng.pick(lengths_ms) * MS;
         Self {
             shards,
-            scale: dice.pick(&[4, 8, 16]),
+            scale: rng.pick(&[4, 8, 16]),
             rate: None,
             max_rate: u64::MAX,
             workload,
@@ -268,14 +265,14 @@ impl Scenario {
     pub fn cluster(&self, seed: u64) -> World {
         let usual = Settings::new(SlotMap::even(self.shards), 3);
         let settings = Settings { limits: scaled_down(usual.limits.clone(), self.scale), ..usual };
-        let weather = Weather {
+        let conditions = Conditions {
             cpu: Cpu::scaled_down(self.scale),
             disk_us: MS,
             give_back_percent: 100,
             sparse_percent: 100,
-            ..Weather::exact(DELAY_US)
+            ..Conditions::exact(DELAY_US)
         };
-        let mut world = World::new(settings, weather, 10_000 * SECOND, seed);
+        let mut world = World::new(settings, conditions, 10_000 * SECOND, seed);
         world.max_events = MAX_EVENTS;
         world
     }

@@ -8,8 +8,8 @@ use skein_protocol::NodeId;
 
 use super::clients::{Clients, Request};
 use super::report::LATENCY_US;
-use super::scenario::{Fault, Hot, MS, SECOND, Scenario};
-use crate::check::{Invariant, Verdict, ensure};
+use super::scenario::{Hot, LoadFault, MS, SECOND, Scenario};
+use crate::check::{CheckResult, Invariant, ensure};
 
 const GOODPUT_PERCENT: u64 = 80;
 const BYSTANDERS_PER_MILLE: u64 = 990;
@@ -47,24 +47,24 @@ impl Service {
             crowd: None,
         };
         match scenario.fault {
-            Fault::Overload(_) => {
+            LoadFault::Overload(_) => {
                 let goodput = capacity.map(|rate| (answers_per_second(false), rate * GOODPUT_PERCENT / 100));
                 Self { goodput, ..Self::default() }
             }
-            Fault::ShardDown(shard) | Fault::ShardPause(shard) | Fault::Cut(shard) => Self {
+            LoadFault::ShardDown(shard) | LoadFault::ShardPause(shard) | LoadFault::Cut(shard) => Self {
                 bystanders_per_mille: beside_failed(shard, scenario, clients, outage),
                 ..Self::default()
             },
-            Fault::HotKey(hot, _) => beside(hot),
-            Fault::Crowd(hot, _) => {
+            LoadFault::HotKey(hot, _) => beside(hot),
+            LoadFault::Crowd(hot, _) => {
                 let waits_us = clients.tries.iter().filter_map(|it| Some(it.replied_us? - it.sent_us));
                 Self { crowd: Some((outage.refusals, waits_us.max().unwrap_or(0))), ..beside(hot) }
             }
-            Fault::PauseAll | Fault::CrashAll(_) => Self::default(),
+            LoadFault::PauseAll | LoadFault::CrashAll(_) => Self::default(),
         }
     }
 
-    pub fn check(&self) -> Verdict {
+    pub fn check(&self) -> CheckResult {
         if let Some((refusals, _)) = self.crowd {
             ensure!(
                 refusals == 0,

@@ -14,9 +14,9 @@ use skein_protocol::{
 use super::cpu::Work;
 use super::predecessor::Predecessor;
 use super::storage::Runtime;
-use super::{Input, Topic, Trouble, World};
-use crate::coverage::Sight;
-use crate::disk::{Disk, Image};
+use super::{Input, Topic, VolumeFault, World};
+use crate::coverage::Observation;
+use crate::disk::{Disk, StoreImage};
 
 #[derive(Default)]
 pub(crate) struct Machine {
@@ -34,12 +34,12 @@ pub(crate) struct Machine {
     pub suspect: bool,
     pub wall_offset_us: i64,
     /// The operator repeats this at every start, until the disk has its origin.
-    pub(super) order: Option<Order>,
+    pub(super) operator_command: Option<OperatorCommand>,
     pub(super) generation: Generation,
     /// Set on a spare machine, while a server that has been replaced runs there.
     pub(super) predecessor: Option<Predecessor>,
     /// Changes with every start and crash, to a number that no machine has had.
-    pub(super) life: u32,
+    pub(super) process_id: u32,
     /// The share of its last messages that the last crash took with it.
     pub(super) unflushed_percent: u64,
     /// Every save takes this much longer than the weather has it.
@@ -53,12 +53,12 @@ pub(crate) struct Machine {
 
 /// An operator's command that starts a history of the shard.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Order {
+pub(super) enum OperatorCommand {
     Initialize(Origin),
     Vouch(Origin, Replicas),
 }
 
-impl Order {
+impl OperatorCommand {
     pub fn give(self, replica: &mut Replica) {
         match self {
             Self::Initialize(origin) => _ = replica.initialize(origin),
@@ -89,7 +89,7 @@ pub enum Device {
 pub(crate) struct Process {
     /// In a joint simulation a thread has it while it works.
     pub(super) replica: Rc<RefCell<Replica>>,
-    pub store: Image,
+    pub store: StoreImage,
     /// Clients' requests that wait for a turn of the event loop.
     pub(super) admission: Admission,
     pub(super) impatient_until_us: u64,
@@ -107,12 +107,12 @@ pub(crate) struct Process {
     /// The replica has asked for a save, and has not yet been handed the receipt.
     pub(super) awaits_receipt: bool,
     pub(super) store_jobs: VecDeque<StoreJob>,
-    pub(super) unflushed: VecDeque<(Checkpoint, Image)>,
-    pub(super) snapshot_wanted: Option<(NodeId, Option<(Checkpoint, Image)>)>,
+    pub(super) unflushed: VecDeque<(Checkpoint, StoreImage)>,
+    pub(super) snapshot_wanted: Option<(NodeId, Option<(Checkpoint, StoreImage)>)>,
     /// When the replica wants to be woken.
     pub(super) alarm_us: u64,
     /// The earliest alarm on the agenda. Putting one off is common, and costs nothing until this one rings.
-    pub(super) ringing_us: u64,
+    pub(super) scheduled_alarm_us: u64,
     /// The commit index that was last checked against the disks.
     pub(super) checked_commit: Index,
     pub(super) marks: [u64; Mark::ALL.len()],
@@ -121,7 +121,7 @@ pub(crate) struct Process {
 pub(super) enum StoreJob {
     Apply(Index, Vec<Delivery>),
     Checkpoint(Checkpoint),
-    Install(Checkpoint, Image),
+    Install(Checkpoint, StoreImage),
 }
 
 impl Machine {
@@ -137,7 +137,7 @@ impl Machine {
 
     pub(super) fn write(&mut self, save: &Save) {
         self.disk.write(save);
-        self.order.take_if(|order| save.hard.origin == Some(order.origin()));
+        self.operator_command.take_if(|operator_command| save.hard.origin == Some(operator_command.origin()));
     }
 }
 
@@ -147,9 +147,9 @@ impl World {
         Now { monotonic_us: self.now_us, wall_us }
     }
 
-    pub(super) fn new_life(&mut self) -> u32 {
-        self.lives += 1;
-        self.lives
+    pub(super) fn new_process_id(&mut self) -> u32 {
+        self.last_process_id += 1;
+        self.last_process_id
     }
 
     /// Starts the node from its disk, unless it is running.
@@ -157,8 +157,8 @@ impl World {
         if self.machine(node).process.is_some() || self.machine(node).runtime.is_some() {
             return;
         }
-        self.narrate(node, Topic::Fault, || "starts".into());
-        self.machine_mut(node).life = self.new_life();
+        self.trace(node, Topic::Fault, || "starts".into());
+        self.machine_mut(node).process_id = self.new_process_id();
         if self.has_real_storage() { self.start_process(node) } else { self.start_replica(node) }
     }
 
@@ -166,15 +166,15 @@ impl World {
         let mut settings = Settings { generation: self.machine(node).generation, ..self.settings.clone() };
         if self.has_real_storage() {
             // Servers stagger their checkpoints, so their tables differ.
-            settings.limits.checkpoint_bytes -= self.dice.up_to(settings.limits.checkpoint_bytes / 2);
+            settings.limits.checkpoint_bytes -= self.rng.up_to(settings.limits.checkpoint_bytes / 2);
         }
-        let (nonce, now) = (self.dice.any(), self.clocks(node));
-        let admission = Admission::new(node.shard, self.weather.cpu.turn_requests);
+        let (nonce, now) = (self.rng.any(), self.clocks(node));
+        let admission = Admission::new(node.shard, self.conditions.cpu.turn_requests);
         let machine = self.machine_mut(node);
         let (checkpoint, store) = machine.disk.store.clone().unzip();
         let mut replica =
             Replica::new(node, settings, machine.disk.log.clone(), checkpoint.as_ref(), nonce, now);
-        machine.order.into_iter().for_each(|order| order.give(&mut replica));
+        machine.operator_command.into_iter().for_each(|operator_command| operator_command.give(&mut replica));
         machine.process = Some(Box::new(Process {
             replica: Rc::new(RefCell::new(replica)),
             store: store.unwrap_or_default(),
@@ -191,7 +191,7 @@ impl World {
             unflushed: VecDeque::new(),
             snapshot_wanted: None,
             alarm_us: 0,
-            ringing_us: u64::MAX,
+            scheduled_alarm_us: u64::MAX,
             checked_commit: 0,
             marks: [0; _],
         }));
@@ -201,34 +201,34 @@ impl World {
     /// Cuts the node's power. What its disk was writing may or may not be there afterwards, and `unflushed_percent`
     /// of its messages that are still on their way are lost.
     pub fn crash(&mut self, node: NodeId, unflushed_percent: u64) {
-        let (number, life) = (self.number(node), self.new_life());
+        let (number, process_id) = (self.number(node), self.new_process_id());
         if self.has_real_storage() {
             let save = self.machines[number].process.as_mut().and_then(|process| process.save.take());
             self.kill_process(node, save.map(|(save, _)| save));
-            self.machines[number].life = life;
+            self.machines[number].process_id = process_id;
         }
         let machine = &mut self.machines[number];
         let Some(mut process) = machine.process.take() else { return };
-        (machine.life, machine.unflushed_percent) = (life, unflushed_percent);
+        (machine.process_id, machine.unflushed_percent) = (process_id, unflushed_percent);
         (machine.paused_until_us, machine.busy_until_us) = (0, 0);
         match process.save {
-            Some((save, _)) if self.dice.percent(30) => machine.write(&save),
-            Some(_) => self.coverage.see(Sight::SaveLost),
+            Some((save, _)) if self.rng.percent(30) => machine.write(&save),
+            Some(_) => self.coverage.observe(Observation::SaveLost),
             None => {}
         }
         match process.unflushed.pop_front() {
-            Some(saved) if self.dice.percent(30) => machine.disk.store = Some(saved),
-            Some(_) => self.coverage.see(Sight::CheckpointLost),
+            Some(saved) if self.rng.percent(30) => machine.disk.store = Some(saved),
+            Some(_) => self.coverage.observe(Observation::CheckpointLost),
             None => {}
         }
         for _ in 0..self.checkers.history.hang_up(node) {
-            self.coverage.see(Sight::AnswerLost);
+            self.coverage.observe(Observation::AnswerLost);
         }
-        self.narrate(node, Topic::Fault, || "crashes".into());
+        self.trace(node, Topic::Fault, || "crashes".into());
     }
 
     /// Cuts the node's power, and leaves it only the first blocks of its log. With none, its disk is as new.
-    pub fn spoil(&mut self, node: NodeId, kept_blocks: usize) {
+    pub fn truncate_log(&mut self, node: NodeId, kept_blocks: usize) {
         self.crash(node, 0);
         let machine = self.machine_mut(node);
         machine.suspect = true;
@@ -246,7 +246,7 @@ impl World {
     /// Cuts the node's power, gives it another disk, and returns the one that it had.
     pub fn swap_disk(&mut self, node: NodeId, disk: Disk) -> Disk {
         self.crash(node, 0);
-        self.narrate(node, Topic::Fault, || format!("gets a disk that ends at {:?}", disk.tail()));
+        self.trace(node, Topic::Fault, || format!("gets a disk that ends at {:?}", disk.tail()));
         let machine = self.machine_mut(node);
         machine.suspect = true;
         // A copy leaves the troubles of the device behind.
@@ -270,8 +270,10 @@ impl World {
     pub fn stall(&mut self, node: NodeId, device: Device, for_us: u64) {
         match device {
             _ if !self.has_real_storage() => {}
-            Device::Log | Device::Checkpointer => self.trouble(node, Trouble::Hang(Hang::Writes), for_us),
-            Device::Applier => self.trouble(node, Trouble::Hang(Hang::All), for_us),
+            Device::Log | Device::Checkpointer => {
+                self.inject_volume_fault(node, VolumeFault::Hang(Hang::Writes), for_us)
+            }
+            Device::Applier => self.inject_volume_fault(node, VolumeFault::Hang(Hang::All), for_us),
             Device::SnapshotCopier => {}
         }
         let until_us = self.now_us + for_us;
@@ -283,7 +285,7 @@ impl World {
     pub fn fill_disk(&mut self, node: NodeId, for_us: u64) {
         self.machine_mut(node).full_until_us = self.now_us + for_us;
         if self.has_real_storage() {
-            self.trouble(node, Trouble::Fill(Fill::Leaving(0)), for_us);
+            self.inject_volume_fault(node, VolumeFault::Fill(Fill::Leaving(0)), for_us);
         }
     }
 
@@ -310,21 +312,21 @@ impl World {
 
     /// Has an operator tell the shard to go on without these replicas.
     pub fn vouch(&mut self, shard: ShardId, left_out: Replicas) {
-        let order = Order::Vouch(self.dice.any(), left_out);
+        let operator_command = OperatorCommand::Vouch(self.rng.any(), left_out);
         self.replicas_of(shard)
             .filter(|node| !left_out.contains(node.replica))
-            .for_each(|node| self.order(node, order));
+            .for_each(|node| self.operator_command(node, operator_command));
     }
 
     /// Has an operator initialize the shard a second time, as if it were new.
     pub fn initialize_again(&mut self, shard: ShardId) {
-        let order = Order::Initialize(self.dice.any());
-        self.replicas_of(shard).for_each(|node| self.order(node, order));
+        let operator_command = OperatorCommand::Initialize(self.rng.any());
+        self.replicas_of(shard).for_each(|node| self.operator_command(node, operator_command));
     }
 
-    fn order(&mut self, node: NodeId, order: Order) {
-        self.machine_mut(node).order = Some(order);
-        self.input(0, node, Input::Order);
+    fn operator_command(&mut self, node: NodeId, operator_command: OperatorCommand) {
+        self.machine_mut(node).operator_command = Some(operator_command);
+        self.input(0, node, Input::OperatorCommand);
     }
 
     pub(crate) fn request_checkpoint(&mut self, node: NodeId) {

@@ -1,40 +1,40 @@
 //! A cluster of real replicas, and all that surrounds it.
 //!
-//! The world is each replica's host: it carries out effects, after whatever delay the [`Weather`] gives them, and
+//! The world is each replica's host: it carries out effects, after whatever delay the [`Conditions`] gives them, and
 //! shows them to the checkers. It has no will of its own. The adversary, or a test's script, submits requests and
 //! breaks things between calls of [`World::step`].
 
+mod conditions;
 mod cpu;
 mod host;
 mod machine;
-mod moment;
-mod narration;
 mod network;
 mod predecessor;
 mod scripts;
 mod storage;
+mod trace;
+mod trigger;
 mod turns;
-mod weather;
 
 use skein_commands::script::Execution;
 use skein_data::{Answer, Map, ShardId, Transaction};
 use skein_protocol::{Index, Leg, Message, NodeId, Origin, Receipt, Refusal, Role, Settings, Status, Ticket};
 
+pub use self::conditions::Conditions;
 pub(crate) use self::cpu::{Cpu, Meter};
 pub use self::machine::Device;
 pub(crate) use self::machine::Machine;
-use self::machine::Order;
-pub(crate) use self::moment::{Moment, Step};
-pub use self::narration::{Line, Topic};
+use self::machine::OperatorCommand;
 use self::network::Link;
-use self::storage::{Call, Storage};
-pub(crate) use self::storage::{Trouble, Volume};
-pub use self::weather::Weather;
-use crate::agenda::Agenda;
-use crate::check::history::Role as CallRole;
-use crate::check::{Checkers, Invariant, Verdict, ensure, serializability};
+use self::storage::{HostCall, Storage};
+pub(crate) use self::storage::{Volume, VolumeFault};
+pub use self::trace::{Topic, TraceLine};
+pub(crate) use self::trigger::{Milestone, Trigger};
+use crate::check::history::CallRole;
+use crate::check::{CheckResult, Checkers, Invariant, ensure, serializability};
 use crate::coverage::Coverage;
-use crate::dice::Dice;
+use crate::event_queue::EventQueue;
+use crate::rng::Rng;
 
 /// No sound run of a few requests comes near this. One that gets here is spinning.
 const MAX_EVENTS: u64 = 5_000_000;
@@ -45,13 +45,13 @@ const FIRST_ORIGIN: Origin = 1;
 /// A simulated cluster.
 pub struct World {
     pub(crate) settings: Settings,
-    pub(crate) weather: Weather,
-    pub(crate) dice: Dice,
+    pub(crate) conditions: Conditions,
+    pub(crate) rng: Rng,
     pub(crate) machines: Vec<Machine>,
     pub(crate) checkers: Checkers,
     pub(crate) coverage: Coverage,
     /// What has just happened, for the adversary to aim at.
-    pub(crate) moments: Vec<(NodeId, Moment)>,
+    pub(crate) triggers: Vec<(NodeId, Trigger)>,
     /// The requests that have just been answered or refused.
     pub(crate) answered: Vec<Ticket>,
     pub(crate) meter: Meter,
@@ -59,31 +59,31 @@ pub struct World {
     pub(crate) max_events: u64,
     now_us: u64,
     /// Counts the starts and crashes of all machines.
-    lives: u32,
+    last_process_id: u32,
     /// The true Unix time at which the run began.
     epoch_us: u64,
-    agenda: Agenda<Event>,
+    event_queue: EventQueue<Event>,
     /// The requests with scripts, between their runs.
     executions: Map<Ticket, Execution>,
     links: Vec<Link>,
-    lines: Option<Vec<Line>>,
+    lines: Option<Vec<TraceLine>>,
     /// Only in a joint simulation. It comes last, for the machines' processes belong to it.
     storage: Option<Storage>,
 }
 
 enum Event {
-    /// A message reaches its receiver's machine. `life` is the sender's at the time.
-    Arrival { from: NodeId, life: u32, to: NodeId, message: Message },
+    /// A message reaches its receiver's machine. `process_id` is the sender's at the time.
+    Arrival { from: NodeId, process_id: u32, to: NodeId, message: Message },
     /// Something within one machine, which comes to nothing if its process has died since.
-    Local { node: NodeId, life: u32, what: Local },
+    Local { node: NodeId, process_id: u32, what: Local },
     /// Some volume's trouble is over.
-    TroubleEnds,
+    VolumeFaultEnds,
 }
 
 enum Local {
     Done(Device),
     Input(Input),
-    Call(Call),
+    HostCall(HostCall),
     /// The service manager starts a process that has ended by itself.
     Start,
     /// The host acts on the news that its replica has a later process.
@@ -108,7 +108,7 @@ enum Input {
     Snapshot(Option<skein_protocol::Checkpoint>),
     HandOver,
     Leave,
-    Order,
+    OperatorCommand,
     RequestCheckpoint,
     FindDue {
         now_ms: u64,
@@ -123,18 +123,18 @@ enum Input {
 
 impl World {
     /// A cluster with empty disks, whose nodes all start and are initialized now, at the Unix time `epoch_us`.
-    pub fn new(settings: Settings, weather: Weather, epoch_us: u64, seed: u64) -> Self {
-        Self::build(settings, weather, epoch_us, seed, None)
+    pub fn new(settings: Settings, conditions: Conditions, epoch_us: u64, seed: u64) -> Self {
+        Self::build(settings, conditions, epoch_us, seed, None)
     }
 
     /// The same, with the real log and store on every node. A thread can have one such world at a time.
-    pub(crate) fn with_storage(settings: Settings, weather: Weather, epoch_us: u64, seed: u64) -> Self {
-        Self::build(settings, weather, epoch_us, seed, Some(Storage::new(!seed)))
+    pub(crate) fn with_storage(settings: Settings, conditions: Conditions, epoch_us: u64, seed: u64) -> Self {
+        Self::build(settings, conditions, epoch_us, seed, Some(Storage::new(!seed)))
     }
 
     fn build(
         settings: Settings,
-        weather: Weather,
+        conditions: Conditions,
         epoch_us: u64,
         seed: u64,
         storage: Option<Storage>,
@@ -145,34 +145,34 @@ impl World {
         let mut world = Self {
             checkers: Checkers::new(&settings),
             settings,
-            weather,
-            dice: Dice::new(seed),
+            conditions,
+            rng: Rng::new(seed),
             machines: std::iter::repeat_with(Machine::new).take(count + shards).collect(),
             coverage: if storage.is_some() { Coverage::with_storage() } else { Coverage::default() },
-            moments: Vec::new(),
+            triggers: Vec::new(),
             answered: Vec::new(),
             meter: Meter::default(),
             events: 0,
             max_events: MAX_EVENTS,
             now_us: 0,
-            lives: 0,
+            last_process_id: 0,
             epoch_us,
-            agenda: Agenda::new(),
+            event_queue: EventQueue::new(),
             executions: Map::default(),
             links: vec![Link::default(); count * count],
             lines: None,
             storage,
         };
         for node in world.nodes() {
-            world.machine_mut(node).order = Some(Order::Initialize(FIRST_ORIGIN));
+            world.machine_mut(node).operator_command = Some(OperatorCommand::Initialize(FIRST_ORIGIN));
             world.start(node);
         }
         world
     }
 
     /// Changes how the network, the disks and the processors behave from now on.
-    pub fn set_weather(&mut self, weather: Weather) {
-        self.weather = weather;
+    pub fn set_conditions(&mut self, conditions: Conditions) {
+        self.conditions = conditions;
     }
 
     /// The time since the run began.
@@ -249,11 +249,11 @@ impl World {
 
     /// A client sends a request to `node`. `None` if that is down.
     pub fn submit(&mut self, node: NodeId, transaction: Transaction) -> Option<Ticket> {
-        let node = self.answerer(node, true);
+        let node = self.recipient(node, true);
         self.machine(node).process.as_ref()?;
         let role = self.checkers.history.role_of(&transaction);
         let ticket = self.record_request(node, &transaction, role);
-        self.narrate(node, Topic::Client, || narration::request(ticket, &transaction));
+        self.trace(node, Topic::Client, || trace::request(ticket, &transaction));
         let is_plain = role == CallRole::Plain;
         self.input(
             0,
@@ -275,35 +275,35 @@ impl World {
     }
 
     /// Plays the next event, if one is due by `until_us`. If none is, it moves the time there and returns false.
-    pub fn step(&mut self, until_us: u64) -> Verdict<bool> {
-        self.moments.clear();
+    pub fn step(&mut self, until_us: u64) -> CheckResult<bool> {
+        self.triggers.clear();
         self.answered.clear();
         if let Some(at_us) = self.next_thread_us().filter(|&at_us| at_us <= until_us) {
             self.begin_event(at_us)?;
             self.run_thread();
             return Ok(true);
         }
-        let Some((at_us, event)) = self.agenda.pop_due(until_us) else {
+        let Some((at_us, event)) = self.event_queue.pop_due(until_us) else {
             self.set_time(self.now_us.max(until_us));
             return Ok(false);
         };
         self.begin_event(at_us)?;
         match event {
-            Event::Arrival { from, life, to, message } => self.arrive(from, life, to, message)?,
-            Event::Local { node, life, what } => match (self.find_life(node, life), what) {
+            Event::Arrival { from, process_id, to, message } => self.arrive(from, process_id, to, message)?,
+            Event::Local { node, process_id, what } => match (self.find_process(node, process_id), what) {
                 (None, _) => {}
                 (Some(node), Local::Done(device)) => self.on_done(node, device)?,
-                (Some(node), Local::Input(input)) => self.hand_in(node, input)?,
-                (Some(node), Local::Call(call)) => self.answer_call(node, call)?,
+                (Some(node), Local::Input(input)) => self.deliver_input(node, input)?,
+                (Some(node), Local::HostCall(call)) => self.answer_call(node, call)?,
                 (Some(node), Local::Start) => self.start(node),
                 (Some(node), Local::Superseded) => self.restart_superseded(node),
             },
-            Event::TroubleEnds => self.review_troubles(),
+            Event::VolumeFaultEnds => self.expire_volume_faults(),
         }
         Ok(true)
     }
 
-    fn begin_event(&mut self, at_us: u64) -> Verdict {
+    fn begin_event(&mut self, at_us: u64) -> CheckResult {
         self.set_time(at_us);
         self.events += 1;
         ensure!(self.events < self.max_events, Invariant::Liveness, "the cluster is busy without end");
@@ -316,19 +316,19 @@ impl World {
     }
 
     /// Plays all events up to `until_us`.
-    pub fn run_until(&mut self, until_us: u64) -> Verdict {
+    pub fn run_until(&mut self, until_us: u64) -> CheckResult {
         while self.step(until_us)? {}
         Ok(())
     }
 
     /// Checks that what the clients have seen so far is strictly serializable.
-    pub fn check_history(&self) -> Verdict {
+    pub fn check_history(&self) -> CheckResult {
         serializability::check(&self.checkers.history, &self.checkers.verdicts)
     }
 
     fn schedule(&mut self, after_us: u64, node: NodeId, what: Local) {
-        let life = self.machine(node).life;
-        self.agenda.add(self.now_us + after_us, Event::Local { node, life, what });
+        let process_id = self.machine(node).process_id;
+        self.event_queue.add(self.now_us + after_us, Event::Local { node, process_id, what });
     }
 
     fn input(&mut self, after_us: u64, node: NodeId, input: Input) {

@@ -2,9 +2,9 @@
 
 use skein_protocol::{Message, NodeId};
 
-use super::{Event, Input, Topic, World, narration};
-use crate::check::Verdict;
-use crate::coverage::Sight;
+use super::{Event, Input, Topic, World, trace};
+use crate::check::CheckResult;
+use crate::coverage::Observation;
 
 /// One direction between two nodes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,7 +29,7 @@ impl World {
     }
 
     /// Ends every cut.
-    pub fn mend(&mut self) {
+    pub fn heal(&mut self) {
         self.links.iter_mut().for_each(|link| link.cut_until_us = 0);
     }
 
@@ -50,7 +50,7 @@ impl World {
     pub(super) fn check_alive(&mut self, node: NodeId, peer: NodeId, asked_us: u64) {
         if !self.can_reach(node, peer)
             || !self.can_reach(peer, node)
-            || self.dice.percent(self.weather.loss_percent)
+            || self.rng.percent(self.conditions.loss_percent)
         {
             return;
         }
@@ -59,7 +59,7 @@ impl World {
         let blocked_us =
             self.machine(peer).paused_until_us.max(there_us).max(back_us).saturating_sub(self.now_us);
         let round_trip_us: u64 =
-            links.map(|link| self.weather.transit_us(link, "check", &mut self.dice)).iter().sum();
+            links.map(|link| self.conditions.transit_us(link, "check", &mut self.rng)).iter().sum();
         self.input(blocked_us + 2 * round_trip_us, node, Input::Alive { asked_us });
     }
 
@@ -71,53 +71,56 @@ impl World {
     pub(super) fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
         let link = self.link_number(from, to);
         self.links[link].used = true;
-        let lost = self.dice.percent(self.weather.loss_percent);
-        if (lost || !self.can_reach(from, to)) && self.dice.percent(self.weather.give_back_percent) {
-            self.coverage.see(Sight::MessageGivenBack);
-            self.narrate(from, Topic::Fault, || {
-                format!("gets back, for {to:?}: {}", narration::message(&message))
-            });
-            let after_us = self.dice.up_to(4 * self.weather.delay_us);
+        let lost = self.rng.percent(self.conditions.loss_percent);
+        if (lost || !self.can_reach(from, to)) && self.rng.percent(self.conditions.give_back_percent) {
+            self.coverage.observe(Observation::MessageGivenBack);
+            self.trace(from, Topic::Fault, || format!("gets back, for {to:?}: {}", trace::message(&message)));
+            let after_us = self.rng.up_to(4 * self.conditions.delay_us);
             return self.input(after_us, from, Input::Unsent(to, message));
         }
         if lost {
             return self.lose(from, to, &message);
         }
-        if self.dice.percent(self.weather.repeat_percent) {
-            self.coverage.see(Sight::MessageRepeated);
+        if self.rng.percent(self.conditions.repeat_percent) {
+            self.coverage.observe(Observation::MessageRepeated);
             // A copy does most harm when all have forgotten the original.
-            let late_us = self.dice.up_to(2 * self.weather.straggle_us);
+            let late_us = self.rng.up_to(2 * self.conditions.straggle_us);
             self.dispatch(late_us, from, to, message.clone());
         }
-        let transit_us = self.weather.transit_us(link, message.kind(), &mut self.dice);
+        let transit_us = self.conditions.transit_us(link, message.kind(), &mut self.rng);
         self.dispatch(transit_us, from, to, message);
     }
 
     fn dispatch(&mut self, after_us: u64, from: NodeId, to: NodeId, message: Message) {
-        let (life, from) = (self.machine(from).life, self.replica_on(from));
-        self.agenda.add(self.now_us + after_us, Event::Arrival { from, life, to, message });
+        let (process_id, from) = (self.machine(from).process_id, self.replica_on(from));
+        self.event_queue.add(self.now_us + after_us, Event::Arrival { from, process_id, to, message });
     }
 
-    pub(super) fn arrive(&mut self, from: NodeId, life: u32, to: NodeId, message: Message) -> Verdict {
+    pub(super) fn arrive(
+        &mut self,
+        from: NodeId,
+        process_id: u32,
+        to: NodeId,
+        message: Message,
+    ) -> CheckResult {
         let held_until_us = self.links[self.link_number(from, to)].held_until_us;
         if held_until_us > self.now_us {
-            self.agenda.add(held_until_us, Event::Arrival { from, life, to, message });
+            self.event_queue.add(held_until_us, Event::Arrival { from, process_id, to, message });
             return Ok(());
         }
         let unflushed_percent = self.machine(from).unflushed_percent;
-        let died_with_sender = self.find_life(from, life).is_none() && self.dice.percent(unflushed_percent);
-        let to = self.answerer(to, from.shard != to.shard);
+        let died_with_sender =
+            self.find_process(from, process_id).is_none() && self.rng.percent(unflushed_percent);
+        let to = self.recipient(to, from.shard != to.shard);
         if died_with_sender || !self.can_reach(from, to) {
             self.lose(from, to, &message);
             return Ok(());
         }
-        self.hand_in(to, Input::Message(from, message))
+        self.deliver_input(to, Input::Message(from, message))
     }
 
     fn lose(&mut self, from: NodeId, to: NodeId, message: &Message) {
-        self.coverage.see(Sight::MessageLost);
-        self.narrate(to, Topic::of(message), || {
-            format!("misses from {from:?}: {}", narration::message(message))
-        });
+        self.coverage.observe(Observation::MessageLost);
+        self.trace(to, Topic::of(message), || format!("misses from {from:?}: {}", trace::message(message)));
     }
 }

@@ -30,15 +30,15 @@ impl World {
 
     /// The same, but the new machine has the same generation, as if the node were started on a second host by mistake.
     pub fn duplicate(&mut self, node: NodeId, percents: [u64; 2]) {
-        self.bury(node.shard);
-        self.narrate(node, Topic::Fault, || format!("is replaced, and lives on as {:?}", spare(node.shard)));
+        self.stop_predecessor(node.shard);
+        self.trace(node, Topic::Fault, || format!("is replaced, and lives on as {:?}", spare(node.shard)));
         if self.machine(node).process.is_none() && self.has_real_storage() {
             // It may be loading its disk.
             self.crash(node, 0);
         }
         let Machine { generation, wall_offset_us, .. } = *self.machine(node);
-        let life = self.new_life();
-        let successor = Machine { generation, life, wall_offset_us, ..Machine::new() };
+        let process_id = self.new_process_id();
+        let successor = Machine { generation, process_id, wall_offset_us, ..Machine::new() };
         let old = std::mem::replace(self.machine_mut(node), successor);
         let predecessor = old.process.is_some().then_some(Predecessor { replica: node, percents });
         *self.machine_mut(spare(node.shard)) = Machine { predecessor, ..old };
@@ -56,11 +56,11 @@ impl World {
     pub(super) fn restart_superseded(&mut self, node: NodeId) {
         if self.replica_on(node) == node {
             self.crash(node, 0);
-            self.schedule(self.weather.delay_us, node, Local::Start);
+            self.schedule(self.conditions.delay_us, node, Local::Start);
         }
     }
 
-    pub(crate) fn bury(&mut self, shard: ShardId) {
+    pub(crate) fn stop_predecessor(&mut self, shard: ShardId) {
         self.crash(spare(shard), 0);
         self.machine_mut(spare(shard)).predecessor = None;
     }
@@ -71,17 +71,17 @@ impl World {
     }
 
     /// The machine that gets something sent to `replica`.
-    pub(super) fn answerer(&mut self, replica: NodeId, from_outside: bool) -> NodeId {
+    pub(super) fn recipient(&mut self, replica: NodeId, from_outside: bool) -> NodeId {
         let predecessor = self.machine(spare(replica.shard)).predecessor;
         match predecessor.filter(|predecessor| predecessor.replica == replica) {
-            Some(old) if self.dice.percent(old.percents[usize::from(from_outside)]) => spare(replica.shard),
+            Some(old) if self.rng.percent(old.percents[usize::from(from_outside)]) => spare(replica.shard),
             _ => replica,
         }
     }
 
     /// The machine of the process that had this life on `node`, unless that has ended.
-    pub(super) fn find_life(&self, node: NodeId, life: u32) -> Option<NodeId> {
+    pub(super) fn find_process(&self, node: NodeId, process_id: u32) -> Option<NodeId> {
         let moved = Some(spare(node.shard)).filter(|&spare| self.replica_on(spare) == node);
-        [node].into_iter().chain(moved).find(|&machine| self.machine(machine).life == life)
+        [node].into_iter().chain(moved).find(|&machine| self.machine(machine).process_id == process_id)
     }
 }

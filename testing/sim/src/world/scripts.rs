@@ -7,10 +7,10 @@ use skein_commands::script::{Attempt, Execution, Next, ScriptHost};
 use skein_data::{Answer, Key, Record, Records, SlotMap, Transaction};
 use skein_protocol::{NodeId, Refusal, Ticket};
 
-use super::{Input, Topic, World, narration};
-use crate::check::Verdict;
-use crate::check::history::Role;
-use crate::coverage::Sight;
+use super::{Input, Topic, World, trace};
+use crate::check::CheckResult;
+use crate::check::history::CallRole;
+use crate::coverage::Observation;
 
 /// What one run knows of its node.
 struct Host<'a> {
@@ -38,12 +38,12 @@ impl ScriptHost for Host<'_> {
 
 impl World {
     /// Runs a request's scripts, and submits the attempt or answers the client.
-    pub(super) fn run_scripts(&mut self, node: NodeId, request: Ticket) -> Verdict {
+    pub(super) fn run_scripts(&mut self, node: NodeId, request: Ticket) -> CheckResult {
         let unix_us = self.clocks(node).wall_us;
         let program = &self.checkers.history.calls[request as usize].transaction;
         let mut execution =
             self.executions.remove(&request).unwrap_or_else(|| Execution::new(program.clone(), unix_us));
-        let is_cached = !self.dice.percent(self.weather.cold_cache_percent);
+        let is_cached = !self.rng.percent(self.conditions.cold_cache_percent);
         let store = self.machine(node).process.as_ref().map(|process| &process.store.data);
         let host = Host { slots: self.settings.slots, node, unix_us, store: store.filter(|_| is_cached) };
         let next = match execution.run(&host, &mut 0) {
@@ -57,7 +57,7 @@ impl World {
                 Ok(())
             }
             Next::Answer(answer) => {
-                self.coverage.see(Sight::AnsweredFromSnapshot);
+                self.coverage.observe(Observation::AnsweredFromSnapshot);
                 self.answer(node, request, Ok(answer))
             }
             Next::GiveUp => self.answer(node, request, Err(Refusal::Blocked)),
@@ -66,26 +66,33 @@ impl World {
     }
 
     fn submit_attempt(&mut self, node: NodeId, request: Ticket, Attempt { transaction, program }: Attempt) {
-        let role = Role::Attempt { request, has_program: program.is_some() };
+        let role = CallRole::Attempt { request, has_program: program.is_some() };
         let ticket = self.record_request(node, &transaction, role);
-        self.narrate(node, Topic::Transaction, || narration::attempt(request, ticket, &transaction));
+        self.trace(node, Topic::Transaction, || trace::attempt(request, ticket, &transaction));
         self.input(0, node, Input::Request(ticket, transaction));
     }
 
     /// The request that goes along with an attempt, for its leader to run again.
     pub(super) fn program_of(&self, ticket: Ticket) -> Option<Transaction> {
         let calls = &self.checkers.history.calls;
-        let Role::Attempt { request, has_program: true } = calls[ticket as usize].role else { return None };
+        let CallRole::Attempt { request, has_program: true } = calls[ticket as usize].role else {
+            return None;
+        };
         Some(calls[request as usize].transaction.clone())
     }
 
     /// Takes a replica's reply, to a plain request or to an attempt.
-    pub(super) fn answer(&mut self, node: NodeId, ticket: Ticket, reply: Result<Answer, Refusal>) -> Verdict {
+    pub(super) fn answer(
+        &mut self,
+        node: NodeId,
+        ticket: Ticket,
+        reply: Result<Answer, Refusal>,
+    ) -> CheckResult {
         let role = self.checkers.history.calls[ticket as usize].role;
-        let topic = if matches!(role, Role::Attempt { .. }) { Topic::Transaction } else { Topic::Client };
-        self.narrate(node, topic, || narration::reply(ticket, &reply));
-        self.coverage.see(Sight::of(&reply));
-        let Role::Attempt { request, .. } = role else {
+        let topic = if matches!(role, CallRole::Attempt { .. }) { Topic::Transaction } else { Topic::Client };
+        self.trace(node, topic, || trace::reply(ticket, &reply));
+        self.coverage.observe(Observation::of(&reply));
+        let CallRole::Attempt { request, .. } = role else {
             self.answered.push(ticket);
             return self.checkers.on_reply(ticket, reply, self.true_wall_us());
         };

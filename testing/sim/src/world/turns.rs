@@ -11,8 +11,8 @@ use skein_protocol::{Effect, Leg, Message, NodeId, Prepared, Refusal, Request, S
 
 use super::cpu::{Turn, Work};
 use super::machine::Process;
-use super::{Input, Moment, Step, Topic, World, narration};
-use crate::check::Verdict;
+use super::{Input, Milestone, Topic, Trigger, World, trace};
+use crate::check::CheckResult;
 
 impl Process {
     fn is_in_turn(&self) -> bool {
@@ -25,7 +25,7 @@ impl Process {
 }
 
 impl World {
-    pub(super) fn hand_in(&mut self, node: NodeId, mut input: Input) -> Verdict {
+    pub(super) fn deliver_input(&mut self, node: NodeId, mut input: Input) -> CheckResult {
         let (machine, now_us) = (self.machine(node), self.now_us);
         let Some(process) = &machine.process else { return Ok(()) };
         let deaf_until_us = machine.paused_until_us.max(machine.busy_until_us);
@@ -53,7 +53,7 @@ impl World {
                 self.process(node).inputs.push_back(Input::Message(from, message))
             }
             Input::Admitted => {}
-            Input::Alarm => return self.ring(node),
+            Input::Alarm => return self.on_alarm(node),
             Input::TurnOver => return self.end_turn(node),
             Input::RunScripts(ticket) => return self.run_scripts(node, ticket),
             Input::Request(ticket, transaction) => {
@@ -66,8 +66,8 @@ impl World {
         if self.process(node).is_in_turn() {
             return Ok(());
         }
-        if self.dice.percent(self.weather.batch_percent) {
-            let at_us = (now_us + self.dice.up_to(self.weather.jitter_us)).min(self.process(node).alarm_us);
+        if self.rng.percent(self.conditions.batch_percent) {
+            let at_us = (now_us + self.rng.up_to(self.conditions.jitter_us)).min(self.process(node).alarm_us);
             self.set_alarm(node, at_us);
             return Ok(());
         }
@@ -84,10 +84,10 @@ impl World {
     fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) -> bool {
         let (mut request, now_us) = (Prepared::new(transaction, &self.settings.slots), self.now_us);
         self.program_of(ticket).into_iter().for_each(|program| request.attach_program(program.into()));
-        if self.dice.percent(self.weather.sparse_percent) {
+        if self.rng.percent(self.conditions.sparse_percent) {
             request.mark_sparse(true);
         }
-        if self.weather.are_clients_impatient || now_us < self.process(node).impatient_until_us {
+        if self.conditions.are_clients_impatient || now_us < self.process(node).impatient_until_us {
             request.mark_impatient();
         }
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
@@ -110,19 +110,19 @@ impl World {
         let (at_us, now_us) = (at_us.max(self.now_us), self.now_us);
         let process = self.process(node);
         process.alarm_us = at_us;
-        if at_us < process.ringing_us {
-            process.ringing_us = at_us;
+        if at_us < process.scheduled_alarm_us {
+            process.scheduled_alarm_us = at_us;
             self.input(at_us - now_us, node, Input::Alarm);
         }
     }
 
-    fn ring(&mut self, node: NodeId) -> Verdict {
+    fn on_alarm(&mut self, node: NodeId) -> CheckResult {
         let now_us = self.now_us;
         let process = self.process(node);
-        if now_us < process.ringing_us {
+        if now_us < process.scheduled_alarm_us {
             return Ok(());
         }
-        process.ringing_us = u64::MAX;
+        process.scheduled_alarm_us = u64::MAX;
         match process.alarm_us {
             // The end of the turn sets the alarm again.
             _ if process.is_in_turn() => {}
@@ -132,8 +132,8 @@ impl World {
         Ok(())
     }
 
-    fn begin_turn(&mut self, node: NodeId) -> Verdict {
-        let (now, cpu, mut work) = (self.clocks(node), self.weather.cpu, Work::default());
+    fn begin_turn(&mut self, node: NodeId) -> CheckResult {
+        let (now, cpu, mut work) = (self.clocks(node), self.conditions.cpu, Work::default());
         for _ in 0..self.process(node).inputs.len() {
             match self.process(node).inputs.pop_front().expect("the inputs were just counted") {
                 Input::Message(from, message) if !work.try_receive(from, &message, cpu.turn_bytes) => {
@@ -167,9 +167,9 @@ impl World {
     }
 
     /// The replica has done the work of a turn. Its effects come when that has taken its time.
-    pub(super) fn finish_work(&mut self, node: NodeId, alarm_us: u64) -> Verdict {
+    pub(super) fn finish_work(&mut self, node: NodeId, alarm_us: u64) -> CheckResult {
         self.machine_mut(node).last_turn_us = self.now_us;
-        let (cpu, process) = (self.weather.cpu, self.process(node));
+        let (cpu, process) = (self.conditions.cpu, self.process(node));
         let (mut work, earlier_steps, began_us) = process.work.take().expect("only work that has begun ends");
         let mut replica = process.replica.borrow_mut();
         (process.alarm_us, work.steps) = (alarm_us, replica.steps() - earlier_steps);
@@ -192,7 +192,7 @@ impl World {
         self.carry_out_all(node, reports)
     }
 
-    fn end_turn(&mut self, node: NodeId) -> Verdict {
+    fn end_turn(&mut self, node: NodeId) -> CheckResult {
         let process = self.process(node);
         let effects = process.turn.take().expect("only a turn that has begun ends");
         let has_input = !process.inputs.is_empty() || process.admission.has_more(is_saturated);
@@ -203,33 +203,31 @@ impl World {
         self.check_commit(node)
     }
 
-    fn carry_out_all(&mut self, node: NodeId, effects: Vec<Effect>) -> Verdict {
+    fn carry_out_all(&mut self, node: NodeId, effects: Vec<Effect>) -> CheckResult {
         effects.into_iter().try_for_each(|effect| {
-            let moment = Step::of(&effect).map(|step| (node, Moment::Step(step)));
-            self.moments.extend(moment.filter(|moment| !self.moments.contains(moment)));
+            let trigger = Milestone::of(&effect).map(|step| (node, Trigger::Milestone(step)));
+            self.triggers.extend(trigger.filter(|trigger| !self.triggers.contains(trigger)));
             self.carry_out(node, effect)
         })
     }
 
     fn take_marks(&mut self, node: NodeId) {
-        let (number, known_moments) = (self.number(node), self.moments.len());
+        let (number, known_triggers) = (self.number(node), self.triggers.len());
         let Some(process) = &mut self.machines[number].process else { return };
         for ((mark, count), seen) in process.replica.borrow().marks().zip(&mut process.marks) {
             if count != *seen {
                 self.coverage.marks[mark as usize] += count - std::mem::replace(seen, count);
-                self.moments.push((node, Moment::Mark(mark)));
+                self.triggers.push((node, Trigger::Mark(mark)));
             }
         }
-        self.narrate_marks(node, known_moments);
+        self.trace_marks(node, known_triggers);
     }
 
     fn feed(&mut self, node: NodeId, input: Input) {
         if let Input::Message(from, message) = &input {
-            self.narrate(node, Topic::of(message), || {
-                format!("from {from:?}: {}", narration::message(message))
-            });
+            self.trace(node, Topic::of(message), || format!("from {from:?}: {}", trace::message(message)));
         }
-        let order = self.machine(node).order;
+        let operator_command = self.machine(node).operator_command;
         let process = self.process(node);
         let replica = &mut *process.replica.borrow_mut();
         match input {
@@ -259,7 +257,9 @@ impl World {
             }
             Input::HandOver => _ = replica.hand_over(),
             Input::Leave => replica.leave(),
-            Input::Order => order.into_iter().for_each(|order| order.give(replica)),
+            Input::OperatorCommand => {
+                operator_command.into_iter().for_each(|operator_command| operator_command.give(replica))
+            }
         }
     }
 }

@@ -5,24 +5,24 @@ use skein_protocol::Role;
 use skein_sim::Disk;
 use skein_sim::world::Device;
 
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::shard::Shard;
-use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
 
 /// The time, in message delays, after which a dead replica is promised to be excluded.
 const TEN_SECONDS: u64 = 10_000;
 
 impl Shard {
-    fn back_up(&self, name: &str) -> Outcome<Disk> {
+    fn back_up(&self, name: &str) -> TestResult<Disk> {
         Ok(self.0.world.disk(node(name)?))
     }
 
-    fn restart_from(&mut self, name: &str, disk: Disk) -> Outcome {
+    fn restart_from(&mut self, name: &str, disk: Disk) -> TestResult {
         self.0.world.swap_disk(node(name)?, disk);
         self.restart(name, false)
     }
 
     /// Kills these replicas, and waits until they are excluded.
-    fn lose(&mut self, names: &[&str]) -> Outcome {
+    fn lose(&mut self, names: &[&str]) -> TestResult {
         for name in names {
             self.0.world.crash(node(name)?, 0);
         }
@@ -30,7 +30,7 @@ impl Shard {
     }
 
     /// Cuts the power of `a` and `b` while `c` is out of reach, and gives `a` an old disk.
-    fn roll_back_while_c_is_away(&mut self, old: Disk) -> Outcome {
+    fn roll_back_while_c_is_away(&mut self, old: Disk) -> TestResult {
         self.connect(&["ab"])?;
         self.restart_from("s0a", old)?;
         self.restart("s0b", false)?;
@@ -40,7 +40,7 @@ impl Shard {
 }
 
 #[test]
-fn two_of_three_restart_by_themselves_whichever_disk_is_old() -> Outcome {
+fn two_of_three_restart_by_themselves_whichever_disk_is_old() -> TestResult {
     for (dead, stale, other) in [("s0a", "s0b", "s0c"), ("s0c", "s0a", "s0b"), ("s0c", "s0b", "s0a")] {
         let mut shard = Shard::new(3)?;
         let before_the_exclusion = shard.back_up(stale)?;
@@ -61,7 +61,7 @@ fn two_of_three_restart_by_themselves_whichever_disk_is_old() -> Outcome {
 }
 
 #[test]
-fn five_bear_a_power_cut_with_one_or_two_missing() -> Outcome {
+fn five_bear_a_power_cut_with_one_or_two_missing() -> TestResult {
     for (dead, alive) in
         [(&["s0a"][..], &["s0b", "s0c", "s0d", "s0e"][..]), (&["s0a", "s0b"], &["s0c", "s0d", "s0e"])]
     {
@@ -78,7 +78,7 @@ fn five_bear_a_power_cut_with_one_or_two_missing() -> Outcome {
 }
 
 #[test]
-fn a_replica_that_is_back_stands_in_for_the_next_that_fails() -> Outcome {
+fn a_replica_that_is_back_stands_in_for_the_next_that_fails() -> TestResult {
     let mut shard = Shard::new(3)?;
     shard.lose(&["s0c"])?;
     shard.write("s0a")?;
@@ -90,7 +90,7 @@ fn a_replica_that_is_back_stands_in_for_the_next_that_fails() -> Outcome {
 }
 
 #[test]
-fn an_empty_disk_does_not_trust_one_that_may_be_old() -> Outcome {
+fn an_empty_disk_does_not_trust_one_that_may_be_old() -> TestResult {
     let mut shard = Shard::new(3)?;
     shard.lose(&["s0c"])?;
     shard.restart("s0a", true)?;
@@ -100,7 +100,7 @@ fn an_empty_disk_does_not_trust_one_that_may_be_old() -> Outcome {
 }
 
 #[test]
-fn an_operator_can_put_an_excluded_replica_in_the_place_of_a_dead_one() -> Outcome {
+fn an_operator_can_put_an_excluded_replica_in_the_place_of_a_dead_one() -> TestResult {
     let mut shard = Shard::new(3)?;
     shard.lose(&["s0c"])?;
     shard.write("s0a")?;
@@ -114,7 +114,7 @@ fn an_operator_can_put_an_excluded_replica_in_the_place_of_a_dead_one() -> Outco
 }
 
 /// `a` tries to exclude `c`, and only gets as far as `b`'s promise. Then `c` is back, and commits with `b`.
-pub fn an_exclusion_is_never_established() -> Outcome {
+pub fn an_exclusion_is_never_established() -> TestResult {
     let mut shard = Shard::new(3)?;
     shard.connect(&["ab"])?;
     shard.run(6_000)?;
@@ -130,7 +130,7 @@ pub fn an_exclusion_is_never_established() -> Outcome {
     shard.find_the_write()
 }
 
-pub fn a_readmitted_replica_commits_with_one_peer() -> Outcome {
+pub fn a_readmitted_replica_commits_with_one_peer() -> TestResult {
     let mut shard = Shard::new(3)?;
     shard.connect(&["ab"])?;
     shard.run(TEN_SECONDS)?;
@@ -143,7 +143,7 @@ pub fn a_readmitted_replica_commits_with_one_peer() -> Outcome {
 }
 
 /// `c` has heard everything, and is itself heard again just as `b` goes.
-fn an_excluded_replica_meets_only(leader: Role) -> Outcome {
+fn an_excluded_replica_meets_only(leader: Role) -> TestResult {
     let mut shard = Shard::new(3)?;
     shard.cut("c", "ab")?;
     shard.run(TEN_SECONDS)?;
@@ -160,101 +160,101 @@ fn an_excluded_replica_meets_only(leader: Role) -> Outcome {
     }
 }
 
-pub fn an_excluded_replica_meets_only_the_leader() -> Outcome {
+pub fn an_excluded_replica_meets_only_the_leader() -> TestResult {
     an_excluded_replica_meets_only(Role::Leader)
 }
 
-pub fn an_excluded_replica_meets_only_a_candidate() -> Outcome {
+pub fn an_excluded_replica_meets_only_a_candidate() -> TestResult {
     an_excluded_replica_meets_only(Role::Follower)
 }
 
 #[test]
-fn a_promise_alone_excludes_nobody() -> Outcome {
+fn a_promise_alone_excludes_nobody() -> TestResult {
     an_exclusion_is_never_established()
 }
 
 #[test]
-fn a_readmission_outlasts_an_old_disk() -> Outcome {
+fn a_readmission_outlasts_an_old_disk() -> TestResult {
     a_readmitted_replica_commits_with_one_peer()
 }
 
 #[test]
-fn an_excluded_replica_neither_acks_nor_elects() -> Outcome {
+fn an_excluded_replica_neither_acks_nor_elects() -> TestResult {
     an_excluded_replica_meets_only_the_leader()?;
     an_excluded_replica_meets_only_a_candidate()
 }
 
 /// s0a heard nobody at the end of its first term. That must not count when it leads again.
 #[test]
-fn a_silence_from_an_earlier_term_excludes_nobody() -> Outcome {
+fn a_silence_from_an_earlier_term_excludes_nobody() -> TestResult {
     for (away, other) in [("s0b", "s0c"), ("s0c", "s0b")] {
-        let mut stage = Stage::new(settings(1))?;
+        let mut cluster = TestCluster::new(settings(1))?;
         for peer in [node(away)?, node(other)?] {
-            stage.world.cut(node("s0a")?, peer, 500 * DELAY_US);
-            stage.world.cut(peer, node("s0a")?, 500 * DELAY_US);
+            cluster.world.cut(node("s0a")?, peer, 500 * DELAY_US);
+            cluster.world.cut(peer, node("s0a")?, 500 * DELAY_US);
         }
-        stage.run(1_000 * DELAY_US)?;
-        ensure(stage.world.leader(0) != Some(node("s0a")?), "that it still leads")?;
-        stage.run(28_000 * DELAY_US)?;
-        stage.run_until("s0a", "(Campaigned")?;
-        stage.world.pause(node(away)?, 2_000 * DELAY_US);
-        stage.run(1_000 * DELAY_US)?;
-        ensure(!has_excluded(&stage), away)?;
+        cluster.run(1_000 * DELAY_US)?;
+        ensure(cluster.world.leader(0) != Some(node("s0a")?), "that it still leads")?;
+        cluster.run(28_000 * DELAY_US)?;
+        cluster.run_until("s0a", "(Campaigned")?;
+        cluster.world.pause(node(away)?, 2_000 * DELAY_US);
+        cluster.run(1_000 * DELAY_US)?;
+        ensure(!has_excluded(&cluster), away)?;
     }
     Ok(())
 }
 
 #[test]
-fn a_dead_peer_is_excluded_in_time_although_the_lead_moves() -> Outcome {
-    let mut stage = Stage::new(settings(1))?;
-    stage.world.crash(node("s0c")?, 0);
-    stage.run(6_000 * DELAY_US)?;
-    stage.world.hand_over(node("s0a")?);
-    stage.run(2_000 * DELAY_US)?;
-    ensure(stage.world.leader(0) == Some(node("s0b")?), stage.world.leader(0))?;
-    let excluded = stage.world.status(node("s0a")?).ok_or("it is down")?.excluded;
+fn a_dead_peer_is_excluded_in_time_although_the_lead_moves() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    cluster.world.crash(node("s0c")?, 0);
+    cluster.run(6_000 * DELAY_US)?;
+    cluster.world.hand_over(node("s0a")?);
+    cluster.run(2_000 * DELAY_US)?;
+    ensure(cluster.world.leader(0) == Some(node("s0b")?), cluster.world.leader(0))?;
+    let excluded = cluster.world.status(node("s0a")?).ok_or("it is down")?.excluded;
     ensure(excluded.contains(2), excluded)
 }
 
 /// The followers' disks are slow, so the election takes most of a second. The seven seconds include that.
 #[test]
-fn a_leaders_silence_counts_during_the_failover() -> Outcome {
-    let mut stage = Stage::new(settings(1))?;
-    stage.world.pause(node("s0a")?, 60_000 * DELAY_US);
+fn a_leaders_silence_counts_during_the_failover() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    cluster.world.pause(node("s0a")?, 60_000 * DELAY_US);
     for name in ["s0b", "s0c"] {
-        stage.world.stall(node(name)?, Device::Log, 950 * DELAY_US);
+        cluster.world.stall(node(name)?, Device::Log, 950 * DELAY_US);
     }
-    stage.run(900 * DELAY_US)?;
-    ensure(!stage.lines.iter().any(|line| line.text.starts_with("(Elected")), "a quick failover")?;
-    stage.run(6_000 * DELAY_US)?;
-    ensure(!has_excluded(&stage), "an early exclusion")?;
-    stage.run(400 * DELAY_US)?;
-    let excluded = stage.world.status(node("s0b")?).ok_or("it is down")?.excluded;
+    cluster.run(900 * DELAY_US)?;
+    ensure(!cluster.lines.iter().any(|line| line.text.starts_with("(Elected")), "a quick failover")?;
+    cluster.run(6_000 * DELAY_US)?;
+    ensure(!has_excluded(&cluster), "an early exclusion")?;
+    cluster.run(400 * DELAY_US)?;
+    let excluded = cluster.world.status(node("s0b")?).ok_or("it is down")?.excluded;
     ensure(excluded.contains(0), excluded)
 }
 
 /// The followers hear nothing for 20 s, through no fault of their leader. That is paused just as they come back.
 #[test]
-fn a_follower_that_was_cut_off_or_paused_does_not_blame_its_leader() -> Outcome {
+fn a_follower_that_was_cut_off_or_paused_does_not_blame_its_leader() -> TestResult {
     for is_paused in [false, true] {
-        let mut stage = Stage::new(settings(1))?;
+        let mut cluster = TestCluster::new(settings(1))?;
         for (name, other) in [("s0b", "s0c"), ("s0c", "s0b")] {
             if is_paused {
-                stage.world.pause(node(name)?, 20_000 * DELAY_US);
+                cluster.world.pause(node(name)?, 20_000 * DELAY_US);
             }
-            stage.world.cut(node("s0a")?, node(name)?, 20_000 * DELAY_US);
-            stage.world.cut(node(other)?, node(name)?, 20_000 * DELAY_US);
+            cluster.world.cut(node("s0a")?, node(name)?, 20_000 * DELAY_US);
+            cluster.world.cut(node(other)?, node(name)?, 20_000 * DELAY_US);
         }
-        stage.run(19_990 * DELAY_US)?;
-        stage.world.pause(node("s0a")?, 60_000 * DELAY_US);
-        stage.run(6_500 * DELAY_US)?;
-        ensure(!has_excluded(&stage), "an early exclusion")?;
-        stage.run(1_000 * DELAY_US)?;
-        ensure(has_excluded(&stage), "no exclusion")?;
+        cluster.run(19_990 * DELAY_US)?;
+        cluster.world.pause(node("s0a")?, 60_000 * DELAY_US);
+        cluster.run(6_500 * DELAY_US)?;
+        ensure(!has_excluded(&cluster), "an early exclusion")?;
+        cluster.run(1_000 * DELAY_US)?;
+        ensure(has_excluded(&cluster), "no exclusion")?;
     }
     Ok(())
 }
 
-fn has_excluded(stage: &Stage) -> bool {
-    stage.lines.iter().any(|line| line.text.starts_with("(Excluded"))
+fn has_excluded(cluster: &TestCluster) -> bool {
+    cluster.lines.iter().any(|line| line.text.starts_with("(Excluded"))
 }

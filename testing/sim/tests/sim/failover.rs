@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use skein_data::{Answer, Output};
 use skein_protocol::Settings;
 
-use crate::stage::{DELAY_US, Outcome, Stage, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, node, settings};
 
 /// Its followers, the other shard's replicas, and the delegate.
 const LISTENERS: [&str; 6] = ["s1b", "s1c", "s0a", "s0b", "s0c", "s2a"];
@@ -25,41 +25,43 @@ enum Fate {
 
 /// The leader of shard 1 sends its last messages `step` delays after the multicast, and only those to the listeners
 /// in `reached` arrive.
-fn play(settings: &Settings, step: u64, reached: u32) -> Outcome<Fate> {
-    let (mut stage, leader) = (Stage::new(settings.clone())?, node("s1a")?);
+fn play(settings: &Settings, step: u64, reached: u32) -> TestResult<Fate> {
+    let (mut cluster, leader) = (TestCluster::new(settings.clone())?, node("s1a")?);
     // With its clock ahead its proposal is the largest, and no successor would make the same.
-    stage.world.set_clock(leader, 50_000);
-    let ticket = stage.ask("s2a", "append x0 a, append x1 a")?;
-    stage.run(step * DELAY_US)?;
+    cluster.world.set_clock(leader, 50_000);
+    let ticket = cluster.ask("s2a", "append x0 a, append x1 a")?;
+    cluster.run(step * DELAY_US)?;
     for (_, listener) in LISTENERS.iter().enumerate().filter(|(bit, _)| reached >> bit & 1 == 0) {
-        stage.world.cut(leader, node(listener)?, 2 * DELAY_US);
+        cluster.world.cut(leader, node(listener)?, 2 * DELAY_US);
     }
-    stage.world.crash(leader, 0);
-    stage.run(400 * DELAY_US)?;
-    stage.committed_after_us(ticket)?;
+    cluster.world.crash(leader, 0);
+    cluster.run(400 * DELAY_US)?;
+    cluster.committed_after_us(ticket)?;
 
-    let read = stage.ask("s0b", "get x0, get x1")?;
-    stage.run(200 * DELAY_US)?;
+    let read = cluster.ask("s0b", "get x0, get x1")?;
+    cluster.run(200 * DELAY_US)?;
     let once = |position| (position, Output::String("a".to_owned().into()));
-    assert_eq!(stage.world.reply(read), Some(&Ok(Answer::Committed(vec![once(0), once(1)]))));
-    stage.world.check_history()?;
-    Ok(fate(&stage))
+    assert_eq!(cluster.world.reply(read), Some(&Ok(Answer::Committed(vec![once(0), once(1)]))));
+    cluster.world.check_history()?;
+    Ok(fate(&cluster))
 }
 
 /// The checkers insist all along that nobody's final stamp differs from another's. This says which case was met.
-fn fate(stage: &Stage) -> Fate {
+fn fate(cluster: &TestCluster) -> Fate {
     let first =
-        |words: &[&str]| stage.lines.iter().position(|line| words.iter().all(|w| line.text.contains(w)));
+        |words: &[&str]| cluster.lines.iter().position(|line| words.iter().all(|w| line.text.contains(w)));
     match first(&["knows the final stamp", "151000.1"]) {
         Some(known) if Some(known) < first(&["is elected"]) => Fate::ActedOn,
         Some(_) => Fate::Inherited,
-        None if stage.lines.iter().any(|line| line.text.starts_with("from s1a: proposal")) => Fate::Replaced,
+        None if cluster.lines.iter().any(|line| line.text.starts_with("from s1a: proposal")) => {
+            Fate::Replaced
+        }
         None => Fate::Unseen,
     }
 }
 
 #[test]
-fn the_final_stamp_never_differs_from_one_that_was_acted_on() -> Outcome {
+fn the_final_stamp_never_differs_from_one_that_was_acted_on() -> TestResult {
     for settings in [settings(3), Settings { reservation_us: 0, ..settings(3) }] {
         let mut fates = BTreeSet::new();
         for (step, reached) in
@@ -75,109 +77,109 @@ fn the_final_stamp_never_differs_from_one_that_was_acted_on() -> Outcome {
 
 /// Otherwise a crash lets it use the ballot again, with another log, while other shards remember the first.
 #[test]
-fn a_sole_replica_saves_its_ballot_before_it_leads() -> Outcome {
-    let mut stage = Stage::new(Settings { replicas: 1, ..settings(1) })?;
-    stage.world.crash(node("s0a")?, 0);
-    stage.world.start(node("s0a")?);
-    stage.run(100 * DELAY_US)?;
-    let texts = || stage.lines.iter().map(|line| line.text.as_str());
+fn a_sole_replica_saves_its_ballot_before_it_leads() -> TestResult {
+    let mut cluster = TestCluster::new(Settings { replicas: 1, ..settings(1) })?;
+    cluster.world.crash(node("s0a")?, 0);
+    cluster.world.start(node("s0a")?);
+    cluster.run(100 * DELAY_US)?;
+    let texts = || cluster.lines.iter().map(|line| line.text.as_str());
     let ballot = texts().find_map(|text| text.strip_prefix("is elected under ")).ok_or("nobody leads")?;
     let mut before = texts().take_while(|text| !text.starts_with("is elected"));
-    assert!(before.any(|text| text.starts_with(&format!("has saved {ballot},"))), "{:#?}", stage.lines);
+    assert!(before.any(|text| text.starts_with(&format!("has saved {ballot},"))), "{:#?}", cluster.lines);
     Ok(())
 }
 
 #[test]
-fn a_crowd_that_waits_for_a_failed_shard_does_not_shut_others_out_of_a_sound_one() -> Outcome {
+fn a_crowd_that_waits_for_a_failed_shard_does_not_shut_others_out_of_a_sound_one() -> TestResult {
     let settings = settings(2);
     let crowd = 2 * settings.limits.least_window;
-    let mut stage = Stage::new(settings)?;
+    let mut cluster = TestCluster::new(settings)?;
     // Its leader goes on proposing for a while, so shard 0 votes on them all and cannot let go.
     for follower in ["s1b", "s1c"] {
-        stage.world.crash(node(follower)?, 0);
+        cluster.world.crash(node(follower)?, 0);
     }
     for n in 0..crowd {
-        stage.ask("s0a", &format!("set k{n}x0 a, set k{n}x1 a"))?;
+        cluster.ask("s0a", &format!("set k{n}x0 a, set k{n}x1 a"))?;
     }
-    stage.run(2_000 * DELAY_US)?;
-    let bystander = stage.ask("s0a", "set y0 a")?;
-    stage.run(1_000 * DELAY_US)?;
-    assert_eq!(stage.committed_after_us(bystander)?, 2 * DELAY_US);
+    cluster.run(2_000 * DELAY_US)?;
+    let bystander = cluster.ask("s0a", "set y0 a")?;
+    cluster.run(1_000 * DELAY_US)?;
+    assert_eq!(cluster.committed_after_us(bystander)?, 2 * DELAY_US);
     Ok(())
 }
 
 /// The checkers insist that the next leader proposes above the final stamp, of which only that clock still tells.
-pub fn a_clock_is_acked_and_then_lost_with_its_disk() -> Outcome {
-    let mut stage = Stage::new(Settings { reservation_us: 0, ..settings(2) })?;
+pub fn a_clock_is_acked_and_then_lost_with_its_disk() -> TestResult {
+    let mut cluster = TestCluster::new(Settings { reservation_us: 0, ..settings(2) })?;
     let ([leader, follower, laggard], for_us) =
         ([node("s1a")?, node("s1b")?, node("s1c")?], 10_000 * DELAY_US);
-    stage.world.set_clock(node("s0a")?, 1_000_000_000);
-    stage.world.cut(leader, laggard, 10 * DELAY_US);
-    stage.ask("s0a", "set x0 a, set x1 a")?;
-    stage.run_until("s0a", "knows the final stamp")?;
-    stage.world.crash(leader, 100);
-    stage.world.spoil(follower, 0);
+    cluster.world.set_clock(node("s0a")?, 1_000_000_000);
+    cluster.world.cut(leader, laggard, 10 * DELAY_US);
+    cluster.ask("s0a", "set x0 a, set x1 a")?;
+    cluster.run_until("s0a", "knows the final stamp")?;
+    cluster.world.crash(leader, 100);
+    cluster.world.truncate_log(follower, 0);
     for peer in [leader, follower, laggard] {
-        stage.world.cut(node("s0a")?, peer, for_us);
-        stage.world.start(peer);
+        cluster.world.cut(node("s0a")?, peer, for_us);
+        cluster.world.start(peer);
     }
-    stage.run_until("s1b", "has recovered")?;
-    stage.world.crash(leader, 100);
-    let ticket = stage.ask("s1b", "set y1 a")?;
-    stage.run(600 * DELAY_US)?;
-    stage.committed_after_us(ticket).map(drop)
+    cluster.run_until("s1b", "has recovered")?;
+    cluster.world.crash(leader, 100);
+    let ticket = cluster.ask("s1b", "set y1 a")?;
+    cluster.run(600 * DELAY_US)?;
+    cluster.committed_after_us(ticket).map(drop)
 }
 
 #[test]
-fn a_restarted_replica_gets_back_the_clock_that_it_has_acked() -> Outcome {
+fn a_restarted_replica_gets_back_the_clock_that_it_has_acked() -> TestResult {
     a_clock_is_acked_and_then_lost_with_its_disk()
 }
 
 /// The leader's clock has jumped ahead of its shard's time, so it moves a client's Unix times back by as much. It must
 /// not do so again when a fence makes it propose the same part anew.
 #[test]
-fn a_deadline_stays_the_same_if_its_proposal_meets_a_fence() -> Outcome {
+fn a_deadline_stays_the_same_if_its_proposal_meets_a_fence() -> TestResult {
     const HOUR_MS: u64 = 3_600_000;
     for half_delays in 0..8 {
         let mut settings = settings(1);
         settings.timing.pace_us = 4 * DELAY_US;
-        let (mut stage, restarted) = (Stage::new(settings)?, node("s0c")?);
-        stage.world.set_clock(node("s0a")?, HOUR_MS as i64 * 1_000);
-        stage.world.crash(restarted, 0);
-        stage.world.start(restarted);
-        stage.run(half_delays * DELAY_US / 2)?;
+        let (mut cluster, restarted) = (TestCluster::new(settings)?, node("s0c")?);
+        cluster.world.set_clock(node("s0a")?, HOUR_MS as i64 * 1_000);
+        cluster.world.crash(restarted, 0);
+        cluster.world.start(restarted);
+        cluster.run(half_delays * DELAY_US / 2)?;
         // Behind this write, the next waits for a later round.
-        stage.ask("s0a", "set y0 a")?;
-        let write = stage.ask("s0b", &format!("set x0 a until {}", HOUR_MS + HOUR_MS / 2))?;
-        stage.run(500 * DELAY_US)?;
-        stage.committed_after_us(write)?;
-        let read = stage.ask("s0b", "get x0")?;
-        stage.run(50 * DELAY_US)?;
+        cluster.ask("s0a", "set y0 a")?;
+        let write = cluster.ask("s0b", &format!("set x0 a until {}", HOUR_MS + HOUR_MS / 2))?;
+        cluster.run(500 * DELAY_US)?;
+        cluster.committed_after_us(write)?;
+        let read = cluster.ask("s0b", "get x0")?;
+        cluster.run(50 * DELAY_US)?;
         let found = Answer::Committed(vec![(0, Output::String("a".into()))]);
-        assert_eq!(stage.world.reply(read), Some(&Ok(found)), "after {half_delays}");
+        assert_eq!(cluster.world.reply(read), Some(&Ok(found)), "after {half_delays}");
     }
     Ok(())
 }
 
 /// A leader has been replaced without knowing it, and the first that a follower hears from it again is a poll.
-pub fn a_deposed_leader_polls_its_old_follower() -> Outcome {
-    let (mut stage, old) = (Stage::new(settings(1))?, node("s0a")?);
+pub fn a_deposed_leader_polls_its_old_follower() -> TestResult {
+    let (mut cluster, old) = (TestCluster::new(settings(1))?, node("s0a")?);
     for follower in [node("s0b")?, node("s0c")?] {
-        stage.world.cut(old, follower, 400 * DELAY_US);
-        stage.world.cut(follower, old, 400 * DELAY_US);
+        cluster.world.cut(old, follower, 400 * DELAY_US);
+        cluster.world.cut(follower, old, 400 * DELAY_US);
     }
-    stage.run(350 * DELAY_US)?;
-    let heir = stage.world.leader(0).filter(|&heir| heir != old).ok_or("nobody takes over")?;
-    stage.world.cut(heir, old, 200 * DELAY_US);
-    let write = stage.ask("s0b", "set x0 new")?;
-    stage.run(50 * DELAY_US)?;
-    stage.committed_after_us(write)?;
-    stage.ask("s0a", "get x0")?;
-    stage.run(500 * DELAY_US)?;
-    Ok(stage.world.check_history()?)
+    cluster.run(350 * DELAY_US)?;
+    let heir = cluster.world.leader(0).filter(|&heir| heir != old).ok_or("nobody takes over")?;
+    cluster.world.cut(heir, old, 200 * DELAY_US);
+    let write = cluster.ask("s0b", "set x0 new")?;
+    cluster.run(50 * DELAY_US)?;
+    cluster.committed_after_us(write)?;
+    cluster.ask("s0a", "get x0")?;
+    cluster.run(500 * DELAY_US)?;
+    Ok(cluster.world.check_history()?)
 }
 
 #[test]
-fn a_follower_does_not_confirm_a_deposed_leaders_read() -> Outcome {
+fn a_follower_does_not_confirm_a_deposed_leaders_read() -> TestResult {
     a_deposed_leader_polls_its_old_follower()
 }

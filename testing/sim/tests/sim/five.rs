@@ -1,11 +1,11 @@
 //! Five replicas restart while one of them is out of reach. The first test shows that they can. Each of the others plays
 //! the case for which one rule exists, and is also what catches that rule's planted bug.
 
+use crate::cluster::{TestResult, ensure, node};
 use crate::shard::Shard;
-use crate::stage::{Outcome, ensure, node};
 
 #[test]
-fn with_one_gone_for_good_the_others_restart_in_turn_even_without_their_disks() -> Outcome {
+fn with_one_gone_for_good_the_others_restart_in_turn_even_without_their_disks() -> TestResult {
     let mut five = Shard::new(5)?;
     five.write("s0a")?;
     five.0.world.crash(node("s0e")?, 0);
@@ -18,20 +18,20 @@ fn with_one_gone_for_good_the_others_restart_in_turn_even_without_their_disks() 
 }
 
 /// Three answers would be no use here: none of them has the write.
-pub fn two_lose_their_disks_while_the_last_witness_is_away() -> Outcome {
+pub fn two_lose_their_disks_while_the_last_witness_is_away() -> TestResult {
     let mut five = Shard::new(5)?;
     five.connect(&["abc", "de"])?;
     five.write("s0a")?;
     five.connect(&["bcde"])?;
     five.restart("s0b", true)?;
     // An old disk looks sound.
-    five.0.world.spoil(node("s0c")?, 1);
+    five.0.world.truncate_log(node("s0c")?, 1);
     five.0.world.start(node("s0c")?);
     five.run(1_000)?;
     five.find_the_write()
 }
 
-pub fn a_promise_is_forgotten_on_its_way() -> Outcome {
+pub fn a_promise_is_forgotten_on_its_way() -> TestResult {
     let mut five = Shard::new(5)?;
     // Nobody hears e campaign, until its ballot is far above any that the others will pick. Then only d does.
     for _ in 0..4 {
@@ -62,7 +62,7 @@ pub fn a_promise_is_forgotten_on_its_way() -> Outcome {
 }
 
 /// Were b's forgotten ack to count together with c's, a would commit a write that b, d and e know nothing of.
-pub fn an_ack_is_forgotten_while_its_leader_is_out_of_reach() -> Outcome {
+pub fn an_ack_is_forgotten_while_its_leader_is_out_of_reach() -> TestResult {
     let mut five = Shard::new(5)?;
     five.connect(&["ab", "cde"])?;
     let ticket = five.0.ask("s0a", "set y0 a")?;
@@ -77,7 +77,7 @@ pub fn an_ack_is_forgotten_while_its_leader_is_out_of_reach() -> Outcome {
 }
 
 /// A delegate's ids must rise with every start, or other shards take them for a dead process's.
-pub fn a_fence_is_forgotten_by_one_peer_after_another() -> Outcome {
+pub fn a_fence_is_forgotten_by_one_peer_after_another() -> TestResult {
     let mut five = Shard::new(5)?;
     // Each of these starts picks a higher fence, and nobody hears of any.
     for _ in 0..20 {
@@ -112,21 +112,21 @@ pub fn a_fence_is_forgotten_by_one_peer_after_another() -> Outcome {
 }
 
 #[test]
-fn two_lost_disks_lose_no_write() -> Outcome {
+fn two_lost_disks_lose_no_write() -> TestResult {
     two_lose_their_disks_while_the_last_witness_is_away()
 }
 
 #[test]
-fn a_forgotten_promise_elects_nobody() -> Outcome {
+fn a_forgotten_promise_elects_nobody() -> TestResult {
     a_promise_is_forgotten_on_its_way()
 }
 
 #[test]
-fn a_forgotten_ack_commits_nothing() -> Outcome {
+fn a_forgotten_ack_commits_nothing() -> TestResult {
     an_ack_is_forgotten_while_its_leader_is_out_of_reach()
 }
 
 #[test]
-fn a_forgotten_fence_names_no_incarnation() -> Outcome {
+fn a_forgotten_fence_names_no_incarnation() -> TestResult {
     a_fence_is_forgotten_by_one_peer_after_another()
 }

@@ -2,9 +2,9 @@
 
 use skein_sim::Family;
 
-use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
-fn play(family: Family, seed: u64) -> Outcome {
+fn play(family: Family, seed: u64) -> TestResult {
     let (run, report) = skein_sim::run_load(family, seed);
     let Some(violation) = run.violation else { return Ok(()) };
     report.inspect(|report| println!("{report}"));
@@ -12,50 +12,50 @@ fn play(family: Family, seed: u64) -> Outcome {
 }
 
 #[test]
-fn tight_accounts_recover() -> Outcome {
+fn tight_accounts_recover() -> TestResult {
     play(Family::Transfers, 0)
 }
 
 #[test]
-fn reads_across_shards_recover() -> Outcome {
+fn reads_across_shards_recover() -> TestResult {
     play(Family::Transfers, 1)
 }
 
 #[test]
-fn busy_leaders_recover_from_a_pause() -> Outcome {
+fn busy_leaders_recover_from_a_pause() -> TestResult {
     play(Family::Transfers, 2)
 }
 
 #[test]
-fn busy_leaders_outlast_an_overload() -> Outcome {
+fn busy_leaders_outlast_an_overload() -> TestResult {
     play(Family::Transfers, 3)
 }
 
 /// Requests that were refused in the leader's line came back through other nodes, which cost it more, and kept the line long.
 #[test]
-fn a_busy_leaders_refusals_do_not_outlast_their_cause() -> Outcome {
+fn a_busy_leaders_refusals_do_not_outlast_their_cause() -> TestResult {
     play(Family::Transfers, 166)
 }
 
 /// 256 clients with one `MSET` each: spread over 6 nodes, all at one leader, and spread over 24 nodes.
 #[test]
-fn a_fixed_crowd_is_not_refused() -> Outcome {
+fn a_fixed_crowd_is_not_refused() -> TestResult {
     (0..3).try_for_each(|seed| play(Family::Crowd, seed))
 }
 
 /// Its mean wait is over half the deadline, so that every request is urgent.
 #[test]
-fn a_larger_crowd_shares_a_key_evenly_among_its_nodes() -> Outcome {
+fn a_larger_crowd_shares_a_key_evenly_among_its_nodes() -> TestResult {
     play(Family::Crowd, 12)
 }
 
 #[test]
-fn cold_traffic_passes_an_overloaded_pair_of_keys() -> Outcome {
+fn cold_traffic_passes_an_overloaded_pair_of_keys() -> TestResult {
     play(Family::HotKey, 0)
 }
 
 #[test]
-fn a_key_that_is_hot_on_one_shard_only_is_not_held_to_a_short_chain() -> Outcome {
+fn a_key_that_is_hot_on_one_shard_only_is_not_held_to_a_short_chain() -> TestResult {
     play(Family::HotKey, 7)
 }
 
@@ -67,21 +67,21 @@ fn a_load_seed_replays_exactly() {
 
 /// Shard 1's leader answers, but its disks are slow. A hundred transactions fall overdue in the same instant.
 #[test]
-pub fn many_late_transactions_cause_few_questions() -> Outcome {
-    let (mut stage, leader) = (Stage::new(settings(3))?, node("s1a")?);
+pub fn many_late_transactions_cause_few_questions() -> TestResult {
+    let (mut cluster, leader) = (TestCluster::new(settings(3))?, node("s1a")?);
     for name in ["s1a", "s1b", "s1c"] {
-        stage.world.stall(node(name)?, skein_sim::world::Device::Log, 200 * DELAY_US);
+        cluster.world.stall(node(name)?, skein_sim::world::Device::Log, 200 * DELAY_US);
     }
     for number in 0..100 {
-        stage.ask("s2a", &format!("set k{number}x0 a, set k{number}x1 a"))?;
+        cluster.ask("s2a", &format!("set k{number}x0 a, set k{number}x1 a"))?;
     }
-    stage.run(10 * DELAY_US)?;
+    cluster.run(10 * DELAY_US)?;
     for _ in 0..150 {
-        stage.lines.clear();
-        stage.run(DELAY_US)?;
+        cluster.lines.clear();
+        cluster.run(DELAY_US)?;
         for sender in ["from s0a", "from s2a"] {
             let heard =
-                stage.lines.iter().filter(|line| line.node == leader && line.text.starts_with(sender));
+                cluster.lines.iter().filter(|line| line.node == leader && line.text.starts_with(sender));
             ensure(heard.clone().count() <= 50, (sender, heard.count()))?;
         }
     }
@@ -90,20 +90,20 @@ pub fn many_late_transactions_cause_few_questions() -> Outcome {
 
 /// Its disks come to take 100 ms. The delegate's window falls from four times the least to the least.
 #[test]
-pub fn a_shard_that_has_slowed_is_sent_less() -> Outcome {
-    let (mut stage, mut most_open) = (Stage::new(settings(3))?, 0);
+pub fn a_shard_that_has_slowed_is_sent_less() -> TestResult {
+    let (mut cluster, mut most_open) = (TestCluster::new(settings(3))?, 0);
     for millisecond in 0..1_000 {
         if millisecond == 100 {
-            stage
+            cluster
                 .world
                 .nodes()
                 .filter(|node| node.shard == 1)
-                .for_each(|node| stage.world.slow_down(node, 100 * DELAY_US));
+                .for_each(|node| cluster.world.slow_down(node, 100 * DELAY_US));
         }
-        stage.ask("s2a", &format!("set k{millisecond}x0 a, set k{millisecond}x1 a"))?;
-        stage.run(DELAY_US)?;
+        cluster.ask("s2a", &format!("set k{millisecond}x0 a, set k{millisecond}x1 a"))?;
+        cluster.run(DELAY_US)?;
         if millisecond >= 800 {
-            let status = stage.world.status(node("s0a")?).ok_or("the leader is down")?;
+            let status = cluster.world.status(node("s0a")?).ok_or("the leader is down")?;
             most_open = most_open.max(status.open_transactions);
         }
     }

@@ -1,32 +1,32 @@
-//! The protocol's tests. `seeds` and `planted` let the adversary loose; the others play chosen cases on a `stage`,
+//! The protocol's tests. `seeds` and `planted` let the adversary loose; the others play chosen cases on a `cluster`,
 //! where every message takes exactly one delay and nothing else takes any time.
 
 mod backlogs;
+mod cluster;
 mod complaints;
 mod delays;
 mod detection;
+mod duplicate_nodes;
 mod exclusion;
 mod failover;
 mod fairness;
 mod five;
-mod founding;
 mod full_disks;
-mod homing;
-mod laggards;
+mod initialization;
+mod lagging_replicas;
 mod load;
 mod packets;
 mod planted;
+mod preferred_leader;
 mod refusing;
 mod rolling;
 mod script;
 mod seeds;
 mod shard;
-mod stage;
+mod slow_leaders;
 mod stalls;
-mod starving;
 mod throttle;
 mod time;
 mod timers;
-mod twins;
 mod unsafe_recovery;
 mod verdicts;

@@ -4,11 +4,11 @@ use std::sync::Mutex;
 
 use skein_data::planted::{Bug, plant};
 
+use crate::cluster::TestResult;
 use crate::script::Script;
-use crate::stage::Outcome;
 use crate::{
-    backlogs, complaints, detection, exclusion, failover, fairness, five, founding, laggards, load, packets,
-    rolling, starving, timers,
+    backlogs, complaints, detection, exclusion, failover, fairness, five, initialization, lagging_replicas,
+    load, packets, rolling, slow_leaders, timers,
 };
 
 /// Ten times what the most elusive bug takes on average, so that a change which merely reshuffles the seeds does not
@@ -36,7 +36,7 @@ fn script_for(bug: Bug) -> Option<&'static str> {
 }
 
 /// The play for a bug that shows only over minutes, or after more well-timed faults than a plot can arrange.
-fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
+fn play_for(bug: Bug) -> Option<fn() -> TestResult> {
     match bug {
         Bug::RestartTrustsRecoveringPeers => Some(five::two_lose_their_disks_while_the_last_witness_is_away),
         Bug::RestartIgnoresClocks => Some(failover::a_clock_is_acked_and_then_lost_with_its_disk),
@@ -60,9 +60,9 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
         Bug::WindowShutsOutItsOwnShard => {
             Some(fairness::a_crowd_that_shuts_a_sound_shards_window_leaves_it_its_own_work)
         }
-        Bug::HomesToStarved => Some(starving::the_lead_leaves_a_slow_machine_until_that_is_quick_again),
+        Bug::HomesToStarved => Some(slow_leaders::the_lead_leaves_a_slow_machine_until_that_is_quick_again),
         Bug::ForgetsBeingStarved => {
-            Some(starving::the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow)
+            Some(slow_leaders::the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow)
         }
         Bug::AddsWakeInTurn => Some(backlogs::an_add_passes_as_soon_as_it_may),
         Bug::QueuesGrowWithoutBound => Some(backlogs::a_burst_on_one_key_leaves_a_short_queue_at_its_leader),
@@ -76,12 +76,12 @@ fn play_for(bug: Bug) -> Option<fn() -> Outcome> {
             Some(load::many_late_transactions_cause_few_questions)
         }
         Bug::WindowsNeverNarrow => Some(load::a_shard_that_has_slowed_is_sent_less),
-        Bug::OriginsMix => Some(founding::the_real_disks_come_back_after_a_second_initialization),
+        Bug::OriginsMix => Some(initialization::the_real_disks_come_back_after_a_second_initialization),
         Bug::ExcludedOnPromise => Some(exclusion::an_exclusion_is_never_established),
         Bug::ReadmissionUnsaved => Some(exclusion::a_readmitted_replica_commits_with_one_peer),
         Bug::ExcludedReplicaAcks => Some(exclusion::an_excluded_replica_meets_only_the_leader),
         Bug::ExcludedReplicaElects => Some(exclusion::an_excluded_replica_meets_only_a_candidate),
-        Bug::LenderHandsOver => Some(laggards::a_slow_leader_stays_while_its_snapshot_is_copied),
+        Bug::LenderHandsOver => Some(lagging_replicas::a_slow_leader_stays_while_its_snapshot_is_copied),
         Bug::SummaryStaysWithheld => Some(packets::two_busy_leaders_commit_with_three_packets),
         Bug::VoteWaitsForPastSummary => Some(packets::a_vote_that_comes_after_the_summary_goes_at_once),
         Bug::ComplaintsGoUnheard | Bug::ChaserGetsOnlyAcks => {

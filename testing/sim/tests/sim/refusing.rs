@@ -2,21 +2,21 @@
 
 use skein_protocol::Refusal;
 
-use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 #[test]
-pub fn a_shard_has_long_had_no_majority() -> Outcome {
+pub fn a_shard_has_long_had_no_majority() -> TestResult {
     for (survivor, dead) in [("s0a", ["s0b", "s0c"]), ("s0c", ["s0a", "s0b"])] {
-        let mut stage = Stage::new(settings(2))?;
+        let mut cluster = TestCluster::new(settings(2))?;
         for name in dead {
-            stage.world.crash(node(name)?, 0);
+            cluster.world.crash(node(name)?, 0);
         }
-        stage.run(3_100 * DELAY_US)?;
+        cluster.run(3_100 * DELAY_US)?;
         let asked = [(survivor, "set x0 a"), ("s1a", "set x0 a, set x1 a"), ("s1b", "set x0 a")];
         for (delegate, steps) in asked {
-            let ticket = stage.ask(delegate, steps)?;
-            stage.run(1_000 * DELAY_US)?;
-            let reply = stage.world.reply(ticket);
+            let ticket = cluster.ask(delegate, steps)?;
+            cluster.run(1_000 * DELAY_US)?;
+            let reply = cluster.world.reply(ticket);
             ensure(reply == Some(&Err(Refusal::Unreachable(0))), (delegate, reply))?;
         }
     }
@@ -24,13 +24,13 @@ pub fn a_shard_has_long_had_no_majority() -> Outcome {
 }
 
 #[test]
-fn only_the_first_write_after_a_silence_pays_a_round_trip() -> Outcome {
-    let mut stage = Stage::new(settings(2))?;
-    stage.run(5_000 * DELAY_US)?;
+fn only_the_first_write_after_a_silence_pays_a_round_trip() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.run(5_000 * DELAY_US)?;
     for (delegate, delays) in [("s1a", 5), ("s1a", 3), ("s0a", 2)] {
-        let ticket = stage.ask(delegate, "set x0 a")?;
-        stage.run(1_500 * DELAY_US)?;
-        assert_eq!(stage.committed_after_us(ticket)?, delays * DELAY_US);
+        let ticket = cluster.ask(delegate, "set x0 a")?;
+        cluster.run(1_500 * DELAY_US)?;
+        assert_eq!(cluster.committed_after_us(ticket)?, delays * DELAY_US);
     }
     Ok(())
 }

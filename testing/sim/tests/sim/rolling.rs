@@ -4,40 +4,40 @@ use skein_data::{Answer, SlotMap};
 use skein_protocol::{NodeId, Role, Settings, Ticket, Waiting};
 use skein_sim::world::Device;
 
-use crate::stage::{DELAY_US, Outcome, Stage};
+use crate::cluster::{DELAY_US, TestCluster, TestResult};
 
 const SHARDS: u16 = 3;
 
 /// Clients that send cross-shard transactions to the leaders, two to each in every message delay.
 struct Load {
-    stage: Stage,
+    cluster: TestCluster,
     delegates: [NodeId; SHARDS as usize],
     waiting: Vec<(Ticket, u64)>,
     sent: u64,
 }
 
 impl Load {
-    fn new(settings: Settings) -> Outcome<Self> {
+    fn new(settings: Settings) -> TestResult<Self> {
         let delegates = std::array::from_fn(|shard| NodeId { shard: shard as u16, replica: 0 });
-        Ok(Self { stage: Stage::new(settings)?, delegates, waiting: Vec::new(), sent: 0 })
+        Ok(Self { cluster: TestCluster::new(settings)?, delegates, waiting: Vec::new(), sent: 0 })
     }
 
     /// Returns the longest wait that ended meanwhile, in message delays.
-    fn run(&mut self, delays: u64) -> Outcome<u64> {
+    fn run(&mut self, delays: u64) -> TestResult<u64> {
         let mut longest = 0;
         for _ in 0..2 * delays {
             for shard in 0..SHARDS {
                 let delegate = &mut self.delegates[usize::from(shard)];
-                *delegate = self.stage.world.leader(shard).unwrap_or(*delegate);
+                *delegate = self.cluster.world.leader(shard).unwrap_or(*delegate);
                 self.sent += 1;
                 let other = (shard + 1 + (self.sent % 2) as u16) % SHARDS;
                 let text = format!("set k{0}x{shard} a, add sold{shard} 1, add k{0}x{other} 1", self.sent);
                 self.waiting
-                    .push((self.stage.ask(&format!("{delegate:?}"), &text)?, self.stage.world.now_us()));
+                    .push((self.cluster.ask(&format!("{delegate:?}"), &text)?, self.cluster.world.now_us()));
             }
-            self.stage.run(DELAY_US / 2)?;
-            self.stage.lines.clear();
-            let world = &self.stage.world;
+            self.cluster.run(DELAY_US / 2)?;
+            self.cluster.lines.clear();
+            let world = &self.cluster.world;
             for (ticket, sent_us) in self.waiting.extract_if(.., |(ticket, _)| world.reply(*ticket).is_some())
             {
                 assert!(matches!(world.reply(ticket), Some(Ok(Answer::Committed(_)))));
@@ -48,16 +48,16 @@ impl Load {
     }
 }
 
-pub fn a_shards_nodes_restart_in_turn() -> Outcome {
+pub fn a_shards_nodes_restart_in_turn() -> TestResult {
     let mut load = Load::new(Settings::new(SlotMap::even(SHARDS), 3))?;
     let mut waits = vec![load.run(50)?];
     for node in [0, 1, 2].map(|replica| NodeId { shard: 0, replica }) {
-        load.stage.world.leave(node);
+        load.cluster.world.leave(node);
         waits.push(load.run(108)?);
-        load.stage.world.crash(node, 0);
-        load.stage.world.nodes().for_each(|other| load.stage.world.hint_lost(other, node, DELAY_US / 10));
+        load.cluster.world.crash(node, 0);
+        load.cluster.world.nodes().for_each(|other| load.cluster.world.hint_lost(other, node, DELAY_US / 10));
         waits.push(load.run(40)?);
-        load.stage.world.start(node);
+        load.cluster.world.start(node);
         waits.push(load.run(40)?);
     }
     // It is 6 when nothing happens, and an election takes 5.
@@ -66,22 +66,22 @@ pub fn a_shards_nodes_restart_in_turn() -> Outcome {
 }
 
 #[test]
-fn a_rolling_restart_costs_no_more_than_its_elections() -> Outcome {
+fn a_rolling_restart_costs_no_more_than_its_elections() -> TestResult {
     a_shards_nodes_restart_in_turn()
 }
 
 /// Whoever restarts nodes in turn waits for this. Otherwise the next to stop may hand it the lead too soon.
 #[test]
-fn a_restarted_replica_says_that_it_is_recovering_until_its_store_has_caught_up() -> Outcome {
+fn a_restarted_replica_says_that_it_is_recovering_until_its_store_has_caught_up() -> TestResult {
     let mut settings = Settings::new(SlotMap::even(SHARDS), 3);
     settings.limits.block_bytes = 8 << 10;
     let (mut load, node) = (Load::new(settings)?, NodeId { shard: 0, replica: 1 });
     load.run(50)?;
-    load.stage.world.crash(node, 0);
-    load.stage.world.start(node);
+    load.cluster.world.crash(node, 0);
+    load.cluster.world.start(node);
     let mut role_after = |stall_delays, delays| {
-        load.stage.world.stall(node, Device::Applier, stall_delays * DELAY_US);
-        load.run(delays).map(|_| load.stage.world.status(node).map(|status| (status.role, status.waiting)))
+        load.cluster.world.stall(node, Device::Applier, stall_delays * DELAY_US);
+        load.run(delays).map(|_| load.cluster.world.status(node).map(|status| (status.role, status.waiting)))
     };
     assert_eq!(role_after(60, 50)?, Some((Role::Recovering, Some(Waiting::Store))));
     assert_eq!(role_after(0, 50)?, Some((Role::Follower, None)));
@@ -92,18 +92,18 @@ fn a_restarted_replica_says_that_it_is_recovering_until_its_store_has_caught_up(
 
 /// So many reads that every poll is full, and follows the last before that can be late.
 #[test]
-fn a_flood_of_reads_goes_on_whichever_follower_has_gone() -> Outcome {
+fn a_flood_of_reads_goes_on_whichever_follower_has_gone() -> TestResult {
     for replica in [1, 2] {
-        let mut stage = Stage::new(Settings::new(SlotMap::even(1), 3))?;
+        let mut cluster = TestCluster::new(Settings::new(SlotMap::even(1), 3))?;
         let mut tickets = Vec::new();
         for at in 0..60 {
             if at == 10 {
-                stage.world.crash(NodeId { shard: 0, replica }, 0);
+                cluster.world.crash(NodeId { shard: 0, replica }, 0);
             }
-            (0..30).try_for_each(|_| stage.ask("s0a", "get x0").map(|ticket| tickets.push(ticket)))?;
-            stage.run(DELAY_US)?;
+            (0..30).try_for_each(|_| cluster.ask("s0a", "get x0").map(|ticket| tickets.push(ticket)))?;
+            cluster.run(DELAY_US)?;
             let due = &tickets[..tickets.len().saturating_sub(30 * 10)];
-            assert!(due.iter().all(|&ticket| stage.world.reply(ticket).is_some()), "a read waits at {at}");
+            assert!(due.iter().all(|&ticket| cluster.world.reply(ticket).is_some()), "a read waits at {at}");
         }
     }
     Ok(())

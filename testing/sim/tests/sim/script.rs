@@ -9,9 +9,9 @@ use std::fmt::Write;
 use goldenscript::{Context, Runner};
 use skein_data::{Answer, Output};
 use skein_protocol::{NodeId, Order};
-use skein_sim::world::{Line, Topic};
+use skein_sim::world::{Topic, TraceLine};
 
-use crate::stage::{CURTAIN_US, DELAY_US, Outcome, Stage, node, settings};
+use crate::cluster::{DELAY_US, START_US, TestCluster, TestResult, node, settings};
 
 #[derive(goldenscript::Command)]
 pub enum Command {
@@ -59,7 +59,7 @@ pub enum Command {
 
 #[derive(Default)]
 pub struct Script {
-    stage: Option<Stage>,
+    cluster: Option<TestCluster>,
     shown: Vec<String>,
     followed: Vec<NodeId>,
 }
@@ -68,42 +68,42 @@ fn us(delays: &f64) -> u64 {
     (delays * DELAY_US as f64) as u64
 }
 
-fn expect(holds: bool, what: impl FnOnce() -> String) -> Outcome {
+fn expect(holds: bool, what: impl FnOnce() -> String) -> TestResult {
     if holds { Ok(()) } else { Err(what().into()) }
 }
 
 impl Runner for Script {
     type Command = Command;
 
-    fn run(&mut self, command: &Command, _: &Context) -> Outcome<String> {
+    fn run(&mut self, command: &Command, _: &Context) -> TestResult<String> {
         match command {
             &Command::Cluster { shards, total_order, no_reservation } => {
                 self.end_script()?;
                 let mut settings = settings(shards);
                 settings.order = if total_order { Order::Total } else { Order::ConflictAware };
                 settings.reservation_us *= u64::from(!no_reservation);
-                self.stage = Some(Stage::new(settings)?);
+                self.cluster = Some(TestCluster::new(settings)?);
             }
             Command::Show(topics) => self.shown = topics.clone(),
             Command::Follow(names) => {
-                self.followed = names.iter().map(|name| node(name)).collect::<Outcome<_>>()?
+                self.followed = names.iter().map(|name| node(name)).collect::<TestResult<_>>()?
             }
             Command::Run(delays) => return self.tell(us(delays)),
-            other => direct(other, self.stage.as_mut().ok_or("start a cluster first")?)?,
+            other => direct(other, self.cluster.as_mut().ok_or("start a cluster first")?)?,
         }
         Ok(String::new())
     }
 
-    fn end_script(&mut self) -> Outcome {
-        Ok(self.stage.as_ref().map_or(Ok(()), |stage| stage.world.check_history())?)
+    fn end_script(&mut self) -> TestResult {
+        Ok(self.cluster.as_ref().map_or(Ok(()), |cluster| cluster.world.check_history())?)
     }
 }
 
-fn direct(command: &Command, stage: &mut Stage) -> Outcome {
-    let world = &mut stage.world;
+fn direct(command: &Command, cluster: &mut TestCluster) -> TestResult {
+    let world = &mut cluster.world;
     match command {
-        Command::Ask(delegate, text) => _ = stage.ask(delegate, text)?,
-        Command::Eval(delegate, source, keys) => _ = stage.eval(delegate, source, keys)?,
+        Command::Ask(delegate, text) => _ = cluster.ask(delegate, text)?,
+        Command::Eval(delegate, source, keys) => _ = cluster.eval(delegate, source, keys)?,
         Command::Crash(name) => world.crash(node(name)?, 0),
         Command::Start(name) => world.start(node(name)?),
         Command::Pause(name, delays) => world.pause(node(name)?, us(delays)),
@@ -121,7 +121,7 @@ fn direct(command: &Command, stage: &mut Stage) -> Outcome {
             world.nodes().for_each(|other| world.hint_lost(other, lost, DELAY_US));
         }
         Command::ExpectCommit(ticket, delays) => {
-            let took_us = stage.committed_after_us(*ticket)?;
+            let took_us = cluster.committed_after_us(*ticket)?;
             expect(took_us <= us(delays), || format!("#{ticket} took {took_us} us"))?;
         }
         Command::ExpectRead(ticket, value) => {
@@ -135,16 +135,16 @@ fn direct(command: &Command, stage: &mut Stage) -> Outcome {
         }
         Command::ExpectLeader(name, expected) => {
             let leader = world.leader(node(name)?.shard);
-            let elections = stage.lines.iter().filter(|line| line.text.starts_with("is elected")).count();
+            let elections = cluster.lines.iter().filter(|line| line.text.starts_with("is elected")).count();
             let holds = leader == Some(node(name)?) && elections == *expected;
             expect(holds, || format!("{leader:?} leads after {elections} elections"))?;
         }
         Command::ExpectUndisturbed(shard) => {
-            let is_foreign = |line: &&Line| {
+            let is_foreign = |line: &&TraceLine| {
                 let is_message = matches!(line.topic, Topic::Message(_));
                 is_message && line.node.shard == *shard && !line.text.contains(&format!("from s{shard}"))
             };
-            let foreign = stage.lines.iter().find(is_foreign);
+            let foreign = cluster.lines.iter().find(is_foreign);
             expect(foreign.is_none(), || format!("it has heard {foreign:?}"))?;
         }
         Command::Cluster { .. } | Command::Show(_) | Command::Follow(_) | Command::Run(_) => {}
@@ -153,12 +153,12 @@ fn direct(command: &Command, stage: &mut Stage) -> Outcome {
 }
 
 impl Script {
-    fn tell(&mut self, for_us: u64) -> Outcome<String> {
-        let stage = self.stage.as_mut().ok_or("start a cluster first")?;
-        let told = stage.lines.len();
-        stage.run(for_us)?;
+    fn tell(&mut self, for_us: u64) -> TestResult<String> {
+        let cluster = self.cluster.as_mut().ok_or("start a cluster first")?;
+        let told = cluster.lines.len();
+        cluster.run(for_us)?;
         let mut output = String::new();
-        for (at, Line { at_us, node, topic, text }) in stage.lines.iter().enumerate().skip(told) {
+        for (at, TraceLine { at_us, node, topic, text }) in cluster.lines.iter().enumerate().skip(told) {
             let name = match topic {
                 Topic::Client | Topic::Fault => None,
                 Topic::Group => Some("elections"),
@@ -168,10 +168,11 @@ impl Script {
                 Topic::Message(kind) => Some(*kind),
             };
             let is_followed = self.followed.is_empty() || self.followed.contains(node);
-            let is_repeat = || stage.lines[..at].iter().any(|line| line.node == *node && line.text == *text);
+            let is_repeat =
+                || cluster.lines[..at].iter().any(|line| line.node == *node && line.text == *text);
             let is_shown = |name| self.shown.iter().any(|shown| shown == name);
             if name.is_none_or(|name| is_followed && is_shown(name) && !is_repeat()) {
-                let delays = (at_us - CURTAIN_US) as f64 / DELAY_US as f64;
+                let delays = (at_us - START_US) as f64 / DELAY_US as f64;
                 writeln!(output, "{delays:>4} {node:?} {}", without_tags(text))?;
             }
         }

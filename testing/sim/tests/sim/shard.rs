@@ -3,34 +3,34 @@
 use skein_data::{Answer, Output};
 use skein_protocol::{Role, Settings};
 
-use crate::stage::{DELAY_US, Outcome, Stage, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, node, settings};
 
 /// Longer than any of the plays.
-const FOR_EVER: u64 = 100_000;
+const FOREVER: u64 = 100_000;
 
 /// One shard, whose replicas go by their letters.
-pub struct Shard(pub Stage, &'static str);
+pub struct Shard(pub TestCluster, &'static str);
 
 impl Shard {
-    pub fn new(replicas: u8) -> Outcome<Self> {
-        Ok(Self(Stage::new(Settings { replicas, ..settings(1) })?, &"abcde"[..replicas.into()]))
+    pub fn new(replicas: u8) -> TestResult<Self> {
+        Ok(Self(TestCluster::new(Settings { replicas, ..settings(1) })?, &"abcde"[..replicas.into()]))
     }
 
-    pub fn run(&mut self, delays: u64) -> Outcome {
+    pub fn run(&mut self, delays: u64) -> TestResult {
         self.0.run(delays * DELAY_US)
     }
 
     /// Loses all that any of `from` sends to any of `to`, until it is mended.
-    pub fn cut(&mut self, from: &str, to: &str) -> Outcome {
+    pub fn cut(&mut self, from: &str, to: &str) -> TestResult {
         for (from, to) in from.chars().flat_map(|from| to.chars().map(move |to| (from, to))) {
-            self.0.world.cut(node(&format!("s0{from}"))?, node(&format!("s0{to}"))?, FOR_EVER * DELAY_US);
+            self.0.world.cut(node(&format!("s0{from}"))?, node(&format!("s0{to}"))?, FOREVER * DELAY_US);
         }
         Ok(())
     }
 
     /// Leaves only the links within each of these groups.
-    pub fn connect(&mut self, groups: &[&str]) -> Outcome {
-        self.0.world.mend();
+    pub fn connect(&mut self, groups: &[&str]) -> TestResult {
+        self.0.world.heal();
         for from in self.1.chars() {
             let is_near = |to| groups.iter().any(|group| group.contains(from) && group.contains(to));
             self.cut(&from.to_string(), &self.1.replace(is_near, ""))?;
@@ -38,9 +38,9 @@ impl Shard {
         Ok(())
     }
 
-    pub fn restart(&mut self, name: &str, wiped: bool) -> Outcome {
+    pub fn restart(&mut self, name: &str, wiped: bool) -> TestResult {
         if wiped {
-            self.0.world.spoil(node(name)?, 0)
+            self.0.world.truncate_log(node(name)?, 0)
         } else {
             self.0.world.crash(node(name)?, 0)
         }
@@ -48,12 +48,12 @@ impl Shard {
         Ok(())
     }
 
-    pub fn is_recovering(&self, name: &str) -> Outcome<bool> {
+    pub fn is_recovering(&self, name: &str) -> TestResult<bool> {
         Ok(self.0.world.status(node(name)?).ok_or("it is down")?.role == Role::Recovering)
     }
 
     /// Commits a write, and returns the incarnation that its delegate put in its id.
-    pub fn write(&mut self, delegate: &str) -> Outcome<u32> {
+    pub fn write(&mut self, delegate: &str) -> TestResult<u32> {
         let ticket = self.0.ask(delegate, "set x0 a")?;
         self.run(400)?;
         self.0.committed_after_us(ticket)?;
@@ -62,13 +62,13 @@ impl Shard {
         Ok(id.split('/').next().unwrap_or_default().parse()?)
     }
 
-    pub fn find_the_write(&mut self) -> Outcome {
+    pub fn find_the_write(&mut self) -> TestResult {
         self.connect(&["abcde"])?;
         self.run(3_000)?;
         self.read_the_write("s0c")
     }
 
-    pub fn read_the_write(&mut self, delegate: &str) -> Outcome {
+    pub fn read_the_write(&mut self, delegate: &str) -> TestResult {
         let read = self.0.ask(delegate, "get x0")?;
         self.run(400)?;
         match self.0.world.reply(read) {

@@ -3,33 +3,33 @@
 use skein_data::{Answer, Key, Op, Output, Step, Token, TokenUse, Transaction};
 use skein_protocol::{NodeId, Settings};
 
-use crate::stage::{Outcome, Stage, ensure, node, settings};
+use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
 const DAY_MS: i64 = 86_400_000;
 const KEEP_MS: u64 = 4_000;
 
-struct Shard(Stage);
+struct Shard(TestCluster);
 
 impl Shard {
-    fn new() -> Outcome<Self> {
-        Ok(Self(Stage::new(Settings { keep_tokens_ms: KEEP_MS, ..settings(1) })?))
+    fn new() -> TestResult<Self> {
+        Ok(Self(TestCluster::new(Settings { keep_tokens_ms: KEEP_MS, ..settings(1) })?))
     }
 
     fn now_ms(&self) -> u64 {
         self.0.world.now_us() / 1_000
     }
 
-    fn run(&mut self, for_ms: u64) -> Outcome {
+    fn run(&mut self, for_ms: u64) -> TestResult {
         self.0.run(for_ms * 1_000)
     }
 
-    fn leader(&self) -> Outcome<NodeId> {
+    fn leader(&self) -> TestResult<NodeId> {
         Ok(self.0.world.leader(0).ok_or("nobody leads")?)
     }
 
     /// Stops these replicas for a while, and leaves them time to recover.
-    fn restart(&mut self, names: &[&str], down_ms: u64) -> Outcome {
-        let nodes = names.iter().map(|name| node(name)).collect::<Outcome<Vec<_>>>()?;
+    fn restart(&mut self, names: &[&str], down_ms: u64) -> TestResult {
+        let nodes = names.iter().map(|name| node(name)).collect::<TestResult<Vec<_>>>()?;
         nodes.iter().for_each(|&node| self.0.world.crash(node, 0));
         self.run(down_ms)?;
         nodes.iter().for_each(|&node| self.0.world.start(node));
@@ -41,7 +41,7 @@ impl Shard {
     }
 
     /// Sets a hold, and returns when it should end.
-    fn hold(&mut self, for_ms: u64) -> Outcome<u64> {
+    fn hold(&mut self, for_ms: u64) -> TestResult<u64> {
         let end_ms = self.now_ms() + for_ms;
         let ticket = self.0.ask(&format!("{:?}", self.leader()?), &format!("set seat0 ann for {for_ms}"))?;
         self.run(10)?;
@@ -49,7 +49,7 @@ impl Shard {
     }
 
     /// The hold is there just before `end_ms`, and gone `slack_ms` after.
-    fn expect_end(&mut self, end_ms: u64, slack_ms: u64) -> Outcome {
+    fn expect_end(&mut self, end_ms: u64, slack_ms: u64) -> TestResult {
         for (at_ms, expected) in
             [(end_ms - 20, Output::String("ann".into())), (end_ms + slack_ms, Output::Nil)]
         {
@@ -63,7 +63,7 @@ impl Shard {
     }
 
     /// Counts once under a token, and returns the count, or `None` if the token has expired.
-    fn once(&mut self, token: &str, sent_ms: Option<u64>) -> Outcome<Option<i64>> {
+    fn once(&mut self, token: &str, sent_ms: Option<u64>) -> TestResult<Option<i64>> {
         let token =
             Token { key: Key::token(token.to_owned()), sent_ms, purpose: TokenUse::Once { fingerprint: 1 } };
         let steps = vec![Step { position: 0, key: Key::data("n"), op: Op::Increment(1) }];
@@ -81,8 +81,8 @@ impl Shard {
 }
 
 #[test]
-pub fn a_hold_ends_on_time_whatever_befalls_an_idle_shard() -> Outcome {
-    let faults: [fn(&mut Shard) -> Outcome; 5] = [
+pub fn a_hold_ends_on_time_whatever_befalls_an_idle_shard() -> TestResult {
+    let faults: [fn(&mut Shard) -> TestResult; 5] = [
         |shard| ["s0b", "s0c", "s0a"].iter().try_for_each(|name| shard.restart(&[name], 300)),
         |shard| shard.restart(&["s0a", "s0b"], 3_000),
         |shard| shard.restart(&["s0b", "s0c"], 3_000),
@@ -108,7 +108,7 @@ pub fn a_hold_ends_on_time_whatever_befalls_an_idle_shard() -> Outcome {
 }
 
 #[test]
-pub fn a_power_cut_adds_little_more_than_its_own_length() -> Outcome {
+pub fn a_power_cut_adds_little_more_than_its_own_length() -> TestResult {
     let mut shard = Shard::new()?;
     let end_ms = shard.hold(15_000)?;
     shard.run(9_500)?;
@@ -118,7 +118,7 @@ pub fn a_power_cut_adds_little_more_than_its_own_length() -> Outcome {
 
 /// The others restart and go on from the log, while s0c has counted all through their outage.
 #[test]
-pub fn a_replica_that_kept_counting_alone_ends_no_hold_early() -> Outcome {
+pub fn a_replica_that_kept_counting_alone_ends_no_hold_early() -> TestResult {
     let mut shard = Shard::new()?;
     shard.hold(1)?;
     shard.run(100)?;
@@ -144,7 +144,7 @@ pub fn a_replica_that_kept_counting_alone_ends_no_hold_early() -> Outcome {
 }
 
 #[test]
-pub fn wrong_clocks_shut_out_no_token_once_corrected() -> Outcome {
+pub fn wrong_clocks_shut_out_no_token_once_corrected() -> TestResult {
     for offset_ms in [DAY_MS, -DAY_MS] {
         let mut shard = Shard::new()?;
         shard.run(1_000)?;
@@ -167,7 +167,7 @@ pub fn wrong_clocks_shut_out_no_token_once_corrected() -> Outcome {
 }
 
 #[test]
-fn a_forgotten_token_stays_expired_when_the_clocks_go_back() -> Outcome {
+fn a_forgotten_token_stays_expired_when_the_clocks_go_back() -> TestResult {
     let mut shard = Shard::new()?;
     let sent_ms = shard.now_ms();
     assert_eq!(shard.once("first", Some(sent_ms))?, Some(1));
@@ -181,7 +181,7 @@ fn a_forgotten_token_stays_expired_when_the_clocks_go_back() -> Outcome {
 
 /// The leader runs the transaction at once and logs later times after it, but no follower gets any of that for long.
 #[test]
-fn a_token_is_kept_from_when_its_entry_commits() -> Outcome {
+fn a_token_is_kept_from_when_its_entry_commits() -> TestResult {
     let mut shard = Shard::new()?;
     shard.run(1_000)?;
     let (leader, cut_ms) = (shard.leader()?, 3 * KEEP_MS / 2);
@@ -203,10 +203,10 @@ fn a_token_is_kept_from_when_its_entry_commits() -> Outcome {
 
 /// The same entry commits only after a power cut. The shard's time then starts from the log, and leaps as that is replayed.
 #[test]
-fn a_token_is_kept_from_when_its_entry_commits_after_a_power_cut() -> Outcome {
+fn a_token_is_kept_from_when_its_entry_commits_after_a_power_cut() -> TestResult {
     let mut settings = Settings { keep_tokens_ms: KEEP_MS, ..settings(1) };
     settings.limits.block_bytes = 1;
-    let mut shard = Shard(Stage::new(settings)?);
+    let mut shard = Shard(TestCluster::new(settings)?);
     let leader = shard.leader()?;
     shard.0.world.nodes().filter(|&node| node != leader).for_each(|node| shard.0.world.crash(node, 0));
     for token in ["first", "second", "third", "fourth"] {

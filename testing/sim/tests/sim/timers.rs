@@ -2,9 +2,9 @@
 
 use skein_data::Answer;
 use skein_protocol::{Settings, Ticket};
-use skein_sim::world::{Device, Topic, Weather};
+use skein_sim::world::{Conditions, Device, Topic};
 
-use crate::stage::{Outcome, Stage, ensure, node, settings};
+use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
 const MS: u64 = 1_000;
 
@@ -12,38 +12,38 @@ const MS: u64 = 1_000;
 const IMPATIENCE: [&str; 6] = ["(Doubted", "(Resent", "(Chased", "(Abandoned", "(Retried", "(Campaigned"];
 
 /// Three shards that have had `settling_ms` to measure a network and disks that are this slow.
-fn slowed(delay_us: u64, sync_us: u64, settling_ms: u64) -> Outcome<Stage> {
-    let mut stage = Stage::new(Settings::new(settings(3).slots, 3))?;
-    stage.world.set_weather(Weather::exact(delay_us));
-    stage.world.nodes().for_each(|node| stage.world.slow_down(node, sync_us));
+fn slowed(delay_us: u64, sync_us: u64, settling_ms: u64) -> TestResult<TestCluster> {
+    let mut cluster = TestCluster::new(Settings::new(settings(3).slots, 3))?;
+    cluster.world.set_conditions(Conditions::exact(delay_us));
+    cluster.world.nodes().for_each(|node| cluster.world.slow_down(node, sync_us));
     // Whoever first hears of a leader chases it.
-    stage.ask("s2b", "set y0 a, set y1 a")?;
-    stage.run(settling_ms * MS)?;
-    Ok(stage)
+    cluster.ask("s2b", "set y0 a, set y1 a")?;
+    cluster.run(settling_ms * MS)?;
+    Ok(cluster)
 }
 
 /// Plays pairs of conflicting transactions across two shards, which must all commit with nobody losing patience.
-fn commit_calmly(stage: &mut Stage, apart_us: u64) -> Outcome {
-    stage.lines.clear();
+fn commit_calmly(cluster: &mut TestCluster, apart_us: u64) -> TestResult {
+    cluster.lines.clear();
     let mut tickets = Vec::<Ticket>::new();
     for _ in 0..20 {
-        tickets.push(stage.ask("s2b", "append x0 a, append x1 a")?);
-        tickets.push(stage.ask("s1c", "append x0 b, append x1 b")?);
-        tickets.push(stage.ask("s2c", "get x0")?);
-        stage.run(apart_us)?;
+        tickets.push(cluster.ask("s2b", "append x0 a, append x1 a")?);
+        tickets.push(cluster.ask("s1c", "append x0 b, append x1 b")?);
+        tickets.push(cluster.ask("s2c", "get x0")?);
+        cluster.run(apart_us)?;
     }
-    let impatient = stage
+    let impatient = cluster
         .lines
         .iter()
         .find(|line| line.topic == Topic::Mark && IMPATIENCE.iter().any(|mark| line.text.starts_with(mark)));
     ensure(impatient.is_none(), impatient)?;
-    let mut replies = tickets.into_iter().map(|ticket| stage.world.reply(ticket));
+    let mut replies = tickets.into_iter().map(|ticket| cluster.world.reply(ticket));
     replies.try_for_each(|reply| ensure(matches!(reply, Some(Ok(Answer::Committed(_)))), reply))
 }
 
 /// The network was quick when the cluster started.
 #[test]
-pub fn nobody_loses_patience_on_a_slow_network() -> Outcome {
+pub fn nobody_loses_patience_on_a_slow_network() -> TestResult {
     for delay_us in [1, 3, 5, 20, 40].map(|ms| ms * MS) {
         commit_calmly(&mut slowed(delay_us, 0, 11_000)?, 12 * delay_us)?;
     }
@@ -51,49 +51,49 @@ pub fn nobody_loses_patience_on_a_slow_network() -> Outcome {
 }
 
 #[test]
-pub fn nobody_loses_patience_with_slow_disks() -> Outcome {
+pub fn nobody_loses_patience_with_slow_disks() -> TestResult {
     for sync_us in [4, 6, 12, 20].map(|ms| ms * MS) {
-        let mut stage = slowed(MS, sync_us, 200)?;
+        let mut cluster = slowed(MS, sync_us, 200)?;
         for _ in 0..20 {
-            stage.ask("s0a", "set y0 a")?;
-            stage.ask("s1a", "set y1 a")?;
-            stage.ask("s2a", "set y2 a")?;
-            stage.run(50 * MS)?;
+            cluster.ask("s0a", "set y0 a")?;
+            cluster.ask("s1a", "set y1 a")?;
+            cluster.ask("s2a", "set y2 a")?;
+            cluster.run(50 * MS)?;
         }
-        commit_calmly(&mut stage, 12 * MS + 4 * sync_us)?;
+        commit_calmly(&mut cluster, 12 * MS + 4 * sync_us)?;
     }
     Ok(())
 }
 
 /// How long after sending to a paused leader `s0a` comes to doubt it.
-fn doubt_us(stage: &mut Stage) -> Outcome<u64> {
-    stage.world.introduce_leaders();
-    stage.world.pause(node("s1a")?, 1_000 * MS);
-    let asked_us = stage.world.now_us();
-    stage.ask("s0a", "get x1")?;
-    stage.run_until("s0a", "(Doubted)")?;
-    Ok(stage.world.now_us() - asked_us)
+fn doubt_us(cluster: &mut TestCluster) -> TestResult<u64> {
+    cluster.world.introduce_leaders();
+    cluster.world.pause(node("s1a")?, 1_000 * MS);
+    let asked_us = cluster.world.now_us();
+    cluster.ask("s0a", "get x1")?;
+    cluster.run_until("s0a", "(Doubted)")?;
+    Ok(cluster.world.now_us() - asked_us)
 }
 
 #[test]
-pub fn one_sync_that_hangs_does_not_slow_the_timers() -> Outcome {
+pub fn one_sync_that_hangs_does_not_slow_the_timers() -> TestResult {
     let usual_us = doubt_us(&mut slowed(MS, 0, 1_000)?)?;
-    let mut stage = slowed(MS, 0, 1_000)?;
-    stage.world.stall(node("s0a")?, Device::Log, 500 * MS);
-    stage.ask("s0a", "set x0 a")?;
-    stage.run(501 * MS)?;
-    let after_us = doubt_us(&mut stage)?;
+    let mut cluster = slowed(MS, 0, 1_000)?;
+    cluster.world.stall(node("s0a")?, Device::Log, 500 * MS);
+    cluster.ask("s0a", "set x0 a")?;
+    cluster.run(501 * MS)?;
+    let after_us = doubt_us(&mut cluster)?;
     ensure(after_us <= usual_us + 3 * MS, (usual_us, after_us))
 }
 
 #[test]
-fn an_outage_leaves_the_round_trip_as_it_was() -> Outcome {
+fn an_outage_leaves_the_round_trip_as_it_was() -> TestResult {
     for outage_ms in [90, 900, 20_000] {
-        let (mut stage, alone) = (slowed(3 * MS, 0, 11_000)?, node("s0c")?);
-        stage.world.nodes().for_each(|peer| stage.world.hold(peer, alone, outage_ms * MS));
+        let (mut cluster, alone) = (slowed(3 * MS, 0, 11_000)?, node("s0c")?);
+        cluster.world.nodes().for_each(|peer| cluster.world.hold(peer, alone, outage_ms * MS));
         for _ in 0..(outage_ms + 2_000) / 50 {
-            stage.run(50 * MS)?;
-            let round_trip_us = stage.world.status(alone).ok_or("it is down")?.round_trip_us;
+            cluster.run(50 * MS)?;
+            let round_trip_us = cluster.world.status(alone).ok_or("it is down")?.round_trip_us;
             ensure(round_trip_us == 6 * MS, (outage_ms, round_trip_us))?;
         }
     }

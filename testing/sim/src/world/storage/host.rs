@@ -12,7 +12,7 @@ use skein_protocol::{Checkpoint, NodeId, Prepared, Refusal, Status, Stored, Tick
 use skein_storage::{DataDir, Error, Reader};
 
 /// What a thread of a simulated process asks of the world.
-pub(in crate::world) enum Call {
+pub(in crate::world) enum HostCall {
     /// The log and the store are open.
     Loaded(Box<Started>),
     /// The replica has done the work of a turn, and wants the next at this time.
@@ -40,22 +40,22 @@ pub(in crate::world) struct Started {
 }
 
 /// The calls of all processes, each with its node and its life.
-pub(super) type Calls = Arc<Mutex<Vec<(NodeId, u32, Call)>>>;
+pub(super) type HostCalls = Arc<Mutex<Vec<(NodeId, u32, HostCall)>>>;
 
 pub(super) struct SimHost {
     pub me: NodeId,
-    pub life: u32,
+    pub process_id: u32,
     pub replicas: u8,
     pub started_at: Instant,
-    pub calls: Calls,
+    pub calls: HostCalls,
     pub state: DiskState,
     pub status: Mutex<Option<Status>>,
     pub leads: AtomicBool,
 }
 
 impl SimHost {
-    pub fn call(&self, call: Call) {
-        self.calls.lock().push((self.me, self.life, call));
+    pub fn call(&self, call: HostCall) {
+        self.calls.lock().push((self.me, self.process_id, call));
     }
 }
 
@@ -89,35 +89,35 @@ impl Host for SimHost {
     }
 
     fn post(&self, event: Event) {
-        self.call(Call::Post(event));
+        self.call(HostCall::Post(event));
     }
 
     fn admit(&self, requests: Vec<(Ticket, Prepared)>) {
-        self.call(Call::Admit(requests));
+        self.call(HostCall::Admit(requests));
     }
 
     fn refuse(&self, ticket: Ticket, refusal: Refusal) {
-        self.call(Call::Refuse(ticket, refusal));
+        self.call(HostCall::Refuse(ticket, refusal));
     }
 
     fn end(&self, error: Error) {
-        self.call(Call::Fail(error));
+        self.call(HostCall::Fail(error));
     }
 
     fn end_at_mismatch(&self, description: String) {
-        self.call(Call::Mismatch(description));
+        self.call(HostCall::Mismatch(description));
     }
 
     fn dial(self: Arc<Self>, peer: NodeId, transfer: Transfer) -> io::Result<Box<dyn Stream>> {
         let (answer, answers) = mpsc::channel();
-        self.call(Call::Dial(peer, transfer, answer));
+        self.call(HostCall::Dial(peer, transfer, answer));
         let (wait, pipe) = answers.recv().map_err(io::Error::other)?;
         thread::sleep(wait);
         Ok(Box::new(pipe.ok_or(ErrorKind::NotConnected)?))
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        self.call(Call::Spawn(work));
+        self.call(HostCall::Spawn(work));
     }
 }
 

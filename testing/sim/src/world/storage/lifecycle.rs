@@ -13,9 +13,9 @@ use skein_storage::{DataDir, Error, Loaded};
 
 use super::host::{SimHost, Started};
 use super::volume::data_folder;
-use super::{Call, Opened, Runtime};
-use crate::check::{Invariant, Verdict, ensure};
-use crate::coverage::{Outcome, Sight};
+use super::{HostCall, Opened, Runtime};
+use crate::check::{CheckResult, Invariant, ensure};
+use crate::coverage::{Observation, StorageOutcome};
 use crate::world::{Local, Topic, World};
 
 /// How long a service manager takes to start a process again.
@@ -38,20 +38,20 @@ fn open(host: &Arc<dyn Host>, memory_bytes: u64) -> Result<Started, Error> {
 impl World {
     /// Starts the node's process. It has a replica once it has loaded its disk.
     pub(in crate::world) fn start_process(&mut self, node: NodeId) {
-        let (life, latency_us) = (self.machine(node).life, self.weather.disk_us / 2);
+        let (process_id, latency_us) = (self.machine(node).process_id, self.conditions.disk_us / 2);
         // With no memory a store has no filters, so its runs are compacted soonest.
         let (memory_bytes, uncached) =
-            (self.dice.pick(&[0, 0, 1 << 20]), self.dice.pick(&[0.0, 0.0, 0.3, 1.0]));
+            (self.rng.pick(&[0, 0, 1 << 20]), self.rng.pick(&[0.0, 0.0, 0.3, 1.0]));
         let files = self.volume(node).files.clone();
         files.set_latency(latency_us);
         files.set_fault_rates(FaultRates { uncached, ..files.fault_rates() });
         let (replicas, storage) = (self.settings.replicas, self.storage());
         let threads = storage.simulation.new_process(files);
-        storage.owners.push((node, life));
+        storage.owners.push((node, process_id));
         let (calls, (state, status, leads)) = (storage.calls.clone(), Default::default());
         let host = Arc::new(SimHost {
             me: node,
-            life,
+            process_id,
             replicas,
             started_at: Instant::now(),
             calls,
@@ -63,11 +63,11 @@ impl World {
             Some(Runtime { threads, host: host.clone(), opened: None, is_failing: false });
         self.spawn(node, move || {
             let opened = open(&(host.clone() as _), memory_bytes);
-            host.call(opened.map_or_else(Call::Fail, |started| Call::Loaded(started.into())));
+            host.call(opened.map_or_else(HostCall::Fail, |started| HostCall::Loaded(started.into())));
         });
     }
 
-    pub(super) fn on_loaded(&mut self, node: NodeId, started: Started) -> Verdict {
+    pub(super) fn on_loaded(&mut self, node: NodeId, started: Started) -> CheckResult {
         let Started { stored, checkpoint, dir, disk, prefetcher, reader } = started;
         self.check_log(node, stored)?;
         let (index, volume) = (checkpoint.position.index, self.volume(node));
@@ -80,10 +80,10 @@ impl World {
             "{node:?} starts at checkpoint {index}, not {reported}"
         );
         if is_lost {
-            self.coverage.see(Sight::CheckpointLost);
+            self.coverage.observe(Observation::CheckpointLost);
         }
         let image = (index > 0).then(|| self.image_at(node, &checkpoint)).transpose()?;
-        self.narrate(node, Topic::Disk, || format!("has loaded its disk, at checkpoint {index}"));
+        self.trace(node, Topic::Disk, || format!("has loaded its disk, at checkpoint {index}"));
         self.machine_mut(node).disk.store = image.map(|image| (checkpoint, image));
         let disk = Rc::new(RefCell::new(disk));
         self.runtime(node).opened = Some(Opened { dir, disk, prefetcher, reader, awaited: None });
@@ -93,26 +93,26 @@ impl World {
 
     /// The log must be as its last save left it, or the save that was under way. Only a damaged disk may be given up,
     /// and only a replica that waited for a snapshot may discard its blocks.
-    fn check_log(&mut self, node: NodeId, stored: Stored) -> Verdict {
+    fn check_log(&mut self, node: NodeId, stored: Stored) -> CheckResult {
         let (unfinished, is_damaged) =
             (self.volume(node).unfinished_save.take(), self.volume(node).is_damaged);
         let awaited_snapshot = std::mem::take(&mut self.volume(node).awaits_snapshot);
         let machine = self.machine_mut(node);
         let is_discarded = |hard| awaited_snapshot && stored == Stored { hard, ..Stored::default() };
         if stored == machine.disk.log {
-            unfinished.inspect(|_| self.coverage.see(Sight::SaveLost));
+            unfinished.inspect(|_| self.coverage.observe(Observation::SaveLost));
         } else if is_damaged && stored == Stored::default() {
             (machine.disk.log, machine.suspect) = (stored, true);
             let volume = self.volume(node);
-            (volume.is_damaged, volume.checkpointed) = (volume.goes_on_damaging(), 0);
-            self.coverage.count(Outcome::Quarantined, 1);
+            (volume.is_damaged, volume.checkpointed) = (volume.is_still_corrupting(), 0);
+            self.coverage.count(StorageOutcome::Quarantined, 1);
         } else if is_discarded(machine.disk.log.hard)
             || unfinished.as_ref().is_some_and(|save| is_discarded(save.hard))
         {
             // It is not suspect, so the shard must still bear as many lost disks as before.
             machine.disk.log = stored;
             self.volume(node).checkpointed = 0;
-            self.coverage.count(Outcome::StoreDiscarded, 1);
+            self.coverage.count(StorageOutcome::StoreDiscarded, 1);
         } else {
             unfinished.inspect(|save| machine.write(save));
             let (found, saved) = (&stored, &machine.disk.log);
@@ -130,7 +130,7 @@ impl World {
         Ok(())
     }
 
-    pub(super) fn on_failure(&mut self, node: NodeId, error: Error) -> Verdict {
+    pub(super) fn on_failure(&mut self, node: NodeId, error: Error) -> CheckResult {
         let (is_corrupt, volume) = (matches!(error, Error::Corrupt { .. }), self.volume(node));
         let is_full = matches!(error, Error::DiskFull { .. } | Error::Obsolete);
         let has_cause = volume.is_damaged || volume.fails_writes() || is_full;
@@ -139,14 +139,14 @@ impl World {
             Invariant::Storage,
             "{node:?} has a sound disk, and stops: {error}"
         );
-        self.coverage.count(Outcome::StoreReplaced, matches!(error, Error::Replaced).into());
-        self.narrate(node, Topic::Fault, || format!("stops: {error}"));
+        self.coverage.count(StorageOutcome::StoreReplaced, matches!(error, Error::Replaced).into());
+        self.trace(node, Topic::Fault, || format!("stops: {error}"));
         let Runtime { host, opened, is_failing, .. } = self.runtime(node);
         if !std::mem::replace(is_failing, true) {
             let (host, dir) = (host.clone(), opened.as_ref().map(|opened| opened.dir.clone()));
             self.spawn(node, move || {
                 dir.filter(|_| is_corrupt).inspect(|dir| drop(dir.mark_damaged()));
-                host.call(Call::Exit);
+                host.call(HostCall::Exit);
             });
         }
         Ok(())
@@ -155,20 +155,23 @@ impl World {
     /// The process has ended by itself, and its service manager starts it again.
     pub(super) fn on_exit(&mut self, node: NodeId) {
         let has_started = self.machine(node).process.is_some();
-        self.coverage.count(if has_started { Outcome::StoppedByItself } else { Outcome::FailedToStart }, 1);
+        self.coverage.count(
+            if has_started { StorageOutcome::StoppedByItself } else { StorageOutcome::FailedToStart },
+            1,
+        );
         self.machine_mut(node).last_exit_us = self.now_us;
         self.crash(node, 0);
         if self.replica_on(node) != node {
             return;
         }
-        self.nodes().for_each(|other| self.hint_lost(other, node, self.weather.delay_us));
+        self.nodes().for_each(|other| self.hint_lost(other, node, self.conditions.delay_us));
         let volume = self.volume(node);
         volume.failed_starts += u32::from(!has_started);
         if volume.is_damaged && volume.failed_starts >= FAILED_STARTS {
-            self.coverage.count(Outcome::ReplacedByOperator, 1);
+            self.coverage.count(StorageOutcome::ReplacedByOperator, 1);
             self.swap_disk(node, crate::Disk::default());
         }
-        let after_us = self.dice.pick(&RESTART_US);
+        let after_us = self.rng.pick(&RESTART_US);
         self.schedule(after_us, node, Local::Start);
     }
 
@@ -176,7 +179,7 @@ impl World {
     pub(in crate::world) fn kill_process(&mut self, node: NodeId, unfinished_save: Option<Save>) {
         self.count_storage(node);
         if self.machine_mut(node).runtime.take().is_some() {
-            self.narrate_logs(node);
+            self.trace_logs(node);
             let volume = self.volume(node);
             volume.unfinished_save = unfinished_save.or(volume.unfinished_save.take());
             volume.files.restart();
@@ -191,8 +194,10 @@ impl World {
             coverage.add_tally(volume.files.take_tally());
         }
         if let Some(runtime) = &machines[number].runtime {
-            coverage
-                .count(Outcome::TableRepaired, runtime.host.state.repair.repaired_tables.swap(0, Relaxed));
+            coverage.count(
+                StorageOutcome::TableRepaired,
+                runtime.host.state.repair.repaired_tables.swap(0, Relaxed),
+            );
         }
     }
 

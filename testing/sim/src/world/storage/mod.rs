@@ -22,14 +22,14 @@ use skein_protocol::{Checkpoint, Effect, Index, Message, NodeId, Now, Position, 
 use skein_storage::{DataDir, Reader};
 use tracing::subscriber::DefaultGuard;
 
-pub(super) use self::host::Call;
-use self::host::{Calls, Pipe, SimHost};
+pub(super) use self::host::HostCall;
+use self::host::{HostCalls, Pipe, SimHost};
 use self::logs::Logs;
-pub(crate) use self::volume::{Trouble, Volume};
+pub(crate) use self::volume::{Volume, VolumeFault};
 use super::{Device, Input, Local, Topic, World};
-use crate::check::{Invariant, Verdict, Violation};
-use crate::coverage::{Outcome, Sight};
-use crate::disk::Image;
+use crate::check::{CheckResult, Invariant, Violation};
+use crate::coverage::{Observation, StorageOutcome};
+use crate::disk::StoreImage;
 
 /// As a server's.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(600);
@@ -37,11 +37,11 @@ const DIAL_TIMEOUT: Duration = Duration::from_millis(600);
 /// What a joint simulation adds to the world.
 pub(super) struct Storage {
     simulation: Simulation,
-    calls: Calls,
+    calls: HostCalls,
     /// The node and the life of each process, by its number.
     owners: Vec<(NodeId, u32)>,
     /// What a store holds at each checkpoint that any replica has asked for.
-    images: BTreeMap<(ShardId, Position), Image>,
+    images: BTreeMap<(ShardId, Position), StoreImage>,
     logs: Option<(Logs, DefaultGuard)>,
 }
 
@@ -115,32 +115,33 @@ impl World {
     /// Starts a thread in the node's process.
     fn spawn(&mut self, node: NodeId, work: impl FnOnce() + 'static) {
         self.runtime(node).threads.run(work);
-        self.narrate_logs(node);
+        self.trace_logs(node);
     }
 
-    fn narrate_logs(&mut self, node: NodeId) {
+    fn trace_logs(&mut self, node: NodeId) {
         for line in self.storage().logs.as_ref().map(|(logs, _)| logs.take()).unwrap_or_default() {
-            self.narrate(node, Topic::Disk, || line);
+            self.trace(node, Topic::Disk, || line);
         }
     }
 
     /// Puts what threads have asked for on the agenda. Returns when the next of them runs, if that is before any event.
     pub(super) fn next_thread_us(&mut self) -> Option<u64> {
         let storage = self.storage.as_ref()?;
-        for (node, life, call) in storage.calls.lock().drain(..) {
-            self.agenda.add(self.now_us, super::Event::Local { node, life, what: Local::Call(call) });
+        for (node, process_id, call) in storage.calls.lock().drain(..) {
+            self.event_queue
+                .add(self.now_us, super::Event::Local { node, process_id, what: Local::HostCall(call) });
         }
         storage
             .simulation
             .next_us()
-            .filter(|&at_us| self.agenda.next_us().is_none_or(|next_us| at_us < next_us))
+            .filter(|&at_us| self.event_queue.next_us().is_none_or(|next_us| at_us < next_us))
     }
 
     pub(super) fn run_thread(&mut self) {
         let Storage { simulation, owners, .. } = self.storage();
-        let Some((node, life)) = simulation.run_next().map(|process| owners[process]) else { return };
-        let Some(node) = self.find_life(node, life) else { return };
-        self.narrate_logs(node);
+        let Some((node, process_id)) = simulation.run_next().map(|process| owners[process]) else { return };
+        let Some(node) = self.find_process(node, process_id) else { return };
+        self.trace_logs(node);
         // A server polls for this.
         let Some(opened) = &mut self.runtime(node).opened else { return };
         let Ok(applied) = opened.disk.try_borrow().map(|disk| disk.applied()) else { return };
@@ -149,28 +150,28 @@ impl World {
         }
     }
 
-    pub(super) fn answer_call(&mut self, node: NodeId, call: Call) -> Verdict {
+    pub(super) fn answer_call(&mut self, node: NodeId, call: HostCall) -> CheckResult {
         match call {
-            Call::Loaded(started) => self.on_loaded(node, *started)?,
-            Call::Advanced { alarm_us } => {
+            HostCall::Loaded(started) => self.on_loaded(node, *started)?,
+            HostCall::Advanced { alarm_us } => {
                 self.after_advance(node);
                 self.finish_work(node, alarm_us)?;
             }
-            Call::Post(event) => self.on_disk_event(node, event)?,
-            Call::Admit(requests) => {
+            HostCall::Post(event) => self.on_disk_event(node, event)?,
+            HostCall::Admit(requests) => {
                 let now_us = self.now_us;
                 self.process(node).admission.push(requests, now_us);
-                self.hand_in(node, Input::Admitted)?;
+                self.deliver_input(node, Input::Admitted)?;
             }
-            Call::Refuse(ticket, refusal) => self.carry_out(node, Effect::Reply(ticket, Err(refusal)))?,
-            Call::Dial(peer, transfer, answer) => drop(answer.send(self.connect(node, peer, transfer))),
-            Call::Spawn(work) => self.spawn(node, work),
-            Call::Fail(error) => self.on_failure(node, error)?,
-            Call::Mismatch(description) => {
+            HostCall::Refuse(ticket, refusal) => self.carry_out(node, Effect::Reply(ticket, Err(refusal)))?,
+            HostCall::Dial(peer, transfer, answer) => drop(answer.send(self.connect(node, peer, transfer))),
+            HostCall::Spawn(work) => self.spawn(node, work),
+            HostCall::Fail(error) => self.on_failure(node, error)?,
+            HostCall::Mismatch(description) => {
                 let evidence = format!("{node:?} stops at a mismatch: {description}");
                 return Err(Violation { invariant: Invariant::StableVerdicts, evidence });
             }
-            Call::Exit => self.on_exit(node),
+            HostCall::Exit => self.on_exit(node),
         }
         Ok(())
     }
@@ -188,7 +189,7 @@ impl World {
             *host.status.lock() = Some(replica.status());
             host.leads.store(replica.leads(), Relaxed);
             host.state.space.is_shard_full.store(replica.is_shard_full(), Relaxed);
-            host.call(Call::Advanced { alarm_us });
+            host.call(HostCall::Advanced { alarm_us });
         });
     }
 
@@ -225,7 +226,7 @@ impl World {
     }
 
     /// Gives an effect to the real disk threads and to the model, or gives it back if it is not for a disk.
-    pub(super) fn give_real_disk(&mut self, node: NodeId, effect: Effect) -> Verdict<Option<Effect>> {
+    pub(super) fn give_real_disk(&mut self, node: NodeId, effect: Effect) -> CheckResult<Option<Effect>> {
         match &effect {
             Effect::Save(save) => self.begin_save(node, save.clone())?,
             Effect::Apply { index, deliveries } => self.apply_to_model(node, *index, deliveries)?,
@@ -236,7 +237,7 @@ impl World {
             }
             Effect::FetchSnapshot { from, beyond, .. } => {
                 self.volume(node).awaits_snapshot = true;
-                self.narrate(node, Topic::Group, || format!("asks {from:?} for a snapshot beyond {beyond}"));
+                self.trace(node, Topic::Group, || format!("asks {from:?} for a snapshot beyond {beyond}"));
             }
             // A refusal may come while a turn has the disk.
             Effect::Reply(..) => return Ok(Some(effect)),
@@ -246,7 +247,7 @@ impl World {
     }
 
     /// What a store must hold at `checkpoint`.
-    fn image_at(&mut self, node: NodeId, checkpoint: &Checkpoint) -> Verdict<Image> {
+    fn image_at(&mut self, node: NodeId, checkpoint: &Checkpoint) -> CheckResult<StoreImage> {
         self.storage().images.get(&(node.shard, checkpoint.position)).cloned().ok_or_else(|| Violation {
             invariant: Invariant::Storage,
             evidence: format!(
@@ -256,38 +257,36 @@ impl World {
         })
     }
 
-    fn on_disk_event(&mut self, node: NodeId, event: Event) -> Verdict {
+    fn on_disk_event(&mut self, node: NodeId, event: Event) -> CheckResult {
         self.volume(node).awaits_snapshot &= !matches!(event, Event::Snapshot(_));
         match &event {
             Event::Saved(_) => {
-                return self.finish_save(node).map_or(Ok(()), |input| self.hand_in(node, input));
+                return self.finish_save(node).map_or(Ok(()), |input| self.deliver_input(node, input));
             }
             &Event::Checkpointed(index) => {
                 self.volume(node).checkpointed = index;
-                self.narrate(node, Topic::Disk, || format!("checkpoints at {index}"));
+                self.trace(node, Topic::Disk, || format!("checkpoints at {index}"));
             }
             Event::Snapshot(Some(checkpoint)) => {
                 self.process(node).store = self.image_at(node, checkpoint)?;
                 self.volume(node).checkpointed = checkpoint.position.index;
-                self.coverage.count(Outcome::SnapshotInstalled, 1);
-                self.narrate(node, Topic::Disk, || {
-                    format!("installs a snapshot at {:?}", checkpoint.position)
-                });
+                self.coverage.count(StorageOutcome::SnapshotInstalled, 1);
+                self.trace(node, Topic::Disk, || format!("installs a snapshot at {:?}", checkpoint.position));
             }
-            Event::Snapshot(None) => self.coverage.see(Sight::SnapshotFailed),
+            Event::Snapshot(None) => self.coverage.observe(Observation::SnapshotFailed),
             &Event::DiskFull(is_full) => {
-                self.coverage.count(Outcome::ReserveReleased, is_full.into());
-                self.narrate(node, Topic::Disk, || format!("its disk is full: {is_full}"));
+                self.coverage.count(StorageOutcome::ReserveReleased, is_full.into());
+                self.trace(node, Topic::Disk, || format!("its disk is full: {is_full}"));
             }
             _ => {}
         }
-        self.hand_in(node, Input::Disk(event))
+        self.deliver_input(node, Input::Disk(event))
     }
 
     /// Returns how long it takes `node` to connect to `peer`, and its end of the connection.
     fn connect(&mut self, node: NodeId, peer: NodeId, transfer: Transfer) -> (Duration, Option<Pipe>) {
-        let (from, peer) = (self.replica_on(node), self.answerer(peer, false));
-        let delay = Duration::from_micros(self.weather.delay_us);
+        let (from, peer) = (self.replica_on(node), self.recipient(peer, false));
+        let delay = Duration::from_micros(self.conditions.delay_us);
         if self.machine(peer).process.is_none() {
             return (2 * delay, None);
         }
@@ -297,8 +296,8 @@ impl World {
         {
             return (DIAL_TIMEOUT, None);
         }
-        let breaks = self.dice.percent(self.weather.snapshot_failure_percent);
-        let [own, theirs] = Pipe::pair(delay, if breaks { self.dice.up_to(6) } else { u64::MAX });
+        let breaks = self.rng.percent(self.conditions.snapshot_failure_percent);
+        let [own, theirs] = Pipe::pair(delay, if breaks { self.rng.up_to(6) } else { u64::MAX });
         let runtime = self.runtime(peer);
         let (host, reader) = (runtime.host.clone(), runtime.opened().reader.clone());
         self.spawn(peer, move || {

@@ -28,12 +28,12 @@ pub(crate) struct Volume {
     pub(super) awaits_snapshot: bool,
     /// The starts that have failed in a row.
     pub(super) failed_starts: u32,
-    faults: Vec<(Trouble, u64)>,
+    faults: Vec<(VolumeFault, u64)>,
 }
 
 /// A state that a volume is in for a while.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Trouble {
+pub(crate) enum VolumeFault {
     Hang(Hang),
     Fill(Fill),
     /// Soon a write or a sync fails, and so does every later one of that process.
@@ -67,26 +67,31 @@ impl Volume {
         self.files.has_failed()
     }
 
-    pub(super) fn goes_on_damaging(&self) -> bool {
-        self.faults.iter().any(|(trouble, _)| matches!(trouble, Trouble::LoseWrites | Trouble::FailReads))
+    pub(super) fn is_still_corrupting(&self) -> bool {
+        self.faults
+            .iter()
+            .any(|(volume_fault, _)| matches!(volume_fault, VolumeFault::LoseWrites | VolumeFault::FailReads))
     }
 
     /// Has the files suffer exactly the troubles that last beyond `now_us`.
     fn review(&mut self, now_us: u64) {
         self.faults.retain(|&(_, until_us)| until_us > now_us);
-        let troubles = || self.faults.iter().map(|&(trouble, _)| trouble);
-        let chance =
-            |of: Trouble, chance: f64| if troubles().any(|trouble| trouble == of) { chance } else { 0.0 };
+        let faults = || self.faults.iter().map(|&(volume_fault, _)| volume_fault);
+        let chance = |of: VolumeFault, chance: f64| {
+            if faults().any(|volume_fault| volume_fault == of) { chance } else { 0.0 }
+        };
         self.files.set_fault_rates(FaultRates {
-            crash: chance(Trouble::FailWrites, 0.1),
-            misdirected_in_tables: chance(Trouble::LoseWrites, 0.3),
-            read_error: chance(Trouble::FailReads, 0.2),
+            crash: chance(VolumeFault::FailWrites, 0.1),
+            misdirected_in_tables: chance(VolumeFault::LoseWrites, 0.3),
+            read_error: chance(VolumeFault::FailReads, 0.2),
             ..self.files.fault_rates()
         });
-        let hangs = troubles()
-            .filter_map(|trouble| if let Trouble::Hang(hang) = trouble { Some(hang) } else { None });
+        let hangs =
+            faults().filter_map(
+                |volume_fault| if let VolumeFault::Hang(hang) = volume_fault { Some(hang) } else { None },
+            );
         self.files.set_hang(hangs.max());
-        if !troubles().any(|trouble| matches!(trouble, Trouble::Fill(_))) {
+        if !faults().any(|volume_fault| matches!(volume_fault, VolumeFault::Fill(_))) {
             self.files.set_fill(None);
         }
     }
@@ -109,48 +114,48 @@ impl std::fmt::Debug for Volume {
 
 impl World {
     pub(super) fn volume(&mut self, node: NodeId) -> &mut Volume {
-        let (number, Self { machines, dice, .. }) = (self.number(node), self);
-        machines[number].disk.volume.get_or_insert_with(|| Volume::new(dice.any()))
+        let (number, Self { machines, rng, .. }) = (self.number(node), self);
+        machines[number].disk.volume.get_or_insert_with(|| Volume::new(rng.any()))
     }
 
-    /// Has the node's volume suffer this for a while. `u64::MAX` is until it is [cured](Self::cure).
-    pub(crate) fn trouble(&mut self, node: NodeId, trouble: Trouble, for_us: u64) {
-        self.narrate(node, Topic::Fault, || format!("its disk is in trouble: {trouble:?}"));
+    /// Has the node's volume suffer this for a while. `u64::MAX` is until it is [cured](Self::clear_volume_faults).
+    pub(crate) fn inject_volume_fault(&mut self, node: NodeId, volume_fault: VolumeFault, for_us: u64) {
+        self.trace(node, Topic::Fault, || format!("its disk has a fault: {volume_fault:?}"));
         let (now_us, until_us) = (self.now_us, self.now_us.saturating_add(for_us));
         let volume = self.volume(node);
-        volume.faults.push((trouble, until_us));
-        volume.is_damaged |= volume.goes_on_damaging();
-        if let Trouble::Fill(fill) = trouble {
+        volume.faults.push((volume_fault, until_us));
+        volume.is_damaged |= volume.is_still_corrupting();
+        if let VolumeFault::Fill(fill) = volume_fault {
             volume.files.set_fill(Some(fill));
         }
         volume.review(now_us);
         if until_us < u64::MAX {
-            self.agenda.add(until_us, Event::TroubleEnds);
+            self.event_queue.add(until_us, Event::VolumeFaultEnds);
         }
     }
 
     /// Ends the troubles of the node's volume. Damage stays.
-    pub(crate) fn cure(&mut self, node: NodeId) {
-        self.narrate(node, Topic::Fault, || "its disk is out of trouble".into());
+    pub(crate) fn clear_volume_faults(&mut self, node: NodeId) {
+        self.trace(node, Topic::Fault, || "its disk faults are cleared".into());
         self.volume(node).review(u64::MAX);
     }
 
-    pub(in crate::world) fn review_troubles(&mut self) {
+    pub(in crate::world) fn expire_volume_faults(&mut self) {
         let volumes = self.machines.iter_mut().filter_map(|machine| machine.disk.volume.as_mut());
         volumes.for_each(|volume| volume.review(self.now_us));
     }
 
     /// Flips a bit in one of the node's files, or makes a sector unreadable. Most often it is the newest table.
     pub(crate) fn damage(&mut self, node: NodeId) {
-        let part = if self.dice.percent(10) { "log" } else { "store" };
+        let part = if self.rng.percent(10) { "log" } else { "store" };
         let mut paths = self.volume(node).files.files_in(&data_folder().join(part));
-        if part == "store" && self.dice.percent(95) {
+        if part == "store" && self.rng.percent(95) {
             paths.retain(|path| path.extension().is_some_and(|extension| extension == "table"));
         }
         let Some(last) = paths.len().checked_sub(1) else { return };
-        let age = self.dice.pick(&[0, 2, last]).min(last);
-        let path = &paths[last - self.dice.index(age + 1)];
-        self.narrate(node, Topic::Fault, || format!("{} is damaged", path.display()));
+        let age = self.rng.pick(&[0, 2, last]).min(last);
+        let path = &paths[last - self.rng.index(age + 1)];
+        self.trace(node, Topic::Fault, || format!("{} is damaged", path.display()));
         let volume = self.volume(node);
         volume.is_damaged |= volume.files.rot(path).is_some();
     }

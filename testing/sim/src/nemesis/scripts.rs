@@ -6,7 +6,7 @@
 use skein_data::script::Eval;
 use skein_data::{Blob, Key, Op, Rights, Transaction};
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// Which keys a script is given of each shard that it touches.
 #[derive(Clone, Copy, PartialEq)]
@@ -181,12 +181,12 @@ pub(super) struct Scripts {
 }
 
 impl Scripts {
-    pub fn draw(dice: &mut Dice) -> Self {
-        let mut writers = dice.mix(WRITERS);
-        if dice.percent(10) {
-            writers.push(dice.pick(RARE_WRITERS));
+    pub fn draw(rng: &mut Rng) -> Self {
+        let mut writers = rng.mix(WRITERS);
+        if rng.percent(10) {
+            writers.push(rng.pick(RARE_WRITERS));
         }
-        Self { writers, readers: dice.mix(READERS) }
+        Self { writers, readers: rng.mix(READERS) }
     }
 }
 

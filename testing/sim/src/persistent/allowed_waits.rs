@@ -2,19 +2,19 @@
 
 use skein_protocol::{NodeId, Stall, Waiting};
 
-use super::Trial;
-use crate::coverage::Excuse;
+use super::PersistentPhase;
+use crate::coverage::AllowedWait;
 
-impl Trial<'_> {
+impl PersistentPhase<'_> {
     /// Why the shard may be out of service now, if it may.
-    pub(super) fn excuse(&self) -> Option<Excuse> {
+    pub(super) fn allowed_wait(&self) -> Option<AllowedWait> {
         let mut replicas = self.world.replicas_of(self.shard);
-        let excuses = [
-            (replicas.any(|node| self.waits_for_silent_peer(node)), Excuse::SilentPeer),
-            (self.cannot_readmit(), Excuse::NoReadmission),
-            (self.lacks_disks(), Excuse::TooFewDisks),
+        let allowed_waits = [
+            (replicas.any(|node| self.waits_for_silent_peer(node)), AllowedWait::SilentPeer),
+            (self.cannot_readmit(), AllowedWait::NoReadmission),
+            (self.lacks_disks(), AllowedWait::TooFewDisks),
         ];
-        excuses.into_iter().find_map(|(holds, excuse)| holds.then_some(excuse))
+        allowed_waits.into_iter().find_map(|(holds, allowed_wait)| holds.then_some(allowed_wait))
     }
 
     /// A restarted replica waits for its peers, but not for one that had been silent for 10 s while the shard served. A hung

@@ -6,14 +6,14 @@ use skein_data::{
 use skein_data::{Cost, Deadline, HashOp, JointOp, LifetimeOp, Only, Walk};
 use skein_protocol::{NodeId, Settings};
 
+use super::config::{KEEP_TOKENS_LONG_MS, LOW_COST_LIMIT_BYTES};
 use super::scripts::{self, Scripts, Takes};
-use super::shape::{KEEP_TOKENS_LONG_MS, LOW_COST_LIMIT_BYTES};
 use crate::check::history::Call;
-use crate::dice::Dice;
-use crate::listed::listed;
+use crate::enum_with_all::enum_with_all;
+use crate::rng::Rng;
 use crate::world::World;
 
-listed! {
+enum_with_all! {
     pub(super) enum Kind {
         /// Reads one shard, as a `GET` or a `WATCH` does.
         Read,
@@ -80,29 +80,29 @@ pub(crate) struct Workload {
 }
 
 impl Workload {
-    pub(super) fn draw(staged: &[Kind], world: &World, dice: &mut Dice) -> Self {
+    pub(super) fn draw(required: &[Kind], world: &World, rng: &mut Rng) -> Self {
         let nodes: Vec<_> = world.nodes().collect();
         let shards: Vec<_> =
             (0..world.settings.slots.shards()).map(|s| Keys::of(s, &world.settings)).collect();
         let drawn = Self {
-            mix: draw_mix(dice),
-            delegates: (0..dice.pick(&[1, 2, 4, 8])).map(|_| dice.pick(&nodes)).collect(),
-            used_shards: shards.len() - usize::from(shards.len() > 2 && dice.percent(25)),
+            mix: draw_mix(rng),
+            delegates: (0..rng.pick(&[1, 2, 4, 8])).map(|_| rng.pick(&nodes)).collect(),
+            used_shards: shards.len() - usize::from(shards.len() > 2 && rng.percent(25)),
             shards,
-            used_strings: dice.pick(&[1, 1, 2]),
-            spread_percent: dice.pick(&[20, 50, 90]),
-            counter_percent: dice.pick(&[0, 30, 100]),
-            token_percent: dice.pick(&[0, 0, 30, 90]),
-            counter_base: dice.pick(&[0, 0, 0, i64::MAX - 5, i64::MIN + 5]),
-            scripts: Scripts::draw(dice),
+            used_strings: rng.pick(&[1, 1, 2]),
+            spread_percent: rng.pick(&[20, 50, 90]),
+            counter_percent: rng.pick(&[0, 30, 100]),
+            token_percent: rng.pick(&[0, 0, 30, 90]),
+            counter_base: rng.pick(&[0, 0, 0, i64::MAX - 5, i64::MIN + 5]),
+            scripts: Scripts::draw(rng),
         };
-        if staged.is_empty() {
+        if required.is_empty() {
             return drawn;
         }
-        let counter_percent = if staged.contains(&Kind::Count) { 100 } else { 0 };
+        let counter_percent = if required.contains(&Kind::Count) { 100 } else { 0 };
         let used_shards = drawn.shards.len();
         Self {
-            mix: staged.to_vec(),
+            mix: required.to_vec(),
             used_shards,
             used_strings: 1,
             spread_percent: 60,
@@ -111,8 +111,8 @@ impl Workload {
         }
     }
 
-    pub(super) fn delegate(&self, dice: &mut Dice) -> NodeId {
-        dice.pick(&self.delegates)
+    pub(super) fn delegate(&self, rng: &mut Rng) -> NodeId {
+        rng.pick(&self.delegates)
     }
 
     /// Gives the counters their first value, if that is not 0.
@@ -132,20 +132,17 @@ impl Workload {
     }
 
     /// A request that a shard which serves must commit. It reads or counts some of enough keys to fill a few blocks of a table.
-    pub fn probe(&self, shard: ShardId, writes: bool, dice: &mut Dice) -> Transaction {
-        if writes && dice.percent(15) {
+    pub fn probe(&self, shard: ShardId, writes: bool, rng: &mut Rng) -> Transaction {
+        if writes && rng.percent(15) {
             return self.audit();
         }
-        let key = |dice: &mut Dice| {
-            Key::data(format!("p{}{}", dice.up_to(24), self.shards[usize::from(shard)].tag))
-        };
-        transaction(
-            (0..dice.pick(&[1, 3, 6])).map(|_| (key(dice), if writes { Op::Add(1) } else { Op::Get })),
-        )
+        let key =
+            |rng: &mut Rng| Key::data(format!("p{}{}", rng.up_to(24), self.shards[usize::from(shard)].tag));
+        transaction((0..rng.pick(&[1, 3, 6])).map(|_| (key(rng), if writes { Op::Add(1) } else { Op::Get })))
     }
 
     /// A request of this kind that touches `home`, if the workload does.
-    pub(super) fn request(&self, kind: Kind, home: ShardId, world: &World, dice: &mut Dice) -> Transaction {
+    pub(super) fn request(&self, kind: Kind, home: ShardId, world: &World, rng: &mut Rng) -> Transaction {
         let calls = &world.checkers.history.calls;
         let with_tokens: Vec<_> = calls
             .iter()
@@ -153,8 +150,8 @@ impl Workload {
             .map(|c| &c.transaction)
             .filter(|t| t.token.is_some())
             .collect();
-        if matches!(kind, Kind::Resend | Kind::Outcome) && !with_tokens.is_empty() && dice.percent(80) {
-            return again(dice.pick(&with_tokens).clone(), kind, dice);
+        if matches!(kind, Kind::Resend | Kind::Outcome) && !with_tokens.is_empty() && rng.percent(80) {
+            return again(rng.pick(&with_tokens).clone(), kind, rng);
         }
         let home = usize::from(home) % self.used_shards;
         if kind == Kind::Walk {
@@ -165,35 +162,35 @@ impl Workload {
             );
         }
         let steps = match kind {
-            Kind::Script | Kind::ReadScript => self.script_steps(kind, home, world, dice),
-            _ => self.plain_steps(kind, home, world, dice),
+            Kind::Script | Kind::ReadScript => self.script_steps(kind, home, world, rng),
+            _ => self.plain_steps(kind, home, world, rng),
         };
         let mut request = transaction(steps);
         let reads = matches!(kind, Kind::Read | Kind::ReadSeveral | Kind::ReadScript);
-        if matches!(kind, Kind::Resend | Kind::Outcome) || (!reads && dice.percent(self.token_percent)) {
-            let shard = if dice.percent(80) { home } else { dice.index(self.used_shards) };
+        if matches!(kind, Kind::Resend | Kind::Outcome) || (!reads && rng.percent(self.token_percent)) {
+            let shard = if rng.percent(80) { home } else { rng.index(self.used_shards) };
             // A token without `SENT` may rightly run again once it is forgotten.
-            let dated = world.settings.keep_tokens_ms < KEEP_TOKENS_LONG_MS || dice.percent(30);
+            let dated = world.settings.keep_tokens_ms < KEEP_TOKENS_LONG_MS || rng.percent(30);
             request.token = Some(Token {
                 key: Key::token(format!("t{}{}", calls.len(), self.shards[shard].tag)),
                 // Now and then in microseconds, by mistake.
-                sent_ms: dated.then(|| world.true_wall_us() / if dice.percent(2) { 1 } else { 1_000 }),
+                sent_ms: dated.then(|| world.true_wall_us() / if rng.percent(2) { 1 } else { 1_000 }),
                 purpose: TokenUse::Once { fingerprint: 0 },
             });
         }
         request
     }
 
-    fn plain_steps(&self, kind: Kind, home: usize, world: &World, dice: &mut Dice) -> Vec<(Key, Op)> {
+    fn plain_steps(&self, kind: Kind, home: usize, world: &World, rng: &mut Rng) -> Vec<(Key, Op)> {
         let (calls, mut steps) = (&world.checkers.history.calls, Vec::new());
         for (shard, keys) in self.shards[..self.used_shards].iter().enumerate() {
-            if shard == home || (kind != Kind::Read && dice.percent(self.spread_percent)) {
-                for _ in 0..dice.pick(&[1, 1, 2]) {
-                    let key = self.key(kind, keys, dice);
+            if shard == home || (kind != Kind::Read && rng.percent(self.spread_percent)) {
+                for _ in 0..rng.pick(&[1, 1, 2]) {
+                    let key = self.key(kind, keys, rng);
                     let ops = match kind {
-                        Kind::Limit => self.limit_ops(key == &keys.counter, world, dice),
-                        Kind::Fields => field_ops(calls.len(), dice),
-                        _ => self.ops(kind, key, key == &keys.counter, calls, dice),
+                        Kind::Limit => self.limit_ops(key == &keys.counter, world, rng),
+                        Kind::Fields => field_ops(calls.len(), rng),
+                        _ => self.ops(kind, key, key == &keys.counter, calls, rng),
                     };
                     steps.extend(ops.into_iter().map(|op| (key.clone(), op)));
                 }
@@ -201,52 +198,52 @@ impl Workload {
         }
         if world.settings.limits.max_cost_bytes == LOW_COST_LIMIT_BYTES
             && !matches!(kind, Kind::Read | Kind::ReadSeveral | Kind::Flush | Kind::Joint)
-            && dice.percent(60)
+            && rng.percent(60)
         {
-            let keys = &self.shards[dice.pick(&[home, home, 0])];
+            let keys = &self.shards[rng.pick(&[home, home, 0])];
             steps.retain(|(key, _)| !key.name.ends_with(keys.tag.as_bytes()));
-            steps.extend(keys.near_the_cost_limit(calls.len(), dice));
+            steps.extend(keys.near_the_cost_limit(calls.len(), rng));
         }
         if kind == Kind::Flush {
-            steps.truncate(dice.pick(&[0, 0, 2]));
-            steps.insert(dice.index(steps.len() + 1), (Key::all(), Op::Flush));
+            steps.truncate(rng.pick(&[0, 0, 2]));
+            steps.insert(rng.index(steps.len() + 1), (Key::all(), Op::Flush));
         }
         if kind == Kind::Joint {
-            steps = jointly(steps, calls.len(), dice);
+            steps = jointly(steps, calls.len(), rng);
         }
         steps
     }
 
-    fn script_steps(&self, kind: Kind, home: usize, world: &World, dice: &mut Dice) -> Vec<(Key, Op)> {
-        let mut steps = vec![self.script(kind, home, world, dice)];
-        while dice.percent(15) {
-            let others = match (kind, dice.pick(&[Kind::Script, Kind::Guarded, Kind::Count, Kind::Mixed])) {
-                (_, Kind::Script) => vec![self.script(kind, home, world, dice)],
-                (Kind::ReadScript, _) => self.plain_steps(Kind::Read, home, world, dice),
-                (_, other) => self.plain_steps(other, home, world, dice),
+    fn script_steps(&self, kind: Kind, home: usize, world: &World, rng: &mut Rng) -> Vec<(Key, Op)> {
+        let mut steps = vec![self.script(kind, home, world, rng)];
+        while rng.percent(15) {
+            let others = match (kind, rng.pick(&[Kind::Script, Kind::Guarded, Kind::Count, Kind::Mixed])) {
+                (_, Kind::Script) => vec![self.script(kind, home, world, rng)],
+                (Kind::ReadScript, _) => self.plain_steps(Kind::Read, home, world, rng),
+                (_, other) => self.plain_steps(other, home, world, rng),
             };
-            let at = dice.index(steps.len() + 1);
+            let at = rng.index(steps.len() + 1);
             // No request with a script comes near the cost limit.
             steps.splice(at..at, others.into_iter().filter(|(key, _)| key.name.len() < 100).take(4));
         }
         steps
     }
 
-    fn script(&self, kind: Kind, home: usize, world: &World, dice: &mut Dice) -> (Key, Op) {
+    fn script(&self, kind: Kind, home: usize, world: &World, rng: &mut Rng) -> (Key, Op) {
         let writes = kind == Kind::Script;
-        let (takes, source) = dice.pick(if writes { &self.scripts.writers } else { &self.scripts.readers });
+        let (takes, source) = rng.pick(if writes { &self.scripts.writers } else { &self.scripts.readers });
         // Only scripts of one shard take turns at their leader.
-        let spread_percent = if writes && dice.percent(60) { 0 } else { self.spread_percent };
+        let spread_percent = if writes && rng.percent(60) { 0 } else { self.spread_percent };
         let mut keys = Vec::new();
         for (shard, own) in self.shards[..self.used_shards].iter().enumerate() {
-            if shard == home || dice.percent(spread_percent) {
+            if shard == home || rng.percent(spread_percent) {
                 match takes {
                     Takes::Any => {
-                        keys.extend((0..dice.pick(&[1, 1, 2])).map(|_| self.key(kind, own, dice).clone()))
+                        keys.extend((0..rng.pick(&[1, 1, 2])).map(|_| self.key(kind, own, rng).clone()))
                     }
                     Takes::All => {
                         keys.extend(own.strings.iter().chain([&own.counter]).cloned());
-                        keys.rotate_left(dice.pick(&[0, 0, 1, 2]));
+                        keys.rotate_left(rng.pick(&[0, 0, 1, 2]));
                     }
                     Takes::StringAndCounter => keys.extend([own.strings[0].clone(), own.counter.clone()]),
                     Takes::Hash => keys.push(own.hash.clone()),
@@ -255,31 +252,31 @@ impl Workload {
         }
         let args = [
             format!("{};", world.checkers.history.calls.len()),
-            dice.pick(&[-3, -2, -1, 1, 2, 3]).to_string(),
-            (self.counter_base + (dice.up_to(8) as i64 - 4)).to_string(),
-            lifetime_ms(world, dice).to_string(),
-            dice.pick(&["a", "b", "c", "d", "e", "f", "g"]).repeat(FIELD_NAME_BYTES),
+            rng.pick(&[-3, -2, -1, 1, 2, 3]).to_string(),
+            (self.counter_base + (rng.up_to(8) as i64 - 4)).to_string(),
+            lifetime_ms(world, rng).to_string(),
+            rng.pick(&["a", "b", "c", "d", "e", "f", "g"]).repeat(FIELD_NAME_BYTES),
         ];
-        (Key::data(""), scripts::eval(source, &keys, &args, writes && dice.percent(70)))
+        (Key::data(""), scripts::eval(source, &keys, &args, writes && rng.percent(70)))
     }
 
-    fn key<'a>(&self, kind: Kind, keys: &'a Keys, dice: &mut Dice) -> &'a Key {
+    fn key<'a>(&self, kind: Kind, keys: &'a Keys, rng: &mut Rng) -> &'a Key {
         if kind == Kind::Fields {
             return &keys.hash;
         }
-        let counts = kind == Kind::Count || (kind != Kind::Append && dice.percent(self.counter_percent));
-        if counts { &keys.counter } else { &keys.strings[dice.index(self.used_strings)] }
+        let counts = kind == Kind::Count || (kind != Kind::Append && rng.percent(self.counter_percent));
+        if counts { &keys.counter } else { &keys.strings[rng.index(self.used_strings)] }
     }
 
-    fn limit_ops(&self, counts: bool, world: &World, dice: &mut Dice) -> Vec<Op> {
+    fn limit_ops(&self, counts: bool, world: &World, rng: &mut Rng) -> Vec<Op> {
         let value = if counts {
             self.counter_base.to_string()
         } else {
             format!("{};", world.checkers.history.calls.len())
         };
-        let deadline = Deadline::In(lifetime_ms(world, dice));
+        let deadline = Deadline::In(lifetime_ms(world, rng));
         let set = |condition| LifetimeOp::Set { value: value.into(), condition, deadline: Some(deadline) };
-        let op = match dice.up_to(7) {
+        let op = match rng.up_to(7) {
             0 => LifetimeOp::Persist,
             1 | 2 => LifetimeOp::Limit(deadline, Only::default()),
             3 | 4 => set(Some(Condition::Absent)),
@@ -288,18 +285,18 @@ impl Workload {
         vec![op.into()]
     }
 
-    fn ops(&self, kind: Kind, key: &Key, counts: bool, calls: &[Call], dice: &mut Dice) -> Vec<Op> {
-        let near_base = self.counter_base + (dice.up_to(8) as i64 - 4);
+    fn ops(&self, kind: Kind, key: &Key, counts: bool, calls: &[Call], rng: &mut Rng) -> Vec<Op> {
+        let near_base = self.counter_base + (rng.up_to(8) as i64 - 4);
         let value = Blob::from(if counts { near_base.to_string() } else { format!("{};", calls.len()) });
-        let add = Op::Add(dice.pick(&[-3, -2, -1, 1, 2, 3]));
-        let bound = Op::Require(dice.pick(&[Condition::AtLeast, Condition::AtMost])(near_base));
-        match (kind, dice.up_to(5)) {
+        let add = Op::Add(rng.pick(&[-3, -2, -1, 1, 2, 3]));
+        let bound = Op::Require(rng.pick(&[Condition::AtLeast, Condition::AtMost])(near_base));
+        match (kind, rng.up_to(5)) {
             (Kind::Read | Kind::ReadSeveral, _) => vec![Op::Get, Op::Version],
             (Kind::Write, 0) => vec![Op::Delete],
             (Kind::Write, _) => vec![Op::Set(value)],
             (Kind::Append, _) => vec![Op::Append(value)],
             (Kind::Guarded, roll) => {
-                let guard = Op::Guard(Condition::Unchanged(seen_version(key, calls, dice)));
+                let guard = Op::Guard(Condition::Unchanged(seen_version(key, calls, rng)));
                 if roll < 2 { vec![guard] } else { vec![guard, Op::Set(value)] }
             }
             (Kind::Count, 0) => vec![bound],
@@ -325,24 +322,24 @@ impl Keys {
 
     /// An add to a counter that a few requests in a row share, and that the first of them creates. Half of the adds come with
     /// conditions that hold, and that cost a little more or less than the limit. The counter's name is long, so that it counts.
-    fn near_the_cost_limit(&self, number: usize, dice: &mut Dice) -> Vec<(Key, Op)> {
+    fn near_the_cost_limit(&self, number: usize, rng: &mut Rng) -> Vec<(Key, Op)> {
         let [counter, absent] =
             [format!("{:0600}", number / 4), "z".into()].map(|name| Key::data(name + &self.tag));
         let mut steps = vec![(counter.clone(), Op::Add(1))];
-        if dice.percent(50) {
+        if rng.percent(50) {
             let cost = |key| Cost::of(key, None).total_bytes();
             let most_reads = (LOW_COST_LIMIT_BYTES - cost(&counter)) / cost(&absent);
-            let reads = (most_reads - dice.up_to(8)) as usize;
+            let reads = (most_reads - rng.up_to(8)) as usize;
             steps.extend(std::iter::repeat_n((absent, Op::Require(Condition::Absent)), reads));
-            steps.insert(dice.index(steps.len()), (counter, Op::Require(Condition::AtLeast(0))));
+            steps.insert(rng.index(steps.len()), (counter, Op::Require(Condition::AtLeast(0))));
         }
         steps
     }
 }
 
-fn draw_mix(dice: &mut Dice) -> Vec<Kind> {
+fn draw_mix(rng: &mut Rng) -> Vec<Kind> {
     use Kind::*;
-    let theme: &[Kind] = match dice.up_to(22) {
+    let theme: &[Kind] = match rng.up_to(22) {
         0 | 1 => &[Limit, Limit, Read],
         2 => &[Fields, Fields, ReadFields],
         3 => &[Flush, Write, Read],
@@ -351,21 +348,21 @@ fn draw_mix(dice: &mut Dice) -> Vec<Kind> {
         6 => &[Script, Script, ReadScript, Write],
         7 => &[Script, Script, ReadScript, Count, Append, Resend],
         8 => &[Script, Script, ReadScript, Limit, Fields],
-        _ => return dice.mix(&Kind::ALL[..PLAIN_KINDS]),
+        _ => return rng.mix(&Kind::ALL[..PLAIN_KINDS]),
     };
-    let mut mix = dice.mix(Kind::ALL);
-    mix.extend(theme.repeat(dice.pick(&[2, 8])));
+    let mut mix = rng.mix(Kind::ALL);
+    mix.extend(theme.repeat(rng.pick(&[2, 8])));
     mix
 }
 
 /// From a few message delays to most of a run.
-fn lifetime_ms(world: &World, dice: &mut Dice) -> u64 {
-    (world.settings.timing.heartbeat_us * dice.pick(&[1, 2, 4, 12])).div_ceil(4_000)
+fn lifetime_ms(world: &World, rng: &mut Rng) -> u64 {
+    (world.settings.timing.heartbeat_us * rng.pick(&[1, 2, 4, 12])).div_ceil(4_000)
 }
 
-fn field_ops(number: usize, dice: &mut Dice) -> Vec<Op> {
-    let field = Blob::from(vec![dice.pick(b"abcdefg"); FIELD_NAME_BYTES]);
-    vec![match dice.up_to(19) {
+fn field_ops(number: usize, rng: &mut Rng) -> Vec<Op> {
+    let field = Blob::from(vec![rng.pick(b"abcdefg"); FIELD_NAME_BYTES]);
+    vec![match rng.up_to(19) {
         0 => Op::Delete,
         1 => LifetimeOp::Limit(Deadline::In(20), Only::default()).into(),
         2..=4 => HashOp::Delete(field).into(),
@@ -378,10 +375,10 @@ fn field_ops(number: usize, dice: &mut Dice) -> Vec<Op> {
 }
 
 /// Puts a command that sets all the keys of `steps`, or none, before a few of those.
-fn jointly(mut steps: Vec<(Key, Op)>, number: usize, dice: &mut Dice) -> Vec<(Key, Op)> {
+fn jointly(mut steps: Vec<(Key, Op)>, number: usize, rng: &mut Rng) -> Vec<(Key, Op)> {
     let pairs: Vec<_> = steps.iter().map(|(key, _)| (key.clone(), number.to_string().into())).collect();
-    steps.truncate(dice.pick(&[0, 1]));
-    steps.extend(pairs.iter().filter(|_| dice.percent(50)).map(|(key, _)| (key.clone(), Op::Delete)));
+    steps.truncate(rng.pick(&[0, 1]));
+    steps.extend(pairs.iter().filter(|_| rng.percent(50)).map(|(key, _)| (key.clone(), Op::Delete)));
     JointOp::steps(0, &pairs).chain(steps).collect()
 }
 
@@ -391,14 +388,14 @@ pub(crate) fn transaction(steps: impl IntoIterator<Item = (Key, Op)>) -> Transac
 }
 
 /// Another use of an earlier request's token: a resend, now and then with other commands, or an `OUTCOME`.
-fn again(mut request: Transaction, kind: Kind, dice: &mut Dice) -> Transaction {
+fn again(mut request: Transaction, kind: Kind, rng: &mut Rng) -> Transaction {
     if let Some(token) = &mut request.token {
         if kind == Kind::Outcome {
             token.purpose = TokenUse::Outcome;
             request.steps.clear();
-        } else if token.purpose != TokenUse::Outcome && dice.percent(5) {
+        } else if token.purpose != TokenUse::Outcome && rng.percent(5) {
             token.purpose = TokenUse::Once { fingerprint: 1 };
-        } else if dice.percent(10) {
+        } else if rng.percent(10) {
             scripts::forget_sources(&mut request);
         }
     }
@@ -406,7 +403,7 @@ fn again(mut request: Transaction, kind: Kind, dice: &mut Dice) -> Transaction {
 }
 
 /// A version of `key` that some client has read, most likely the latest.
-fn seen_version(key: &Key, calls: &[Call], dice: &mut Dice) -> Option<Version> {
+fn seen_version(key: &Key, calls: &[Call], rng: &mut Rng) -> Option<Version> {
     let mut seen = calls.iter().rev().filter(|call| call.is_from_client()).filter_map(|call| {
         let Some(Ok(Answer::Committed(outputs))) = &call.reply else { return None };
         outputs.iter().find_map(|(position, output)| match output {
@@ -416,5 +413,5 @@ fn seen_version(key: &Key, calls: &[Call], dice: &mut Dice) -> Option<Version> {
             _ => None,
         })
     });
-    seen.nth(dice.pick(&[0, 0, 0, 1])).flatten()
+    seen.nth(rng.pick(&[0, 0, 0, 1])).flatten()
 }

@@ -3,19 +3,19 @@
 use skein_data::ShardId;
 use skein_protocol::NodeId;
 
-use super::{Deed, Storm};
+use super::{Action, Nemesis};
 use crate::disk::Disk;
 use crate::fault::{DiskFault, Fault};
 use crate::world::{Device, Topic, World};
 
 const HOUR_US: i64 = 3_600_000_000;
 
-impl Storm {
-    pub(super) fn strike(&mut self, fault: Fault, node: NodeId, world: &mut World) {
+impl Nemesis {
+    pub(super) fn inject(&mut self, fault: Fault, node: NodeId, world: &mut World) {
         let leader = world.leader(node.shard).unwrap_or(node);
-        let for_us = self.ticks(&[3, 10, 30, 60, 120]) + self.dice.up_to(10 * self.tick_us);
+        let for_us = self.ticks(&[3, 10, 30, 60, 120]) + self.rng.up_to(10 * self.tick_us);
         self.over_us = self.over_us.max(world.now_us() + for_us);
-        world.narrate(node, Topic::Fault, || format!("FAULT {fault:?} for {for_us} us"));
+        world.trace(node, Topic::Fault, || format!("FAULT {fault:?} for {for_us} us"));
         world.coverage.faults[fault as usize] += 1;
         match fault {
             Fault::Crash => self.crash(node, world),
@@ -32,10 +32,10 @@ impl Storm {
                 world.start(node);
                 self.replace(node, node, for_us, world);
             }
-            Fault::Twin => self.start_twin(node, leader, for_us, world),
+            Fault::Duplicate => self.start_duplicate(node, leader, for_us, world),
             Fault::Stop => {
                 world.leave(node);
-                self.plan(world, for_us, Deed::Strike(Fault::Crash, node));
+                self.plan(world, for_us, Action::Inject(Fault::Crash, node));
             }
             Fault::CrashLeaderAndWipe => {
                 let follower = if node == leader { self.peer(leader, world) } else { node };
@@ -47,79 +47,99 @@ impl Storm {
                 self.plan(
                     world,
                     world.settings.timing.exclusion_us.min(4 * for_us) + 2 * for_us,
-                    Deed::Start(node),
+                    Action::Start(node),
                 );
             }
-            Fault::BackUp => self.plan(world, 0, Deed::BackUp),
+            Fault::BackUp => self.plan(world, 0, Action::BackUp),
             Fault::WipeMajority => self.wipe_majority(node, for_us, world),
             Fault::Vouch => self.vouch(node, world),
             Fault::Pause => world.pause(node, for_us),
             Fault::PauseLeader => {
                 world.pause(leader, for_us);
-                self.alarm_followers(leader, 70, world);
+                self.disconnect_followers(leader, 70, world);
             }
-            Fault::Exile => self.exile(leader, for_us, world),
-            Fault::Seclude => self.seclude(leader, for_us + 4 * world.settings.timing.election_us, world),
-            Fault::Maroon => self.maroon(node, leader, for_us, world),
-            Fault::FalseAlarm => self.alarm_everybody(leader, world),
+            Fault::IsolateLeader => self.isolate_leader(leader, for_us, world),
+            Fault::CutFromShards => {
+                self.cut_from_shards(leader, for_us + 4 * world.settings.timing.election_us, world)
+            }
+            Fault::ReelectInSnapshot => self.reelect_in_snapshot(node, leader, for_us, world),
+            Fault::FalseDisconnect => self.disconnect_everybody(leader, world),
             Fault::HandOver => world.hand_over(leader),
             Fault::ClockJump => {
-                let node = self.dice.pick(&[node, leader]);
-                world.set_clock(node, self.dice.pick(&[-HOUR_US, 0, HOUR_US]));
+                let node = self.rng.pick(&[node, leader]);
+                world.set_clock(node, self.rng.pick(&[-HOUR_US, 0, HOUR_US]));
             }
-            Fault::ShiftStarvation => world.weather.starvation_seed = self.dice.any(),
-            _ => self.strike_devices(fault, node, leader, for_us, world),
+            Fault::ShiftSlowLinks => world.conditions.slow_links_seed = self.rng.any(),
+            _ => self.inject_device_fault(fault, node, leader, for_us, world),
         }
     }
 
-    fn strike_devices(&mut self, fault: Fault, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
+    fn inject_device_fault(
+        &mut self,
+        fault: Fault,
+        node: NodeId,
+        leader: NodeId,
+        for_us: u64,
+        world: &mut World,
+    ) {
         match fault {
             Fault::HangLog => world.stall(node, Device::Log, for_us),
             Fault::FullDisk if world.has_real_storage() => {
-                self.strike_disk(DiskFault::FillGreedily, node, world)
+                self.inject_disk_fault(DiskFault::FillContinuously, node, world)
             }
             Fault::FullDisk => [Device::Log, Device::Checkpointer, Device::SnapshotCopier]
                 .into_iter()
                 .for_each(|device| world.stall(node, device, for_us)),
             Fault::LowSpace => world
                 .replicas_of(node.shard)
-                .skip(self.dice.pick(&[0, 1]))
+                .skip(self.rng.pick(&[0, 1]))
                 .for_each(|node| world.fill_disk(node, for_us)),
             Fault::StallApplier => world.stall(node, Device::Applier, for_us),
             Fault::HangStore => {
-                world.stall(self.dice.pick(&[node, leader]), Device::Checkpointer, 4 * for_us);
+                world.stall(self.rng.pick(&[node, leader]), Device::Checkpointer, 4 * for_us);
                 self.over_us = self.over_us.max(world.now_us() + 4 * for_us);
             }
             Fault::SlowSnapshot => world.stall(node, Device::SnapshotCopier, for_us),
             Fault::EarlyCheckpoint => world.request_checkpoint(node),
-            _ => self.strike_network(fault, node, leader, for_us, world),
+            _ => self.inject_network_fault(fault, node, leader, for_us, world),
         }
     }
 
-    fn strike_network(&mut self, fault: Fault, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
-        let (sides, outward, follower) = (self.dice.any(), self.dice.percent(50), self.peer(leader, world));
+    fn inject_network_fault(
+        &mut self,
+        fault: Fault,
+        node: NodeId,
+        leader: NodeId,
+        for_us: u64,
+        world: &mut World,
+    ) {
+        let (sides, outward, follower) = (self.rng.any(), self.rng.percent(50), self.peer(leader, world));
         let side = |node: NodeId| sides >> (node.shard * 5 + u16::from(node.replica)) & 1;
         let is_severed = |from: NodeId, to: NodeId| match fault {
-            Fault::Depose => from.shard == to.shard && (from == leader || to == leader),
+            Fault::CutFromFollowers => from.shard == to.shard && (from == leader || to == leader),
             Fault::OneWayCut => node == if outward { from } else { to },
             Fault::CutFollower => from == leader && to == follower,
             Fault::Partition => side(from) != side(to),
-            Fault::Muffle => from.shard == node.shard && to.shard != node.shard && (outward || side(to) == 1),
+            Fault::MuteShard => {
+                from.shard == node.shard && to.shard != node.shard && (outward || side(to) == 1)
+            }
             _ => from == node || to == node,
         };
-        let sever = if self.dice.percent(50) { World::cut } else { World::hold };
+        let sever = if self.rng.percent(50) { World::cut } else { World::hold };
         let spell_us = if fault == Fault::Flap { for_us / 4 } else { for_us };
         for from in world.nodes() {
             world.nodes().filter(|&to| is_severed(from, to)).for_each(|to| sever(world, from, to, spell_us));
         }
         match fault {
-            Fault::Depose => self.alarm_followers(leader, 85, world),
-            Fault::Flap if self.dice.percent(70) => self.plan(world, 2 * spell_us, Deed::Strike(fault, node)),
+            Fault::CutFromFollowers => self.disconnect_followers(leader, 85, world),
+            Fault::Flap if self.rng.percent(70) => {
+                self.plan(world, 2 * spell_us, Action::Inject(fault, node))
+            }
             _ => {}
         }
     }
 
-    fn maroon(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
+    fn reelect_in_snapshot(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
         let away_us = 2 * for_us + 2 * world.settings.timing.heartbeat_us;
         world.stall(node, Device::SnapshotCopier, away_us);
         for peer in world.replicas_of(node.shard) {
@@ -130,20 +150,20 @@ impl Storm {
             }
         }
         self.over_us = self.over_us.max(world.now_us() + away_us + 4 * self.tick_us);
-        self.alarm_followers(leader, 100, world);
+        self.disconnect_followers(leader, 100, world);
     }
 
-    fn exile(&mut self, leader: NodeId, for_us: u64, world: &mut World) {
+    fn isolate_leader(&mut self, leader: NodeId, for_us: u64, world: &mut World) {
         for other in world.nodes() {
             let cut_us = if other.shard == leader.shard { 3 * for_us } else { for_us };
             world.cut(leader, other, cut_us);
             world.cut(other, leader, cut_us);
         }
         self.over_us = self.over_us.max(world.now_us() + 3 * for_us);
-        self.alarm_everybody(leader, world);
+        self.disconnect_everybody(leader, world);
     }
 
-    fn seclude(&mut self, leader: NodeId, for_us: u64, world: &mut World) {
+    fn cut_from_shards(&mut self, leader: NodeId, for_us: u64, world: &mut World) {
         for other in world.nodes().filter(|other| other.shard != leader.shard) {
             world.cut(leader, other, for_us);
             world.cut(other, leader, for_us);
@@ -153,33 +173,33 @@ impl Storm {
 
     fn peer(&mut self, node: NodeId, world: &World) -> NodeId {
         let replicas = world.settings.replicas;
-        let step = 1 + self.dice.up_to(replicas.saturating_sub(2).into()) as u8;
+        let step = 1 + self.rng.up_to(replicas.saturating_sub(2).into()) as u8;
         NodeId { replica: (node.replica + step) % replicas, ..node }
     }
 
     /// With this chance, has the followers look for a new leader at once.
-    fn alarm_followers(&mut self, leader: NodeId, percent: u64, world: &mut World) {
-        if self.dice.percent(percent) {
+    fn disconnect_followers(&mut self, leader: NodeId, percent: u64, world: &mut World) {
+        if self.rng.percent(percent) {
             let after_us = self.ticks(&[0, 2, 6]);
             world.replicas_of(leader.shard).for_each(|node| world.hint_lost(node, leader, after_us));
         }
     }
 
-    fn alarm_everybody(&mut self, lost: NodeId, world: &mut World) {
+    fn disconnect_everybody(&mut self, lost: NodeId, world: &mut World) {
         for node in world.nodes() {
-            if self.dice.percent(75) {
-                world.hint_lost(node, lost, self.dice.up_to(2 * self.tick_us));
+            if self.rng.percent(75) {
+                world.hint_lost(node, lost, self.rng.up_to(2 * self.tick_us));
             }
         }
     }
 
     pub(super) fn crash(&mut self, node: NodeId, world: &mut World) {
-        world.crash(node, self.dice.pick(&[0, 50, 100]));
-        if self.dice.percent(50) {
-            self.alarm_everybody(node, world);
+        world.crash(node, self.rng.pick(&[0, 50, 100]));
+        if self.rng.percent(50) {
+            self.disconnect_everybody(node, world);
         }
         let down_us = self.ticks(&[0, 1, 3, 10, 30, 80]);
-        self.plan(world, down_us, Deed::Start(node));
+        self.plan(world, down_us, Action::Start(node));
     }
 
     /// Crashes the node, and gives it another disk if the shard can bear that: a majority's must stay sound.
@@ -193,11 +213,11 @@ impl Storm {
     pub(super) fn can_spare_disk(&self, node: NodeId, world: &World) -> bool {
         let others =
             world.replicas_of(node.shard).filter(|&peer| peer != node && world.machine(peer).has_bad_disk());
-        others.count() < usize::from(world.settings.replicas / 2) && !self.in_operators_hands(node.shard)
+        others.count() < usize::from(world.settings.replicas / 2) && !self.is_operator_working(node.shard)
     }
 
     fn replace(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
-        let node = self.dice.pick(&[node, leader]);
+        let node = self.rng.pick(&[node, leader]);
         if self.can_spare_disk(node, world) {
             let percents = self.plan_overlap(node, for_us, world);
             world.replace(node, percents);
@@ -205,13 +225,13 @@ impl Storm {
     }
 
     /// The first process must have recovered. Otherwise it could prevail, and the checkers would watch the wrong disk.
-    fn start_twin(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
-        let node = self.dice.pick(&[node, leader]);
+    fn start_duplicate(&mut self, node: NodeId, leader: NodeId, for_us: u64, world: &mut World) {
+        let node = self.rng.pick(&[node, leader]);
         let has_recovered = world.machine(node).process.as_ref().is_some_and(|process| process.recovered);
         if has_recovered && self.can_spare_disk(node, world) {
             let percents = self.plan_overlap(node, for_us, world);
             world.duplicate(node, percents);
-            if let Some(copy) = self.backups.get(&node).filter(|_| self.dice.percent(50)) {
+            if let Some(copy) = self.backups.get(&node).filter(|_| self.rng.percent(50)) {
                 world.swap_disk(node, copy.clone());
             }
         }
@@ -219,38 +239,38 @@ impl Storm {
 
     /// Plans the start of the node's new machine and the end of its old one, and returns that one's shares of the traffic.
     fn plan_overlap(&mut self, node: NodeId, for_us: u64, world: &World) -> [u64; 2] {
-        let percents = [self.dice.pick(&[0, 20, 50]), self.dice.pick(&[0, 50, 100])];
-        self.plan(world, 3 * for_us, Deed::Bury(node.shard));
+        let percents = [self.rng.pick(&[0, 20, 50]), self.rng.pick(&[0, 50, 100])];
+        self.plan(world, 3 * for_us, Action::StopPredecessor(node.shard));
         let starts_us = self.ticks(&[0, 0, 3]);
-        self.plan(world, starts_us, Deed::Start(node));
+        self.plan(world, starts_us, Action::Start(node));
         percents
     }
 
-    fn in_operators_hands(&self, shard: ShardId) -> bool {
+    fn is_operator_working(&self, shard: ShardId) -> bool {
         self.operated_shards.contains(&shard)
     }
 
     /// Lets an operator at a shard whose disks are all sound. None of them goes bad by chance after that.
-    fn call_operator(&mut self, shard: ShardId, world: &World) -> bool {
+    fn involve_operator(&mut self, shard: ShardId, world: &World) -> bool {
         let sound = world.replicas_of(shard).all(|node| !world.machine(node).has_bad_disk());
-        let may = sound && world.settings.replicas > 1 && !self.in_operators_hands(shard);
+        let may = sound && world.settings.replicas > 1 && !self.is_operator_working(shard);
         self.operated_shards.extend(may.then_some(shard));
         may
     }
 
     fn wipe_majority(&mut self, node: NodeId, for_us: u64, world: &mut World) {
-        if !self.call_operator(node.shard, world) {
+        if !self.involve_operator(node.shard, world) {
             return;
         }
         let replicas = world.settings.replicas;
-        let spared = self.dice.up_to((replicas / 2).into()) as u8;
+        let spared = self.rng.up_to((replicas / 2).into()) as u8;
         for step in 0..replicas - spared {
             let victim = NodeId { replica: (node.replica + step) % replicas, ..node };
             self.crash(victim, world);
             let disk = world.swap_disk(victim, Disk::default());
             // Only just enough come back, one at a time.
             if spared + step <= replicas / 2 {
-                self.plan(world, for_us * u64::from(1 + step), Deed::RestoreDisk(victim, Box::new(disk)));
+                self.plan(world, for_us * u64::from(1 + step), Action::RestoreDisk(victim, Box::new(disk)));
             }
         }
     }
@@ -264,11 +284,11 @@ impl Storm {
     }
 
     fn vouch(&mut self, node: NodeId, world: &mut World) {
-        if self.call_operator(node.shard, world) {
+        if self.involve_operator(node.shard, world) {
             let (gone, gone_us) = (self.peer(node, world), 3 * world.settings.timing.quorum_us);
             world.crash(gone, 0);
-            self.plan(world, gone_us, Deed::Start(gone));
-            self.plan(world, 2 * gone_us, Deed::SetDiskAside(gone));
+            self.plan(world, gone_us, Action::Start(gone));
+            self.plan(world, 2 * gone_us, Action::SetDiskAside(gone));
             world.crash(node, 0);
             world.start(node);
             world.vouch(node.shard, [gone.replica].into_iter().collect());

@@ -4,21 +4,21 @@ use std::error::Error;
 
 use skein_data::{Answer, Condition, Deadline, Key, LifetimeOp, Op, SlotMap, Step, Token, Transaction};
 use skein_protocol::{NodeId, Settings, Ticket};
-use skein_sim::world::{Line, Weather, World};
+use skein_sim::world::{Conditions, TraceLine, World};
 
-pub type Outcome<T = ()> = Result<T, Box<dyn Error>>;
+pub type TestResult<T = ()> = Result<T, Box<dyn Error>>;
 
 /// One message delay, δ.
 pub const DELAY_US: u64 = 1_000;
 
 /// The cluster has settled down by then. Times in the tests count from here.
-pub const CURTAIN_US: u64 = 100 * DELAY_US;
+pub const START_US: u64 = 100 * DELAY_US;
 
-pub struct Stage {
+pub struct TestCluster {
     pub world: World,
     slots: SlotMap,
     /// All that has happened since the curtain rose.
-    pub lines: Vec<Line>,
+    pub lines: Vec<TraceLine>,
 }
 
 /// The usual settings, but that a leader never waits to fill a block.
@@ -30,12 +30,12 @@ pub fn settings(shards: u16) -> Settings {
 }
 
 /// Fails with what was `found`, unless it is right. Unlike an assertion, this can show that a planted bug is caught.
-pub fn ensure(is_right: bool, found: impl std::fmt::Debug) -> Outcome {
+pub fn ensure(is_right: bool, found: impl std::fmt::Debug) -> TestResult {
     if is_right { Ok(()) } else { Err(format!("found {found:?}").into()) }
 }
 
 /// Reads a name such as `s1b`.
-pub fn node(name: &str) -> Outcome<NodeId> {
+pub fn node(name: &str) -> TestResult<NodeId> {
     match name.as_bytes() {
         [b's', shard @ b'0'..=b'9', replica @ b'a'..=b'e'] => {
             Ok(NodeId { shard: (shard - b'0').into(), replica: replica - b'a' })
@@ -44,25 +44,25 @@ pub fn node(name: &str) -> Outcome<NodeId> {
     }
 }
 
-impl Stage {
-    pub fn new(settings: Settings) -> Outcome<Self> {
+impl TestCluster {
+    pub fn new(settings: Settings) -> TestResult<Self> {
         let slots = settings.slots;
-        let mut world = World::new(settings, Weather::exact(DELAY_US), 0, 0);
-        world.run_until(CURTAIN_US)?;
+        let mut world = World::new(settings, Conditions::exact(DELAY_US), 0, 0);
+        world.run_until(START_US)?;
         world.introduce_leaders();
-        world.run_until(CURTAIN_US)?;
-        world.take_lines();
+        world.run_until(START_US)?;
+        world.take_trace();
         Ok(Self { world, slots, lines: Vec::new() })
     }
 
-    pub fn run(&mut self, for_us: u64) -> Outcome {
+    pub fn run(&mut self, for_us: u64) -> TestResult {
         self.world.run_until(self.world.now_us() + for_us)?;
-        self.lines.extend(self.world.take_lines());
+        self.lines.extend(self.world.take_trace());
         Ok(())
     }
 
     /// Runs until `name` has done or heard something that contains `text`.
-    pub fn run_until(&mut self, name: &str, text: &str) -> Outcome {
+    pub fn run_until(&mut self, name: &str, text: &str) -> TestResult {
         let (node, seen) = (node(name)?, self.lines.len());
         for _ in 0..3_000 {
             self.run(DELAY_US)?;
@@ -74,18 +74,18 @@ impl Stage {
     }
 
     /// Submits steps such as `require n0 >= 2, add n0 -2, set x1 a`. A key's last digit is its shard.
-    pub fn ask(&mut self, delegate: &str, text: &str) -> Outcome<Ticket> {
+    pub fn ask(&mut self, delegate: &str, text: &str) -> TestResult<Ticket> {
         self.ask_under(None, delegate, text)
     }
 
     /// The same under a token, and perhaps without steps.
-    pub fn ask_under(&mut self, token: Option<Token>, delegate: &str, text: &str) -> Outcome<Ticket> {
+    pub fn ask_under(&mut self, token: Option<Token>, delegate: &str, text: &str) -> TestResult<Ticket> {
         let steps = text.split_terminator(", ").zip(0..).map(|(step, position)| self.step(step, position));
-        let transaction = Transaction { steps: steps.collect::<Outcome<_>>()?, token };
+        let transaction = Transaction { steps: steps.collect::<TestResult<_>>()?, token };
         Ok(self.world.submit(node(delegate)?, transaction).ok_or("the delegate is down")?)
     }
 
-    fn step(&self, text: &str, position: u32) -> Outcome<Step> {
+    fn step(&self, text: &str, position: u32) -> TestResult<Step> {
         let (name, op) = match text.split(' ').collect::<Vec<_>>()[..] {
             ["get", name] => (name, Op::Get),
             ["set", name, value] => (name, Op::Set(value.to_owned().into())),
@@ -105,14 +105,14 @@ impl Stage {
     }
 
     /// Submits a script with these keys.
-    pub fn eval(&mut self, delegate: &str, source: &str, names: &[String]) -> Outcome<Ticket> {
-        let keys: Vec<_> = names.iter().map(|name| self.key(name)).collect::<Outcome<_>>()?;
+    pub fn eval(&mut self, delegate: &str, source: &str, names: &[String]) -> TestResult<Ticket> {
+        let keys: Vec<_> = names.iter().map(|name| self.key(name)).collect::<TestResult<_>>()?;
         let step = Step { position: 0, key: Key::data(""), op: skein_sim::eval(source, &keys, &[], false) };
         let transaction = Transaction { steps: vec![step], token: None };
         Ok(self.world.submit(node(delegate)?, transaction).ok_or("the delegate is down")?)
     }
 
-    fn key(&self, name: &str) -> Outcome<Key> {
+    fn key(&self, name: &str) -> TestResult<Key> {
         let shard: u16 = name[name.len() - 1..].parse()?;
         let mut names = ('a'..='z').map(|tag| format!("{name}{{{tag}}}"));
         let name = names.find(|name| self.slots.shard_of(name.as_bytes()) == shard).ok_or("no such shard")?;
@@ -120,13 +120,14 @@ impl Stage {
     }
 
     /// The first line that begins with `text`, at `node` if one is given.
-    fn find(&self, node: Option<NodeId>, text: &str) -> Outcome<&Line> {
-        let is_it = |line: &&Line| node.is_none_or(|node| node == line.node) && line.text.starts_with(text);
+    fn find(&self, node: Option<NodeId>, text: &str) -> TestResult<&TraceLine> {
+        let is_it =
+            |line: &&TraceLine| node.is_none_or(|node| node == line.node) && line.text.starts_with(text);
         Ok(self.lines.iter().find(is_it).ok_or_else(|| format!("nobody {text}"))?)
     }
 
     /// How long after its asking a request was answered, which must have been with a commit.
-    pub fn committed_after_us(&self, ticket: Ticket) -> Outcome<u64> {
+    pub fn committed_after_us(&self, ticket: Ticket) -> TestResult<u64> {
         match self.world.reply(ticket) {
             Some(Ok(Answer::Committed(_))) => {}
             other => return Err(format!("#{ticket} has got {other:?}").into()),
@@ -135,13 +136,13 @@ impl Stage {
     }
 
     /// How long after its asking `leader` delivered a request's first attempt.
-    pub fn delivered_after_us(&self, ticket: Ticket, leader: &str) -> Outcome<u64> {
+    pub fn delivered_after_us(&self, ticket: Ticket, leader: &str) -> TestResult<u64> {
         let multicast = format!("multicasts #{ticket} as ");
         let id = &self.find(None, &multicast)?.text[multicast.len()..];
         Ok(self.find(Some(node(leader)?), &format!("delivers {id} "))?.at_us - self.asked_us(ticket)?)
     }
 
-    fn asked_us(&self, ticket: Ticket) -> Outcome<u64> {
+    fn asked_us(&self, ticket: Ticket) -> TestResult<u64> {
         Ok(self.find(None, &format!("is asked #{ticket}:"))?.at_us)
     }
 }

@@ -1,11 +1,11 @@
 //! How well the network, the disks and the processors behave in general, apart from any one fault.
 
 use super::Cpu;
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// Delays and chances. The default is a perfect world in which nothing takes any time.
 #[derive(Clone, Debug, Default)]
-pub struct Weather {
+pub struct Conditions {
     pub(crate) cpu: Cpu,
     /// The least that a message takes.
     pub(crate) delay_us: u64,
@@ -33,12 +33,12 @@ pub struct Weather {
     pub(crate) are_clients_impatient: bool,
     /// The kinds of message that are always slow on some links, each with the share of such links. One late
     /// message seldom does harm, for the next makes up for it; a kind that is late throughout does.
-    pub(crate) starved: Vec<(&'static str, u64)>,
+    pub(crate) slow_kinds: Vec<(&'static str, u64)>,
     /// Decides which links those are.
-    pub(crate) starvation_seed: u64,
+    pub(crate) slow_links_seed: u64,
 }
 
-impl Weather {
+impl Conditions {
     /// Every message takes exactly `delay_us`, and nothing else takes any time.
     pub fn exact(delay_us: u64) -> Self {
         Self { delay_us, ..Self::default() }
@@ -55,23 +55,23 @@ impl Weather {
     }
 
     /// The same network and disks on a good day.
-    pub(crate) fn calmed(&self) -> Self {
+    pub(crate) fn without_faults(&self) -> Self {
         Self { cpu: self.cpu, jitter_us: self.jitter_us, disk_us: self.disk_us, ..Self::exact(self.delay_us) }
     }
 
-    pub(super) fn transit_us(&self, link: usize, kind: &'static str, dice: &mut Dice) -> u64 {
-        let is_starved = |(number, &(starved, percent)): (usize, &(&str, u64))| {
-            starved == kind && Dice::new(self.starvation_seed ^ (link * 16 + number) as u64).percent(percent)
+    pub(super) fn transit_us(&self, link: usize, kind: &'static str, rng: &mut Rng) -> u64 {
+        let is_slow = |(number, &(slow_kind, percent)): (usize, &(&str, u64))| {
+            slow_kind == kind && Rng::new(self.slow_links_seed ^ (link * 16 + number) as u64).percent(percent)
         };
-        if self.starved.iter().enumerate().any(is_starved) {
-            return self.straggle_us / 2 + dice.up_to(self.straggle_us / 2);
+        if self.slow_kinds.iter().enumerate().any(is_slow) {
+            return self.straggle_us / 2 + rng.up_to(self.straggle_us / 2);
         }
-        let straggles = dice.percent(self.straggling_messages_percent);
-        self.delay_us + dice.up_to(if straggles { self.straggle_us } else { self.jitter_us })
+        let straggles = rng.percent(self.straggling_messages_percent);
+        self.delay_us + rng.up_to(if straggles { self.straggle_us } else { self.jitter_us })
     }
 
-    pub(super) fn work_us(&self, straggling_percent: u64, dice: &mut Dice) -> u64 {
-        let straggles = dice.percent(straggling_percent);
-        dice.up_to(if straggles { self.straggle_us / 2 } else { self.disk_us })
+    pub(super) fn work_us(&self, straggling_percent: u64, rng: &mut Rng) -> u64 {
+        let straggles = rng.percent(straggling_percent);
+        rng.up_to(if straggles { self.straggle_us / 2 } else { self.disk_us })
     }
 }

@@ -2,11 +2,11 @@
 
 use skein_data::planted::{Bug, plant};
 
+use crate::cluster::{DELAY_US, TestResult, ensure, node};
 use crate::shard::Shard;
-use crate::stage::{DELAY_US, Outcome, ensure, node};
 
 /// Starts a second s0a with an empty disk while the first, which leads, is paused. Then it commits a write with only `holders`.
-fn commit_with_a_twin(shard: &mut Shard, holders: &str) -> Outcome {
+fn commit_with_a_twin(shard: &mut Shard, holders: &str) -> TestResult {
     shard.0.world.pause(node("s0a")?, 2_000 * DELAY_US);
     shard.0.world.duplicate(node("s0a")?, [0, 0]);
     shard.0.world.start(node("s0a")?);
@@ -17,7 +17,7 @@ fn commit_with_a_twin(shard: &mut Shard, holders: &str) -> Outcome {
 }
 
 /// The first process wakes, and makes up a majority with peers that have missed the write.
-fn the_first_process_returns(replicas: u8, holders: &str, others: &str) -> Outcome {
+fn the_first_process_returns(replicas: u8, holders: &str, others: &str) -> TestResult {
     let mut shard = Shard::new(replicas)?;
     // Of five, e never hears the twin.
     shard.connect(&["abcd"])?;
@@ -35,7 +35,7 @@ fn the_first_process_returns(replicas: u8, holders: &str, others: &str) -> Outco
 }
 
 /// The write's other holder loses its disk, and is answered by the first process. Only b's disk tells of the twin.
-fn the_first_process_answers_a_peer_that_has_forgotten_the_twin() -> Outcome {
+fn the_first_process_answers_a_peer_that_has_forgotten_the_twin() -> TestResult {
     let mut shard = Shard::new(3)?;
     commit_with_a_twin(&mut shard, "ac")?;
     shard.0.world.crash(node("s0a")?, 0);
@@ -55,7 +55,7 @@ fn the_first_process_answers_a_peer_that_has_forgotten_the_twin() -> Outcome {
 }
 
 /// The play passes, and fails if epochs are ignored.
-fn needs_epochs(play: impl Fn() -> Outcome) -> Outcome {
+fn needs_epochs(play: impl Fn() -> TestResult) -> TestResult {
     play()?;
     plant(Some(Bug::TwinIsHeeded));
     let outcome = play();
@@ -65,18 +65,18 @@ fn needs_epochs(play: impl Fn() -> Outcome) -> Outcome {
 }
 
 #[test]
-fn a_former_process_makes_no_majority() -> Outcome {
+fn a_former_process_makes_no_majority() -> TestResult {
     needs_epochs(|| the_first_process_returns(3, "ac", "ab"))?;
     needs_epochs(|| the_first_process_returns(5, "acd", "abe"))
 }
 
 #[test]
-fn a_former_process_is_no_witness() -> Outcome {
+fn a_former_process_is_no_witness() -> TestResult {
     needs_epochs(the_first_process_answers_a_peer_that_has_forgotten_the_twin)
 }
 
 #[test]
-fn an_empty_disk_and_a_clock_that_is_behind_do_not_stop_a_restart() -> Outcome {
+fn an_empty_disk_and_a_clock_that_is_behind_do_not_stop_a_restart() -> TestResult {
     let mut shard = Shard::new(3)?;
     shard.0.world.set_clock(node("s0b")?, 3_600_000_000);
     for _ in 0..2 {

@@ -3,11 +3,11 @@
 use skein_data::{MapStore, Records, SLOTS, Walk, Walked, cursor_at};
 use skein_storage::{DataDir, Error, Reader};
 
-use crate::check::{Invariant, Verdict, Violation};
+use crate::check::{CheckResult, Invariant, Violation};
 use crate::world::World;
 
 /// Every real store holds what the model does, its damage is repaired, and its quarantine is cleared.
-pub(crate) fn check_stores(world: &World) -> Verdict {
+pub(crate) fn check_stores(world: &World) -> CheckResult {
     for node in world.nodes().filter(|_| world.has_real_storage()) {
         let model = world.machine(node).process.as_ref().map(|process| process.store.data.clone());
         let found =

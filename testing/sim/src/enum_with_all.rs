@@ -1,7 +1,7 @@
 //! Enums that can be counted and drawn from.
 
 /// Declares an enum of plain names, with a list of them all.
-macro_rules! listed {
+macro_rules! enum_with_all {
     ($(#[$doc:meta])* $vis:vis enum $name:ident { $($(#[$variant_doc:meta])* $variant:ident,)* }) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,4 +12,4 @@ macro_rules! listed {
         }
     };
 }
-pub(crate) use listed;
+pub(crate) use enum_with_all;

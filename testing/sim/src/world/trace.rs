@@ -7,11 +7,11 @@ use skein_protocol::{
 };
 use skein_protocol::{NodeId, Outcome, Refusal, Request, Save, Ticket};
 
-use super::{Moment, World};
+use super::{Trigger, World};
 
 /// One thing that happened at one node.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Line {
+pub struct TraceLine {
     /// The time since the run began.
     pub at_us: u64,
     /// The node.
@@ -22,7 +22,7 @@ pub struct Line {
     pub text: String,
 }
 
-/// What a [`Line`] is about, so that a reader can leave some out.
+/// What a [`TraceLine`] is about, so that a reader can leave some out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Topic {
     /// A request, or its answer.
@@ -56,22 +56,22 @@ impl Topic {
 
 impl World {
     /// Turns narration on, and returns what has been told since the last call.
-    pub fn take_lines(&mut self) -> Vec<Line> {
+    pub fn take_trace(&mut self) -> Vec<TraceLine> {
         self.storage.iter_mut().for_each(|storage| storage.collect_logs());
         self.lines.replace(Vec::new()).unwrap_or_default()
     }
 
-    pub(crate) fn narrate(&mut self, node: NodeId, topic: Topic, text: impl FnOnce() -> String) {
+    pub(crate) fn trace(&mut self, node: NodeId, topic: Topic, text: impl FnOnce() -> String) {
         if let Some(lines) = &mut self.lines {
-            lines.push(Line { at_us: self.now_us, node, topic, text: text() });
+            lines.push(TraceLine { at_us: self.now_us, node, topic, text: text() });
         }
     }
 
     /// Tells of the marks among the moments after the first `known`.
-    pub(super) fn narrate_marks(&mut self, node: NodeId, known: usize) {
-        for at in known..self.moments.len() {
-            if let (_, Moment::Mark(mark)) = self.moments[at] {
-                self.narrate(node, Topic::Mark, || format!("({mark:?})"));
+    pub(super) fn trace_marks(&mut self, node: NodeId, known: usize) {
+        for at in known..self.triggers.len() {
+            if let (_, Trigger::Mark(mark)) = self.triggers[at] {
+                self.trace(node, Topic::Mark, || format!("({mark:?})"));
             }
         }
     }

@@ -3,12 +3,12 @@
 use skein_data::Space;
 use skein_protocol::{NodeId, Role, Status};
 
-use crate::check::{Invariant, Verdict, ensure};
-use crate::disk::Image;
+use crate::check::{CheckResult, Invariant, ensure};
+use crate::disk::StoreImage;
 use crate::world::World;
 
 /// Every request whose node has stayed up is answered.
-pub(crate) fn check_answered(world: &World) -> Verdict {
+pub(crate) fn check_answered(world: &World) -> CheckResult {
     for (ticket, call) in world.checkers.history.calls.iter().enumerate() {
         ensure!(!call.is_awaited(), Invariant::Liveness, "{:?} never answers #{ticket}", call.node);
     }
@@ -16,7 +16,7 @@ pub(crate) fn check_answered(world: &World) -> Verdict {
 }
 
 /// Every shard has a leader, nothing is open, and every replica has applied every decision that concerns it.
-pub(crate) fn check_settled(world: &World) -> Verdict {
+pub(crate) fn check_settled(world: &World) -> CheckResult {
     let checkers = &world.checkers;
     for node in world.nodes() {
         ensure!(
@@ -46,7 +46,7 @@ pub(crate) fn check_settled(world: &World) -> Verdict {
 }
 
 /// The replicas of a settled shard have the same data. They drop old tokens each in its own time.
-pub(crate) fn check_converged(world: &World) -> Verdict {
+pub(crate) fn check_converged(world: &World) -> CheckResult {
     let data = |node| {
         store(world, node)
             .into_iter()
@@ -60,12 +60,12 @@ pub(crate) fn check_converged(world: &World) -> Verdict {
     Ok(())
 }
 
-fn store(world: &World, node: NodeId) -> Option<&Image> {
+fn store(world: &World, node: NodeId) -> Option<&StoreImage> {
     Some(&world.machine(node).process.as_ref()?.store)
 }
 
 /// All that has ended is forgotten, and the log is trimmed.
-pub(crate) fn check_forgotten(world: &World) -> Verdict {
+pub(crate) fn check_forgotten(world: &World) -> CheckResult {
     let limits = &world.settings.limits;
     for (node, status) in world.nodes().filter_map(|node| Some((node, world.status(node)?))) {
         let Status { remembered_transactions: remembered, log_bytes, .. } = status;
@@ -85,7 +85,7 @@ pub(crate) fn check_forgotten(world: &World) -> Verdict {
 }
 
 /// No key with a lifetime is left, for the simulator's lifetimes are short.
-pub(crate) fn check_reaped(world: &World) -> Verdict {
+pub(crate) fn check_reaped(world: &World) -> CheckResult {
     for (node, process) in
         world.nodes().filter_map(|node| Some((node, world.machine(node).process.as_ref()?)))
     {

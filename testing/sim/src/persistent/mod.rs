@@ -1,10 +1,10 @@
 //! The second half of a joint run: a minority of one shard's disks go bad, and stay bad. The shard must serve meanwhile.
 //!
-//! The cluster has settled, and the network is calm. A [`LastingFault`] strikes. Clients write, read or do nothing for a
-//! while. Then comes a [`Provocation`], such as the restart of a sound replica. Whenever a client asks a sound node, it
-//! must get its answer in time, unless the shard is waiting as `docs/promises.md` says that it may ([`excuses`]).
+//! The cluster has settled, and the network is calm. A [`PersistentFault`] strikes. Clients write, read or do nothing for a
+//! while. Then comes a [`FollowUp`], such as the restart of a sound replica. Whenever a client asks a sound node, it
+//! must get its answer in time, unless the shard is waiting as `docs/promises.md` says that it may ([`allowed_waits`]).
 
-mod excuses;
+mod allowed_waits;
 
 use std::collections::BTreeMap;
 
@@ -12,12 +12,12 @@ use skein_data::{Answer, ShardId, Transaction};
 use skein_env::sim::{Fill, Hang};
 use skein_protocol::NodeId;
 
-use crate::check::{Invariant, Verdict, Violation, ensure};
-use crate::coverage::{Excuse, Outcome};
-use crate::dice::Dice;
-use crate::fault::{LastingFault, Provocation};
-use crate::storm::Storm;
-use crate::world::{Topic, Trouble, World};
+use crate::check::{CheckResult, Invariant, Violation, ensure};
+use crate::coverage::{AllowedWait, StorageOutcome};
+use crate::fault::{FollowUp, PersistentFault};
+use crate::nemesis::Nemesis;
+use crate::rng::Rng;
+use crate::world::{Topic, VolumeFault, World};
 
 /// What the disk threads' own timers may add to an outage. A transfer from a hung peer takes 5 s to fail.
 const TRANSFERS_US: u64 = 10_000_000;
@@ -31,10 +31,10 @@ enum Traffic {
     Writes,
 }
 
-struct Trial<'a> {
+struct PersistentPhase<'a> {
     world: &'a mut World,
-    storm: &'a Storm,
-    dice: Dice,
+    nemesis: &'a Nemesis,
+    rng: Rng,
     shard: ShardId,
     /// The replicas with bad disks.
     victims: Vec<NodeId>,
@@ -49,25 +49,25 @@ struct Trial<'a> {
     /// When the shard was last seen to have a leader.
     led_us: u64,
     /// Once the shard is waiting as it is allowed to, nothing more is asked of it.
-    excused: Option<Excuse>,
+    allowed_outage: Option<AllowedWait>,
 }
 
 /// Plays that on one shard, and ends the fault.
-pub(crate) fn play(world: &mut World, storm: &Storm) -> Verdict {
-    let mut dice = Dice::new(world.dice.any());
-    let shard = dice.index(world.settings.slots.shards().into()) as ShardId;
-    let victims = choose_victims(world, shard, &mut dice);
+pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult {
+    let mut rng = Rng::new(world.rng.any());
+    let shard = rng.index(world.settings.slots.shards().into()) as ShardId;
+    let victims = choose_victims(world, shard, &mut rng);
     if victims.is_empty() {
         return Ok(());
     }
-    let (fault, provocation) = (dice.pick(LastingFault::ALL), dice.pick(Provocation::ALL));
-    let traffic = dice.pick(&[Traffic::None, Traffic::Reads, Traffic::Writes, Traffic::Writes]);
-    let plan = format!("{fault:?} at {victims:?}, traffic {traffic:?}, then {provocation:?}");
-    world.narrate(victims[0], Topic::Fault, || format!("LASTING {plan}"));
-    let mut trial = Trial {
+    let (fault, follow_up) = (rng.pick(PersistentFault::ALL), rng.pick(FollowUp::ALL));
+    let traffic = rng.pick(&[Traffic::None, Traffic::Reads, Traffic::Writes, Traffic::Writes]);
+    let plan = format!("{fault:?} at {victims:?}, traffic {traffic:?}, then {follow_up:?}");
+    world.trace(victims[0], Topic::Fault, || format!("PERSISTENT {plan}"));
+    let mut phase = PersistentPhase {
         world,
-        storm,
-        dice,
+        nemesis,
+        rng,
         shard,
         victims,
         dead: None,
@@ -76,54 +76,54 @@ pub(crate) fn play(world: &mut World, storm: &Storm) -> Verdict {
         do_reads_hang: false,
         serving_since_us: 0,
         led_us: 0,
-        excused: None,
+        allowed_outage: None,
     };
-    trial.play(fault, traffic, provocation).map_err(|violation| Violation {
+    phase.play(fault, traffic, follow_up).map_err(|violation| Violation {
         evidence: format!("under {plan}, {}", violation.evidence),
         ..violation
     })?;
-    let Trial { world, victims, dead, .. } = trial;
-    victims.into_iter().for_each(|victim| world.cure(victim));
+    let PersistentPhase { world, victims, dead, .. } = phase;
+    victims.into_iter().for_each(|victim| world.clear_volume_faults(victim));
     dead.into_iter().for_each(|node| world.start(node));
     Ok(())
 }
 
 /// A minority. It begins with the disks that the storm has damaged, for they may hide more.
-fn choose_victims(world: &World, shard: ShardId, dice: &mut Dice) -> Vec<NodeId> {
+fn choose_victims(world: &World, shard: ShardId, rng: &mut Rng) -> Vec<NodeId> {
     let replicas: Vec<_> = world.replicas_of(shard).collect();
     let mut victims: Vec<_> =
         world.replicas_of(shard).filter(|&node| world.machine(node).has_bad_disk()).collect();
     for _ in victims.len()..replicas.len() / 2 {
-        let victim = world.leader(shard).filter(|_| dice.percent(50)).unwrap_or(dice.pick(&replicas));
+        let victim = world.leader(shard).filter(|_| rng.percent(50)).unwrap_or(rng.pick(&replicas));
         victims.extend(Some(victim).filter(|victim| !victims.contains(victim)));
     }
     victims
 }
 
-impl Trial<'_> {
-    fn play(&mut self, fault: LastingFault, traffic: Traffic, provocation: Provocation) -> Verdict {
+impl PersistentPhase<'_> {
+    fn play(&mut self, fault: PersistentFault, traffic: Traffic, follow_up: FollowUp) -> CheckResult {
         self.world.coverage.count(fault, 1);
-        self.world.coverage.count(provocation, 1);
+        self.world.coverage.count(follow_up, 1);
         let (quorum_us, exclusion_us) = (self.world.settings.timing.quorum_us, self.exclusion_us());
 
         // So that there are tables to damage.
         self.serve(Traffic::Writes, quorum_us)?;
-        self.strike(fault)?;
-        let for_us = self.dice.pick(&[0, quorum_us, 4 * quorum_us, 4_000_000, exclusion_us + quorum_us]);
+        self.inject(fault)?;
+        let for_us = self.rng.pick(&[0, quorum_us, 4 * quorum_us, 4_000_000, exclusion_us + quorum_us]);
         self.serve(traffic, for_us)?;
-        self.provoke(provocation)?;
-        let for_us = self.dice.pick(&[quorum_us, 4 * quorum_us]);
+        self.follow_up(follow_up)?;
+        let for_us = self.rng.pick(&[quorum_us, 4 * quorum_us]);
         self.serve(Traffic::Writes, for_us)?;
         self.serve(Traffic::Reads, 0)?;
-        match self.excused {
-            Some(excuse) => self.world.coverage.count(excuse, 1),
-            None => self.world.coverage.count(Outcome::ServedThroughout, 1),
+        match self.allowed_outage {
+            Some(allowed_wait) => self.world.coverage.count(allowed_wait, 1),
+            None => self.world.coverage.count(StorageOutcome::ServedThroughout, 1),
         }
         self.check_stalls()
     }
 
     /// A replica whose disk has hung for long says so, unless its event loop hangs too.
-    fn check_stalls(&self) -> Verdict {
+    fn check_stalls(&self) -> CheckResult {
         let (now_us, quorum_us) = (self.world.now_us(), self.world.settings.timing.quorum_us);
         let has_hung_long = self.hung_us.is_some_and(|at_us| at_us + 6 * quorum_us < now_us);
         for &victim in self.victims.iter().filter(|_| has_hung_long) {
@@ -150,53 +150,59 @@ impl Trial<'_> {
         10 * self.world.settings.timing.quorum_us + TRANSFERS_US + repairs_us + exclusion_us
     }
 
-    fn strike(&mut self, fault: LastingFault) -> Verdict {
-        let trouble = match fault {
-            LastingFault::Full => Trouble::Fill(Fill::Leaving(0)),
-            LastingFault::FullGreedily => Trouble::Fill(Fill::Greedy),
-            LastingFault::HungWrites => Trouble::Hang(Hang::Writes),
-            LastingFault::HungAll => Trouble::Hang(Hang::All),
-            _ => return self.strike_with_damage(fault),
+    fn inject(&mut self, fault: PersistentFault) -> CheckResult {
+        let volume_fault = match fault {
+            PersistentFault::Full => VolumeFault::Fill(Fill::Leaving(0)),
+            PersistentFault::ContinuouslyFull => VolumeFault::Fill(Fill::Greedy),
+            PersistentFault::HungWrites => VolumeFault::Hang(Hang::Writes),
+            PersistentFault::HungAll => VolumeFault::Hang(Hang::All),
+            _ => return self.inject_damage(fault),
         };
-        self.hung_us = matches!(trouble, Trouble::Hang(_)).then_some(self.world.now_us());
-        self.do_reads_hang = fault == LastingFault::HungAll;
-        self.victims.iter().for_each(|&victim| self.world.trouble(victim, trouble, u64::MAX));
+        self.hung_us = matches!(volume_fault, VolumeFault::Hang(_)).then_some(self.world.now_us());
+        self.do_reads_hang = fault == PersistentFault::HungAll;
+        self.victims
+            .iter()
+            .for_each(|&victim| self.world.inject_volume_fault(victim, volume_fault, u64::MAX));
         Ok(())
     }
 
-    fn strike_with_damage(&mut self, fault: LastingFault) -> Verdict {
+    fn inject_damage(&mut self, fault: PersistentFault) -> CheckResult {
         let crashed = match fault {
-            LastingFault::Damage => Vec::new(),
-            LastingFault::PowerCutAndDamage => self.world.replicas_of(self.shard).collect(),
+            PersistentFault::Damage => Vec::new(),
+            PersistentFault::PowerCutAndDamage => self.world.replicas_of(self.shard).collect(),
             _ => self.victims.clone(),
         };
-        if fault == LastingFault::DamageWithPeerDead {
+        if fault == PersistentFault::DamageWithPeerDead {
             self.kill_for_good();
             self.serve(Traffic::Writes, self.exclusion_us())?;
         }
-        if !crashed.is_empty() && self.dice.percent(50) {
-            self.part_checkpoints()?;
+        if !crashed.is_empty() && self.rng.percent(50) {
+            self.diverge_checkpoints()?;
         }
         crashed.iter().for_each(|&node| self.kill(node));
         if matches!(
             fault,
-            LastingFault::CrashAndDamage | LastingFault::DamageAndFull | LastingFault::DamageBeforePeerDies
+            PersistentFault::CrashAndDamage
+                | PersistentFault::DamageAndFull
+                | PersistentFault::DamageBeforePeerDies
         ) {
             // Their peers move on meanwhile, and may no longer have what a repair needs.
-            for _ in 0..self.dice.pick(&[0, 1, 3]) {
+            for _ in 0..self.rng.pick(&[0, 1, 3]) {
                 self.serve(Traffic::Writes, self.world.settings.timing.quorum_us)?;
             }
         }
         for &victim in &self.victims {
-            (0..self.dice.pick(&[1, 2, 6])).for_each(|_| self.world.damage(victim));
+            (0..self.rng.pick(&[1, 2, 6])).for_each(|_| self.world.damage(victim));
         }
-        if fault == LastingFault::DamageAndFull {
-            let trouble = Trouble::Fill(self.dice.pick(&[Fill::Leaving(0), Fill::Greedy]));
-            self.victims.iter().for_each(|&victim| self.world.trouble(victim, trouble, u64::MAX));
+        if fault == PersistentFault::DamageAndFull {
+            let volume_fault = VolumeFault::Fill(self.rng.pick(&[Fill::Leaving(0), Fill::Greedy]));
+            self.victims
+                .iter()
+                .for_each(|&victim| self.world.inject_volume_fault(victim, volume_fault, u64::MAX));
         }
         let started_us = self.world.now_us();
         crashed.iter().for_each(|&node| self.world.start(node));
-        if fault == LastingFault::DamageBeforePeerDies {
+        if fault == PersistentFault::DamageBeforePeerDies {
             // Until they have recovered, and have acked under a new ballot, the peer's death leaves no majority.
             while self.victims.iter().any(|&victim| self.world.machine(victim).last_recovered_us < started_us)
             {
@@ -207,7 +213,7 @@ impl Trial<'_> {
                     "a damaged replica stays out: {}",
                     self.describe()
                 );
-                self.world.run_until(self.world.now_us() + 4 * self.storm.tick_us)?;
+                self.world.run_until(self.world.now_us() + 4 * self.nemesis.tick_us)?;
             }
             self.serve(Traffic::Writes, 0)?;
             self.kill_for_good();
@@ -217,44 +223,44 @@ impl Trial<'_> {
 
     /// Leaves the victims with keys in their newest tables that their replay must read, and that their peers have only as they
     /// were later. No peer can repair those.
-    fn part_checkpoints(&mut self) -> Verdict {
-        let request = self.storm.workload.probe(self.shard, true, &mut self.dice);
+    fn diverge_checkpoints(&mut self) -> CheckResult {
+        let request = self.nemesis.workload.probe(self.shard, true, &mut self.rng);
         for are_victims in [true, false] {
-            self.insist(&request)?;
+            self.submit_until_done(&request)?;
             self.world.run_until(self.world.now_us() + self.world.settings.timing.election_us)?;
             for node in
                 self.world.replicas_of(self.shard).filter(|node| self.victims.contains(node) == are_victims)
             {
                 self.world.request_checkpoint(node);
             }
-            self.world.run_until(self.world.now_us() + 10 * self.storm.tick_us)?;
+            self.world.run_until(self.world.now_us() + 10 * self.nemesis.tick_us)?;
         }
         Ok(())
     }
 
-    fn provoke(&mut self, provocation: Provocation) -> Verdict {
+    fn follow_up(&mut self, follow_up: FollowUp) -> CheckResult {
         let leader = self.world.leader(self.shard);
-        let restarted = match provocation {
-            Provocation::Nothing => return Ok(()),
-            Provocation::HandOver => {
+        let restarted = match follow_up {
+            FollowUp::Nothing => return Ok(()),
+            FollowUp::HandOver => {
                 leader.inspect(|&leader| self.world.hand_over(leader));
                 return Ok(());
             }
-            Provocation::RestartSound => vec![self.sound_replica()],
-            Provocation::RestartLeader => vec![leader.unwrap_or(self.victims[0])],
-            Provocation::RestartVictim => vec![self.victims[0]],
-            Provocation::RestartBoth => {
-                self.provoke(Provocation::RestartVictim)?;
-                let for_us = self.dice.pick(&[0, 1]) * self.exclusion_us();
+            FollowUp::RestartSound => vec![self.sound_replica()],
+            FollowUp::RestartLeader => vec![leader.unwrap_or(self.victims[0])],
+            FollowUp::RestartVictim => vec![self.victims[0]],
+            FollowUp::RestartBoth => {
+                self.follow_up(FollowUp::RestartVictim)?;
+                let for_us = self.rng.pick(&[0, 1]) * self.exclusion_us();
                 self.serve(Traffic::Reads, for_us)?;
                 vec![self.sound_replica()]
             }
-            Provocation::RestartShard => {
+            FollowUp::RestartShard => {
                 self.world.replicas_of(self.shard).filter(|&node| self.dead != Some(node)).collect()
             }
         };
         restarted.iter().for_each(|&node| self.kill(node));
-        let down_us = self.dice.pick(&[0, 10, 60]) * self.storm.tick_us;
+        let down_us = self.rng.pick(&[0, 10, 60]) * self.nemesis.tick_us;
         self.world.run_until(self.world.now_us() + down_us)?;
         restarted.iter().for_each(|&node| self.world.start(node));
         Ok(())
@@ -269,7 +275,7 @@ impl Trial<'_> {
     fn kill(&mut self, node: NodeId) {
         self.killed_us.insert(node, self.killed_since_recovery_us(node).unwrap_or(self.world.now_us()));
         self.world.crash(node, 0);
-        self.world.nodes().for_each(|other| self.world.hint_lost(other, node, self.storm.tick_us));
+        self.world.nodes().for_each(|other| self.world.hint_lost(other, node, self.nemesis.tick_us));
     }
 
     fn is_sound(&self, node: NodeId) -> bool {
@@ -279,19 +285,19 @@ impl Trial<'_> {
     fn sound_replica(&mut self) -> NodeId {
         let is_up = |node: &NodeId| !self.victims.contains(node) && self.dead != Some(*node);
         let sound = Vec::from_iter(self.world.replicas_of(self.shard).filter(is_up));
-        self.dice.pick(&sound)
+        self.rng.pick(&sound)
     }
 
     /// Makes requests one after another, for at least this long. Each must succeed in time.
-    fn serve(&mut self, traffic: Traffic, for_us: u64) -> Verdict {
-        let (until_us, requests) = (self.world.now_us() + for_us, self.dice.pick(&[3, 8, 20]));
+    fn serve(&mut self, traffic: Traffic, for_us: u64) -> CheckResult {
+        let (until_us, requests) = (self.world.now_us() + for_us, self.rng.pick(&[3, 8, 20]));
         loop {
-            if traffic != Traffic::None && self.excused.is_none() {
+            if traffic != Traffic::None && self.allowed_outage.is_none() {
                 let request =
-                    self.storm.workload.probe(self.shard, traffic == Traffic::Writes, &mut self.dice);
-                self.insist(&request)?;
+                    self.nemesis.workload.probe(self.shard, traffic == Traffic::Writes, &mut self.rng);
+                self.submit_until_done(&request)?;
             }
-            if self.excused.is_some() || self.world.now_us() >= until_us {
+            if self.allowed_outage.is_some() || self.world.now_us() >= until_us {
                 return Ok(());
             }
             self.idle(for_us / requests)?;
@@ -299,7 +305,7 @@ impl Trial<'_> {
     }
 
     /// Lets time pass without requests, and takes note of an outage that no client sees.
-    fn idle(&mut self, for_us: u64) -> Verdict {
+    fn idle(&mut self, for_us: u64) -> CheckResult {
         let (until_us, quorum_us) = (self.world.now_us() + for_us, self.world.settings.timing.quorum_us);
         while self.world.now_us() < until_us {
             self.world.run_until(until_us.min(self.world.now_us() + quorum_us / 4))?;
@@ -312,18 +318,18 @@ impl Trial<'_> {
         Ok(())
     }
 
-    fn insist(&mut self, request: &Transaction) -> Verdict {
+    fn submit_until_done(&mut self, request: &Transaction) -> CheckResult {
         let (began_us, retry_us) = (self.world.now_us(), self.world.settings.timing.retry_us);
         let mut patience_us = 0;
         let mut ticket = None;
         loop {
             if ticket.is_none() {
                 let delegates = Vec::from_iter(self.world.nodes().filter(|&node| self.is_sound(node)));
-                ticket = self.world.submit(self.dice.pick(&delegates), request.clone());
+                ticket = self.world.submit(self.rng.pick(&delegates), request.clone());
             }
             let waited_us = self.world.now_us() - began_us;
             self.world
-                .run_until(self.world.now_us() + (waited_us / 8).clamp(self.storm.tick_us, 8 * retry_us))?;
+                .run_until(self.world.now_us() + (waited_us / 8).clamp(self.nemesis.tick_us, 8 * retry_us))?;
             let reply = ticket.and_then(|ticket| self.world.reply(ticket)).cloned();
             if matches!(reply, Some(Ok(Answer::Committed(_)))) {
                 self.led_us = self.world.now_us();
@@ -335,9 +341,9 @@ impl Trial<'_> {
             ticket = ticket.filter(|_| reply.is_none());
             patience_us = self.patience_us().max(patience_us);
             if waited_us >= patience_us {
-                self.excused = self.excuse();
+                self.allowed_outage = self.allowed_wait();
                 ensure!(
-                    self.excused.is_some(),
+                    self.allowed_outage.is_some(),
                     Invariant::Availability,
                     "shard {} does not serve for {} s: {}",
                     self.shard,

@@ -2,51 +2,51 @@
 
 use skein_protocol::{NodeId, Settings};
 
-use crate::stage::{DELAY_US, Outcome, Stage, ensure, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 const WRITES_PER_S: u64 = 100;
 
 /// Writes steadily for `for_s`. Once a second, `slowness_ms` says how slow each replica is to be, given the second and
 /// whether that replica leads. Returns each second in which the lead moved, and where to.
-fn moves(for_s: u64, slowness_ms: impl Fn(u64, u8, bool) -> u64) -> Outcome<Vec<(u64, u8)>> {
+fn moves(for_s: u64, slowness_ms: impl Fn(u64, u8, bool) -> u64) -> TestResult<Vec<(u64, u8)>> {
     let usual = settings(1);
-    let mut stage = Stage::new(Settings { timing: usual.timing.with_own_cores(), ..usual })?;
+    let mut cluster = TestCluster::new(Settings { timing: usual.timing.with_own_cores(), ..usual })?;
     let (mut leader, mut moves) = (node("s0a")?, Vec::new());
     for at_s in 0..for_s {
-        for node in stage.world.nodes() {
-            stage.world.slow_down(node, slowness_ms(at_s, node.replica, node == leader) * 1_000);
+        for node in cluster.world.nodes() {
+            cluster.world.slow_down(node, slowness_ms(at_s, node.replica, node == leader) * 1_000);
         }
         for _ in 0..WRITES_PER_S {
-            stage.ask("s0b", "set x0 a")?;
-            stage.run(1_000 * DELAY_US / WRITES_PER_S)?;
-            if let Some(new @ NodeId { replica, .. }) = stage.world.leader(0).filter(|&new| new != leader) {
+            cluster.ask("s0b", "set x0 a")?;
+            cluster.run(1_000 * DELAY_US / WRITES_PER_S)?;
+            if let Some(new @ NodeId { replica, .. }) = cluster.world.leader(0).filter(|&new| new != leader) {
                 leader = new;
                 moves.push((at_s, replica));
             }
         }
-        stage.lines.clear();
+        cluster.lines.clear();
     }
     Ok(moves)
 }
 
-pub fn the_lead_leaves_a_slow_machine_until_that_is_quick_again() -> Outcome {
+pub fn the_lead_leaves_a_slow_machine_until_that_is_quick_again() -> TestResult {
     let moves = moves(80, |at_s, replica, _| [if at_s < 40 { 5 } else { 0 }, 1, 0][usize::from(replica)])?;
     ensure(matches!(moves[..], [(0, 2), (70..=72, 0)]), moves)
 }
 
-pub fn the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow() -> Outcome {
+pub fn the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow() -> TestResult {
     let moves = moves(28, |_, _, leads| if leads { 5 } else { 0 })?;
     ensure(moves.len() == 2, moves)
 }
 
 #[test]
-fn a_slow_leader_gives_way() -> Outcome {
+fn a_slow_leader_gives_way() -> TestResult {
     the_lead_leaves_a_slow_machine_until_that_is_quick_again()?;
     the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow()
 }
 
 #[test]
-fn one_that_was_slow_only_for_a_moment_can_soon_take_over_again() -> Outcome {
+fn one_that_was_slow_only_for_a_moment_can_soon_take_over_again() -> TestResult {
     let moves = moves(12, |at_s, replica, _| match (at_s, replica) {
         (3..6, 0) | (9.., 1) | (_, 2) => 5,
         _ => 0,
@@ -55,7 +55,7 @@ fn one_that_was_slow_only_for_a_moment_can_soon_take_over_again() -> Outcome {
 }
 
 #[test]
-fn one_that_is_not_much_slower_than_its_followers_stays() -> Outcome {
+fn one_that_is_not_much_slower_than_its_followers_stays() -> TestResult {
     let moves = moves(10, |_, replica, _| if replica == 0 { 5 } else { 3 })?;
     ensure(moves.is_empty(), moves)
 }

@@ -2,11 +2,11 @@
 
 use skein_protocol::{Effect, Event, Evidence, Mark, Message, Request};
 
-use crate::listed::listed;
+use crate::enum_with_all::enum_with_all;
 
-listed! {
+enum_with_all! {
     /// An ordinary step of a replica's.
-    pub(crate) enum Step {
+    pub(crate) enum Milestone {
         Multicast,
         Proposed,
         /// Its disk has taken new blocks, and it is about to ack them.
@@ -27,27 +27,27 @@ listed! {
 
 /// Something that a replica has just done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Moment {
-    Step(Step),
+pub(crate) enum Trigger {
+    Milestone(Milestone),
     /// It has taken a rare branch.
     Mark(Mark),
 }
 
-impl Moment {
+impl Trigger {
     pub fn all() -> impl Iterator<Item = Self> {
-        Step::ALL.iter().copied().map(Self::Step).chain(Mark::ALL.iter().copied().map(Self::Mark))
+        Milestone::ALL.iter().copied().map(Self::Milestone).chain(Mark::ALL.iter().copied().map(Self::Mark))
     }
 
-    /// Its place in [`Moment::all`].
+    /// Its place in [`Trigger::all`].
     pub fn number(self) -> usize {
         match self {
-            Self::Step(step) => step as usize,
-            Self::Mark(mark) => Step::ALL.len() + mark as usize,
+            Self::Milestone(step) => step as usize,
+            Self::Mark(mark) => Milestone::ALL.len() + mark as usize,
         }
     }
 }
 
-impl Step {
+impl Milestone {
     pub(super) fn of(effect: &Effect) -> Option<Self> {
         Some(match effect {
             Effect::Send(_, Message::Evidence(Evidence::Proposal(_))) => Self::Proposed,

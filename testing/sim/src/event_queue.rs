@@ -6,14 +6,14 @@ use std::collections::BinaryHeap;
 use slab::Slab;
 
 /// Gives its items back in the order of their times, and those of one time in the order in which they came.
-pub(crate) struct Agenda<T> {
+pub(crate) struct EventQueue<T> {
     /// The items are large, so only their numbers are sorted.
     order: BinaryHeap<Reverse<(u64, u32, u32)>>,
     items: Slab<T>,
     added: u32,
 }
 
-impl<T> Agenda<T> {
+impl<T> EventQueue<T> {
     pub fn new() -> Self {
         Self { order: BinaryHeap::new(), items: Slab::new(), added: 0 }
     }

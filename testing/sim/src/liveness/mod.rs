@@ -6,8 +6,8 @@ mod stores;
 use skein_data::{Answer, Transaction};
 use skein_protocol::NodeId;
 
-use crate::check::{Invariant, Verdict, ensure};
-use crate::storm::Storm;
+use crate::check::{CheckResult, Invariant, ensure};
+use crate::nemesis::Nemesis;
 use crate::world::{Topic, World};
 
 /// Many times what the longest timer, and the latest straggler, take.
@@ -16,49 +16,51 @@ const PATIENCE_TICKS: u64 = 3_000;
 /// And what the timers of real disk threads may add: after a start the scrub waits 5 s, and so do a repair and a transfer.
 const STORAGE_PATIENCE_US: u64 = 60_000_000;
 
-struct Calm<'a> {
+struct LivenessPhase<'a> {
     world: &'a mut World,
-    storm: &'a Storm,
+    nemesis: &'a Nemesis,
     deadline_us: u64,
 }
 
 /// Lets the cluster heal by itself, and checks what it has come to.
-pub(crate) fn settle(world: &mut World, storm: &Storm) -> Verdict {
-    world.weather = world.weather.calmed();
+pub(crate) fn settle(world: &mut World, nemesis: &Nemesis) -> CheckResult {
+    world.conditions = world.conditions.without_faults();
     let nodes: Vec<_> = world.nodes().collect();
-    let auditor = world.dice.pick(&nodes);
-    world.narrate(auditor, Topic::Fault, || "CALM".into());
+    let auditor = world.rng.pick(&nodes);
+    world.trace(auditor, Topic::Fault, || "LIVENESS PHASE".into());
     let patience_us =
-        PATIENCE_TICKS * storm.tick_us + u64::from(world.has_real_storage()) * STORAGE_PATIENCE_US;
-    let mut calm = Calm { deadline_us: world.now_us() + patience_us, world, storm };
+        PATIENCE_TICKS * nemesis.tick_us + u64::from(world.has_real_storage()) * STORAGE_PATIENCE_US;
+    let mut liveness = LivenessPhase { deadline_us: world.now_us() + patience_us, world, nemesis };
 
     // No new request helps it along until it has finished the old ones.
-    calm.wait_for(|world| {
+    liveness.wait_for(|world| {
         settled::check_answered(world)?;
         settled::check_settled(world)?;
         settled::check_reaped(world)?;
         stores::check_stores(world)
     })?;
-    settled::check_converged(calm.world)?;
-    if let Some(request) = calm.left_in_doubt() {
-        calm.insist(auditor, &request, |_| true)?;
+    settled::check_converged(liveness.world)?;
+    if let Some(request) = liveness.left_in_doubt() {
+        liveness.submit_until_done(auditor, &request, |_| true)?;
     }
-    calm.insist(auditor, &storm.workload.audit(), |answer| matches!(answer, Answer::Committed(_)))?;
+    liveness.submit_until_done(auditor, &nemesis.workload.audit(), |answer| {
+        matches!(answer, Answer::Committed(_))
+    })?;
     // Forgetting takes almost as long to watch as all the rest of a run.
-    if calm.world.dice.percent(25) {
-        calm.wait_for(settled::check_forgotten)?;
+    if liveness.world.rng.percent(25) {
+        liveness.wait_for(settled::check_forgotten)?;
     }
-    calm.world.check_history()
+    liveness.world.check_history()
 }
 
-impl Calm<'_> {
-    fn wait_for(&mut self, check: impl Fn(&World) -> Verdict) -> Verdict {
+impl LivenessPhase<'_> {
+    fn wait_for(&mut self, check: impl Fn(&World) -> CheckResult) -> CheckResult {
         loop {
             match check(self.world) {
                 Err(_) if self.world.now_us() < self.deadline_us => {}
                 verdict => return verdict,
             }
-            self.world.run_until(self.world.now_us() + 4 * self.storm.tick_us)?;
+            self.world.run_until(self.world.now_us() + 4 * self.nemesis.tick_us)?;
         }
     }
 
@@ -68,16 +70,21 @@ impl Calm<'_> {
         let unanswered = calls.filter(|call| !matches!(call.reply, Some(Ok(_))));
         let requests: Vec<_> =
             unanswered.map(|call| &call.transaction).filter(|asked| asked.token.is_some()).collect();
-        (!requests.is_empty()).then(|| self.world.dice.pick(&requests).clone())
+        (!requests.is_empty()).then(|| self.world.rng.pick(&requests).clone())
     }
 
     /// Sends a request to `node` until it gets an answer that will do.
-    fn insist(&mut self, node: NodeId, request: &Transaction, will_do: fn(&Answer) -> bool) -> Verdict {
+    fn submit_until_done(
+        &mut self,
+        node: NodeId,
+        request: &Transaction,
+        is_acceptable: fn(&Answer) -> bool,
+    ) -> CheckResult {
         loop {
             let ticket = self.world.submit(node, request.clone());
             self.wait_for(settled::check_answered)?;
             match ticket.and_then(|ticket| self.world.reply(ticket)) {
-                Some(Ok(answer)) if will_do(answer) => return Ok(()),
+                Some(Ok(answer)) if is_acceptable(answer) => return Ok(()),
                 reply => {
                     let in_time = self.world.now_us() < self.deadline_us;
                     ensure!(in_time, Invariant::Liveness, "{node:?} goes on answering {reply:?}");

@@ -1,0 +1,124 @@
+//! Each seed's own cluster and weather.
+//!
+//! Every duration is a multiple of a **tick**, which is about one message delay. The timers are only a few ticks
+//! long and the limits tiny, so that a run of a few hundred ticks sees what a real cluster sees in a bad year.
+
+use skein_data::SlotMap;
+use skein_data::limits::MAX_COST_BYTES;
+use skein_protocol::{Limits, Order, Settings, Timing};
+
+use crate::rng::Rng;
+use crate::world::{Conditions, Cpu};
+
+const MESSAGE_KINDS: [&str; 10] =
+    ["append", "group", "ack", "proposal", "vote", "outcome", "part", "read", "chase", "forget"];
+
+/// Longer than any run, and shorter than a clock's jump.
+pub(super) const KEEP_TOKENS_LONG_MS: u64 = 50 * 60_000;
+
+/// More than any request costs but those that are made to come near it.
+pub(super) const LOW_COST_LIMIT_BYTES: u64 = 20_000;
+
+pub(super) fn settings(tick_us: u64, rng: &mut Rng) -> Settings {
+    let slots = SlotMap::even(rng.pick(&[1, 2, 2, 2, 2, 2, 3, 3, 3, 4]));
+    let keep_ticks = rng.pick(&[20, 60]);
+    Settings {
+        order: if rng.percent(15) { Order::Total } else { Order::ConflictAware },
+        keep_tokens_ms: if rng.percent(30) { keep_ticks * tick_us / 1_000 } else { KEEP_TOKENS_LONG_MS },
+        reservation_us: rng.pick(&[0, 0, 1, tick_us, 20 * tick_us, 1_000_000]),
+        timing: timing(tick_us, rng),
+        limits: limits(rng),
+        run_scripts: rng.percent(90).then_some(skein_commands::script::rerun),
+        ..Settings::new(slots, rng.pick(&[1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 5]))
+    }
+}
+
+/// With real disks, a tick of this length stands for a cluster that has the timers of a real one.
+pub(super) const USUAL_TIMERS_TICK_US: u64 = 4_000;
+
+pub(super) fn fit_to_real_disks(settings: &mut Settings, tick_us: u64) {
+    let timing = &mut settings.timing;
+    if tick_us == USUAL_TIMERS_TICK_US {
+        *timing = Timing { homing_us: timing.homing_us, ..Timing::default() };
+    }
+    // A run must be able to wait for an exclusion.
+    timing.exclusion_us = timing.exclusion_us.min(7 * timing.quorum_us);
+}
+
+fn timing(tick_us: u64, rng: &mut Rng) -> Timing {
+    let mut ticks = |choices: &[u64]| rng.pick(choices) * tick_us;
+    let heartbeat_us = ticks(&[6, 12, 20]);
+    let election_us = 2 * heartbeat_us + ticks(&[4, 12]);
+    Timing {
+        pace_us: ticks(&[0, 1, 4]) / 2,
+        standby_us: ticks(&[0, 1, 1]),
+        linger_us: 4 * tick_us,
+        heartbeat_us,
+        suspicion_us: heartbeat_us + ticks(&[1, 4]),
+        check_us: ticks(&[0, 4]),
+        noise_half_life_us: ticks(&[20, 200, 10_000]),
+        election_us,
+        quorum_us: election_us + ticks(&[10, 60, 150]),
+        exclusion_us: election_us + ticks(&[0, 10, 40, 10_000]),
+        probe_us: ticks(&[5, 10]),
+        retry_us: ticks(&[6, 12, 30]),
+        patience_us: ticks(&[3, 8, 30]),
+        refuse_us: ticks(&[30, 80, 200]),
+        sweep_us: ticks(&[3, 6]),
+        forget_us: ticks(&[5, 15, 40]),
+        reap_us: 2 * heartbeat_us,
+        homing_us: ticks(&[20, 100, 10_000, 10_000]),
+        starved_us: Some(ticks(&[0, 0, 1]) / 32).filter(|&starved_us| starved_us > 0),
+    }
+}
+
+fn limits(rng: &mut Rng) -> Limits {
+    Limits {
+        requests: rng.pick(&[2, 100, 100, 100]),
+        request_bytes: rng.pick(&[500, 1 << 20, 1 << 20, 1 << 20]),
+        held: 3,
+        least_window: 2,
+        open: rng.pick(&[2, 6, 40, 40]),
+        forget_batch: 4,
+        block_bytes: rng.pick(&[1, 300, 2_000, 2_000]),
+        backlog_bytes: rng.pick(&[400, 2_000, 20_000]),
+        max_cost_bytes: if rng.percent(10) { LOW_COST_LIMIT_BYTES } else { MAX_COST_BYTES },
+        cheap_bytes: rng.pick(&[300, 1_000, 16_000, 16_000]),
+        turn_bytes: rng.pick(&[2_000, 1 << 20, 1 << 20]),
+        expensive_bytes_per_us: rng.pick(&[8, 512]),
+        checkpoint_bytes: rng.pick(&[1, 400, 1_500, 20_000]),
+        retained_bytes: rng.pick(&[0, 500, 20_000]),
+        retained_checkpoints: 8,
+    }
+}
+
+pub(super) fn conditions(tick_us: u64, rng: &mut Rng) -> Conditions {
+    let slow_kinds =
+        (0..rng.pick(&[0, 0, 1, 1, 2, 3])).map(|_| (rng.pick(&MESSAGE_KINDS), rng.pick(&[20, 50])));
+    Conditions {
+        slow_kinds: slow_kinds.collect(),
+        slow_links_seed: rng.any(),
+        delay_us: tick_us / 2,
+        jitter_us: rng.pick(&[0, tick_us, tick_us, tick_us]),
+        disk_us: rng.pick(&[0, tick_us / 4, tick_us]),
+        straggle_us: rng.pick(&[8, 25, 70]) * tick_us,
+        straggling_messages_percent: rng.pick(&[0, 0, 3, 10, 25]),
+        straggling_saves_percent: rng.pick(&[0, 0, 5, 30]),
+        straggling_stores_percent: rng.pick(&[0, 0, 10, 50]),
+        loss_percent: rng.pick(&[0, 0, 0, 2, 12]),
+        repeat_percent: rng.pick(&[0, 0, 3, 15]),
+        give_back_percent: rng.pick(&[0, 0, 30, 100]),
+        snapshot_failure_percent: rng.pick(&[0, 50]),
+        batch_percent: rng.pick(&[0, 0, 20, 80]),
+        cpu: cpu(tick_us, rng),
+        cold_cache_percent: rng.pick(&[0, 0, 30]),
+        sparse_percent: rng.pick(&[0, 50]),
+        are_clients_impatient: rng.percent(25),
+    }
+}
+
+/// At the slowest, a turn that answers one message takes a quarter of a tick.
+fn cpu(tick_us: u64, rng: &mut Rng) -> Cpu {
+    let (slowdown, turn_bytes) = rng.pick(&[(0, 200), (0, 20_000), (2, 200), (20, 20_000)]);
+    Cpu { slowdown: slowdown * tick_us / 1_000, turn_requests: rng.pick(&[1, 100]), turn_bytes }
+}

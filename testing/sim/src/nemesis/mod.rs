@@ -1,0 +1,290 @@
+//! The adversary.
+//!
+//! Each seed draws its own cluster ([`config`]), its own kinds of request ([`workload`]) and its own kinds of fault
+//! ([`faults`]), and leaves most kinds out. Some requests and faults come at random times. The others are **aimed**:
+//! they follow at once when a replica proposes, votes, saves or takes a rare branch, either by chance or as the next
+//! move of a [plot](sequences).
+
+mod config;
+mod disks;
+mod faults;
+mod scripts;
+mod sequences;
+mod workload;
+
+use std::collections::BTreeMap;
+
+use skein_data::ShardId;
+use skein_protocol::NodeId;
+
+pub use self::scripts::eval;
+use self::sequences::{Clocks, FaultSequence, Reaction};
+use self::workload::Kind;
+pub(crate) use self::workload::{Workload, transaction};
+use crate::check::CheckResult;
+use crate::disk::Disk;
+use crate::event_queue::EventQueue;
+use crate::fault::{DiskFault, Fault};
+use crate::rng::Rng;
+use crate::world::{Trigger, World};
+
+/// Late enough for a clock to jump back by an hour.
+const EPOCH_US: u64 = 10_000_000_000;
+
+/// By then a cluster that is left alone has its leaders.
+const BOOT_TICKS: u64 = 16;
+
+/// What nodes store into.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Disks {
+    /// A map, and a list of blocks.
+    Model,
+    /// The real log and store, on simulated file systems.
+    Real,
+}
+
+pub(crate) struct Nemesis {
+    pub tick_us: u64,
+    pub workload: Workload,
+    rng: Rng,
+    event_queue: EventQueue<Action>,
+    /// Nothing is aimed before then.
+    begins_us: u64,
+    /// Nothing new is begun after then.
+    ends_us: u64,
+    /// By then every fault has ended.
+    over_us: u64,
+    fault_mix: Vec<Fault>,
+    /// Empty unless the disks are real.
+    disk_fault_mix: Vec<DiskFault>,
+    triggered_faults: TriggerRate,
+    triggered_requests: TriggerRate,
+    /// The moves still to be made against one shard, the next one last.
+    reactions: Vec<(Trigger, Reaction)>,
+    sequence_shard: ShardId,
+    /// The node that gave the first cue.
+    victim: Option<NodeId>,
+    backups: BTreeMap<NodeId, Disk>,
+    operated_shards: Vec<ShardId>,
+}
+
+/// How readily something follows each moment, and how many more times it may.
+struct TriggerRate {
+    percents: Vec<u64>,
+    left: u64,
+}
+
+enum Action {
+    /// A request, aimed near a node or not.
+    Ask(Kind, Option<NodeId>),
+    AskAt(Kind, NodeId),
+    Open,
+    Inject(Fault, NodeId),
+    InjectDisk(DiskFault, NodeId),
+    Start(NodeId),
+    /// Ends the server that was last replaced in a shard.
+    StopPredecessor(ShardId),
+    BackUp,
+    RestoreDisk(NodeId, Box<Disk>),
+    SetDiskAside(NodeId),
+}
+
+impl TriggerRate {
+    fn draw(percents: &[u64], times: &[u64], rng: &mut Rng) -> Self {
+        Self { percents: Trigger::all().map(|_| rng.pick(percents)).collect(), left: rng.pick(times) }
+    }
+
+    fn fires(&mut self, trigger: Trigger, rng: &mut Rng) -> bool {
+        let fires = self.left > 0 && rng.percent(self.percents[trigger.number()]);
+        self.left -= u64::from(fires);
+        fires
+    }
+}
+
+/// Stamps follow the wall clocks. Only where those disagree is the protocol's own clock put to the test.
+fn skew_clocks(clocks: Clocks, sequence_shard: ShardId, tick_us: u64, world: &mut World, rng: &mut Rng) {
+    let skew_us = rng.pick(&[0, 3, 100, 1_000]) * tick_us;
+    let far_us = 5_000 * tick_us as i64;
+    for node in world.nodes() {
+        let planned_us = match clocks {
+            Clocks::FirstLeaderAhead if node == (NodeId { shard: sequence_shard, replica: 0 }) => far_us,
+            Clocks::FirstLeaderAhead | Clocks::Behind if node.shard == sequence_shard => -far_us,
+            _ => 0,
+        };
+        world.set_clock(node, planned_us + rng.up_to(2 * skew_us) as i64 - skew_us as i64);
+    }
+}
+
+impl Nemesis {
+    /// The cluster of this seed, and its adversary.
+    pub fn draw(seed: u64, disks: Disks) -> (World, Self) {
+        let mut rng = Rng::new(seed);
+        // The protocol has a few fixed durations, which only a long tick reaches. The disk threads have no others.
+        let tick_us = rng.pick(match disks {
+            Disks::Model => &[1_000, 1_000, 1_000, 100_000],
+            Disks::Real => &[config::USUAL_TIMERS_TICK_US, 20_000, 20_000, 50_000, 100_000],
+        });
+        let (mut settings, mut conditions) =
+            (config::settings(tick_us, &mut rng), config::conditions(tick_us, &mut rng));
+        let sequence = FaultSequence::draw(&mut rng);
+        (sequence.configure)(&mut settings, &mut conditions, tick_us);
+        let sequence_shard = rng.index(settings.slots.shards().into()) as ShardId;
+        let (mut world, boot_ticks) = match disks {
+            Disks::Model => (World::new(settings, conditions, EPOCH_US, rng.any()), BOOT_TICKS),
+            Disks::Real => {
+                config::fit_to_real_disks(&mut settings, tick_us);
+                (World::with_storage(settings, conditions, EPOCH_US, rng.any()), 2 * BOOT_TICKS)
+            }
+        };
+        skew_clocks(sequence.clocks, sequence_shard, tick_us, &mut world, &mut rng);
+
+        // A few runs are long enough for a leak to show.
+        let scale = if rng.percent(1) { 12 } else { 1 };
+        let begins_us = if rng.percent(10) { 0 } else { boot_ticks * tick_us };
+        let ends_us = begins_us + rng.pick(&[30, 60, 120, 200]) * scale * tick_us;
+        let mut nemesis = Self {
+            tick_us,
+            workload: Workload::draw(sequence.kinds, &world, &mut rng),
+            event_queue: EventQueue::new(),
+            begins_us,
+            ends_us,
+            over_us: ends_us,
+            fault_mix: rng.mix(Fault::ALL),
+            disk_fault_mix: if disks == Disks::Real { rng.mix(DiskFault::ALL) } else { Vec::new() },
+            triggered_faults: TriggerRate::draw(&[0, 0, 0, 10, 50], &[0, 1, 2, 4, 8], &mut rng),
+            triggered_requests: TriggerRate::draw(&[0, 0, 20, 80], &[0, 4, 8, 14], &mut rng),
+            reactions: sequence.reactions.into_iter().rev().collect(),
+            sequence_shard,
+            victim: None,
+            backups: BTreeMap::new(),
+            operated_shards: Vec::new(),
+            rng,
+        };
+        nemesis.plan_at_random(scale, &world);
+        (world, nemesis)
+    }
+
+    fn plan_at_random(&mut self, scale: u64, world: &World) {
+        let Self { rng, event_queue, begins_us, ends_us, .. } = self;
+        let nodes: Vec<_> = world.nodes().collect();
+        let sometime_us = |rng: &mut Rng| *begins_us + rng.up_to(*ends_us - *begins_us);
+        event_queue.add(*begins_us, Action::Open);
+        event_queue.add(sometime_us(rng), Action::BackUp);
+        // Requests come in bursts, or they would seldom meet.
+        for burst in 0..rng.pick(&[2, 3, 5]) * scale {
+            let at_us = if burst == 0 { *begins_us } else { sometime_us(rng) };
+            for _ in 0..rng.pick(&[1, 2, 4]) * scale.isqrt() {
+                event_queue.add(
+                    at_us + rng.up_to(5 * self.tick_us),
+                    Action::Ask(rng.pick(&self.workload.mix), None),
+                );
+            }
+        }
+        for _ in 0..rng.pick(&[0, 0, 1, 2, 4]) * scale {
+            event_queue.add(sometime_us(rng), Action::Inject(rng.pick(&self.fault_mix), rng.pick(&nodes)));
+        }
+        if world.has_real_storage() {
+            for _ in 0..rng.pick(&[0, 1, 2, 4]) * scale {
+                let inject = Action::InjectDisk(rng.pick(&self.disk_fault_mix), rng.pick(&nodes));
+                event_queue.add(sometime_us(rng), inject);
+            }
+        }
+    }
+
+    fn ticks(&mut self, choices: &[u64]) -> u64 {
+        self.rng.pick(choices) * self.tick_us
+    }
+
+    fn plan(&mut self, world: &World, after_us: u64, action: Action) {
+        self.event_queue.add(world.now_us() + after_us, action);
+    }
+
+    /// Does its worst, and returns when every fault has ended and every node is up.
+    pub fn run(&mut self, world: &mut World) -> CheckResult {
+        loop {
+            let until_us = self.event_queue.next_us().unwrap_or(self.over_us);
+            if world.step(until_us)? {
+                self.react_to_triggers(world);
+            } else if let Some((_, action)) = self.event_queue.pop_due(until_us) {
+                self.perform(action, world);
+            } else {
+                return Ok(());
+            }
+            // A fault aimed at a moment must not wait behind whatever else is due in the same microsecond.
+            while let Some((_, action)) = self.event_queue.pop_due(world.now_us()) {
+                self.perform(action, world);
+            }
+        }
+    }
+
+    fn react_to_triggers(&mut self, world: &World) {
+        if world.now_us() < self.begins_us {
+            return;
+        }
+        for &(machine, trigger) in &world.triggers {
+            let node = world.replica_on(machine);
+            let is_expected = |&mut (expected, _): &mut (Trigger, Reaction)| {
+                expected == trigger && node.shard == self.sequence_shard
+            };
+            if let Some((_, next)) = self.reactions.pop_if(|next| is_expected(next) && self.rng.percent(70)) {
+                self.victim.get_or_insert(node);
+                // There must be time for what the move sets off.
+                self.ends_us = self.ends_us.max(world.now_us() + 30 * self.tick_us);
+                self.over_us = self.over_us.max(self.ends_us);
+                self.react(next, node, world);
+            }
+            if world.now_us() > self.ends_us {
+                continue;
+            }
+            if self.triggered_faults.fires(trigger, &mut self.rng) {
+                let fault = self.rng.pick(&self.fault_mix);
+                self.react(Reaction::Inject(fault), node, world);
+                if world.has_real_storage() && self.rng.percent(30) {
+                    let fault = self.rng.pick(&self.disk_fault_mix);
+                    self.plan(world, 0, Action::InjectDisk(fault, node));
+                }
+            }
+            if self.triggered_requests.fires(trigger, &mut self.rng) {
+                let kind = self.rng.pick(&self.workload.mix);
+                self.react(Reaction::Ask(kind), node, world);
+            }
+        }
+    }
+
+    fn react(&mut self, next: Reaction, node: NodeId, world: &World) {
+        let latest_us = self.ticks(&[0, 0, 1, 3]);
+        let after_us = self.rng.up_to(latest_us);
+        match next {
+            Reaction::Inject(fault) => self.plan(world, after_us, Action::Inject(fault, node)),
+            Reaction::Ask(kind) => self.plan(world, after_us, Action::Ask(kind, Some(node))),
+            Reaction::AskVictim(kind) => {
+                self.plan(world, 3 * self.tick_us, Action::AskAt(kind, self.victim.unwrap_or(node)))
+            }
+        }
+    }
+
+    fn perform(&mut self, action: Action, world: &mut World) {
+        let rng = &mut self.rng;
+        match action {
+            Action::Ask(kind, near) => {
+                let anywhere = rng.up_to(u64::from(world.settings.slots.shards()) - 1) as ShardId;
+                let home = near.filter(|_| rng.percent(70)).map_or(anywhere, |node| node.shard);
+                let delegate = near.filter(|_| rng.percent(40)).unwrap_or(self.workload.delegate(rng));
+                world.submit(delegate, self.workload.request(kind, home, world, rng));
+            }
+            Action::AskAt(kind, node) => {
+                _ = world.submit(node, self.workload.request(kind, node.shard, world, rng))
+            }
+            Action::Open => {
+                _ = self.workload.opening().map(|first| world.submit(self.workload.delegate(rng), first))
+            }
+            Action::Inject(fault, node) => self.inject(fault, node, world),
+            Action::InjectDisk(fault, node) => self.inject_disk_fault(fault, node, world),
+            Action::Start(node) => world.start(node),
+            Action::StopPredecessor(shard) => world.stop_predecessor(shard),
+            Action::BackUp => self.backups = world.nodes().map(|node| (node, world.disk(node))).collect(),
+            Action::SetDiskAside(node) => self.set_disk_aside(node, world),
+            Action::RestoreDisk(node, disk) => self.restore_disk(node, *disk, world),
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Only an operator starts a shard, and disks of different origins never overwrite each other.
+
+use skein_data::{Answer, Output};
+use skein_protocol::{NodeId, Waiting};
+use skein_sim::world::{Conditions, World};
+
+use crate::cluster::{DELAY_US, START_US, TestCluster, TestResult, ensure, settings};
+
+const A: NodeId = NodeId { shard: 0, replica: 0 };
+const B: NodeId = NodeId { shard: 0, replica: 1 };
+const C: NodeId = NodeId { shard: 0, replica: 2 };
+
+fn new_shard() -> World {
+    World::new(settings(1), Conditions::exact(DELAY_US), 0, 0)
+}
+
+/// Wipes the first two replicas, starts all three, and sees that they wait.
+fn wipe_two(mut world: World, why: Waiting) -> TestResult {
+    ensure(world.status(A).is_some_and(|status| status.commit_index > 0), world.status(A))?;
+    [A, B].into_iter().for_each(|node| world.truncate_log(node, 0));
+    world.heal();
+    [A, B, C].into_iter().for_each(|node| world.start(node));
+    world.run_until(world.now_us() + 2_000 * DELAY_US)?;
+    let waits = [A, B, C].map(|node| world.status(node).and_then(|status| status.waiting));
+    // Some may be in the midst of asking again.
+    ensure(waits.iter().all(Option::is_some) && waits.contains(&Some(why)), waits)
+}
+
+#[test]
+fn a_shard_with_a_successor_is_not_taken_for_new() -> TestResult {
+    let mut world = new_shard();
+    world.run_until(START_US)?;
+    world.crash(C, 0);
+    world.replace(C, [0, 0]);
+    wipe_two(world, Waiting::Initialization)
+}
+
+#[test]
+fn a_shard_that_has_had_an_election_is_not_taken_for_new() -> TestResult {
+    let mut world = new_shard();
+    while world.status(C).is_some_and(|status| status.ballot.owner.is_none()) {
+        ensure(world.step(START_US)?, "no election")?;
+    }
+    [A, B].into_iter().for_each(|node| world.cut(node, C, START_US));
+    world.run_until(START_US)?;
+    ensure(world.status(C).is_some_and(|status| status.log_index == 0), world.status(C))?;
+    world.crash(C, 0);
+    wipe_two(world, Waiting::Operator)
+}
+
+/// The operator takes a shard whose volumes are not mounted for lost, and later mounts them one at a time.
+pub fn the_real_disks_come_back_after_a_second_initialization() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    let write = cluster.ask("s0a", "set x0 a")?;
+    cluster.run(100 * DELAY_US)?;
+    cluster.committed_after_us(write)?;
+    let disks = [A, B, C].map(|node| (node, cluster.world.swap_disk(node, Default::default())));
+    [A, B, C].into_iter().for_each(|node| cluster.world.start(node));
+    cluster.run(3_000 * DELAY_US)?;
+    ensure(cluster.world.leader(0).is_none(), "empty disks serve")?;
+    cluster.world.initialize_again(0);
+    cluster.run(1_000 * DELAY_US)?;
+    ensure(cluster.world.leader(0).is_some(), "the operator is not obeyed")?;
+
+    for (node, disk) in disks {
+        cluster.world.swap_disk(node, disk);
+        cluster.world.start(node);
+        cluster.run(1_000 * DELAY_US)?;
+    }
+    let read = cluster.ask("s0c", "get x0")?;
+    cluster.run(100 * DELAY_US)?;
+    let found = Ok(Answer::Committed(vec![(0, Output::String("a".into()))]));
+    ensure(cluster.world.reply(read) == Some(&found), cluster.world.reply(read))
+}
+
+#[test]
+fn a_second_initialization_overwrites_nothing() -> TestResult {
+    the_real_disks_come_back_after_a_second_initialization()
+}
+
+/// It has saved the old origin, and none of the log. Were the new shard to get that origin, it would overwrite the real disks.
+#[test]
+fn a_disk_that_had_begun_to_copy_does_not_pass_on_its_origin() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    let old = cluster.world.status(B).and_then(|status| status.origin);
+    cluster.world.truncate_log(A, 0);
+    cluster.world.start(A);
+    while cluster.world.status(A).is_some_and(|status| status.origin.is_none()) {
+        ensure(cluster.world.step(10 * START_US)?, "no origin")?;
+    }
+    [B, C].into_iter().for_each(|node| cluster.world.truncate_log(node, 0));
+    [B, C].into_iter().for_each(|node| cluster.world.start(node));
+    cluster.world.initialize_again(0);
+    cluster.run(1_000 * DELAY_US)?;
+    let origins = [A, B, C].map(|node| cluster.world.status(node).and_then(|status| status.origin));
+    ensure(origins == [origins[0]; 3] && origins[0] != old, origins)
+}
+
+/// Shard 1 has seen the higher ballots of the shard that stood in meanwhile.
+#[test]
+fn other_shards_heed_the_real_disks_when_they_are_back() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.run(20_000 * DELAY_US)?;
+    let disks = [A, B, C].map(|node| (node, cluster.world.swap_disk(node, Default::default())));
+    [A, B, C].into_iter().for_each(|node| cluster.world.start(node));
+    cluster.world.initialize_again(0);
+    cluster.run(5_000 * DELAY_US)?;
+    let stand_in = cluster.world.status(A).map(|status| status.ballot);
+    for (node, disk) in disks {
+        cluster.world.swap_disk(node, disk);
+    }
+    [A, B, C].into_iter().for_each(|node| cluster.world.start(node));
+    cluster.run(1_000 * DELAY_US)?;
+    let real = cluster.world.status(A).map(|status| status.ballot);
+    ensure(real > stand_in, (real, stand_in))
+}
+
+/// Neither set of disks knows which rounds the other has used, so a delegate can have the same incarnation on both. Were it to
+/// use an id again, another shard would answer with the outcome that it remembers, and write nothing.
+#[test]
+fn the_real_disks_use_no_sequence_number_of_those_that_stood_in() -> TestResult {
+    let next_sequence = |cluster: &mut TestCluster| -> TestResult<u64> {
+        [A, B, C].into_iter().for_each(|node| cluster.world.start(node));
+        cluster.run(5_000 * DELAY_US)?;
+        cluster.ask("s0b", "add n1 1")?;
+        cluster.run(100 * DELAY_US)?;
+        let sent =
+            cluster.lines.iter().rfind(|line| line.text.starts_with("multicasts")).ok_or("not sent")?;
+        Ok(sent.text.rsplit('/').next().ok_or("no id")?.parse()?)
+    };
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.run(20_000 * DELAY_US)?;
+    let disks = [A, B, C].map(|node| (node, cluster.world.swap_disk(node, Default::default())));
+    [A, B, C].into_iter().for_each(|node| cluster.world.start(node));
+    cluster.world.initialize_again(0);
+    cluster.run(1_000 * DELAY_US)?;
+    let stand_in = next_sequence(&mut cluster)?;
+    for (node, disk) in disks {
+        cluster.world.swap_disk(node, disk);
+    }
+    let real = next_sequence(&mut cluster)?;
+    ensure(real > stand_in, (real, stand_in))
+}
+
+#[test]
+fn a_start_with_a_clock_at_its_limit_leaves_rounds_for_elections() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    cluster.world.crash(C, 0);
+    cluster.world.set_clock(C, i64::from(u32::MAX) * 1_000_000);
+    cluster.world.start(C);
+    cluster.run(500 * DELAY_US)?;
+    ensure(cluster.world.leader(0).is_some(), "no leader")
+}
