@@ -29,17 +29,17 @@ tests:
     input_series:
       - { series: 'up{job="skein"}', values: 0x40 }
       - { series: 'skein_recovering{job="skein"}', values: 1x40 }
-      - { series: 'skein_stalled{job="skein"}', values: 1x40 }
+      - { series: 'skein_event_loop_stalled{job="skein"}', values: 1x40 }
       - { series: 'skein_disk_stalled{job="skein"}', values: 1x40 }
       - { series: 'skein_oldest_stuck_seconds{job="skein"}', values: 0+60x40 }
       - { series: 'skein_requests_refused_total{job="skein"}', values: 0+20x40 }
       - { series: 'skein_requests_answered_total{job="skein"}', values: 0+1000x40 }
-      - { series: 'skein_request_wait_seconds_bucket{job="skein", le="0.05"}', values: 0+980x40 }
-      - { series: 'skein_request_wait_seconds_bucket{job="skein", le="0.1"}', values: 0+1000x40 }
-      - { series: 'skein_request_wait_seconds_bucket{job="skein", le="+Inf"}', values: 0+1000x40 }
+      - { series: 'skein_request_duration_seconds_bucket{job="skein", le="0.05"}', values: 0+980x40 }
+      - { series: 'skein_request_duration_seconds_bucket{job="skein", le="0.1"}', values: 0+1000x40 }
+      - { series: 'skein_request_duration_seconds_bucket{job="skein", le="+Inf"}', values: 0+1000x40 }
       - { series: 'skein_follower_lag_blocks{job="skein"}', values: 6000x40 }
       - { series: 'skein_protocol_events_total{job="skein", kind="Elected"}', values: 0+1x40 }
-      - { series: 'skein_save_seconds{job="skein"}', values: 0.03x40 }
+      - { series: 'skein_log_sync_seconds{job="skein"}', values: 0.03x40 }
       - { series: 'skein_transactions_applied_total{job="skein"}', values: 0+1000x40 }
       - { series: 'skein_quarantined_copies{job="skein"}', values: 1x40 }
       - { series: 'skein_damaged_tables{job="skein"}', values: 1x40 }

@@ -38,7 +38,7 @@ groups:
           summary: "{{ $labels.node }} has not caught up since it started."
 
       - alert: SkeinNodeStalled
-        expr: skein_stalled == 1
+        expr: skein_event_loop_stalled == 1
         for: 1m
         labels: { severity: ticket }
         annotations:
@@ -69,7 +69,7 @@ groups:
 
       - alert: SkeinSlowRequests
         expr: |
-          histogram_quantile(0.99, sum by (job, shard, le) (rate(skein_request_wait_seconds_bucket[2m]))) > 0.05
+          histogram_quantile(0.99, sum by (job, shard, le) (rate(skein_request_duration_seconds_bucket[2m]))) > 0.05
         for: 10m
         labels: { severity: ticket }
         annotations:
@@ -90,7 +90,7 @@ groups:
           summary: Shard {{ $labels.shard }} keeps electing leaders.
 
       - alert: SkeinSlowDisk
-        expr: skein_save_seconds > 0.025 and rate(skein_transactions_applied_total[2m]) > 0
+        expr: skein_log_sync_seconds > 0.025 and rate(skein_transactions_applied_total[2m]) > 0
         for: 10m
         labels: { severity: ticket }
         annotations:

@@ -25,7 +25,7 @@ fn main() -> ExitCode {
     match command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            remark!("error: {error:#}\n");
+            say_err!("error: {error:#}\n");
             ExitCode::FAILURE
         }
     }

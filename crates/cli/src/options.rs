@@ -23,13 +23,13 @@ pub struct TargetArgs {
 }
 
 impl TargetArgs {
-    /// `patience` bounds the wait for the node named by `--connect`.
-    pub fn find(&self, patience: Duration) -> anyhow::Result<Target> {
+    /// `timeout` bounds the wait for the node named by `--connect`.
+    pub fn find(&self, timeout: Duration) -> anyhow::Result<Target> {
         Ok(match (&self.dir, &self.connect) {
             (Some(dir), _) => Target::Local(LocalCluster::open(dir)?),
             (None, Some(address)) => {
                 let credentials = self.credentials.as_ref().map(Credentials::load).transpose()?;
-                Target::Remote(RemoteCluster::discover(address, credentials, patience)?)
+                Target::Remote(RemoteCluster::discover(address, credentials, timeout)?)
             }
             (None, None) => anyhow::bail!("give --dir or --connect"),
         })

@@ -14,7 +14,7 @@ macro_rules! say {
 }
 
 /// Text on standard error. It brings its own line ending, so that a progress line can be written over.
-macro_rules! remark {
+macro_rules! say_err {
     ($($words:tt)*) => {{
         use std::io::Write;
         write!(std::io::stderr(), $($words)*).ok();

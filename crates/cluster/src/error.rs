@@ -53,8 +53,8 @@ pub enum Error {
     NoPeers(String),
     #[error("{node} must answer, and does not ({problem}); start it, and try again")]
     MustAnswer { node: String, problem: String },
-    #[error("shard {0} serves, so there is nothing to vouch for")]
-    NothingToVouchFor(ShardId),
+    #[error("shard {0} serves, so there is nothing to recover")]
+    NothingToRecover(ShardId),
     #[error(
         "{0} and its peers that answer have no complete copy of the data to go on from, so nothing was done; \
          bring back a disk, or name a node that has one"

@@ -39,14 +39,14 @@ pub(crate) fn save(config: &Config, path: &Path, scratch: &Path) -> Result<(), E
 pub(crate) fn lock(dir: &Path, config: &Config) -> Result<(), Error> {
     let authority = Authority::at(dir);
     authority.create()?;
-    config.nodes().try_for_each(|(_, node)| certify(&authority, config, &node.id).map(drop))?;
-    Ok(FIRST_USERS.into_iter().try_for_each(|(user, role)| authority.enrol(user, role).map(drop))?)
+    config.nodes().try_for_each(|(_, node)| issue_certificate(&authority, config, &node.id).map(drop))?;
+    Ok(FIRST_USERS.into_iter().try_for_each(|(user, role)| authority.set_user(user, role).map(drop))?)
 }
 
 /// Gives node `id` a new key, good for the place and the addresses that it has in `config`. Returns its file.
-pub fn certify(authority: &Authority, config: &Config, id: &str) -> Result<PathBuf, Error> {
+pub fn issue_certificate(authority: &Authority, config: &Config, id: &str) -> Result<PathBuf, Error> {
     let (place, node) = config.find(id)?;
-    Ok(authority.certify(id, node.seat(place), &node.hosts())?)
+    Ok(authority.issue_certificate(id, node.identity(place), &node.hosts())?)
 }
 
 /// The admin's credentials, if the cluster in `dir` is locked.

@@ -1,4 +1,4 @@
-//! The two acts that start a history of a shard: initializing it, and vouching for it.
+//! The two acts that start a history of a shard: initializing it, and unsafe recovery.
 //!
 //! Nodes never initialize a shard by themselves, for they cannot tell a new one from one whose volumes were not mounted.
 //! There are two guards against doing it twice. The cluster's folder is made with a file that permits the initialization,
@@ -13,7 +13,7 @@ use hyper::Method;
 use skein_server::{NodeId, NodeStatus, Origin};
 
 use crate::error::Context;
-use crate::remote::PATIENCE;
+use crate::remote::TIMEOUT;
 use crate::{ClusterStatus, Error, NodeReport, RemoteCluster, ShardStatus};
 
 const PERMIT: &str = "uninitialized";
@@ -39,19 +39,19 @@ fn mark_as_initialized(dir: &Path) -> Result<(), Error> {
 }
 
 /// What an unsafe recovery of a shard would do.
-pub struct Vouching<'a> {
+pub struct UnsafeRecoveryPlan<'a> {
     /// The replicas that would go on, the one with the most recent log first.
     pub kept: Vec<&'a NodeReport>,
     /// Those that do not answer, or whose data has another origin.
     pub left_out: Vec<&'a NodeReport>,
 }
 
-impl<'a> Vouching<'a> {
+impl<'a> UnsafeRecoveryPlan<'a> {
     /// Plans to go on with the data of the node at `place`, or with any better copy of it that answers.
     pub fn plan(status: &'a ClusterStatus, place: NodeId) -> Result<Self, Error> {
         let (shard, named) = (&status.shards[usize::from(place.shard)], status.node(place));
         if shard.is_serving() {
-            return Err(Error::NothingToVouchFor(shard.id));
+            return Err(Error::NothingToRecover(shard.id));
         }
         // An earlier attempt may have been interrupted, and have given only some of them a new origin.
         let origin_of = |status: &NodeStatus| status.former_origin.or(status.origin);
@@ -148,18 +148,18 @@ impl RemoteCluster {
     }
 
     /// Carries out an unsafe recovery. If a replica that is left out has the best copy, commits are lost.
-    pub fn vouch(&self, vouching: &Vouching) -> Result<(), Error> {
+    pub fn unsafe_recover(&self, plan: &UnsafeRecoveryPlan) -> Result<(), Error> {
         let mut left_out = String::new();
-        for node in &vouching.left_out {
+        for node in &plan.left_out {
             left_out += &self.config.find(&node.id)?.0.replica.to_string();
         }
         // The best log goes first, so that no majority can go on without it.
-        let path = format!("/vouch/{}?without={left_out}", Origin::random());
-        vouching.kept.iter().try_for_each(|node| self.post(node, &path).map(drop))
+        let path = format!("/unsafe-recover/{}?without={left_out}", Origin::random());
+        plan.kept.iter().try_for_each(|node| self.post(node, &path).map(drop))
     }
 
     fn post(&self, node: &NodeReport, path: &str) -> Result<String, Error> {
-        let body = self.call(self.config.find(&node.id)?.1, Method::POST, path, PATIENCE)?;
+        let body = self.call(self.config.find(&node.id)?.1, Method::POST, path, TIMEOUT)?;
         Ok(String::from_utf8_lossy(&body).into_owned())
     }
 }

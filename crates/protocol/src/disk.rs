@@ -18,7 +18,7 @@ pub struct HardState {
     pub epochs: Epochs,
     /// The history of the shard that this disk belongs to. `None` until it is initialized, or starts to copy a peer.
     pub origin: Option<Origin>,
-    /// The origin that it had before an operator vouched for the shard, for as long as its log is still that history's.
+    /// The origin that it had before an unsafe recovery, for as long as its log is still that history's.
     pub former_origin: Option<Origin>,
     /// Which peers it may restart without.
     pub membership: Membership,

@@ -56,7 +56,7 @@ impl Epochs {
     }
 }
 
-/// Tells apart the histories of one shard. It is drawn at random when an operator initializes the shard, or vouches for it.
+/// Tells apart the histories of one shard. It is drawn at random when an operator initializes the shard, or starts an unsafe recovery.
 pub type Origin = u64;
 
 /// The low half of an [`Origin`], for where every transaction carries one. The default stands for no origin.

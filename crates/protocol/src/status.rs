@@ -19,7 +19,7 @@ pub struct Status {
     pub ballot: Ballot,
     /// The history of the shard that its disk belongs to, if any.
     pub origin: Option<Origin>,
-    /// The one that it had before an operator vouched, if its log has not changed since.
+    /// The one that it had before an unsafe recovery, if its log has not changed since.
     pub former_origin: Option<Origin>,
     /// Whether its disk has caught up with its peers since it was last empty.
     pub whole: bool,
@@ -125,14 +125,14 @@ impl Waiting {
         match self {
             Self::Peers(peers) if peers.is_empty() => "settling with its peers".into(),
             Self::Peers(peers) => format!(
-                "waiting for {} to answer; if a peer is gone for good, see `skein replace` and `skein vouch`",
+                "waiting for {} to answer; if a peer is gone for good, see `skein replace` and `skein unsafe-recover`",
                 names(peers)
             ),
             Self::Log(peer) => format!("copying the log of {}", name(*peer)),
             Self::Snapshot => "copying a snapshot".into(),
             Self::Store => "replaying its log".into(),
             Self::Operator => {
-                "most of this shard's disks were lost, and commits may be with them; restore one, or see `skein vouch`".into()
+                "most of this shard's disks were lost, and commits may be with them; restore one, or see `skein unsafe-recover`".into()
             }
             Self::Initialization => "all of this shard's data folders are empty; if it has ever served, stop its nodes and \
                 put them back (is a volume not mounted?); if the cluster is new, run `skein bootstrap`"

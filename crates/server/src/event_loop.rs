@@ -9,9 +9,9 @@ use skein_protocol::{Effect, Event, NodeId, Prepared, Refusal, Replica, Ticket};
 
 use crate::clock::thread_cpu_us;
 use crate::frontend::Frontend;
-use crate::insight::Readings;
 use crate::mail::Mail;
 use crate::mailbox::Inbox;
+use crate::monitoring::LoopStats;
 use crate::net::handshake::{self, Purpose};
 use crate::net::{LinkTask, Links, PeerEvent};
 use crate::node::Node;
@@ -149,8 +149,8 @@ impl EventLoop {
             self.node.leads.store(leads, Relaxed);
             self.node.disk.space.is_shard_full.store(self.replica.is_shard_full(), Relaxed);
             let readings =
-                Readings::take(&self.replica, self.node.config.slot_map().shards(), self.links.traffic());
-            *self.node.insight.readings.lock() = readings;
+                LoopStats::take(&self.replica, self.node.config.slot_map().shards(), self.links.traffic());
+            *self.node.monitoring.loop_stats.lock() = readings;
         }
         if leaders_found {
             self.leaders_found_us = u64::MAX;
@@ -168,7 +168,7 @@ impl EventLoop {
             Mail::Alive { asked_us } => self.replica.handle_alive(asked_us),
             Mail::Links(task) => self.links.run(task, now_us),
             Mail::Initialize(origin, reply) => _ = reply.send(self.replica.initialize(origin)),
-            Mail::Vouch(origin, left_out) => self.replica.vouch(origin, left_out),
+            Mail::UnsafeRecover(origin, left_out) => self.replica.unsafe_recover(origin, left_out),
             Mail::Inspect { patience_us, reply } => {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }

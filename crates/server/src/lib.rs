@@ -5,7 +5,7 @@
 //!                       ├──▶ event_loop ────────┤
 //!  peers ◀───▶ net ◀────┘    (owns the replica) └─▶ applier (skein_disk)  the store: deliveries and checkpoints
 //!
-//!  the calling thread: run (listening, signals), net::handshake (dialling), http, insight
+//!  the calling thread: run (listening, signals), net::handshake (dialling), http, monitoring
 //! ```
 //!
 //! The event loop is the only thread that touches the replica. It takes all the input there is, lets the replica
@@ -20,10 +20,10 @@ mod error;
 mod event_loop;
 mod frontend;
 mod http;
-mod insight;
 mod interrupts;
 mod mail;
 mod mailbox;
+mod monitoring;
 mod net;
 mod node;
 mod run;
@@ -32,10 +32,10 @@ mod turns;
 pub use config::{Address, ClusterId, Config, ConfigError, NodeConfig, Security, ShardConfig};
 pub use error::Error;
 pub use http::origin::Origin;
-pub use insight::hot_keys::HotKey;
-pub use insight::status::{Follower, NodeStatus, Recent};
-pub use insight::stuck::StuckTransaction;
-pub use insight::waits::Waits;
+pub use monitoring::hot_keys::HotKey;
+pub use monitoring::latency::LatencyHistogram;
+pub use monitoring::status::{Follower, NodeStatus, Recent};
+pub use monitoring::stuck::StuckTransaction;
 pub use run::run;
 pub use skein_protocol::Order;
 pub use skein_protocol::{Generation, NodeId, Role};

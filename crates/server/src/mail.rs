@@ -19,7 +19,7 @@ pub(crate) enum Mail {
     /// An operator says that the shard is new, and is told the origin that the disk has.
     Initialize(Origin, oneshot::Sender<Option<Origin>>),
     /// An operator has the shard go on without these replicas.
-    Vouch(Origin, Replicas),
+    UnsafeRecover(Origin, Replicas),
     /// Asks how the followers keep up, and which transactions have waited for longer than this.
     Inspect {
         patience_us: u64,

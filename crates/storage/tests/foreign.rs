@@ -122,9 +122,9 @@ fn a_foreign_store_is_caught_beside_a_damaged_log() {
 #[test]
 fn a_store_goes_with_its_log_across_an_unsafe_recovery_but_not_across_a_fork() {
     let old = Node::new(OWN);
-    let (new, vouched) = (old.duplicate(), old.duplicate());
-    vouched.append(HardState { origin: Some(2), ..HardState::default() }, position(3, 2));
-    assert_eq!(vouched.load().unwrap().checkpoint.position, position(1, 1));
+    let (new, recovered) = (old.duplicate(), old.duplicate());
+    recovered.append(HardState { origin: Some(2), ..HardState::default() }, position(3, 2));
+    assert_eq!(recovered.load().unwrap().checkpoint.position, position(1, 1));
 
     old.commit(1, position(2, 2));
     new.commit(2, position(3, 2));

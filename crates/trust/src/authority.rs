@@ -9,7 +9,7 @@ use skein_data::Rights;
 
 use crate::credentials::CredentialsFile;
 use crate::users::Users;
-use crate::{Error, Seat, files};
+use crate::{Error, PeerIdentity, files};
 
 const KEY: &str = "authority.key";
 
@@ -47,12 +47,17 @@ impl Authority {
         self.dir.join("credentials").join(format!("{user}.toml"))
     }
 
-    /// Gives node `id` a new key, good for `seat` among its peers and for `hosts` among clients. Returns its file.
-    pub fn certify(&self, id: &str, seat: Seat, hosts: &[&str]) -> Result<PathBuf, Error> {
+    /// Gives node `id` a new key, good for `identity` among its peers and for `hosts` among clients. Returns its file.
+    pub fn issue_certificate(
+        &self,
+        id: &str,
+        identity: PeerIdentity,
+        hosts: &[&str],
+    ) -> Result<PathBuf, Error> {
         let path = self.dir.join(KEY);
         let own_key =
             KeyPair::from_pem(&files::read_secret(&path)?).map_err(files::garbled(&path, "a key"))?;
-        let mut names: Vec<_> = hosts.iter().map(|&host| host.to_owned()).chain([seat.name()]).collect();
+        let mut names: Vec<_> = hosts.iter().map(|&host| host.to_owned()).chain([identity.name()]).collect();
         names.dedup();
         let mut params = params(&format!("Skein node {id}"), names)?;
         params.is_ca = IsCa::ExplicitNoCa;
@@ -67,9 +72,9 @@ impl Authority {
     }
 
     /// Adds a user, or gives one a new role and password. Returns the file with their credentials.
-    pub fn enrol(&self, user: &str, role: Rights) -> Result<PathBuf, Error> {
+    pub fn set_user(&self, user: &str, role: Rights) -> Result<PathBuf, Error> {
         let mut users = Users::load(&self.users_path())?;
-        let (password, ca) = (users.enrol(user, role)?, files::read(&self.keys_dir().join(files::CA))?);
+        let (password, ca) = (users.set_user(user, role)?, files::read(&self.keys_dir().join(files::CA))?);
         let (file, path) =
             (CredentialsFile { user: user.to_owned(), password, ca }, self.credentials_path(user));
         files::write(&path, &toml::to_string(&file).expect("credentials can be written as TOML"))?;
@@ -78,7 +83,7 @@ impl Authority {
     }
 
     /// Removes a user.
-    pub fn dismiss(&self, user: &str) -> Result<(), Error> {
+    pub fn remove_user(&self, user: &str) -> Result<(), Error> {
         let mut users = Users::load(&self.users_path())?;
         users.remove(user)?;
         users.save(&self.users_path())?;

@@ -13,7 +13,7 @@ pub struct Channel {
     /// The socket.
     pub tcp: TcpStream,
     /// What its bytes must pass through.
-    pub cipher: Option<Cipher>,
+    pub cipher: Option<TlsSession>,
 }
 
 impl Channel {
@@ -26,7 +26,7 @@ impl Channel {
                 TlsStream::Server(stream) => with_any_side(stream.into_inner()),
             },
         };
-        Ok(Self { tcp: tcp.into_std()?, cipher: tls.map(Cipher::new) })
+        Ok(Self { tcp: tcp.into_std()?, cipher: tls.map(TlsSession::new) })
     }
 }
 
@@ -36,7 +36,7 @@ fn with_any_side<T>((tcp, tls): (T, impl Into<rustls::Connection>)) -> (T, Optio
 
 impl Read for Channel {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Some(Cipher(tls)) = &mut self.cipher else { return self.tcp.read(buffer) };
+        let Some(TlsSession(tls)) = &mut self.cipher else { return self.tcp.read(buffer) };
         loop {
             match tls.reader().read(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => tls.read_tls(&mut self.tcp)?,
@@ -60,9 +60,9 @@ impl Write for Channel {
 
 /// Both directions of one TLS connection, without its socket.
 #[derive(Debug)]
-pub struct Cipher(Box<rustls::Connection>);
+pub struct TlsSession(Box<rustls::Connection>);
 
-impl Cipher {
+impl TlsSession {
     /// More than a cipher can have left over from the handshake or from an unfinished record.
     pub const HEADROOM_BYTES: usize = 96 << 10;
 

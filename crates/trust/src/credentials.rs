@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use crate::{Channel, Cipher, Error, Stream, files, tls};
+use crate::{Channel, Error, Stream, TlsSession, files, tls};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,7 +62,7 @@ impl Credentials {
         while client.is_handshaking() {
             client.complete_io(&mut tcp)?;
         }
-        Ok(Channel { tcp, cipher: Some(Cipher::new(client.into())) })
+        Ok(Channel { tcp, cipher: Some(TlsSession::new(client.into())) })
     }
 }
 

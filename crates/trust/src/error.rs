@@ -13,7 +13,7 @@ pub enum Error {
     Garbled { path: PathBuf, expected: &'static str },
     #[error("{path} is secret, yet open to every user of this machine; run `chmod o= {path}`", path = .0.display())]
     Exposed(PathBuf),
-    #[error("{} will not do for this node: {cause}; make another with `skein certify`", path.display())]
+    #[error("{} will not do for this node: {cause}; make another with `skein issue-cert`", path.display())]
     Unfit { path: PathBuf, cause: rustls::Error },
     #[error("cannot make a certificate: {0}; check the hosts' names")]
     Certificate(#[from] rcgen::Error),

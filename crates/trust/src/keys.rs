@@ -18,10 +18,10 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::users::Users;
 use crate::{Error, Stream, files, tls};
 
-/// A node's place in its cluster, by which the protocol counts its votes. A certificate is good for one seat, so
+/// A node's place in its cluster, by which the protocol counts its votes. A certificate is good for one identity, so
 /// whoever takes over one server cannot pose as a majority, nor as its successor once it has been replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Seat {
+pub struct PeerIdentity {
     /// Its shard.
     pub shard: ShardId,
     /// Its position among that shard's nodes.
@@ -30,17 +30,17 @@ pub struct Seat {
     pub generation: u64,
 }
 
-impl Seat {
+impl PeerIdentity {
     /// As a certificate names it. No real host is under `.invalid`.
     pub(crate) fn name(self) -> String {
         let Self { shard, replica, generation } = self;
         format!("generation-{generation}.replica-{replica}.shard-{shard}.skein.invalid")
     }
 
-    /// Whether the other end of `stream` has shown this seat's certificate.
+    /// Whether the other end of `stream` has shown this identity's certificate.
     pub fn is_held_by(self, stream: &Stream) -> bool {
         let certificate = certificate(stream).and_then(|shown| ParsedCertificate::try_from(shown).ok());
-        let name = tls::server_name(&self.name()).expect("a seat's name is a valid one");
+        let name = tls::server_name(&self.name()).expect("an identity's name is a valid one");
         certificate.is_some_and(|certificate| verify_server_name(&certificate, &name).is_ok())
     }
 }
@@ -70,8 +70,8 @@ pub struct Keys {
 
 impl Keys {
     /// Reads the keys of node `id`, and checks now what its peers and clients would otherwise find out later: that
-    /// they are good for `seat` and for `hosts`.
-    pub fn load(dir: &Path, id: &str, seat: Seat, hosts: &[&str]) -> Result<Self, Error> {
+    /// they are good for `identity` and for `hosts`.
+    pub fn load(dir: &Path, id: &str, identity: PeerIdentity, hosts: &[&str]) -> Result<Self, Error> {
         let (path, ca_path) = (files::of_node(dir, id), dir.join(files::CA));
         let (pem, roots) = (files::read_secret(&path)?, tls::roots(&files::read(&ca_path)?, &ca_path)?);
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(files::garbled(&path, "a key"))?;
@@ -82,7 +82,7 @@ impl Keys {
         let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), tls::provider()).build();
         let peers = WebPkiClientVerifier::builder_with_provider(roots, tls::provider()).build();
         let (servers, peers) = servers.ok().zip(peers.ok()).expect("there is an authority to trust");
-        for name in hosts.iter().chain([&seat.name().as_str()]) {
+        for name in hosts.iter().chain([&identity.name().as_str()]) {
             let name = tls::server_name(name).map_err(|_| unfit(rustls::Error::UnsupportedNameType))?;
             servers.verify_server_cert(&own, &[], &name, &[], UnixTime::now()).map_err(unfit)?;
         }
@@ -112,16 +112,16 @@ impl Keys {
         self.users.authenticate(user, password)
     }
 
-    /// Encrypts a connection that has come in. Which peer it is from is for [`Seat::is_held_by`] to say.
+    /// Encrypts a connection that has come in. Which peer it is from is for [`PeerIdentity::is_held_by`] to say.
     pub async fn accept(&self, port: Port, tcp: TcpStream) -> io::Result<Stream> {
         tcp.set_nodelay(true)?;
         let acceptor = if port == Port::Peers { &self.for_peers } else { &self.for_users };
         Ok(Stream::Right(Box::new(acceptor.accept(tcp).await?.into())))
     }
 
-    /// Encrypts a connection to a peer, if that holds `seat`.
-    pub async fn dial(&self, seat: Seat, tcp: TcpStream) -> io::Result<Stream> {
-        tls::connect(&self.to_peers, &seat.name(), tcp).await
+    /// Encrypts a connection to a peer, if that holds `identity`.
+    pub async fn dial(&self, identity: PeerIdentity, tcp: TcpStream) -> io::Result<Stream> {
+        tls::connect(&self.to_peers, &identity.name(), tcp).await
     }
 }
 

@@ -28,8 +28,8 @@ mod tls;
 mod users;
 
 pub use authority::Authority;
-pub use channel::{Channel, Cipher};
+pub use channel::{Channel, TlsSession};
 pub use credentials::Credentials;
 pub use error::Error;
-pub use keys::{Keys, Port, Seat};
+pub use keys::{Keys, PeerIdentity, Port};
 pub use tls::Stream;

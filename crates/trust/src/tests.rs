@@ -10,8 +10,8 @@ use crate::*;
 
 const HOSTS: [&str; 1] = ["db1"];
 
-fn seat(replica: u8) -> Seat {
-    Seat { shard: 7, replica, generation: 0 }
+fn identity(replica: u8) -> PeerIdentity {
+    PeerIdentity { shard: 7, replica, generation: 0 }
 }
 
 /// A cluster of the nodes `0` and `1`.
@@ -22,16 +22,17 @@ impl Cluster {
         let dir = TempDir::new().unwrap();
         let authority = Authority::at(dir.path());
         authority.create().unwrap();
-        (0..2).for_each(|at| drop(authority.certify(&at.to_string(), seat(at), &HOSTS).unwrap()));
+        (0..2)
+            .for_each(|at| drop(authority.issue_certificate(&at.to_string(), identity(at), &HOSTS).unwrap()));
         Self(authority, dir)
     }
 
     fn keys(&self, replica: u8) -> Keys {
-        Keys::load(&self.0.keys_dir(), &replica.to_string(), seat(replica), &HOSTS).unwrap()
+        Keys::load(&self.0.keys_dir(), &replica.to_string(), identity(replica), &HOSTS).unwrap()
     }
 
     fn user(&self, role: Rights) -> Credentials {
-        Credentials::load(self.0.enrol("ann", role).unwrap()).unwrap()
+        Credentials::load(self.0.set_user("ann", role).unwrap()).unwrap()
     }
 }
 
@@ -47,22 +48,23 @@ async fn meet(
 }
 
 #[tokio::test]
-async fn a_certificate_is_good_for_one_seat_in_one_cluster() {
+async fn a_certificate_is_good_for_one_identity_in_one_cluster() {
     let (ours, theirs) = (Cluster::new(), Cluster::new());
     let (node, peer) = (ours.keys(0), ours.keys(1));
-    let (_, accepted) = meet(async |tcp| peer.dial(seat(0), tcp).await, &node, Port::Peers).await;
+    let (_, accepted) = meet(async |tcp| peer.dial(identity(0), tcp).await, &node, Port::Peers).await;
     let accepted = accepted.unwrap();
-    assert!(seat(1).is_held_by(&accepted) && !seat(2).is_held_by(&accepted));
-    assert!(meet(async |tcp| peer.dial(seat(2), tcp).await, &node, Port::Peers).await.0.is_err());
+    assert!(identity(1).is_held_by(&accepted) && !identity(2).is_held_by(&accepted));
+    assert!(meet(async |tcp| peer.dial(identity(2), tcp).await, &node, Port::Peers).await.0.is_err());
 
     // The stranger trusts us too, so that only our own check can stop it.
     let both =
         [&ours, &theirs].map(|cluster| fs::read_to_string(cluster.0.keys_dir().join("ca.pem")).unwrap());
     fs::write(theirs.0.keys_dir().join("ca.pem"), both.concat()).unwrap();
     let stranger = theirs.keys(1);
-    let (dialled, accepted) = meet(async |tcp| stranger.dial(seat(0), tcp).await, &node, Port::Peers).await;
+    let (dialled, accepted) =
+        meet(async |tcp| stranger.dial(identity(0), tcp).await, &node, Port::Peers).await;
     assert!(dialled.is_ok() && accepted.is_err());
-    assert!(meet(async |tcp| node.dial(seat(1), tcp).await, &stranger, Port::Peers).await.0.is_err());
+    assert!(meet(async |tcp| node.dial(identity(1), tcp).await, &stranger, Port::Peers).await.0.is_err());
 
     let admin = ours.user(Rights::Admin);
     let (dialled, accepted) = meet(async |tcp| admin.secure("db1", tcp).await, &node, Port::Peers).await;
@@ -77,7 +79,7 @@ async fn a_cipher_opens_its_stream_however_it_is_cut_and_notices_tampering() {
     let (near, far) = meet(async |tcp| user.secure("db1", tcp).await, &cluster.keys(0), Port::Users).await;
     let [mut near, mut far] = [near, far].map(|end| Channel::detach(end.unwrap()).unwrap().cipher.unwrap());
     let mut open = |wire: &[u8]| {
-        let mut buffer = [&[0; Cipher::HEADROOM_BYTES][..], wire].concat();
+        let mut buffer = [&[0; TlsSession::HEADROOM_BYTES][..], wire].concat();
         far.open(&mut buffer).map(|(count, closed)| (buffer[..count].to_vec(), closed))
     };
     let message: Vec<u8> = (0..300_000_u32).map(|at| (at % 251) as u8).collect();
@@ -113,18 +115,18 @@ fn only_a_users_latest_password_counts_and_nodes_do_not_hold_it() {
     assert_eq!((rights(&old), rights(&new)), (None, Some(Rights::ReadOnly)));
     assert!(!fs::read_to_string(cluster.0.users_path()).unwrap().contains(new.password()));
     assert!(!format!("{new:?}").contains(new.password()));
-    cluster.0.dismiss("ann").unwrap();
+    cluster.0.remove_user("ann").unwrap();
     assert_eq!(rights(&new), None);
 }
 
 #[test]
 fn unfit_files_are_refused_with_advice_and_never_quoted() {
     let cluster = Cluster::new();
-    let load = |replica, host| Keys::load(&cluster.0.keys_dir(), "0", seat(replica), &[host]);
+    let load = |replica, host| Keys::load(&cluster.0.keys_dir(), "0", identity(replica), &[host]);
     for unfit in [load(1, "db1"), load(0, "db2")] {
-        assert!(unfit.unwrap_err().to_string().contains("skein certify"));
+        assert!(unfit.unwrap_err().to_string().contains("skein issue-cert"));
     }
-    let path = cluster.0.enrol("ann", Rights::Admin).unwrap();
+    let path = cluster.0.set_user("ann", Rights::Admin).unwrap();
     fs::write(&path, "password = hunter2").unwrap();
     assert!(!format!("{:?}", Credentials::load(&path).unwrap_err()).contains("hunter2"));
     fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();

@@ -35,7 +35,7 @@ impl Users {
     }
 
     /// Adds or replaces a user, and returns their new password.
-    pub fn enrol(&mut self, name: &str, role: Rights) -> Result<String, Error> {
+    pub fn set_user(&mut self, name: &str, role: Rights) -> Result<String, Error> {
         let plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c));
         if !plain || !(1..=64).contains(&name.len()) {
             return Err(Error::BadName(name.to_owned()));

@@ -158,7 +158,7 @@ impl<'a> Client<'a> {
             return sleep(RETRY_PAUSE);
         };
         let began_us = self.stage.clock.now_us();
-        let got = match connection.set_patience(patience).and_then(|()| connection.send(commands)) {
+        let got = match connection.set_timeout(patience).and_then(|()| connection.send(commands)) {
             Ok(()) => commands.iter().map_while(|_| connection.receive().ok()).collect(),
             Err(_) => Vec::new(),
         };

@@ -157,9 +157,9 @@ impl Play<'_> {
 
     fn scenarios(&mut self, duration: Duration, seed: u64, attic: &Path) -> Result<(), Halt> {
         self.nemesis.calm()?;
-        self.wait_for("every node to take part again", |_, status| status.is_whole())?;
+        self.wait_for("every node to take part again", |_, status| status.is_healthy())?;
         self.nemesis.wipe_damaged_disks()?;
-        self.wait_for("every wiped node to take part again", |_, status| status.is_whole())?;
+        self.wait_for("every wiped node to take part again", |_, status| status.is_healthy())?;
 
         let (cluster, clock, interrupted) =
             (self.nemesis.cluster.clone(), self.load.clock(), AtomicBool::new(false));
@@ -190,7 +190,7 @@ impl Play<'_> {
     /// whose copy has gone wrong shows it only when it leads.
     fn calm(&mut self) -> Result<(), Halt> {
         self.nemesis.calm()?;
-        self.wait_for("every node to take part again", |_, status| status.is_whole())?;
+        self.wait_for("every node to take part again", |_, status| status.is_healthy())?;
         self.wait_for("every replaced node to end", |play, _| {
             play.nemesis.predecessors().all(|id| play.nemesis.cluster.pid(id).is_none())
         })?;
@@ -199,14 +199,14 @@ impl Play<'_> {
         self.read_everything()?;
         let status = self.wait_for("every open transaction to end", |_, status| {
             let mut answers = status.nodes().filter_map(|node| node.status.as_ref());
-            status.is_whole() && answers.all(|node| node.open_transactions == 0)
+            status.is_healthy() && answers.all(|node| node.open_transactions == 0)
         })?;
         self.nemesis.depose_leaders(&status)?;
         if self.nemesis.cluster.config().replicas() > 1 {
             // A follower that only now finds its disk damaged cannot go on until the old leader is back.
             self.wait_for("new leaders", |_, status| {
                 let lacks_two =
-                    |shard: &ShardStatus| shard.nodes.iter().filter(|node| !node.takes_part()).count() > 1;
+                    |shard: &ShardStatus| shard.nodes.iter().filter(|node| !node.is_active()).count() > 1;
                 status.shards.iter().all(|shard| shard.is_serving() || lacks_two(shard))
             })?;
         }

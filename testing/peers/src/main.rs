@@ -100,7 +100,7 @@ impl Comparison {
     fn etcd(&self) -> anyhow::Result<Search> {
         Search::run("etcd", self.args.etcd, self.args.runs, |rate| {
             let mut servers = Servers::new(self.folder()?);
-            let leader = etcd::start(&mut servers, self.args.port).with_context(|| servers.last_words())?;
+            let leader = etcd::start(&mut servers, self.args.port).with_context(|| servers.log_tail())?;
             self.run_peer::<Etcd>(&servers, leader, rate)
         })
     }
@@ -111,7 +111,7 @@ impl Comparison {
         let mut servers = Servers::new(self.folder()?);
         if first_rate > 0 {
             let bookings = u64::from(first_rate) * duration.as_secs();
-            postgres::start(&mut servers, port, isolation, bookings).with_context(|| servers.last_words())?;
+            postgres::start(&mut servers, port, isolation, bookings).with_context(|| servers.log_tail())?;
         }
         let name = format!("PostgreSQL, {}", isolation.name());
         Search::run(&name, first_rate, runs, |rate| self.run_peer::<Postgres>(&servers, port, rate))
@@ -138,7 +138,7 @@ impl Comparison {
         let (Args { shards, duration, .. }, pids) = (&self.args, servers.pids());
         let (shards, load) = (*shards, (rate, *duration));
         let run = move || Ok(bench_peer::<P>(port, load, shards, || servers::cpu_so_far(&pids), &|_| ())?);
-        self.unless_interrupted(run).with_context(|| servers.last_words())
+        self.unless_interrupted(run).with_context(|| servers.log_tail())
     }
 
     fn folder(&self) -> anyhow::Result<TempDir> {

@@ -85,7 +85,7 @@ impl Servers {
     }
 
     /// The end of their log, which is about to be removed.
-    pub fn last_words(&self) -> String {
+    pub fn log_tail(&self) -> String {
         let log = fs::read_to_string(self.path(LOG)).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         format!("the servers' log ends:\n{}", lines[lines.len().saturating_sub(5)..].join("\n"))

@@ -30,7 +30,7 @@ enum_with_all! {
         /// Most or all of a shard's disks are emptied. The shard must wait until an operator brings enough of them back.
         WipeMajority,
         /// A node restarts while a peer is down, and an operator vouches for the shard. The peer comes back later.
-        Vouch,
+        UnsafeRecover,
         Pause,
         PauseLeader,
         /// The leader is cut off from its followers, but still talks to clients and to other shards.

@@ -8,7 +8,7 @@ use humantime::parse_duration;
 use skein_cluster::{ClusterStatus, Error, RemoteCluster, origin};
 use skein_data::ShardId;
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,7 +29,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = RemoteCluster::load(&args.dir)?;
     if let Some(id) = args.lost_shard {
-        let status = cluster.status(PATIENCE)?;
+        let status = cluster.status(TIMEOUT)?;
         let shard = status.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
         ensure!(
             !shard.is_serving(),
@@ -38,7 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ensure!(
             cluster.initialize_again(shard)?,
             "shard {id} still has data on some replica, or this command was interrupted before; check the shard's \
-             number with `skein status`, and go on from what that replica has with `skein vouch`"
+             number with `skein status`, and go on from what that replica has with `skein unsafe-recover`"
         );
         say!("Shard {id} starts again with no data. `skein status` shows when it serves.");
         return Ok(());
@@ -51,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let advice = "the cluster is not initialized yet; mend this, and run the command again";
     wait_until(&cluster, args.wait, advice, |status| cluster.bootstrap(&args.dir, status))?;
     let advice = "the cluster is initialized, and will serve by itself once this is mended";
-    wait_until(&cluster, args.wait, advice, |status| Ok(status.is_whole()))?;
+    wait_until(&cluster, args.wait, advice, |status| Ok(status.is_healthy()))?;
     say!("Every shard is initialized, and serves. This is never needed again.");
     Ok(())
 }
@@ -64,7 +64,7 @@ fn wait_until(
 ) -> anyhow::Result<()> {
     let started = Instant::now();
     loop {
-        let status = cluster.status(PATIENCE)?;
+        let status = cluster.status(TIMEOUT)?;
         let obstacle = match condition(&status) {
             Ok(true) => return Ok(()),
             Ok(false) => None,

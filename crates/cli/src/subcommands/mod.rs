@@ -2,21 +2,21 @@
 
 mod bench;
 mod bootstrap;
-mod certify;
 mod check;
 mod demo;
+mod diagnostics;
 mod down;
 mod fault;
 mod fuzz;
 mod init;
-mod inquire;
+mod issue_cert;
 mod node;
 mod replace;
 mod sim;
 mod status;
+mod unsafe_recover;
 mod up;
 mod user;
-mod vouch;
 
 use clap::Parser;
 
@@ -47,13 +47,13 @@ pub enum Command {
     /// Add a user to a deployment, give one a new password, or remove one
     User(user::Args),
     /// Make a new key and certificate for one node of a deployment
-    Certify(certify::Args),
+    IssueCert(issue_cert::Args),
     /// Run one server of a real deployment
     Node(node::Args),
     /// Give a node's place to a new server, while the rest go on running
     Replace(replace::Args),
     /// Let a shard go on without replicas or disks that are gone for good (can lose data)
-    Vouch(vouch::Args),
+    UnsafeRecover(unsafe_recover::Args),
     /// Run the booking workload, or one of a family of transfer workloads, against a cluster, and audit it
     Bench(Box<bench::Args>),
     /// Record what clients see while real nodes fail, and check it against the promises
@@ -71,16 +71,16 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
             Self::Status(args) => status::run(args),
-            Self::Stuck(args) => inquire::stuck(args),
-            Self::Hot(args) => inquire::hot(args),
+            Self::Stuck(args) => diagnostics::stuck(args),
+            Self::Hot(args) => diagnostics::hot(args),
             Self::Fault(args) => fault::run(args),
             Self::Init(args) => init::run(args),
             Self::Bootstrap(args) => bootstrap::run(args),
             Self::User(args) => user::run(args),
-            Self::Certify(args) => certify::run(args),
+            Self::IssueCert(args) => issue_cert::run(args),
             Self::Node(args) => node::run(args),
             Self::Replace(args) => replace::run(args),
-            Self::Vouch(args) => vouch::run(args),
+            Self::UnsafeRecover(args) => unsafe_recover::run(args),
             Self::Bench(args) => bench::run(*args),
             Self::Check(args) => check::run(args),
             Self::Fuzz(args) => fuzz::run(args),

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use skein_cluster::{Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, appoint};
+use skein_cluster::{Host, LocalCluster, NodeConfig, NodeId, RemoteCluster, add_successor};
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some((_, peer)) = peers.find(|(_, peer)| peer.client.host == *host && !args.force) {
         bail!("{host} has {} of the same shard, and one failure would take both; choose another", peer.id);
     }
-    let NodeConfig { id, .. } = appoint(&args.dir, &args.node, host, args.port)?;
+    let NodeConfig { id, .. } = add_successor(&args.dir, &args.node, host, args.port)?;
     let dir = args.dir.display();
     say!("{dir}/cluster.toml now has {id} on {host}, in {}'s place.", args.node);
     say!("Install {id} on {host} as any other node, from this folder, and start it with no data:");
@@ -63,7 +63,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn check_folder(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<()> {
     let shard = || cluster.config.nodes().filter(|(at, _)| at.shard == place.shard);
     let ask =
-        |peer: &NodeConfig| RemoteCluster::discover(&peer.client, cluster.credentials.clone(), PATIENCE).ok();
+        |peer: &NodeConfig| RemoteCluster::discover(&peer.client, cluster.credentials.clone(), TIMEOUT).ok();
     let told = shard().filter(|(at, _)| *at != place).find_map(|(_, peer)| ask(peer));
     let Some(told) = told.filter(|told| told.config.cluster == cluster.config.cluster) else { return Ok(()) };
     for (at, listed) in shard() {
@@ -80,7 +80,7 @@ fn check_folder(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<()> {
 
 /// The successor starts empty, so the other disks must have everything.
 fn check_peers(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<()> {
-    let status = cluster.status(PATIENCE)?;
+    let status = cluster.status(TIMEOUT)?;
     let (old, replicas) = (status.node(place), &status.shards[usize::from(place.shard)].nodes);
     let silent = replicas.iter().filter(|peer| peer.id != old.id && peer.role.is_none());
     let silent: Vec<_> = silent.map(|peer| peer.id.as_str()).collect();

@@ -10,7 +10,7 @@ use crate::output::print;
 use crate::table::table;
 
 /// With `--connect`, finding the cluster and asking its nodes share one second.
-const REMOTE_PATIENCE: Duration = Duration::from_millis(750);
+const REMOTE_TIMEOUT: Duration = Duration::from_millis(750);
 
 const HEADINGS: [&str; 13] = [
     "SHARD", "SLOTS", "NODE", "ROLE", "CLIENT", "REQ/S", "P99", "LAG", "OPEN", "SYNC", "MEMORY", "STORE",
@@ -19,15 +19,15 @@ const HEADINGS: [&str; 13] = [
 
 pub fn run(args: QueryArgs) -> anyhow::Result<()> {
     let started = Instant::now();
-    let status = match args.target.find(ClusterStatus::PATIENCE)? {
+    let status = match args.target.find(ClusterStatus::TIMEOUT)? {
         Target::Local(cluster) => cluster.status()?,
-        Target::Remote(cluster) => cluster.status(REMOTE_PATIENCE.saturating_sub(started.elapsed()))?,
+        Target::Remote(cluster) => cluster.status(REMOTE_TIMEOUT.saturating_sub(started.elapsed()))?,
     };
     if args.json {
         return print(&serde_json::to_string_pretty(&status)?);
     }
     let rows = status.shards.iter().flat_map(|shard| shard.nodes.iter().map(|node| row(shard, node)));
-    print(&format!("{}\n{}{}", table(HEADINGS, rows), concerns(&status), summary(&status)))
+    print(&format!("{}\n{}{}", table(HEADINGS, rows), warnings(&status), summary(&status)))
 }
 
 fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
@@ -41,7 +41,7 @@ fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
         node.status.as_ref().map_or_else(Default::default, |status| {
             [
                 status.recent.answered_per_s.to_string(),
-                status.recent.waits.quantile_us(0.99).map(millis).unwrap_or_default(),
+                status.recent.latency.quantile_us(0.99).map(millis).unwrap_or_default(),
                 status.open_transactions.to_string(),
                 millis(status.save_us),
                 ByteSize(status.rss_bytes).to_string(),
@@ -82,12 +82,12 @@ fn note(shard: &ShardStatus, node: &NodeReport) -> String {
 }
 
 /// What the nodes themselves complain of, but for what the table says already.
-fn concerns(status: &ClusterStatus) -> String {
+fn warnings(status: &ClusterStatus) -> String {
     let mut text = String::new();
     for node in status.nodes() {
-        let concerns = node.status.iter().flat_map(|status| &status.concerns);
-        for concern in concerns.filter(|&concern| Some(concern) != node.problem.as_ref()) {
-            text += &format!("! {} {concern}\n", node.id);
+        let warnings = node.status.iter().flat_map(|status| &status.warnings);
+        for warning in warnings.filter(|&warning| Some(warning) != node.problem.as_ref()) {
+            text += &format!("! {} {warning}\n", node.id);
         }
     }
     text
@@ -96,7 +96,7 @@ fn concerns(status: &ClusterStatus) -> String {
 fn summary(status: &ClusterStatus) -> String {
     let stalled = status.shards.iter().filter(|shard| !shard.is_serving());
     let stalled: Vec<_> = stalled.map(|shard| shard.id.to_string()).collect();
-    let absent = status.nodes().filter(|node| !node.takes_part()).count();
+    let absent = status.nodes().filter(|node| !node.is_active()).count();
     let has_lost_most = |shard: &&ShardStatus| {
         shard.nodes.iter().filter(|node| node.has_lost_disk()).count() > shard.nodes.len() / 2
     };
@@ -124,7 +124,7 @@ fn summary(status: &ClusterStatus) -> String {
              gone for good, see `skein replace --help`.",
             status.nodes().count()
         )
-    } else if !concerns(status).is_empty() {
+    } else if !warnings(status).is_empty() {
         "Every shard serves, but see above.".to_owned()
     } else {
         "Every shard serves, with all of its replicas.".to_owned()

@@ -76,7 +76,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let guard = guard.take().map_or_else(|| cluster.guard(), Ok)?;
     say!("  stop:     Ctrl-C");
-    while guard.is_on_duty() && !interrupt.happened() {
+    while guard.is_armed() && !interrupt.happened() {
         std::thread::sleep(Duration::from_millis(50));
     }
     Ok(())

@@ -29,8 +29,8 @@ fn role_parser() -> impl TypedValueParser<Value = Rights> {
 pub fn run(Args { dir, name, role, .. }: Args) -> anyhow::Result<()> {
     let authority = Authority::at(dir);
     match role {
-        Some(role) => say!("Wrote {}.", authority.enrol(&name, role)?.display()),
-        None => authority.dismiss(&name)?,
+        Some(role) => say!("Wrote {}.", authority.set_user(&name, role)?.display()),
+        None => authority.remove_user(&name)?,
     }
     let users = authority.users_path();
     say!("For this to take effect, copy {} to every host and restart the nodes in turn.", users.display());

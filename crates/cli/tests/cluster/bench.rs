@@ -18,7 +18,7 @@ fn bench(cluster: &Cluster, options: &str) -> Value {
     succeeds(command.arg("--json").arg(&json));
     let report: Value = serde_json::from_slice(&fs::read(json).unwrap()).unwrap();
     assert_eq!(report["audit"], "clean");
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
     report
 }
 
@@ -114,6 +114,6 @@ fn an_interrupted_demo_leaves_nothing_behind() {
     assert!(lines.any(|line| line.contains("interrupted")));
     assert!(!demo.wait().unwrap().success());
     assert_eq!(fs::read_dir(&scratch).unwrap().count(), 0);
-    let status = nodes.status(ClusterStatus::PATIENCE).unwrap();
+    let status = nodes.status(ClusterStatus::TIMEOUT).unwrap();
     assert!(status.nodes().all(|node| node.role.is_none()));
 }

@@ -147,7 +147,7 @@ fn faults_and_statuses_may_run_at_once() {
         }
     });
     cluster.fault(Fault::Restart, "s0a");
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(processes_in(dir), before);
 }
 

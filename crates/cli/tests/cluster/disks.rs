@@ -34,7 +34,7 @@ fn a_forgetful_majority_waits_for_the_leader(spoil_disk: impl Fn(&Cluster, &str)
     assert!(reason.contains(leader), "{reason}");
     for (id, command) in [(&*a, "GET"), (b, "GET"), ("s1a", "GET"), (b, "DEL")] {
         let mut client = cluster.connect(id);
-        client.set_patience(Duration::from_secs(2)).unwrap();
+        client.set_timeout(Duration::from_secs(2)).unwrap();
         let key = if command == "GET" { key.clone() } else { cluster.key(0, "other") };
         if let Ok(answer) = client.call(&format!("{command} {key}")) {
             assert!(answer.is_error("TRYAGAIN"), "{id} answered {command} with {answer:?}");
@@ -142,24 +142,24 @@ fn a_table_damaged_under_a_running_leader_is_never_served() {
 }
 
 #[test]
-fn a_replica_whose_peer_is_gone_waits_until_it_is_vouched_for() {
+fn a_replica_whose_peer_is_gone_waits_for_an_unsafe_recovery() {
     let cluster = Cluster::start(1);
     let dir = cluster.local.dir();
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
-    fails_saying(&mut skein(dir, "vouch s0b --accept-data-loss"), "nothing to vouch for");
+    fails_saying(&mut skein(dir, "unsafe-recover s0b --accept-data-loss"), "nothing to recover");
 
     cluster.fault(Fault::Kill, "s0c");
     cluster.fault(Fault::Restart, "s0b");
-    fails_saying(&mut skein(dir, "vouch s0b"), "can lose acknowledged commits");
+    fails_saying(&mut skein(dir, "unsafe-recover s0b"), "can lose acknowledged commits");
     let reason = cluster.wait_until_waiting("s0b");
-    assert!(reason.contains("s0c") && reason.contains("skein vouch"), "{reason}");
+    assert!(reason.contains("s0c") && reason.contains("skein unsafe-recover"), "{reason}");
     assert!(succeeds(&mut skein(dir, "status")).contains(&reason));
 
-    succeeds(&mut skein(dir, "vouch s0b --accept-data-loss"));
+    succeeds(&mut skein(dir, "unsafe-recover s0b --accept-data-loss"));
     cluster.wait_until(ClusterStatus::is_serving);
     assert_eq!(cluster.ask("s0b", &["GETSET seat bob"]), text("ada"));
 
-    // Its replacement starts empty, and needs no vouching, as both of its peers answer.
+    // Its replacement starts empty, and needs no unsafe recovery, as both of its peers answer.
     cluster.fault(Fault::Wipe, "s0c");
     cluster.fault(Fault::Restart, "s0c");
     cluster.make_leader("s0c");

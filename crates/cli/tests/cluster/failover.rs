@@ -68,12 +68,12 @@ fn a_leader_that_is_cut_off_gives_no_stale_read() {
 fn a_leader_that_only_other_shards_cannot_reach_gives_way() {
     let cluster = Cluster::start(3);
     let load = cluster.load();
-    let ([secluded, ..], [delegate, ..]) = (cluster.replicas(1), cluster.replicas(0));
+    let ([isolated, ..], [delegate, ..]) = (cluster.replicas(1), cluster.replicas(0));
     let write = [format!("MSET {} 1 {} 1", cluster.key(0, "seat"), cluster.key(1, "wallet"))];
-    cluster.fault(Fault::Seclude, &secluded);
+    cluster.fault(Fault::CutCrossShard, &isolated);
     assert_eq!(cluster.ask(&delegate, &write), ok());
-    assert_ne!(cluster.replicas(1)[0], secluded);
-    cluster.fault(Fault::Heal, &secluded);
+    assert_ne!(cluster.replicas(1)[0], isolated);
+    cluster.fault(Fault::Heal, &isolated);
     commit_on(&load);
     cluster.audit(load);
 }

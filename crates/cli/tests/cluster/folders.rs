@@ -17,7 +17,7 @@ impl Cluster {
         cluster.unmount(&SHARD);
         cluster.wait_until_started();
         succeeds(&mut skein(cluster.local.dir(), "bootstrap --lost-shard 0 --accept-data-loss"));
-        cluster.wait_until(ClusterStatus::is_whole);
+        cluster.wait_until(ClusterStatus::is_healthy);
         cluster
     }
 
@@ -60,7 +60,7 @@ fn a_stand_in_that_still_runs_is_no_follower_of_the_real_folders() {
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
     let is_reported = |status: &ClusterStatus| {
         let stand_in = &status.shards[0].nodes[2];
-        assert!(!status.is_whole());
+        assert!(!status.is_healthy());
         stand_in.role == Some(Role::Recovering)
             && stand_in.problem.as_ref().is_some_and(|problem| problem.contains("another initialization"))
     };

@@ -29,7 +29,7 @@ fn foreign_files_are_quarantined_and_no_peer_copies_them() {
     for (cluster, id, shard) in [(&cluster, "s1b", 1), (&stranger, "s0b", 0)] {
         for _ in 0..3 {
             cluster.fault(Fault::Restart, id);
-            cluster.wait_until(ClusterStatus::is_whole);
+            cluster.wait_until(ClusterStatus::is_healthy);
         }
         checkpoint(cluster, shard);
     }
@@ -46,7 +46,7 @@ fn foreign_files_are_quarantined_and_no_peer_copies_them() {
         cluster.local.stop().unwrap();
         parts.iter().for_each(|part| disk::copy(&from.join(part), &own.join(part)).unwrap());
         cluster.local.start().unwrap();
-        cluster.wait_until(ClusterStatus::is_whole);
+        cluster.wait_until(ClusterStatus::is_healthy);
         assert_eq!(cluster.ask("s0c", &[format!("GET {key}")]), text("ada"), "with {parts:?} of {whose}");
 
         assert!(cluster.log("s0c").contains(whose));

@@ -223,7 +223,7 @@ fn a_store_is_not_discarded_while_only_one_peer_has_a_better_one() {
 
 fn check_the_discarding(shard: &Shard, end: usize) {
     let cluster = &shard.cluster;
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
     assert!(cluster.log("s0c").contains("discarding its obsolete store"));
     assert!(!cluster.local.data_dir("s0c").join("quarantine").exists());
     shard.check([0, end - 1].into_iter());

@@ -40,7 +40,7 @@ fn an_uninvolved_shard_hears_nothing() {
     }
     assert_eq!(UNINVOLVED.map(heard), [(0, 0); 3]);
 
-    // The same counts do see a transaction that concerns the shard.
+    // The same counts do see a transaction that warnings the shard.
     assert_eq!(cluster.ask("s0a", &[format!("SET {} 1", cluster.key(2, "mine"))]), ok());
     eventually("the counts to rise", || {
         UNINVOLVED.map(heard).iter().any(|counts| counts.0 > 0 && counts.1 > 0)

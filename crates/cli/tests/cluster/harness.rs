@@ -14,7 +14,7 @@ use skein_data::ShardId;
 use tempfile::TempDir;
 
 pub const SKEIN: &str = env!("CARGO_BIN_EXE_skein");
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How many nodes a test may replace.
 const SUCCESSORS: usize = 4;
@@ -51,7 +51,7 @@ impl Cluster {
         let local = prepare(local, scratch.path());
         let cluster = Self { _guard: local.guard().unwrap(), local, _ports: ports, scratch };
         cluster.local.start().unwrap();
-        cluster.wait_until(ClusterStatus::is_whole);
+        cluster.wait_until(ClusterStatus::is_healthy);
         cluster
     }
 
@@ -79,14 +79,14 @@ impl Cluster {
 
     #[track_caller]
     pub fn wait_until(&self, condition: impl FnMut(&ClusterStatus) -> bool) -> ClusterStatus {
-        self.local.wait_until(PATIENCE, condition).unwrap()
+        self.local.wait_until(TIMEOUT, condition).unwrap()
     }
 
     /// Waits until node `id` has been left recovering, and returns the reason that it gives.
     pub fn wait_until_waiting(&self, id: &str) -> String {
         let place = self.local.config().find(id).unwrap().0;
         self.wait_until(|status| status.node(place).role.is_some());
-        // Longer than any timer after which a replica might lose patience and go on.
+        // Longer than any timer after which a replica might lose timeout and go on.
         sleep(Duration::from_secs(3));
         let status = self.wait_until(|status| status.node(place).role.is_some());
         assert_eq!(status.node(place).role, Some(Role::Recovering), "{id} went on alone");
@@ -95,7 +95,7 @@ impl Cluster {
 
     /// Waits until the cluster is whole, and returns the replicas of `shard`, leader first.
     pub fn replicas(&self, shard: ShardId) -> [String; 3] {
-        let mut nodes = self.wait_until(ClusterStatus::is_whole).shards.swap_remove(shard.into()).nodes;
+        let mut nodes = self.wait_until(ClusterStatus::is_healthy).shards.swap_remove(shard.into()).nodes;
         nodes.sort_by_key(|node| node.role != Some(Role::Leader));
         [0, 1, 2].map(|at| nodes[at].id.clone())
     }
@@ -128,7 +128,7 @@ impl Cluster {
     }
 
     pub fn connect(&self, id: &str) -> Connection {
-        Connection::open_as(&self.node(id).client, self.local.credentials(), PATIENCE).unwrap()
+        Connection::open_as(&self.node(id).client, self.local.credentials(), TIMEOUT).unwrap()
     }
 
     /// Sends commands to node `id` until the last is not refused, and returns its reply.
@@ -152,9 +152,9 @@ impl Cluster {
     /// Waits for the cluster to heal by itself and serve on, then holds all of `load` against the promises.
     #[track_caller]
     pub fn audit(&self, load: Load) {
-        self.wait_until(ClusterStatus::is_whole);
+        self.wait_until(ClusterStatus::is_healthy);
         commit_on(&load);
-        let violations = load.audit(PATIENCE);
+        let violations = load.audit(TIMEOUT);
         assert!(violations.is_empty(), "{:#?}", &violations[..violations.len().min(5)]);
     }
 
@@ -173,7 +173,7 @@ impl Cluster {
         eventually("a line in the status", || {
             succeeds(&mut skein(self.local.dir(), "status")).contains(words)
         });
-        assert!(!self.local.status().unwrap().is_whole());
+        assert!(!self.local.status().unwrap().is_healthy());
         let (mut http, mut health) =
             (TcpStream::connect(self.node(id).http.to_string()).unwrap(), String::new());
         http.write_all(b"GET /health HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
@@ -191,7 +191,7 @@ impl Drop for Cluster {
         if std::thread::panicking() {
             eprintln!("{}", printed(&skein(self.local.dir(), "status").output().unwrap()));
             for id in self.ids() {
-                eprintln!("{id}:\n{}", self.local.last_words(id));
+                eprintln!("{id}:\n{}", self.local.log_tail(id));
             }
         }
     }
@@ -208,7 +208,7 @@ pub fn commit_on(load: &Load) {
 pub fn eventually(what: &str, mut happened: impl FnMut() -> bool) {
     let started = Instant::now();
     while !happened() {
-        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
+        assert!(started.elapsed() < TIMEOUT, "gave up waiting for {what}");
         sleep(Duration::from_millis(10));
     }
 }

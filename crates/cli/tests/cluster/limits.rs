@@ -38,7 +38,7 @@ pub fn restart_all(cluster: &Cluster) {
     for fault in [Fault::Kill, Fault::Restart] {
         cluster.ids().into_iter().for_each(|id| cluster.fault(fault, id));
     }
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
 }
 
 #[test]

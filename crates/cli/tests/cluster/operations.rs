@@ -9,7 +9,7 @@ use skein_cluster::{ClusterStatus, Config, Fault, LocalCluster, NodeConfig, Remo
 use tempfile::TempDir;
 
 use crate::harness::{
-    Cluster, PATIENCE, SKEIN, commit_on, eventually, fails_saying, ok, skein, succeeds, text,
+    Cluster, SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, skein, succeeds, text,
 };
 
 /// Replaces node `id`, and returns the handle that still knows it.
@@ -21,7 +21,7 @@ fn replace(cluster: &mut Cluster, id: &str) -> LocalCluster {
 
 fn knows(cluster: &Cluster, id: &str, successor: &str) -> bool {
     let found =
-        RemoteCluster::discover(&cluster.node(id).client, cluster.local.credentials().cloned(), PATIENCE);
+        RemoteCluster::discover(&cluster.node(id).client, cluster.local.credentials().cloned(), TIMEOUT);
     found.is_ok_and(|found| found.config.find(successor).is_ok())
 }
 
@@ -36,7 +36,7 @@ fn a_dead_server_is_replaced_under_load_and_turned_away_when_it_returns() {
     fails_saying(&mut skein(cluster.local.dir(), "replace s0b"), "no answer from s0a");
     let before = replace(&mut cluster, "s0a");
     load.follow(cluster.local.config());
-    cluster.wait_until(|status| status.shards[0].nodes.iter().all(|node| node.takes_part()));
+    cluster.wait_until(|status| status.shards[0].nodes.iter().all(|node| node.is_active()));
 
     // These two miss the news, and nobody gives them the new file.
     let successor = &cluster.ids()[0].to_owned();
@@ -53,9 +53,9 @@ fn a_dead_server_is_replaced_under_load_and_turned_away_when_it_returns() {
     before.fault(Fault::Restart, "s0a").ok();
     eventually("the old server to end", || before.pid("s0a").is_none());
     assert!(
-        before.last_words("s0a").contains(&format!("has been replaced by {successor}")),
+        before.log_tail("s0a").contains(&format!("has been replaced by {successor}")),
         "{}",
-        before.last_words("s0a")
+        before.log_tail("s0a")
     );
 
     cluster.local.stop().unwrap();
@@ -73,14 +73,14 @@ fn a_client_keeps_a_locked_shard_whose_living_servers_are_all_replaced_in_turn()
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let (seed, credentials) = (cluster.node("s0a").client.to_string(), cluster.local.credentials().unwrap());
     let client =
-        runtime.block_on(Client::connect_as([seed], credentials)).unwrap().with_retry_timeout(PATIENCE);
+        runtime.block_on(Client::connect_as([seed], credentials)).unwrap().with_retry_timeout(TIMEOUT);
     runtime.block_on(client.set("seat", "ada")).unwrap();
     let mut used: BTreeSet<_> = cluster.ids().into_iter().map(str::to_owned).collect();
     for replica in [0, 1, 2, 0] {
         let id = &cluster.ids()[replica].to_owned();
         let before = replace(&mut cluster, id);
         assert!(used.insert(cluster.ids()[replica].to_owned()), "a successor has a used name");
-        cluster.wait_until(ClusterStatus::is_whole);
+        cluster.wait_until(ClusterStatus::is_healthy);
         eventually("the old server to end", || before.pid(id).is_none());
         // A client learns of successors in passing, while it is in use.
         for _ in 0..60 {
@@ -151,7 +151,7 @@ fn of_two_successors_from_two_copies_of_the_config_one_ends() {
     fs::write(&path, config).unwrap();
     cluster.local = local;
     load.follow(cluster.local.config());
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
     commit_on(&load);
     cluster.audit(load);
 }
@@ -183,7 +183,8 @@ fn a_stuck_transaction_and_a_hot_key_can_be_asked_for() {
         say("hot").lines().nth(1).is_some_and(|line| line.ends_with(&here))
     });
     assert!(
-        cluster.metric("s0b", "skein_request_wait_seconds_bucket", |labels| labels.contains("+Inf")) >= 200
+        cluster.metric("s0b", "skein_request_duration_seconds_bucket", |labels| labels.contains("+Inf"))
+            >= 200
     );
 
     // A part that has gone out to a shard that then says nothing can be neither finished nor refused.
@@ -199,7 +200,7 @@ fn a_stuck_transaction_and_a_hot_key_can_be_asked_for() {
             && stuck.contains("from s1a")
     });
     eventually("the node to complain", || say("status").contains("! s0b has transactions stuck"));
-    assert!(cluster.log("s0b").contains("concern=\"stuck\""));
+    assert!(cluster.log("s0b").contains("warning=\"stuck\""));
     shard.iter().for_each(|id| cluster.fault(Fault::Resume, id));
     eventually("it to be over", || {
         say("stuck").contains("No transaction") && cluster.log("s0b").contains("is over")

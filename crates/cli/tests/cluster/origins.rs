@@ -4,12 +4,12 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
-use skein_cluster::origin::Vouching;
+use skein_cluster::origin::UnsafeRecoveryPlan;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{ClusterStatus, Config, Fault, Ports, Spec};
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, PATIENCE, SKEIN, eventually, fails_saying, ok, skein, succeeds, text};
+use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, fails_saying, ok, skein, succeeds, text};
 
 const SHARD: [&str; 3] = ["s0a", "s0b", "s0c"];
 
@@ -56,13 +56,13 @@ fn three_empty_disks_do_not_serve() {
     assert!(cluster.wait_until_waiting("s0a").contains("is a volume not mounted?"));
     assert!(cluster.connect("s0b").call("SETNX seat bob").unwrap().is_error("TRYAGAIN"));
     fails_saying(&mut skein(dir, "bootstrap"), "initialized already");
-    fails_saying(&mut skein(dir, "vouch s0a --accept-data-loss"), "no complete copy");
+    fails_saying(&mut skein(dir, "unsafe-recover s0a --accept-data-loss"), "no complete copy");
 
     cluster.mount("s0a");
     assert!(cluster.wait_until_waiting("s0a").contains("most of this shard's disks were lost"));
     fails_saying(&mut skein(dir, "bootstrap --lost-shard 0 --accept-data-loss"), "still has data");
     cluster.mount("s0b");
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ada"));
 }
 
@@ -93,9 +93,9 @@ fn a_replica_that_is_copying_does_not_pass_on_its_origin() {
     let origins = |status: &ClusterStatus| -> Vec<_> {
         status.nodes().map(|node| node.status.as_ref().and_then(|status| status.origin)).collect()
     };
-    let old = origins(&cluster.wait_until(ClusterStatus::is_whole))[0];
+    let old = origins(&cluster.wait_until(ClusterStatus::is_healthy))[0];
     eventually("a copy to be caught half done", || {
-        cluster.wait_until(ClusterStatus::is_whole);
+        cluster.wait_until(ClusterStatus::is_healthy);
         [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0a"));
         cluster.wait_until(|status| origins(status)[0].is_some());
         ["s0b", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
@@ -110,11 +110,11 @@ fn a_replica_that_is_copying_does_not_pass_on_its_origin() {
     cluster.fault(Fault::Resume, "s0a");
     let mut again = skein(cluster.local.dir(), "bootstrap --lost-shard 0 --accept-data-loss");
     eventually("the shard to be initialized", || again.output().unwrap().status.success());
-    assert!(!origins(&cluster.wait_until(ClusterStatus::is_whole)).contains(&old));
+    assert!(!origins(&cluster.wait_until(ClusterStatus::is_healthy)).contains(&old));
 }
 
 #[test]
-fn vouching_does_not_erase_a_better_copy_that_turns_up_later() {
+fn unsafe_recovery_does_not_erase_a_better_copy_that_turns_up_later() {
     let cluster = Cluster::start(1);
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
     cluster.fault(Fault::Kill, "s0c");
@@ -122,8 +122,8 @@ fn vouching_does_not_erase_a_better_copy_that_turns_up_later() {
     cluster.unmount(&["s0a", "s0b"]);
     cluster.fault(Fault::Restart, "s0c");
     cluster.wait_until_waiting("s0c");
-    succeeds(&mut skein(cluster.local.dir(), "vouch s0c --accept-data-loss"));
-    cluster.wait_until(ClusterStatus::is_whole);
+    succeeds(&mut skein(cluster.local.dir(), "unsafe-recover s0c --accept-data-loss"));
+    cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ask("s0a", &["SET seat eve"]), ok());
 
     cluster.mount("s0a");
@@ -133,24 +133,24 @@ fn vouching_does_not_erase_a_better_copy_that_turns_up_later() {
 }
 
 #[test]
-fn an_interrupted_vouching_can_be_repeated() {
+fn an_interrupted_unsafe_recovery_can_be_repeated() {
     let cluster = Cluster::start(1);
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
     cluster.fault(Fault::Kill, "s0c");
     cluster.cut_power(&["s0a", "s0b"]);
     cluster.wait_until_waiting("s0b");
     let status = cluster.wait_until(|status| status.shards[0].nodes[0].role.is_some());
-    let mut half = Vouching::plan(&status, cluster.local.config().find("s0a").unwrap().0).unwrap();
+    let mut half = UnsafeRecoveryPlan::plan(&status, cluster.local.config().find("s0a").unwrap().0).unwrap();
     half.kept.truncate(1);
-    cluster.local.remote().vouch(&half).unwrap();
+    cluster.local.remote().unsafe_recover(&half).unwrap();
     cluster.wait_until_waiting("s0b");
-    succeeds(&mut skein(cluster.local.dir(), "vouch s0b --accept-data-loss"));
+    succeeds(&mut skein(cluster.local.dir(), "unsafe-recover s0b --accept-data-loss"));
     assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
 }
 
 /// The empty disk has only the new origin, and the full one still goes by its former.
 #[test]
-fn a_vouching_that_has_reached_an_empty_disk_can_be_repeated() {
+fn an_unsafe_recovery_that_has_reached_an_empty_disk_can_be_repeated() {
     let cluster = Cluster::start(1);
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
     cluster.make_leader("s0c");
@@ -158,13 +158,13 @@ fn a_vouching_that_has_reached_an_empty_disk_can_be_repeated() {
     cluster.unmount(&["s0a", "s0b"]);
     cluster.fault(Fault::Restart, "s0c");
     let (status, place) = (cluster.wait_until_started(), cluster.local.config().find("s0c").unwrap().0);
-    let mut half = Vouching::plan(&status, place).unwrap();
+    let mut half = UnsafeRecoveryPlan::plan(&status, place).unwrap();
     half.kept.truncate(2);
-    cluster.local.remote().vouch(&half).unwrap();
+    cluster.local.remote().unsafe_recover(&half).unwrap();
     cluster.wait_until_waiting("s0c");
-    let said = succeeds(&mut skein(cluster.local.dir(), "vouch s0c --accept-data-loss"));
+    let said = succeeds(&mut skein(cluster.local.dir(), "unsafe-recover s0c --accept-data-loss"));
     assert!(!said.contains("and without"), "{said}");
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
 }
 
@@ -175,7 +175,7 @@ fn two_of_three_restart_by_themselves_once_the_third_is_excluded() {
     cluster.fault(Fault::Kill, "s0b");
     succeeds(Command::new("cp").arg("-r").arg(cluster.local.data_dir("s0b")).arg(cluster.aside("s0b")));
     cluster.fault(Fault::Restart, "s0b");
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
 
     cluster.lose(&["s0a"]);
     assert!(succeeds(&mut skein(cluster.local.dir(), "status")).contains("excluded"));
@@ -234,7 +234,7 @@ fn a_deployment_serves_once_it_is_bootstrapped() {
     let _third = start("s0c");
     succeeds(&mut skein(&dir, "bootstrap --wait 120s"));
     let config = Config::load(dir.join("cluster.toml")).unwrap();
-    let mut connection = Connection::open_as(&config.shards[0].nodes[2].client, None, PATIENCE).unwrap();
+    let mut connection = Connection::open_as(&config.shards[0].nodes[2].client, None, TIMEOUT).unwrap();
     eventually("a commit", || connection.call("SET seat ada").unwrap() == ok());
     fails_saying(&mut skein(&dir, "bootstrap"), "initialized already");
 }

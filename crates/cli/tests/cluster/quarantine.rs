@@ -29,7 +29,7 @@ pub fn archive_on(cluster: Cluster) -> Cluster {
     for id in cluster.ids() {
         wait_for_compactions(&cluster, id);
         cluster.fault(Fault::Restart, id);
-        cluster.wait_until(ClusterStatus::is_whole);
+        cluster.wait_until(ClusterStatus::is_healthy);
     }
     cluster.ids().into_iter().for_each(|id| wait_for_compactions(&cluster, id));
     cluster
@@ -206,8 +206,8 @@ fn a_copy_from_before_an_unsafe_recovery_is_left_to_the_operator() {
     cluster.wait_for_origin_notes();
     damage_the_last_write(&cluster, &["s0a", "s0b"]);
     assert_waits(&cluster, &["s0a", "s0b"]);
-    succeeds(&mut skein(cluster.local.dir(), "vouch s0c --accept-data-loss"));
-    cluster.wait_until(ClusterStatus::is_whole);
+    succeeds(&mut skein(cluster.local.dir(), "unsafe-recover s0c --accept-data-loss"));
+    cluster.wait_until(ClusterStatus::is_healthy);
     for id in ["s0a", "s0b"] {
         eventually("the copy to be kept", || {
             cluster.local.data_dir(id).join("quarantine/1.keep/log").exists()

@@ -36,7 +36,7 @@ fn the_scrub_finds_a_flipped_bit_on_every_replica_before_any_client_does() {
     IDS.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
     damage_all(&cluster);
     IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
     IDS.into_iter().for_each(|id| wait_for_repair(&cluster, id));
     for id in IDS {
         cluster.make_leader(id);
@@ -87,7 +87,7 @@ fn a_key_that_is_damaged_on_every_live_replica_is_refused_until_a_sound_one_is_b
     // The third votes, so that the others may serve, but its copy of the key must stay out of their reach.
     let sound = Damage::new(&cluster, "s0c", 1, |_, value| vec![value]);
     IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
     cluster.make_leader("s0a");
     cluster.fault(Fault::Kill, "s0c");
     for id in &IDS[..2] {

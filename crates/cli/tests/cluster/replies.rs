@@ -106,6 +106,6 @@ fn large_replies_get_a_link_of_their_own_and_it_outlives_a_restart() {
             answers(&cluster, "s1b", &format!("GET {key}"), IN_FLIGHT).iter().all(|reply| *reply == value)
         );
         [Fault::Kill, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s1b"));
-        cluster.wait_until(ClusterStatus::is_whole);
+        cluster.wait_until(ClusterStatus::is_healthy);
     }
 }

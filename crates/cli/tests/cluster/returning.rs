@@ -86,7 +86,8 @@ fn no_replica_stops_when_the_real_volumes_follow_a_lost_shard_at_once() {
             let has_applied_all = |status: &NodeStatus| {
                 status.open_transactions == 0 && status.applied_index == status.log_index
             };
-            status.is_whole() && status.nodes().all(|node| node.status.as_ref().is_some_and(has_applied_all))
+            status.is_healthy()
+                && status.nodes().all(|node| node.status.as_ref().is_some_and(has_applied_all))
         });
         for client in 0..CLIENTS {
             let Reply::Array(counts) = cluster.ask("s0a", &increments(&cluster, client)) else {

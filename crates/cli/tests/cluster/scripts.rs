@@ -6,7 +6,7 @@ use std::thread;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{ClusterStatus, Fault};
 
-use crate::harness::{Cluster, PATIENCE, eventually, ok, text};
+use crate::harness::{Cluster, TIMEOUT, eventually, ok, text};
 
 /// Spaces separate the words of a command, so these have tabs.
 const COUNT: &str = "local\tn=(redis.call('GET',KEYS[1])or\t0)+1\tredis.call('SET',KEYS[1],n)\treturn\tn";
@@ -65,7 +65,7 @@ fn under_tokens_it_does_so_while_its_leaders_are_killed() {
     let count = |mut node: usize, token: &str| {
         let (block, mut count) = (once(token, &format!("EVAL {COUNT} 1 {key}")), None);
         eventually("a count", || {
-            let connection = Connection::open(&cluster.node(ids[node % ids.len()]).client, PATIENCE);
+            let connection = Connection::open(&cluster.node(ids[node % ids.len()]).client, TIMEOUT);
             match connection.and_then(|mut connection| connection.pipeline(&block)).as_deref() {
                 Ok([.., Reply::Array(replies)]) if let [_, Reply::Integer(n)] = replies[..] => {
                     count = Some(n)
@@ -130,7 +130,7 @@ fn a_restarted_node_lacks_its_scripts_but_gives_their_saved_answers() {
 
     cluster.fault(Fault::Kill, "s0b");
     cluster.local.start().unwrap();
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
     assert!(cluster.ask("s0b", &[&call]).is_error("NOSCRIPT"));
     assert_eq!(cluster.ask("s0b", &once("used", &call)), first);
     assert!(cluster.ask("s0b", &once("unused", &call)).is_error("NOSCRIPT"));

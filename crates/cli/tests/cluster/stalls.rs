@@ -59,7 +59,7 @@ fn a_hung_disk_is_noticed_on_a_shard_that_is_only_read() {
     cluster.wait_until_stalled("s0a", "its log has stalled");
     assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
     drop(hang);
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn a_leader_whose_reads_hang_gives_way_although_it_can_save() {
     assert_eq!(reply, Reply::Integer(ARCHIVE_KEYS as i64));
     cluster.wait_until_stalled("s0a", "its store has stalled");
     drop(hang);
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
 }
 
 /// Those that are served from memory say nothing of the disk.
@@ -112,7 +112,7 @@ fn a_snapshot_is_taken_from_whichever_peer_is_sound() {
         let hang = Hang::new(&cluster, damaged, "repair");
         Damage::new(&cluster, damaged, 1, |_, value| vec![value]);
         [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0a"));
-        cluster.wait_until(|status| status.shards[0].nodes[0].takes_part());
+        cluster.wait_until(|status| status.shards[0].nodes[0].is_active());
         drop(hang);
         eventually("the repair", || cluster.metric(damaged, "skein_tables_repaired_total", |_| true) > 0);
     }
@@ -160,7 +160,7 @@ fn wait_until_replaced(cluster: &Cluster, id: &str) {
     cluster.wait_until(|status| {
         let node = status.node(place);
         // Both sizes are 0 until it has looked.
-        node.takes_part()
+        node.is_active()
             && node.status.as_ref().is_some_and(|it| it.disk_free_bytes > 0 && it.store_bytes < 8 << 20)
     });
     assert!(!cluster.local.data_dir(id).join("quarantine").exists(), "its log was sound");

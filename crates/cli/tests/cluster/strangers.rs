@@ -8,7 +8,7 @@ use std::time::Duration;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Fault, LocalCluster, Role};
 
-use crate::harness::{Cluster, PATIENCE, SKEIN, eventually, ok, text};
+use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, ok, text};
 
 #[test]
 fn a_node_of_another_cluster_is_turned_away() {
@@ -26,13 +26,12 @@ fn a_node_of_another_cluster_is_turned_away() {
     let guard = other.guard().unwrap();
     other.fault(Fault::Restart, "s0c").unwrap();
 
-    let complains =
-        |cluster: &LocalCluster, id| cluster.last_words(id).contains("belongs to another cluster");
+    let complains = |cluster: &LocalCluster, id| cluster.log_tail(id).contains("belongs to another cluster");
     eventually("each side to turn the other away", || {
         complains(&other, "s0c") && (complains(&cluster.local, "s0a") || complains(&cluster.local, "s0b"))
     });
     assert_eq!(cluster.ask("s0a", &["INCR secret"]), Reply::Integer(2));
-    let seen = other.wait_until(PATIENCE, |status| status.shards[0].nodes[2].role.is_some()).unwrap();
+    let seen = other.wait_until(TIMEOUT, |status| status.shards[0].nodes[2].role.is_some()).unwrap();
     let stranger = seen.shards[0].nodes[2].status.as_ref().unwrap();
     assert_eq!((stranger.role, stranger.log_index), (Role::Recovering, 0));
     let place = config.find("s0c").unwrap().0;
@@ -79,7 +78,7 @@ fn malformed_input_harms_nobody_else() {
     lingering[0].send_bytes(b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1000000\r\nonly this much").unwrap();
     for address in [&node.client, &node.peer, &node.http].into_iter().cycle().take(60) {
         let noise: Vec<_> = (0..rng.usize(1..10_000)).map(|_| rng.u8(..)).collect();
-        let mut stranger = Connection::open(address, PATIENCE).unwrap();
+        let mut stranger = Connection::open(address, TIMEOUT).unwrap();
         // The node may hang up before all of it is sent.
         stranger.send_bytes(&noise).ok();
         lingering.push(stranger);

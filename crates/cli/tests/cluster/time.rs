@@ -44,7 +44,7 @@ fn restart_in_turn(cluster: &Cluster) {
     for id in [one, other, leader] {
         cluster.fault(Fault::Stop, &id);
         cluster.fault(Fault::Restart, &id);
-        cluster.wait_until(ClusterStatus::is_whole);
+        cluster.wait_until(ClusterStatus::is_healthy);
     }
 }
 

@@ -24,7 +24,7 @@ fn a_process_that_wakes_after_its_twin_has_acked_a_write_stops_and_loses_nothing
     let twin = LocalCluster::open(elsewhere).unwrap().with_program(SKEIN);
     let _guard = twin.guard().unwrap();
     twin.fault(Fault::Restart, "s0a").unwrap();
-    eventually("the twin to recover", || twin.last_words("s0a").contains("caught up with its peers"));
+    eventually("the twin to recover", || twin.log_tail("s0a").contains("caught up with its peers"));
 
     // Only the twin and s0c get this write.
     cluster.fault(Fault::Cut, "s0b");
@@ -41,6 +41,6 @@ fn a_process_that_wakes_after_its_twin_has_acked_a_write_stops_and_loses_nothing
     assert!(cluster.log("s0a").contains("another process has started as s0a"));
 
     cluster.local.start().unwrap();
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ask("s0a", &["GET seat"]), text("bob"));
 }

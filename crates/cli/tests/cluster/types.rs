@@ -10,7 +10,7 @@ use crate::harness::{Cluster, eventually, ok, text};
 fn restart_all(cluster: &Cluster) {
     cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
     cluster.ids().into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
-    cluster.wait_until(ClusterStatus::is_whole);
+    cluster.wait_until(ClusterStatus::is_healthy);
 }
 
 fn scan(cluster: &Cluster, verb: &str) -> Vec<Reply> {

@@ -154,7 +154,7 @@ impl Sales {
         self.cluster.fault(Fault::Kill, id);
         fs::write(self.cluster.local.data_dir(id).join("rebuild"), "").unwrap();
         self.cluster.fault(Fault::Restart, id);
-        self.cluster.wait_until(ClusterStatus::is_whole);
+        self.cluster.wait_until(ClusterStatus::is_healthy);
     }
 
     /// Every replica has both sales, whole and once.

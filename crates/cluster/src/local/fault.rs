@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use skein_server::NodeConfig;
 
 use super::LocalCluster;
-use super::lifecycle::STOP_PATIENCE;
+use super::lifecycle::STOP_TIMEOUT;
 use crate::Error;
 use crate::error::Context;
 
@@ -19,11 +19,11 @@ use crate::error::Context;
 const RESTART_WATCH: Duration = Duration::from_millis(500);
 
 /// How long a node that has only just started may take to open its HTTP port.
-const REQUEST_PATIENCE: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Something done to one node. Undoing what was never done is no error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Fault {
     /// SIGKILL; nothing restarts the node by itself. This also ends a pause or a cut.
     Kill,
@@ -40,8 +40,8 @@ pub enum Fault {
     /// Silently drops its traffic with other nodes. Clients still reach it.
     Cut,
     /// Silently drops its traffic with other shards. Its own shard and clients still reach it.
-    Seclude,
-    /// Ends a cut or a seclusion.
+    CutCrossShard,
+    /// Ends either kind of cut.
     Heal,
 }
 
@@ -57,7 +57,7 @@ impl LocalCluster {
             Fault::Stop => {
                 process.signal(Signal::TERM)?;
                 process.signal(Signal::CONT)?;
-                process.outlives(Instant::now() + STOP_PATIENCE);
+                process.outlives(Instant::now() + STOP_TIMEOUT);
                 process.kill()
             }
             Fault::Restart => {
@@ -70,7 +70,9 @@ impl LocalCluster {
                 let data = self.data_dir(id);
                 empty(&data).while_trying_to("empty", &data)
             }
-            Fault::Pause | Fault::Cut | Fault::Seclude if !running => Err(Error::NotRunning(id.to_owned())),
+            Fault::Pause | Fault::Cut | Fault::CutCrossShard if !running => {
+                Err(Error::NotRunning(id.to_owned()))
+            }
             Fault::Resume | Fault::Heal if !running => Ok(()),
             Fault::Pause => {
                 process.signal(Signal::STOP)?;
@@ -81,7 +83,7 @@ impl LocalCluster {
                 self.take_pause_note(id).map_or(Ok(()), |path| self.post(node, &path))
             }
             Fault::Cut => self.post(node, "/fault/cut"),
-            Fault::Seclude => self.post(node, "/fault/seclude"),
+            Fault::CutCrossShard => self.post(node, "/fault/cut-cross-shard"),
             Fault::Heal => self.post(node, "/fault/heal"),
         }
     }
@@ -102,19 +104,13 @@ impl LocalCluster {
         let note = self.pause_note(&node.id);
         match note.exists() {
             true => fs::write(&note, path).while_trying_to("write", &note),
-            false => self.request(node, Method::POST, path, REQUEST_PATIENCE),
+            false => self.request(node, Method::POST, path, REQUEST_TIMEOUT),
         }
     }
 
-    /// Repeats a request until the node answers, ends, or has had `patience`.
-    fn request(
-        &self,
-        node: &NodeConfig,
-        method: Method,
-        path: &str,
-        patience: Duration,
-    ) -> Result<(), Error> {
-        let deadline = Instant::now() + patience;
+    /// Repeats a request until the node answers, ends, or has had `timeout`.
+    fn request(&self, node: &NodeConfig, method: Method, path: &str, timeout: Duration) -> Result<(), Error> {
+        let deadline = Instant::now() + timeout;
         loop {
             let left = deadline.saturating_duration_since(Instant::now());
             match self.remote.call(node, method.clone(), path, left) {

@@ -67,13 +67,13 @@ impl LocalCluster {
 
 impl Guard {
     /// False once the cluster has been shut down, or another guard has taken over.
-    pub fn is_on_duty(&self) -> bool {
+    pub fn is_armed(&self) -> bool {
         self.cluster.is_guarded_by(&self.name)
     }
 
     /// Lets the cluster live on.
     pub fn release(self) {
-        if self.is_on_duty() {
+        if self.is_armed() {
             self.cluster.dismiss_guards();
         }
     }
@@ -83,7 +83,7 @@ impl Drop for Guard {
     fn drop(&mut self) {
         // Waiting closes the pipe, so every end takes the same path as a crash does.
         self.watcher.wait().ok();
-        if self.is_on_duty() {
+        if self.is_armed() {
             // The watcher was killed, and there is nobody left to tell if this fails too.
             self.cluster.shut_down().ok();
         }

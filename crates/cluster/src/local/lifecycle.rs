@@ -14,12 +14,12 @@ use super::{LOGS, LocalCluster, RUN, ports};
 use crate::error::Context;
 use crate::{Authority, ClusterStatus, Error};
 
-const START_PATIENCE: Duration = Duration::from_secs(120);
-pub(super) const STOP_PATIENCE: Duration = Duration::from_secs(5);
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a start waits for the last replicas once every shard serves. One that is being rebuilt may need
 /// much longer, and need not be waited for.
-const STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl LocalCluster {
     /// Starts every node that is not running, and returns once every shard serves. If that fails, the nodes
@@ -53,26 +53,26 @@ impl LocalCluster {
                 done => done?,
             };
             let serving = status.is_serving().then(|| *serving_since.get_or_insert_with(Instant::now));
-            Ok(status.is_whole() || serving.is_some_and(|since| since.elapsed() > STRAGGLER_PATIENCE))
+            Ok(status.is_healthy() || serving.is_some_and(|since| since.elapsed() > STRAGGLER_TIMEOUT))
         };
-        spawned.and_then(|()| self.poll(START_PATIENCE, ready)).or_else(|error| {
+        spawned.and_then(|()| self.poll(START_TIMEOUT, ready)).or_else(|error| {
             self.stop_nodes(&started)?;
             Err(error)
         })
     }
 
-    /// Waits until the cluster's status meets `condition`, such as [`ClusterStatus::is_whole`].
+    /// Waits until the cluster's status meets `condition`, such as [`ClusterStatus::is_healthy`].
     pub fn wait_until(
         &self,
-        patience: Duration,
+        timeout: Duration,
         mut condition: impl FnMut(&ClusterStatus) -> bool,
     ) -> Result<ClusterStatus, Error> {
-        self.poll(patience, |status| Ok(condition(status)))
+        self.poll(timeout, |status| Ok(condition(status)))
     }
 
     fn poll(
         &self,
-        patience: Duration,
+        timeout: Duration,
         mut done: impl FnMut(&ClusterStatus) -> Result<bool, Error>,
     ) -> Result<ClusterStatus, Error> {
         let started = Instant::now();
@@ -82,10 +82,10 @@ impl LocalCluster {
             if done(&status)? {
                 return Ok(status);
             }
-            if started.elapsed() > patience {
+            if started.elapsed() > timeout {
                 let problem = status.first_problem().unwrap_or_else(|| "every node is well".to_owned());
                 return Err(Error::NotReady {
-                    waited_s: patience.as_secs(),
+                    waited_s: timeout.as_secs(),
                     problem,
                     logs: self.dir.join(LOGS),
                 });
@@ -108,7 +108,7 @@ impl LocalCluster {
             self.process(id).signal(Signal::TERM)?;
             self.process(id).signal(Signal::CONT)?;
         }
-        let deadline = Instant::now() + STOP_PATIENCE;
+        let deadline = Instant::now() + STOP_TIMEOUT;
         for id in ids {
             self.process(id).outlives(deadline);
         }
@@ -138,13 +138,13 @@ impl LocalCluster {
         match self.pid(id) {
             Some(_) => Ok(()),
             None => {
-                Err(Error::Exited { node: id.to_owned(), log: self.log_path(id), tail: self.last_words(id) })
+                Err(Error::Exited { node: id.to_owned(), log: self.log_path(id), tail: self.log_tail(id) })
             }
         }
     }
 
     /// The last few lines of node `id`'s log.
-    pub fn last_words(&self, id: &str) -> String {
+    pub fn log_tail(&self, id: &str) -> String {
         let mut bytes = Vec::new();
         let read = File::open(self.log_path(id)).and_then(|mut log| {
             log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(4096)))?;

@@ -27,7 +27,7 @@ use std::path::{Path, PathBuf};
 use skein_server::Config;
 
 use crate::error::Context;
-use crate::{CONFIG_FILE, ClusterStatus, Credentials, Error, RemoteCluster, folder, origin, succession};
+use crate::{CONFIG_FILE, ClusterStatus, Credentials, Error, RemoteCluster, folder, origin, replacement};
 pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
 pub use ports::Ports;
@@ -102,7 +102,7 @@ impl LocalCluster {
     pub fn replace(&self, id: &str, port: Option<u16>) -> Result<Self, Error> {
         let _lock = Lock::take(&self.dir.join(RUN).join("cluster.toml.lock"))?;
         let before = Config::load(self.config_path())?;
-        let successor = succession::appoint(&self.dir, id, &before.find(id)?.1.client.host, port)?;
+        let successor = replacement::add_successor(&self.dir, id, &before.find(id)?.1.client.host, port)?;
         folder::save(&before, &self.run_file(id, "toml"), &self.dir.join(RUN))?;
         let cluster = Self { remote: RemoteCluster::load(&self.dir)?, ..self.clone() };
         cluster.fault(Fault::Restart, &successor.id)?;
@@ -161,7 +161,7 @@ impl LocalCluster {
 
     /// Asks every node how it is. Returns within a second, whatever is down or paused.
     pub fn status(&self) -> Result<ClusterStatus, Error> {
-        let mut status = self.remote.status(ClusterStatus::PATIENCE)?;
+        let mut status = self.remote.status(ClusterStatus::TIMEOUT)?;
         for node in status.shards.iter_mut().flat_map(|shard| &mut shard.nodes) {
             node.pid = self.pid(&node.id);
             node.data = Some(self.data_dir(&node.id));

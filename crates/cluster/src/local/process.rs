@@ -18,7 +18,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::Error;
 use crate::error::Context;
 
-const KILL_PATIENCE: Duration = Duration::from_secs(60);
+const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The process, if any, that one pid file stands for.
 pub(super) struct Process<'a> {
@@ -82,7 +82,7 @@ impl<'a> Process<'a> {
     /// Returns once the process is gone, and its ports and files are free.
     pub fn kill(&self) -> Result<(), Error> {
         self.signal(Signal::KILL)?;
-        match self.outlives(Instant::now() + KILL_PATIENCE) {
+        match self.outlives(Instant::now() + KILL_TIMEOUT) {
             Some(pid) => Err(Error::Unkillable { node: self.node.to_owned(), pid }),
             None => Ok(()),
         }

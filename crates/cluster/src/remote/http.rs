@@ -25,20 +25,20 @@ pub(super) fn call(
     credentials: Option<&Credentials>,
     method: Method,
     path: &str,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<Bytes, Error> {
-    call_all(vec![address.clone()], credentials, method, path, patience)?.swap_remove(0)
+    call_all(vec![address.clone()], credentials, method, path, timeout)?.swap_remove(0)
 }
 
-/// Sends the same request to every address, and returns their responses in order, within `patience`.
+/// Sends the same request to every address, and returns their responses in order, within `timeout`.
 pub(super) fn call_all(
     addresses: Vec<Address>,
     credentials: Option<&Credentials>,
     method: Method,
     path: &str,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<Vec<Result<Bytes, Error>>, Error> {
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + timeout;
     let run = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let call =

@@ -3,8 +3,8 @@
 //! Questions go to the nodes' HTTP ports ([`http`]). Only the very first goes to a client port ([`resp`]), for that is
 //! the address that people know.
 
+mod diagnostics;
 mod http;
-mod inquiry;
 pub mod resp;
 mod status;
 
@@ -16,12 +16,12 @@ use bytes::Bytes;
 use hyper::Method;
 use skein_server::{Address, Config, NodeConfig};
 
-pub use self::inquiry::{Inquiry, Stuck};
+pub use self::diagnostics::{Answers, Stuck};
 use self::resp::{Connection, Reply};
 pub use self::status::{ClusterStatus, NodeReport, ShardStatus};
 use crate::{CONFIG_FILE, Credentials, Error, folder};
 
-pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// All that it takes to ask a cluster's nodes, wherever they run.
 #[derive(Clone, Debug)]
@@ -45,11 +45,11 @@ impl RemoteCluster {
     pub fn discover(
         client: &Address,
         credentials: Option<Credentials>,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Self, Error> {
         let started = Instant::now();
-        let address = http_address(client, credentials.as_ref(), patience)?;
-        let left = patience.saturating_sub(started.elapsed());
+        let address = http_address(client, credentials.as_ref(), timeout)?;
+        let left = timeout.saturating_sub(started.elapsed());
         let body = http::call(&address, credentials.as_ref(), Method::GET, "/config", left)?;
         let config: Config = serde_json::from_slice(&body).map_err(|_| Error::NotSkein(client.clone()))?;
         config.validate()?;
@@ -58,7 +58,7 @@ impl RemoteCluster {
 
     /// A node's metrics, in Prometheus's text format.
     pub fn metrics(&self, node: &NodeConfig) -> Result<String, Error> {
-        let body = self.call(node, Method::GET, "/metrics", PATIENCE)?;
+        let body = self.call(node, Method::GET, "/metrics", TIMEOUT)?;
         Ok(String::from_utf8_lossy(&body).into_owned())
     }
 
@@ -67,15 +67,15 @@ impl RemoteCluster {
         node: &NodeConfig,
         method: Method,
         path: &str,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Bytes, Error> {
-        http::call(&node.http, self.credentials.as_ref(), method, path, patience)
+        http::call(&node.http, self.credentials.as_ref(), method, path, timeout)
     }
 
     /// Every node's answer, in the config's order.
-    fn ask_all(&self, path: &str, patience: Duration) -> Result<Vec<Result<Bytes, Error>>, Error> {
+    fn ask_all(&self, path: &str, timeout: Duration) -> Result<Vec<Result<Bytes, Error>>, Error> {
         let addresses = self.config.nodes().map(|(_, node)| node.http.clone()).collect();
-        http::call_all(addresses, self.credentials.as_ref(), Method::GET, path, patience)
+        http::call_all(addresses, self.credentials.as_ref(), Method::GET, path, timeout)
     }
 }
 
@@ -83,10 +83,10 @@ impl RemoteCluster {
 fn http_address(
     client: &Address,
     credentials: Option<&Credentials>,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<Address, Error> {
     let address = client.clone();
-    match Connection::open_as(client, credentials, patience).and_then(|mut node| node.call("INFO")) {
+    match Connection::open_as(client, credentials, timeout).and_then(|mut node| node.call("INFO")) {
         Ok(Reply::Text(info)) => {
             let found = info.lines().find_map(|line| line.strip_prefix("skein_http:")?.parse().ok());
             found.ok_or(Error::NotSkein(address))

@@ -69,9 +69,9 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Connects. `patience` bounds this and each later wait for the node.
-    pub fn open(address: &Address, patience: Duration) -> io::Result<Self> {
-        Self::open_as(address, None, patience)
+    /// Connects. `timeout` bounds this and each later wait for the node.
+    pub fn open(address: &Address, timeout: Duration) -> io::Result<Self> {
+        Self::open_as(address, None, timeout)
     }
 
     /// Connects, and with `credentials` does so over TLS and logs in. [`io::ErrorKind::PermissionDenied`] means
@@ -79,9 +79,9 @@ impl Connection {
     pub fn open_as(
         address: &Address,
         credentials: Option<&Credentials>,
-        patience: Duration,
+        timeout: Duration,
     ) -> io::Result<Self> {
-        let tcp = Self::dial(address, patience)?;
+        let tcp = Self::dial(address, timeout)?;
         let Some(credentials) = credentials else { return Ok(Self::over(Channel { tcp, cipher: None })) };
         let denied = |why| io::Error::new(io::ErrorKind::PermissionDenied, why);
         let channel = credentials.secure_blocking(&address.host, tcp).map_err(|error| match error.kind() {
@@ -102,21 +102,21 @@ impl Connection {
         Self { stream: BufReader::new(channel) }
     }
 
-    fn dial(address: &Address, patience: Duration) -> io::Result<TcpStream> {
+    fn dial(address: &Address, timeout: Duration) -> io::Result<TcpStream> {
         let mut stream = Err(io::ErrorKind::AddrNotAvailable.into());
         for socket in address.to_connect().to_socket_addrs()? {
-            stream = stream.or_else(|_: io::Error| TcpStream::connect_timeout(&socket, patience));
+            stream = stream.or_else(|_: io::Error| TcpStream::connect_timeout(&socket, timeout));
         }
         let stream = stream?;
         stream.set_nodelay(true)?;
-        stream.set_write_timeout(Some(patience))?;
-        stream.set_read_timeout(Some(patience))?;
+        stream.set_write_timeout(Some(timeout))?;
+        stream.set_read_timeout(Some(timeout))?;
         Ok(stream)
     }
 
     /// Changes how long [`receive`](Self::receive) waits.
-    pub fn set_patience(&mut self, patience: Duration) -> io::Result<()> {
-        self.stream.get_ref().tcp.set_read_timeout(Some(patience))
+    pub fn set_timeout(&mut self, timeout: Duration) -> io::Result<()> {
+        self.stream.get_ref().tcp.set_read_timeout(Some(timeout))
     }
 
     /// Sends commands in one write. Each is a line of words with single spaces between them.

@@ -77,9 +77,9 @@ fn role_or_down<S: Serializer>(role: &Option<Role>, serializer: S) -> Result<S::
 }
 
 impl RemoteCluster {
-    /// Asks all nodes at once. Those that have not answered within `patience` count as down.
-    pub fn status(&self, patience: Duration) -> Result<ClusterStatus, Error> {
-        let answers = self.ask_all("/status", patience)?.into_iter().map(|body| match body {
+    /// Asks all nodes at once. Those that have not answered within `timeout` count as down.
+    pub fn status(&self, timeout: Duration) -> Result<ClusterStatus, Error> {
+        let answers = self.ask_all("/status", timeout)?.into_iter().map(|body| match body {
             Ok(body) => serde_json::from_slice(&body).map_err(|_| NoStatus::Garbled),
             Err(Error::Unreachable { cause, .. }) => Err(NoStatus::Silent(cause)),
             Err(refusal) => Err(NoStatus::Refused(refusal)),
@@ -90,7 +90,7 @@ impl RemoteCluster {
 
 impl ClusterStatus {
     /// How long to wait for nodes so that a whole command still answers within a second.
-    pub const PATIENCE: Duration = Duration::from_millis(600);
+    pub const TIMEOUT: Duration = Duration::from_millis(600);
 
     fn from_answers(
         config: &Config,
@@ -129,10 +129,10 @@ impl ClusterStatus {
     }
 
     /// Whether every shard serves, with all of its replicas taking part.
-    pub fn is_whole(&self) -> bool {
+    pub fn is_healthy(&self) -> bool {
         let has_stalled =
             |node: &NodeReport| node.status.as_ref().is_some_and(|status| status.stall.is_some());
-        self.is_serving() && self.nodes().all(|node| node.takes_part() && !has_stalled(node))
+        self.is_serving() && self.nodes().all(|node| node.is_active() && !has_stalled(node))
     }
 
     /// The first thing that keeps the cluster from being whole.
@@ -151,7 +151,7 @@ impl ShardStatus {
 
     /// Whether it has a leader, and a majority that takes part.
     pub fn is_serving(&self) -> bool {
-        let taking_part = self.nodes.iter().filter(|node| node.takes_part()).count();
+        let taking_part = self.nodes.iter().filter(|node| node.is_active()).count();
         self.leader().is_some() && taking_part > self.nodes.len() / 2
     }
 
@@ -159,7 +159,7 @@ impl ShardStatus {
     /// before it has been readmitted.
     fn demote_followers_that_do_not_count(&mut self) {
         let Some(leader) = self.leader().and_then(|leader| leader.status.clone()) else { return };
-        for node in self.nodes.iter_mut().filter(|node| node.takes_part()) {
+        for node in self.nodes.iter_mut().filter(|node| node.is_active()) {
             let problem = if node.status.as_ref().is_some_and(|status| status.origin != leader.origin) {
                 "its data comes from another initialization or unsafe recovery of this shard than the leader's; stop \
                  it, and move the folder that you do not want aside"
@@ -222,7 +222,7 @@ impl NodeReport {
     }
 
     /// Whether it answered, and has finished recovering.
-    pub fn takes_part(&self) -> bool {
+    pub fn is_active(&self) -> bool {
         matches!(self.role, Some(Role::Leader | Role::Follower))
     }
 }
@@ -253,7 +253,7 @@ mod tests {
             [leads("s0a", config.cluster, 3), leads("s0b", config.cluster, 4), leads("s0c", other, 5)];
         let status = ClusterStatus::from_answers(&config, answers.into_iter());
         assert_eq!(roles(&status), ["follower", "leader", "down"]);
-        assert!(status.is_serving() && !status.is_whole());
+        assert!(status.is_serving() && !status.is_healthy());
     }
 
     #[test]
@@ -266,7 +266,7 @@ mod tests {
             });
         let status = ClusterStatus::from_answers(&config, answers.into_iter());
         assert_eq!(roles(&status), ["leader", "follower", "recovering"]);
-        assert!(status.is_serving() && !status.is_whole());
+        assert!(status.is_serving() && !status.is_healthy());
     }
 
     #[test]

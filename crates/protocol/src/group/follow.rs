@@ -115,7 +115,7 @@ impl Group {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
         self.observe(append.ballot, cx);
-        self.vouched = None;
+        self.unsafe_recovery = None;
         self.hard.membership.on_promised(append.ballot);
         if append.established {
             self.hard.membership.on_established(append.ballot);

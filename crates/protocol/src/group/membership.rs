@@ -111,7 +111,7 @@ impl Silences {
 impl Group {
     /// The replicas that do not count in an election of this one.
     pub(super) fn non_voters(&self) -> Replicas {
-        if self.vouched.is_some() || planted(Bug::ExcludedReplicaElects) {
+        if self.unsafe_recovery.is_some() || planted(Bug::ExcludedReplicaElects) {
             return Replicas::default();
         }
         self.log.tail().ballot.excluded

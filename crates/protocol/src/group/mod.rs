@@ -82,8 +82,8 @@ pub(crate) struct Group {
     /// When a leader last asked it to take over.
     took_over_us: Option<u64>,
     silences: Silences,
-    /// From an operator's vouching until the shard has a leader: the replicas to go on without.
-    vouched: Option<Replicas>,
+    /// From an unsafe recovery until the shard has a leader: the replicas to go on without.
+    unsafe_recovery: Option<Replicas>,
     homing: Homing,
     complaints: Complaints,
     save_time: SaveTime,
@@ -124,7 +124,7 @@ impl Group {
             incarnation: None,
             took_over_us: None,
             silences: Silences::default(),
-            vouched: None,
+            unsafe_recovery: None,
             homing: Homing::default(),
             complaints: Complaints::default(),
             save_time: SaveTime::default(),

@@ -5,7 +5,7 @@
 //! shard's log has saved that first, and replicas of different origins take neither blocks nor ballots from each other.
 //! To a replica that [recovers](super::recovery), a peer of another origin is one that has lost its disk.
 //!
-//! An operator who **vouches** for a shard accepts that commits may be lost. That starts a history too, so the shard gets
+//! An operator who starts an **unsafe recovery** of a shard accepts that commits may be lost. That starts a history too, so the shard gets
 //! a new origin, and a disk that was missing at the time is not overwritten when it turns up.
 //!
 //! Other shards see both histories, so two rules keep them from mixing in one transaction:
@@ -13,7 +13,7 @@
 //! - Only one history ever proposes it. Every copy of a part names the origin that its delegate knew when it first sent it,
 //!   and a leader of another origin refuses it. Otherwise a transaction could get two final stamps, and a shard could be
 //!   told to deliver it on a vote that its own data never gave.
-//! - Vouching keeps the log, so a transaction that is open then is open in both histories, and either may vote. A leader
+//! - An unsafe recovery keeps the log, so a transaction that is open then is open in both histories, and either may vote. A leader
 //!   that learns of such a decision delivers it if its data gives the same verdict, and otherwise skips its part.
 
 use skein_data::planted::{Bug, planted};
@@ -36,8 +36,8 @@ impl Group {
     }
 
     /// Joins a new history that goes on from the best log of all replicas but those `left_out`.
-    pub fn vouch(&mut self, origin: Origin, left_out: Replicas, cx: &mut Context) {
-        self.vouched = Some(left_out);
+    pub fn unsafe_recover(&mut self, origin: Origin, left_out: Replicas, cx: &mut Context) {
+        self.unsafe_recovery = Some(left_out);
         self.hard.former_origin = self.hard.former_origin.or(self.hard.origin);
         self.join(origin, cx);
     }

@@ -219,7 +219,7 @@ impl Group {
         silent.is_empty()
             || (may_exclude && are_among(recovery.membership(&self.hard).excluded()))
             || running.iter().count() >= cx.settings.majority()
-            || self.vouched.is_some_and(are_among)
+            || self.unsafe_recovery.is_some_and(are_among)
             || (silent.len() == 1 && planted(Bug::RestartAsksOnePeer))
     }
 
@@ -236,7 +236,7 @@ impl Group {
         };
         whole >= cx.settings.majority()
             || members_in_doubt.count() < cx.settings.majority()
-            || (whole > 0 && self.vouched.is_some_and(all_have_joined))
+            || (whole > 0 && self.unsafe_recovery.is_some_and(all_have_joined))
             || (whole > 0 && planted(Bug::RestartTrustsEmptyDisks))
             || (recovery.origin(own).is_none() && planted(Bug::EmptyDisksStartShard))
     }
@@ -340,7 +340,7 @@ impl Group {
 
     fn finish_recovery(&mut self, incarnation: u32, cx: &mut Context) {
         let Phase::Recovering(recovery) = &self.phase else { return };
-        for peer in recovery.silent_peers(cx).into_iter().filter(|_| self.vouched.is_none()) {
+        for peer in recovery.silent_peers(cx).into_iter().filter(|_| self.unsafe_recovery.is_none()) {
             let is_excluded = self.hard.membership.excluded().contains(peer.replica);
             cx.mark(if is_excluded { Mark::RecoveredWithoutExcluded } else { Mark::PeerOverlooked });
         }

@@ -206,8 +206,8 @@ impl Replica {
 
     /// Has the shard go on from the best log among its replicas but those `left_out`, which may lose commits. The caller
     /// must tell all those the same, with a new `origin`.
-    pub fn vouch(&mut self, origin: Origin, left_out: Replicas) {
-        self.group.vouch(origin, left_out, &mut self.cx)
+    pub fn unsafe_recover(&mut self, origin: Origin, left_out: Replicas) {
+        self.group.unsafe_recover(origin, left_out, &mut self.cx)
     }
 
     /// A client wants the slot map. Returns the monotonic time from which [`Replica::leader_of`] should be up to date for

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use skein_trust::{Keys, Seat};
+use skein_trust::{Keys, PeerIdentity};
 
 use crate::{Error, NodeConfig, NodeId};
 
@@ -23,7 +23,7 @@ impl Security {
         let addresses = [&own.client, &own.peer, &own.http];
         match (self, addresses.into_iter().find(|address| !address.listen_on().ip().is_loopback())) {
             (Self::Locked(dir), _) => {
-                return Ok(Some(Keys::load(dir, &own.id, own.seat(place), &own.hosts())?));
+                return Ok(Some(Keys::load(dir, &own.id, own.identity(place), &own.hosts())?));
             }
             (Self::LoopbackOnly, Some(address)) => return Err(Error::Unlocked(address.clone())),
             (Self::Insecure, Some(_)) => {
@@ -42,7 +42,7 @@ impl NodeConfig {
     }
 
     /// What its certificate must be good for among its peers, given that it is at this place in the config.
-    pub fn seat(&self, NodeId { shard, replica }: NodeId) -> Seat {
-        Seat { shard, replica, generation: self.generation }
+    pub fn identity(&self, NodeId { shard, replica }: NodeId) -> PeerIdentity {
+        PeerIdentity { shard, replica, generation: self.generation }
     }
 }

@@ -31,8 +31,8 @@ use self::clients::{Clients, Forwarded, Mover};
 pub(crate) use self::frontends::Frontends;
 pub(crate) use self::traffic::ClientTraffic;
 use crate::clock::thread_cpu_us;
-use crate::insight::hot_keys::Sampler;
 use crate::mailbox::Inbox;
+use crate::monitoring::hot_keys::Sampler;
 use crate::net::Token;
 use crate::node::Node;
 use crate::turns::{Worker, lower_priority};
@@ -190,7 +190,7 @@ impl Frontend {
 
     fn pass_on(&mut self, requests: Vec<(Ticket, Attempt)>, now_us: u64) {
         for (_, Attempt { transaction, .. }) in requests.iter().filter(|_| self.sampler.picks()) {
-            self.node.insight.key_samples.note(transaction, self.node.config.slot_map(), now_us);
+            self.node.monitoring.key_samples.note(transaction, self.node.config.slot_map(), now_us);
         }
         let slots = self.node.config.slot_map();
         let prepare = |(ticket, Attempt { transaction, program })| {

@@ -1,6 +1,6 @@
 //! What the frontends count.
 
-use crate::Waits;
+use crate::LatencyHistogram;
 
 /// Counts since the start.
 #[derive(Clone, Debug, Default)]
@@ -15,7 +15,7 @@ pub(crate) struct ClientTraffic {
     pub dropped: u64,
     /// Connections handed from one frontend to another.
     pub moved: u64,
-    pub waits: Waits,
+    pub latency: LatencyHistogram,
 }
 
 impl std::iter::Sum for ClientTraffic {
@@ -28,7 +28,7 @@ impl std::iter::Sum for ClientTraffic {
             stale_scripts: sum.stale_scripts + more.stale_scripts,
             dropped: sum.dropped + more.dropped,
             moved: sum.moved + more.moved,
-            waits: [sum.waits, more.waits].into_iter().sum(),
+            latency: [sum.latency, more.latency].into_iter().sum(),
         })
     }
 }

@@ -17,8 +17,8 @@ use skein_protocol::Status;
 
 use super::Shared;
 use crate::frontend::ClientTraffic;
-use crate::insight::Readings;
-use crate::insight::monitor::Findings;
+use crate::monitoring::LoopStats;
+use crate::monitoring::monitor::MonitorReport;
 use crate::net::PeerTraffic;
 use crate::node::Node;
 use crate::{Follower, Role};
@@ -43,15 +43,15 @@ impl fmt::Debug for Metrics {
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let node = &self.0;
-        let Readings { status, marks, peers, .. } = node.insight.readings.lock().clone();
-        let (clients, findings) = (node.frontends.traffic(), node.insight.findings.lock().clone());
+        let LoopStats { status, marks, peers, .. } = node.monitoring.loop_stats.lock().clone();
+        let (clients, report) = (node.frontends.traffic(), node.monitoring.report.lock().clone());
         let Some(status) = status else { return Ok(()) };
-        for (name, help, value) in gauges(node, &status, &findings, &clients, &peers) {
+        for (name, help, value) in gauges(node, &status, &report, &clients, &peers) {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;
         }
         let times = [
-            ("skein_save_seconds", "A recent log sync.", node.disk.save_us.load(Relaxed)),
+            ("skein_log_sync_seconds", "A recent log sync.", node.disk.save_us.load(Relaxed)),
             ("skein_round_trip_seconds", "The least recent round trip to other nodes.", status.round_trip_us),
             (
                 "skein_election_timeout_seconds",
@@ -61,7 +61,7 @@ impl Collector for Metrics {
             (
                 "skein_oldest_stuck_seconds",
                 "The longest wait of a stuck transaction.",
-                findings.oldest_stuck_us,
+                report.oldest_stuck_us,
             ),
         ];
         for (name, help, time_us) in times {
@@ -75,17 +75,17 @@ impl Collector for Metrics {
 
         let help = "From a request's arrival to its answer or refusal.";
         encoder
-            .encode_descriptor("skein_request_wait_seconds", help, None, MetricType::Histogram)?
+            .encode_descriptor("skein_request_duration_seconds", help, None, MetricType::Histogram)?
             .encode_histogram::<NoLabelSet>(
-            clients.waits.sum_s(),
-            clients.waits.count(),
-            &clients.waits.buckets(),
+            clients.latency.sum_s(),
+            clients.latency.count(),
+            &clients.latency.buckets(),
             None,
         )?;
         let help = "Committed blocks that a follower has not acked to this leader.";
         let mut lags =
             encoder.encode_descriptor("skein_follower_lag_blocks", help, None, MetricType::Gauge)?;
-        for Follower { id, lag_blocks, .. } in findings.followers {
+        for Follower { id, lag_blocks, .. } in report.followers {
             let Some(blocks) = lag_blocks else { continue };
             ConstGauge::new(blocks as i64).encode(lags.encode_family(&[("follower", id)])?)?;
         }
@@ -103,43 +103,43 @@ type Sample = (&'static str, &'static str, u64);
 fn gauges(
     node: &Node,
     status: &Status,
-    findings: &Findings,
+    report: &MonitorReport,
     clients: &ClientTraffic,
     peers: &PeerTraffic,
 ) -> Vec<Sample> {
     let role = status.role;
-    let acking = findings.followers.iter().filter(|it| it.is_acking() && !it.is_unfit).count() as u64;
+    let acking = report.followers.iter().filter(|it| it.is_acking() && !it.is_unfit).count() as u64;
     vec![
         ("skein_leader", "Whether this node leads its shard.", (role == Role::Leader).into()),
         ("skein_recovering", "Whether this node is still catching up.", (role == Role::Recovering).into()),
-        ("skein_stalled", "Whether the event loop stands still.", findings.stalled.into()),
+        ("skein_event_loop_stalled", "Whether the event loop stands still.", report.stalled.into()),
         (
             "skein_disk_stalled",
             "Whether the log or the store makes no progress.",
             status.stall.is_some().into(),
         ),
         (
-            "skein_watched",
+            "skein_dashboard_polling",
             "Whether it asks all nodes how they are, for a dashboard.",
-            node.insight.overview.is_watched().into(),
+            node.monitoring.overview.is_watched().into(),
         ),
         ("skein_replicas", "How many replicas each shard should have.", node.config.replicas() as u64),
         ("skein_followers_acking", "The followers that ack to this leader, and could take over.", acking),
         ("skein_log_index", "The last block of the log.", status.log_index),
         ("skein_applied_index", "The last block applied to the store.", status.applied_index),
         ("skein_log_bytes", "The size of the log that is kept.", status.log_bytes),
-        ("skein_store_bytes", "The size of the store on disk.", findings.store_bytes),
-        ("skein_disk_free_bytes", "The room left on that disk.", findings.disk_free_bytes),
+        ("skein_store_bytes", "The size of the store on disk.", report.store_bytes),
+        ("skein_disk_free_bytes", "The room left on that disk.", report.disk_free_bytes),
         (
             "skein_disk_full",
             "Whether that disk is down to its reserve.",
             node.disk.space.is_full.load(Relaxed).into(),
         ),
-        ("skein_quarantined_copies", "Copies of its data in quarantine.", findings.quarantined.len() as u64),
-        ("skein_damaged_tables", "Tables that are damaged and not yet replaced.", findings.damaged_tables),
+        ("skein_quarantined_copies", "Copies of its data in quarantine.", report.quarantined.len() as u64),
+        ("skein_damaged_tables", "Tables that are damaged and not yet replaced.", report.damaged_tables),
         ("skein_open_transactions", "Proposed and not ended.", status.open_transactions as u64),
-        ("skein_stuck_transactions", "Under way for more than a second.", findings.stuck_count),
-        ("skein_remembered_transactions", "Ended and not forgotten.", status.remembered_transactions as u64),
+        ("skein_stuck_transactions", "Under way for more than a second.", report.stuck_count),
+        ("skein_retained_transactions", "Ended and not forgotten.", status.remembered_transactions as u64),
         ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
         ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
         (

@@ -1,7 +1,7 @@
 //! The port for operators and their tools.
 
+mod auth;
 mod dashboard;
-mod gate;
 mod metrics;
 pub(crate) mod origin;
 
@@ -16,7 +16,7 @@ use axum::routing::{get, post};
 use skein_protocol::Status;
 use tokio::net::TcpListener;
 
-use crate::insight::{status, stuck};
+use crate::monitoring::{status, stuck};
 use crate::node::Node;
 
 type Shared = State<Arc<Node>>;
@@ -32,15 +32,15 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
         .route("/enroll", post(origin::enroll))
         .route("/initialize/{origin}", post(origin::initialize))
         .route("/reinitialize/{origin}", post(origin::reinitialize))
-        .route("/vouch/{origin}", post(origin::vouch))
+        .route("/unsafe-recover/{origin}", post(origin::unsafe_recover))
         .route("/fault/{fault}", post(fault))
         .with_state(node.clone());
-    gate::serve(node, listener, router).await;
+    auth::serve(node, listener, router).await;
 }
 
 async fn health(State(node): Shared) -> impl IntoResponse {
-    let stands_still = node.insight.findings.lock().stays_stalled;
-    let problem = match &node.insight.readings.lock().status {
+    let stands_still = node.monitoring.report.lock().stays_stalled;
+    let problem = match &node.monitoring.loop_stats.lock().status {
         _ if node.stopping.load(Relaxed) => "stopping".to_owned(),
         _ if stands_still => "its event loop stands still".to_owned(),
         None => "starting".to_owned(),
@@ -52,7 +52,7 @@ async fn health(State(node): Shared) -> impl IntoResponse {
 }
 
 async fn hot_keys(State(node): Shared) -> impl IntoResponse {
-    Json(node.insight.key_samples.hottest(node.clock.monotonic_us()))
+    Json(node.monitoring.key_samples.hottest(node.clock.monotonic_us()))
 }
 
 async fn fault(State(node): Shared, Path(fault): Path<String>) -> impl IntoResponse {
@@ -60,11 +60,11 @@ async fn fault(State(node): Shared, Path(fault): Path<String>) -> impl IntoRespo
         return (StatusCode::FORBIDDEN, "fault injection is off in this cluster's config\n");
     }
     match fault.as_str() {
-        "cut" | "seclude" | "heal" => {
+        "cut" | "cut-cross-shard" | "heal" => {
             node.cut.store(fault == "cut", Relaxed);
-            node.secluded.store(fault == "seclude", Relaxed);
+            node.cut_cross_shard.store(fault == "cut-cross-shard", Relaxed);
         }
-        _ => return (StatusCode::NOT_FOUND, "the faults are `cut`, `seclude` and `heal`\n"),
+        _ => return (StatusCode::NOT_FOUND, "the faults are `cut`, `cut-cross-shard` and `heal`\n"),
     }
     (StatusCode::OK, "ok\n")
 }

@@ -95,7 +95,7 @@ pub(super) async fn reinitialize(
 }
 
 /// The query `without=02` leaves out the first and the third replica.
-pub(super) async fn vouch(
+pub(super) async fn unsafe_recover(
     State(node): Shared,
     Path(origin): Path<Origin>,
     RawQuery(query): RawQuery,
@@ -103,7 +103,7 @@ pub(super) async fn vouch(
     let number = |digit: char| digit.to_digit(MAX_REPLICAS as u32).map(|replica| replica as u8);
     let left_out = query.and_then(|query| query.strip_prefix("without=")?.chars().map(number).collect());
     let Some::<Replicas>(left_out) = left_out else { return StatusCode::BAD_REQUEST };
-    node.mailbox.post(Mail::Vouch(origin.0, left_out));
-    tracing::warn!(%origin, ?left_out, "an operator has vouched for this shard, which may lose commits");
+    node.mailbox.post(Mail::UnsafeRecover(origin.0, left_out));
+    tracing::warn!(%origin, ?left_out, "an operator has started an unsafe recovery of this shard, which may lose commits");
     StatusCode::OK
 }

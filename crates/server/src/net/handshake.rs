@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skein_protocol::{Generation, NodeId};
-use skein_trust::{Channel, Port, Seat, Stream};
+use skein_trust::{Channel, PeerIdentity, Port, Stream};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -61,8 +61,8 @@ fn shape(node: &Node) -> (usize, usize) {
     (node.config.shards.len(), node.config.replicas())
 }
 
-fn seat(node: NodeId, generation: Generation) -> Seat {
-    Seat { shard: node.shard, replica: node.replica, generation }
+fn identity(node: NodeId, generation: Generation) -> PeerIdentity {
+    PeerIdentity { shard: node.shard, replica: node.replica, generation }
 }
 
 /// As [`open`], for a connection that leaves the runtime.
@@ -80,7 +80,7 @@ pub(crate) async fn open(node: &Arc<Node>, to: NodeId, purpose: Purpose) -> io::
     let exchange = async {
         let tcp = TcpStream::connect(wanted.peer.to_connect()).await?;
         let mut stream = match &node.keys {
-            Some(keys) => keys.dial(seat(to, wanted.generation), tcp).await?,
+            Some(keys) => keys.dial(identity(to, wanted.generation), tcp).await?,
             None => Stream::Left(tcp),
         };
         send(&mut stream, &[&MAGIC[..], &line(&hello), &news(node)].concat()).await?;
@@ -135,8 +135,10 @@ pub(crate) async fn greet(node: &Arc<Node>, tcp: TcpStream) -> io::Result<(Hello
         Some(hello) if hello.shape != shape(node) || hello.to != node.me || !node.knows(hello.from) => {
             "its config lists other nodes; give every node the same cluster.toml"
         }
-        Some(hello) if node.keys.is_some() && !seat(hello.from, hello.generations.0).is_held_by(&stream) => {
-            "the certificate shown to it is another node's; make this node its own with `skein certify`"
+        Some(hello)
+            if node.keys.is_some() && !identity(hello.from, hello.generations.0).is_held_by(&stream) =>
+        {
+            "the certificate shown to it is another node's; make this node its own with `skein issue-cert`"
         }
         Some(hello) => return greet_member(node, hello, &news, stream).await,
     };

@@ -1,6 +1,6 @@
 //! Where connections wait until it is known whose they are.
 //!
-//! Anybody can open a connection and then say nothing. So a pre-auth queue has few seats, and when they are all taken the
+//! Anybody can open a connection and then say nothing. So a pre-auth queue has few identities, and when they are all taken the
 //! guest who has sat longest is shown out. Turning newcomers away instead would let idle strangers shut the port.
 
 use std::collections::VecDeque;

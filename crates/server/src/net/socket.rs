@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind, Read, Write};
 
 use bytes::{Buf, BufMut, BytesMut};
 use mio::Interest;
-use skein_trust::{Channel, Cipher};
+use skein_trust::{Channel, TlsSession};
 
 use super::Token;
 
@@ -13,7 +13,7 @@ pub(crate) const READ_BYTES: usize = 256 << 10;
 
 pub(crate) struct Socket {
     stream: mio::net::TcpStream,
-    cipher: Option<Cipher>,
+    cipher: Option<TlsSession>,
     /// Tells this socket from a later one that has the same key.
     pub serial: u64,
     pub readable: bool,
@@ -76,7 +76,7 @@ impl Socket {
     }
 
     fn headroom_bytes(&self) -> usize {
-        if self.cipher.is_some() { Cipher::HEADROOM_BYTES } else { 0 }
+        if self.cipher.is_some() { TlsSession::HEADROOM_BYTES } else { 0 }
     }
 
     /// Reads once. `None` is the end of the stream.

@@ -34,7 +34,7 @@ impl Host for Node {
     }
 
     fn status(&self) -> Option<Status> {
-        self.insight.readings.lock().status.clone()
+        self.monitoring.loop_stats.lock().status.clone()
     }
 
     fn leads(&self) -> bool {

@@ -14,7 +14,7 @@ use skein_storage::DataDir;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use crate::insight::overview;
+use crate::monitoring::overview;
 use crate::node::Node;
 
 /// What the origin note says until the node has taken part in its shard, which overwrites it.
@@ -75,7 +75,7 @@ pub(crate) async fn enroll(node: &Arc<Node>) -> Result<(), NotEnrolled> {
 
 async fn check_is_new(node: Arc<Node>, other: NodeId) -> Result<(), NotEnrolled> {
     let id = node.config_of(other).id;
-    let answer = timeout(overview::PATIENCE, overview::ask(&node, other, &mut None)).await;
+    let answer = timeout(overview::TIMEOUT, overview::ask(&node, other, &mut None)).await;
     let why = match answer.unwrap_or_else(|elapsed| Err(elapsed.into())) {
         Ok(status) if status.was_initialized => return Err(NotEnrolled::Initialized(id)),
         Ok(status) if status.has_started() => return Ok(()),

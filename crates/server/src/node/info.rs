@@ -33,11 +33,11 @@ impl NodeInfo for Node {
     }
 
     fn role(&self) -> &str {
-        self.insight.readings.lock().role().name()
+        self.monitoring.loop_stats.lock().role().name()
     }
 
     fn ballot(&self) -> u64 {
-        self.insight.readings.lock().status.as_ref().map_or(0, |status| status.ballot.number())
+        self.monitoring.loop_stats.lock().status.as_ref().map_or(0, |status| status.ballot.number())
     }
 
     fn http_address(&self) -> String {
@@ -54,8 +54,9 @@ impl NodeInfo for Node {
         let config = self.membership.config();
         let replicas = config.shards[usize::from(self.me.shard)].nodes.iter();
         // One that has acked nothing to this leader may lack anything.
-        let whole_log = self.insight.readings.lock().status.as_ref().map_or(0, |status| status.commit_index);
-        let findings = self.insight.findings.lock();
+        let whole_log =
+            self.monitoring.loop_stats.lock().status.as_ref().map_or(0, |status| status.commit_index);
+        let findings = self.monitoring.report.lock();
         let lags = findings
             .followers
             .iter()
@@ -81,7 +82,7 @@ impl NodeInfo for Node {
                 port: node.client.port,
             })
             .collect();
-        let leader = self.insight.readings.lock().leaders.get(usize::from(shard)).copied().unwrap_or(0);
+        let leader = self.monitoring.loop_stats.lock().leaders.get(usize::from(shard)).copied().unwrap_or(0);
         members[..=leader.into()].rotate_right(1);
         members
     }

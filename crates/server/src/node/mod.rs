@@ -28,9 +28,9 @@ use self::machine::Machine;
 use self::membership::Membership;
 use crate::clock::Clock;
 use crate::frontend::Frontends;
-use crate::insight::Insight;
 use crate::mail::Mail;
 use crate::mailbox::Mailbox;
+use crate::monitoring::Monitoring;
 use crate::{Config, Error, NodeConfig};
 
 const SLOW_US: u64 = 15_000;
@@ -60,14 +60,14 @@ pub(crate) struct Node {
     /// Its traffic with other nodes is being dropped, as an injected fault.
     pub cut: AtomicBool,
     /// Only its traffic with other shards is.
-    pub secluded: AtomicBool,
+    pub cut_cross_shard: AtomicBool,
     pub disk: DiskState,
     /// Once it is loaded. Scripts make their first guess at the data from it.
     pub store: OnceLock<Reader>,
     pub scripts: ScriptCache,
     pub machine: Machine,
     pub batching_delay: BatchingDelay,
-    pub insight: Insight,
+    pub monitoring: Monitoring,
 }
 
 impl Node {
@@ -94,14 +94,14 @@ impl Node {
             leads: false.into(),
             runtime: tokio::runtime::Handle::current(),
             cut: false.into(),
-            secluded: false.into(),
+            cut_cross_shard: false.into(),
             disk: DiskState::default(),
             store: OnceLock::new(),
             scripts: ScriptCache::default(),
             machine,
             batching_delay: BatchingDelay::new(machine.is_crowded),
             stopping: false.into(),
-            insight: Insight::default(),
+            monitoring: Monitoring::default(),
             ending,
         }
     }
@@ -130,12 +130,12 @@ impl Node {
     }
 
     pub fn is_cut_from(&self, peer: NodeId) -> bool {
-        self.is_cut() || (peer.shard != self.me.shard && self.secluded.load(Relaxed))
+        self.is_cut() || (peer.shard != self.me.shard && self.cut_cross_shard.load(Relaxed))
     }
 
     /// The least round trip to other nodes that the replica has measured lately.
     pub fn round_trip_us(&self) -> u64 {
-        self.insight.readings.lock().status.as_ref().map_or(0, |status| status.round_trip_us)
+        self.monitoring.loop_stats.lock().status.as_ref().map_or(0, |status| status.round_trip_us)
     }
 
     /// Returns how long ago `began_us` was, and logs it if that would show in clients' waits.

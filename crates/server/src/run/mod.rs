@@ -16,7 +16,7 @@ use tokio::sync::mpsc::unbounded_channel;
 pub(crate) use self::folder::DataFolder;
 use self::ports::listen;
 use crate::event_loop::EventLoop;
-use crate::insight::monitor;
+use crate::monitoring::monitor;
 use crate::node::{Node, membership};
 use crate::turns::Poller;
 use crate::{Config, Error, Security, http, interrupts};

@@ -11,8 +11,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
-use crate::insight::overview;
 use crate::mail::Mail;
+use crate::monitoring::overview;
 use crate::net::LinkTask;
 use crate::net::handshake::{HANDSHAKE_TIMEOUT, Purpose, greet, is_replaced, open, ready};
 use crate::net::preauth;

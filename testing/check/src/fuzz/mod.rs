@@ -127,7 +127,7 @@ impl Fuzz {
         cluster: &LocalCluster,
         mut go_on: impl FnMut(u64, &FuzzReport) -> bool,
     ) -> Result<FuzzReport, Error> {
-        let mut elections = count_elections(&cluster.wait_until(PATIENCE, ClusterStatus::is_whole)?);
+        let mut elections = count_elections(&cluster.wait_until(PATIENCE, ClusterStatus::is_healthy)?);
         let (bystanders, mut total) = (Bystanders::start(cluster)?, FuzzReport::default());
         for seed in (0..).map(|round| self.seed.wrapping_add(round)) {
             let mut report = self.round(cluster, seed, &bystanders);
@@ -188,9 +188,9 @@ impl Fuzz {
         for (_, node) in cluster.config().nodes() {
             let id = &node.id;
             match cluster.pid(id).and_then(peak_resident_bytes) {
-                None => report
-                    .violations
-                    .push(Violation::new("crash", format!("{id}: {}", cluster.last_words(id)))),
+                None => {
+                    report.violations.push(Violation::new("crash", format!("{id}: {}", cluster.log_tail(id))))
+                }
                 Some(bytes) => {
                     report.peak_memory_bytes = report.peak_memory_bytes.max(bytes);
                     let excess = format!("{id} had {} MiB resident", bytes >> 20);

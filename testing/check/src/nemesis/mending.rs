@@ -35,15 +35,15 @@ impl Nemesis<'_> {
             if self.is_hurt(place) || self.cluster.pid(&node.id).is_some() {
                 continue;
             }
-            let last_words = self.cluster.last_words(&node.id);
+            let log_tail = self.cluster.log_tail(&node.id);
             let damaged = self.bad_disks[usize::from(place.shard)] == Some(BadDisk::Damaged(place));
             if damaged
-                && last_words.lines().last().is_some_and(|line| line.contains("cannot use the data folder"))
+                && log_tail.lines().last().is_some_and(|line| line.contains("cannot use the data folder"))
             {
                 self.treat_disk(place, Harm::Wipe)?;
             } else {
                 let at_s = self.clock.now_us() as f64 / 1e6;
-                let evidence = format!("{} stopped by itself at {at_s:.1} s, saying:\n{last_words}", node.id);
+                let evidence = format!("{} stopped by itself at {at_s:.1} s, saying:\n{log_tail}", node.id);
                 self.crashes.push(Violation::new("crash", evidence));
             }
             self.apply(Fault::Restart, place)?;

@@ -114,7 +114,7 @@ impl<'a> Nemesis<'a> {
         if matches!(harm, Harm::Wipe | Harm::OldDisk | Harm::Corrupt) {
             match self.bad_disks[usize::from(shard)] {
                 Some(BadDisk::Damaged(bad)) if !self.is_hurt(bad) => (place, harm) = (bad, Harm::Wipe),
-                Some(BadDisk::Behind(bad)) if bad == place || status.node(bad).takes_part() => {}
+                Some(BadDisk::Behind(bad)) if bad == place || status.node(bad).is_active() => {}
                 None if self.cluster.config().replicas() > 1 => {}
                 _ => harm = Harm::Kill,
             }

@@ -61,7 +61,7 @@ impl Nemesis<'_> {
         // A successor's empty disk is its shard's one bad disk.
         let can_spare_disk = |place: NodeId| match self.bad_disks[usize::from(place.shard)] {
             Some(BadDisk::Damaged(bad)) => bad == place,
-            Some(BadDisk::Behind(bad)) => bad == place || status.node(bad).takes_part(),
+            Some(BadDisk::Behind(bad)) => bad == place || status.node(bad).is_active(),
             None => true,
         };
         let places = config.nodes().map(|(place, _)| place).filter(|&place| !self.is_hurt(place));

@@ -109,7 +109,7 @@ impl Scenarios<'_> {
         let started = Instant::now();
         loop {
             let status = self.status()?;
-            let absent = status.nodes.iter().find(|node| !node.takes_part() && !down.contains(&node.id));
+            let absent = status.nodes.iter().find(|node| !node.is_active() && !down.contains(&node.id));
             if absent.is_none() && status.leader().is_some_and(|leader| self.commits(leader)) {
                 return Ok(());
             }

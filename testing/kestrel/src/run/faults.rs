@@ -106,7 +106,7 @@ impl Scene<'_> {
         let (role, demand) =
             if at_leader { (Role::Leader, Demand::Failover) } else { (Role::Follower, Demand::Unnoticed) };
         for _ in 0..50 {
-            let status = shard.status(ClusterStatus::PATIENCE)?;
+            let status = shard.status(ClusterStatus::TIMEOUT)?;
             if let Some(node) = status.nodes().find(|node| node.role == Some(role)) {
                 let (name, nodes) = (format!("{role} {}", node.id), vec![node.id.clone()]);
                 return Ok(Victim { name, nodes, shard: Some(self.shard), demand });
@@ -188,7 +188,7 @@ impl Scene<'_> {
     fn wait_until_whole(&self, shards: &RemoteCluster) -> Result<(), Error> {
         let began = Instant::now();
         loop {
-            let status = shards.status(ClusterStatus::PATIENCE)?;
+            let status = shards.status(ClusterStatus::TIMEOUT)?;
             match status.first_problem() {
                 None => return Ok(()),
                 Some(problem) if began.elapsed() > RETURN_PATIENCE => {

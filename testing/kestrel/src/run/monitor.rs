@@ -24,7 +24,7 @@ pub(crate) fn watch(cluster: &RemoteCluster, plan: &Plan, clock: Clock) -> Resul
     for due_us in (0..plan.duration_us()).step_by(period).chain([plan.duration_us()]) {
         clock.block_until(due_us);
         let asked_us = clock.now();
-        let status = cluster.status(ClusterStatus::PATIENCE)?;
+        let status = cluster.status(ClusterStatus::TIMEOUT)?;
         let answers = || status.nodes().filter_map(|node| node.status.as_ref());
         for now in answers() {
             if let Some(before) = latest.insert(now.id.clone(), now.clone()) {

@@ -27,7 +27,7 @@ pub(super) fn watch(
 ) -> Result<Vec<Sample>, Error> {
     let (mut elections, mut ballots) = (HashMap::new(), vec![0; cluster.config.shards.len()]);
     let mut sample = || {
-        let status = cluster.status(ClusterStatus::PATIENCE)?;
+        let status = cluster.status(ClusterStatus::TIMEOUT)?;
         let leaderless = status.shards.iter().filter(|shard| shard.leader().is_none()).count();
         let (mut sample, old_ballots) = (Sample { leaderless, ..Sample::default() }, ballots.clone());
         for node in status.nodes().filter_map(|node| node.status.as_ref()) {

@@ -52,7 +52,7 @@ impl Nemesis {
             }
             Fault::BackUp => self.plan(world, 0, Action::BackUp),
             Fault::WipeMajority => self.wipe_majority(node, for_us, world),
-            Fault::Vouch => self.vouch(node, world),
+            Fault::UnsafeRecover => self.unsafe_recover(node, world),
             Fault::Pause => world.pause(node, for_us),
             Fault::PauseLeader => {
                 world.pause(leader, for_us);
@@ -283,7 +283,7 @@ impl Nemesis {
         }
     }
 
-    fn vouch(&mut self, node: NodeId, world: &mut World) {
+    fn unsafe_recover(&mut self, node: NodeId, world: &mut World) {
         if self.involve_operator(node.shard, world) {
             let (gone, gone_us) = (self.peer(node, world), 3 * world.settings.timing.quorum_us);
             world.crash(gone, 0);
@@ -291,7 +291,7 @@ impl Nemesis {
             self.plan(world, 2 * gone_us, Action::SetDiskAside(gone));
             world.crash(node, 0);
             world.start(node);
-            world.vouch(node.shard, [gone.replica].into_iter().collect());
+            world.unsafe_recover(node.shard, [gone.replica].into_iter().collect());
         }
     }
 

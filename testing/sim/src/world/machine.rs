@@ -55,19 +55,19 @@ pub(crate) struct Machine {
 #[derive(Clone, Copy, Debug)]
 pub(super) enum OperatorCommand {
     Initialize(Origin),
-    Vouch(Origin, Replicas),
+    UnsafeRecover(Origin, Replicas),
 }
 
 impl OperatorCommand {
     pub fn give(self, replica: &mut Replica) {
         match self {
             Self::Initialize(origin) => _ = replica.initialize(origin),
-            Self::Vouch(origin, left_out) => replica.vouch(origin, left_out),
+            Self::UnsafeRecover(origin, left_out) => replica.unsafe_recover(origin, left_out),
         }
     }
 
     fn origin(self) -> Origin {
-        let (Self::Initialize(origin) | Self::Vouch(origin, _)) = self;
+        let (Self::Initialize(origin) | Self::UnsafeRecover(origin, _)) = self;
         origin
     }
 }
@@ -311,8 +311,8 @@ impl World {
     }
 
     /// Has an operator tell the shard to go on without these replicas.
-    pub fn vouch(&mut self, shard: ShardId, left_out: Replicas) {
-        let operator_command = OperatorCommand::Vouch(self.rng.any(), left_out);
+    pub fn unsafe_recover(&mut self, shard: ShardId, left_out: Replicas) {
+        let operator_command = OperatorCommand::UnsafeRecover(self.rng.any(), left_out);
         self.replicas_of(shard)
             .filter(|node| !left_out.contains(node.replica))
             .for_each(|node| self.operator_command(node, operator_command));

@@ -108,7 +108,7 @@ fn an_operator_can_put_an_excluded_replica_in_the_place_of_a_dead_one() -> TestR
     shard.restart("s0c", false)?;
     shard.run(2_000)?;
     ensure(shard.0.world.leader(0).is_none(), "a leader")?;
-    shard.0.world.vouch(0, [0].into_iter().collect());
+    shard.0.world.unsafe_recover(0, [0].into_iter().collect());
     shard.run(1_000)?;
     shard.read_the_write("s0c")
 }

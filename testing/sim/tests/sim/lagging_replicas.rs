@@ -88,7 +88,7 @@ fn an_operators_word_lasts_through_the_copying() -> TestResult {
     write(&mut cluster, 50)?;
     cluster.world.crash(node("s0c")?, 0);
     cluster.world.start(laggard);
-    cluster.world.vouch(0, [2].into_iter().collect());
+    cluster.world.unsafe_recover(0, [2].into_iter().collect());
     cluster.run(3 * wait_us)?;
     let status = cluster.world.status(laggard).ok_or("it is down")?;
     ensure(status.role != Role::Recovering, status)

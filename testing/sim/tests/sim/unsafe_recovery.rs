@@ -79,7 +79,9 @@ impl Pair {
     fn restart(&mut self, disk: Stored, origin: Option<Origin>) {
         (self.now_us, self.held) = (self.now_us + 60_000_000, None);
         self.nodes[0] = self.node(0, disk);
-        origin.into_iter().for_each(|origin| self.nodes[0].replica.vouch(origin, Default::default()));
+        origin
+            .into_iter()
+            .for_each(|origin| self.nodes[0].replica.unsafe_recover(origin, Default::default()));
     }
 
     fn run(&mut self, milliseconds: u64) {
@@ -156,7 +158,7 @@ fn a_disk_that_lacks_what_the_vote_rested_on_skips_its_part() {
 }
 
 #[test]
-fn the_real_disk_skips_a_part_on_which_the_vouched_one_voted_otherwise() {
+fn the_real_disk_skips_a_part_on_which_the_recovered_one_voted_otherwise() {
     let (mut pair, [older, newer]) = Pair::new();
     pair.restart(older, Some(2));
     pair.decide();
@@ -165,7 +167,7 @@ fn the_real_disk_skips_a_part_on_which_the_vouched_one_voted_otherwise() {
 }
 
 #[test]
-fn vouching_for_a_disk_that_lacks_nothing_skips_nothing() {
+fn unsafe_recovery_for_a_disk_that_lacks_nothing_skips_nothing() {
     let (mut pair, [_, newer]) = Pair::new();
     pair.decide();
     pair.restart(newer, Some(2));

@@ -18,7 +18,7 @@ use skein_kestrel::{Fault, Findings, Plan, Progress, Report, Style, Team, Traffi
 
 use crate::options::TargetArgs;
 
-const FIND_PATIENCE: Duration = Duration::from_secs(10);
+const FIND_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -90,7 +90,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let archive_bytes = args.archive.map_or(0, |size| size.as_u64());
     let plan = Plan { rate, duration, seed, riders, archive_bytes, archive_reads, traffic, style, fault };
     let team = args.worker.zip(args.gather).map(|(worker, gather)| Team { worker, gather });
-    let target = args.target.find(FIND_PATIENCE)?;
+    let target = args.target.find(FIND_TIMEOUT)?;
     match skein_kestrel::bench(&target, &plan, team.as_ref(), &show)? {
         Some(report) => publish(&report, args.json.as_deref(), args.report.as_deref()),
         None => {
@@ -125,9 +125,9 @@ fn require_clean(findings: &Findings) -> anyhow::Result<()> {
 pub fn show(progress: Progress) {
     static TICKS: AtomicU32 = AtomicU32::new(1);
     match (progress, std::io::stderr().is_terminal()) {
-        (Progress::Tick(line), true) => remark!("\x1b[2K{line}\r"),
-        (Progress::Note(line), true) => remark!("\x1b[2K{line}\n"),
+        (Progress::Tick(line), true) => say_err!("\x1b[2K{line}\r"),
+        (Progress::Note(line), true) => say_err!("\x1b[2K{line}\n"),
         (Progress::Tick(_), false) if !TICKS.fetch_add(1, Ordering::Relaxed).is_multiple_of(5) => {}
-        (Progress::Tick(line) | Progress::Note(line), false) => remark!("{line}\n"),
+        (Progress::Tick(line) | Progress::Note(line), false) => say_err!("{line}\n"),
     }
 }

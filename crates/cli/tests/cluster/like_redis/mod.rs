@@ -14,7 +14,7 @@ use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Address, Ports};
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, PATIENCE, eventually, ok};
+use crate::harness::{Cluster, TIMEOUT, eventually, ok};
 
 /// Capital letters that stand alone are filled in by [`Dealer::word`].
 const DATA: &str = "GET K, MGET K K K, STRLEN K, SET K V, SET K V O, SET K V O O, SET K V O O O, SETNX K V, SETEX K S V, \
@@ -49,9 +49,9 @@ impl Redis {
         };
         let address: Address = format!("127.0.0.1:{}", ports.first()).parse().unwrap();
         let redis = Self { process, address: address.clone(), _ports: ports, _folder: folder };
-        eventually("Redis to listen", || Connection::open(&address, PATIENCE).is_ok());
+        eventually("Redis to listen", || Connection::open(&address, TIMEOUT).is_ok());
         assert_eq!(cluster.ask("s0b", &["FLUSHALL"]), ok());
-        Some((redis, Connection::open(&address, PATIENCE).unwrap()))
+        Some((redis, Connection::open(&address, TIMEOUT).unwrap()))
     }
 }
 

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use skein_cluster::Address;
 
-use crate::harness::PATIENCE;
+use crate::harness::TIMEOUT;
 
 pub type Words = Vec<String>;
 
@@ -37,7 +37,7 @@ pub struct Wire(BufReader<TcpStream>);
 impl Wire {
     pub fn open(address: &Address, protocol: u8) -> Self {
         let stream = TcpStream::connect(address.to_string()).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         let mut wire = Self(BufReader::new(stream));
         assert_eq!(wire.call(&words(&format!("HELLO {protocol}"))).error(), None);
         wire

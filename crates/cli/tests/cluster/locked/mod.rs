@@ -13,7 +13,7 @@ use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Address, Authority, ClusterStatus, Credentials, Fault, RemoteCluster, Spec};
 use skein_trust::{Channel, Keys};
 
-use crate::harness::{Cluster, PATIENCE, SKEIN, eventually, fails_saying, ok, skein, succeeds, text};
+use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, fails_saying, ok, skein, succeeds, text};
 
 fn seen_by(cluster: &Cluster, user: &Credentials) -> RemoteCluster {
     RemoteCluster { config: cluster.local.config().clone(), credentials: Some(user.clone()) }
@@ -41,7 +41,7 @@ fn rival(cluster: &Cluster) -> PathBuf {
 /// TLS, but no password yet.
 fn encrypted(cluster: &Cluster, address: &Address) -> Channel {
     let tcp = TcpStream::connect(address.to_connect()).unwrap();
-    tcp.set_read_timeout(Some(PATIENCE)).unwrap();
+    tcp.set_read_timeout(Some(TIMEOUT)).unwrap();
     user(cluster, "monitor").secure_blocking(&address.host, tcp).unwrap()
 }
 
@@ -64,12 +64,12 @@ fn the_client_port_takes_tls_a_password_and_the_right_role() {
     let address = &cluster.node("s0b").client;
     assert_eq!(cluster.ask("s0b", &["SET seat ann"]), ok());
 
-    let mut plain = Connection::open(address, PATIENCE).unwrap();
+    let mut plain = Connection::open(address, TIMEOUT).unwrap();
     assert!(matches!(plain.call("GET seat").unwrap(), Reply::Error(why) if why.contains("connect with TLS")));
     assert!(is_hung_up_on(&mut plain));
 
     let theirs = Credentials::load(path_of(&rival(&cluster), "admin")).unwrap();
-    let refusal = Connection::open_as(address, Some(&theirs), PATIENCE).err().unwrap();
+    let refusal = Connection::open_as(address, Some(&theirs), TIMEOUT).err().unwrap();
     assert!(refusal.to_string().contains("UnknownIssuer"), "{refusal}");
     let mut stranger = Connection::over(encrypted(&cluster, address));
     assert!(stranger.call(&format!("AUTH admin {}", theirs.password())).unwrap().is_error("WRONGPASS"));
@@ -78,7 +78,7 @@ fn the_client_port_takes_tls_a_password_and_the_right_role() {
     }
 
     for (name, command) in [("monitor", "GET seat"), ("reader", "SET seat bob"), ("app", "FLUSHALL")] {
-        let mut connection = Connection::open_as(address, Some(&user(&cluster, name)), PATIENCE).unwrap();
+        let mut connection = Connection::open_as(address, Some(&user(&cluster, name)), TIMEOUT).unwrap();
         assert!(connection.call(command).unwrap().is_error("NOPERM"), "{name} may {command}");
     }
     let hello = format!("HELLO 2 AUTH reader {}", user(&cluster, "reader").password());
@@ -106,15 +106,25 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
 
     let plain = request(TcpStream::connect(address.to_connect()).unwrap(), "GET /status", Some(&admin), "");
     assert!(plain.starts_with("HTTP/1.0 400") && plain.contains("use https"), "{plain}");
-    for line in
-        ["GET /", "GET /status", "GET /config", "GET /health", "GET /metrics", "GET /hot", "POST /vouch/1"]
-    {
+    for line in [
+        "GET /",
+        "GET /status",
+        "GET /config",
+        "GET /health",
+        "GET /metrics",
+        "GET /hot",
+        "POST /unsafe-recover/1",
+    ] {
         assert_eq!([code(line, None, ""), code(line, Some(&theirs), "")], ["401"; 2], "{line}");
     }
     assert_eq!(["GET /", "GET /metrics"].map(|line| code(line, Some(&monitor), "")), ["200"; 2]);
-    for line in
-        ["POST /vouch/1", "POST /enroll", "POST /initialize/1", "POST /reinitialize/1", "POST /fault/cut"]
-    {
+    for line in [
+        "POST /unsafe-recover/1",
+        "POST /enroll",
+        "POST /initialize/1",
+        "POST /reinitialize/1",
+        "POST /fault/cut",
+    ] {
         assert_eq!(code(line, Some(&app), ""), "403");
         assert_eq!(code(line, Some(&admin), "Origin: https://elsewhere\r\n"), "403");
     }
@@ -130,7 +140,10 @@ fn the_tools_work_with_credentials_and_no_secret_shows() {
     let bench = "bench --rate 200 --duration 2s";
     shown += &succeeds(&mut remote(bench, &node.client, &path_of(dir, "app")));
     fails_saying(&mut remote(bench, &node.client, &path_of(dir, "reader")), "NOPERM");
-    fails_saying(&mut remote("vouch s0b", &node.client, &path_of(dir, "admin")), "nothing to vouch for");
+    fails_saying(
+        &mut remote("unsafe-recover s0b", &node.client, &path_of(dir, "admin")),
+        "nothing to recover",
+    );
     fails_saying(remote("status", &node.client, dir).env_remove("SKEIN_CREDENTIALS"), "is locked");
 
     let admin = user(&cluster, "admin");
@@ -155,11 +168,11 @@ fn the_tools_work_with_credentials_and_no_secret_shows() {
     let (old, new) = (user(&cluster, "app"), succeeds(&mut skein(dir, "user ann --role read-only")));
     assert!(!new.contains(user(&cluster, "ann").password()));
     succeeds(&mut skein(dir, "user app --remove"));
-    succeeds(&mut skein(dir, "certify s0a"));
+    succeeds(&mut skein(dir, "issue_certificate s0a"));
     cluster.fault(Fault::Kill, "s0a");
     cluster.fault(Fault::Restart, "s0a");
-    cluster.wait_until(ClusterStatus::is_whole);
-    let logs_in = |user| Connection::open_as(&node.client, Some(&user), PATIENCE).is_ok();
+    cluster.wait_until(ClusterStatus::is_healthy);
+    let logs_in = |user| Connection::open_as(&node.client, Some(&user), TIMEOUT).is_ok();
     assert!(logs_in(user(&cluster, "ann")) && !logs_in(old));
 }
 
@@ -168,7 +181,7 @@ fn idle_strangers_are_dropped_and_keep_nobody_out() {
     let cluster = locked(1);
     let node = cluster.node("s0a");
     let mut known = cluster.connect("s0a");
-    let silent = [&node.client, &node.peer, &node.http].map(|port| Connection::open(port, PATIENCE).unwrap());
+    let silent = [&node.client, &node.peer, &node.http].map(|port| Connection::open(port, TIMEOUT).unwrap());
     let nameless = [&node.client, &node.http].map(|port| Connection::over(encrypted(&cluster, port)));
     assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
     assert!(silent.into_iter().chain(nameless).all(|mut stranger| is_hung_up_on(&mut stranger)));
@@ -212,6 +225,7 @@ fn a_deployment_listens_beyond_loopback_only_if_it_is_locked_or_told_to() {
     let config = skein_cluster::Config::load(scratch.path().join("locked/cluster.toml")).unwrap();
     assert!(!config.fault_injection);
     for (place, node) in config.nodes() {
-        Keys::load(&scratch.path().join("locked/keys"), &node.id, node.seat(place), &node.hosts()).unwrap();
+        Keys::load(&scratch.path().join("locked/keys"), &node.id, node.identity(place), &node.hosts())
+            .unwrap();
     }
 }

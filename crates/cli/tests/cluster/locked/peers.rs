@@ -2,7 +2,7 @@
 
 use std::process::Child;
 
-use skein_trust::Seat;
+use skein_trust::PeerIdentity;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
@@ -18,7 +18,7 @@ struct Claim<'a> {
 const S0C: Claim = Claim { replica: 2, generation: 0, news: "" };
 
 fn keys_of_s0c(dir: &Path) -> Keys {
-    Keys::load(&dir.join("keys"), "s0c", Seat { shard: 0, replica: 2, generation: 0 }, &[]).unwrap()
+    Keys::load(&dir.join("keys"), "s0c", PeerIdentity { shard: 0, replica: 2, generation: 0 }, &[]).unwrap()
 }
 
 /// Returns why the caller is turned away, which is empty if it is not.
@@ -35,7 +35,7 @@ fn knock(
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let tcp = tokio::net::TcpStream::connect(cluster.node("s0a").peer.to_connect()).await?;
         let mut stream = match keys {
-            Some(keys) => keys.dial(Seat { shard: 0, replica: 0, generation: 0 }, tcp).await?,
+            Some(keys) => keys.dial(PeerIdentity { shard: 0, replica: 0, generation: 0 }, tcp).await?,
             None => skein_trust::Stream::Left(tcp),
         };
         stream.write_all(&greeting).await?;
@@ -45,7 +45,7 @@ fn knock(
     })
 }
 
-/// On a busy machine the node may lose patience before it has heard a knock.
+/// On a busy machine the node may lose timeout before it has heard a knock.
 fn answer(cluster: &Cluster, keys: Option<&Keys>, claim: Claim) -> String {
     (0..20).find_map(|_| knock(cluster, keys, claim).ok()).unwrap()
 }
@@ -56,7 +56,7 @@ fn a_replaced_servers_key_opens_nothing() {
     let old = keys_of_s0c(cluster.local.dir());
     cluster.fault(Fault::Kill, "s0c");
     let replaced = cluster.local.replace("s0c", Some(cluster.node("s0c").client.port)).unwrap();
-    replaced.wait_until(PATIENCE, ClusterStatus::is_whole).unwrap();
+    replaced.wait_until(TIMEOUT, ClusterStatus::is_healthy).unwrap();
     eventually("the news to come", || answer(&cluster, Some(&old), S0C).contains("has been replaced"));
 
     let generation = replaced.config().shards[0].nodes[2].generation;
@@ -65,7 +65,7 @@ fn a_replaced_servers_key_opens_nothing() {
     let news = serde_json::json!([[{ "shard": 0, "replica": 1 }, usurper]]).to_string();
     assert!(answer(&cluster, Some(&old), Claim { news: &news, ..S0C }).contains("has been replaced"));
     let known =
-        RemoteCluster::discover(&cluster.node("s0a").client, cluster.local.credentials().cloned(), PATIENCE);
+        RemoteCluster::discover(&cluster.node("s0a").client, cluster.local.credentials().cloned(), TIMEOUT);
     assert_eq!(known.unwrap().config.shards, replaced.config().shards);
 }
 
@@ -114,7 +114,7 @@ fn a_node_with_another_clusters_keys_does_not_join_and_one_with_its_own_rebuilds
         logs.iter().all(|log| log.contains("TLS failed"))
     });
     let theirs = Credentials::load(path_of(&rival, "admin")).unwrap();
-    let seen = seen_by(&cluster, &theirs).status(PATIENCE).unwrap();
+    let seen = seen_by(&cluster, &theirs).status(TIMEOUT).unwrap();
     assert_eq!(seen.shards[0].nodes[2].status.as_ref().unwrap().log_index, 0);
 
     drop(impostor);

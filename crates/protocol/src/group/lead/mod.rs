@@ -123,7 +123,7 @@ impl Group {
             starved_since_us: None,
             probation: Probation::new(self.commit, cx),
         }));
-        (self.vouched, self.hard.former_origin) = (None, None);
+        (self.unsafe_recovery, self.hard.former_origin) = (None, None);
         cx.mark(Mark::Elected);
         cx.report(Event::Elected(self.hard.promised));
     }

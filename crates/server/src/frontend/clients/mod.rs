@@ -445,7 +445,7 @@ impl Clients {
             Ok(_) => self.traffic.answered += 1,
             Err(_) => self.traffic.refused += 1,
         }
-        self.traffic.waits.record(wait_us);
+        self.traffic.latency.record(wait_us);
         self.usual_wait_us = (63 * self.usual_wait_us + wait_us) / 64;
         if let Destination::Here(id) = destination
             && wait_us > TIMEOUT_US

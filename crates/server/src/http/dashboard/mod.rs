@@ -8,7 +8,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 
 use super::Shared;
-use crate::insight::overview;
+use crate::monitoring::overview;
 use crate::node::Node;
 
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";

@@ -2,7 +2,7 @@
 "use strict";
 
 const POLL_MS = 500;
-const PATIENCE_MS = 3000;
+const TIMEOUT_MS = 3000;
 const HISTORY = 120;
 const MOST_EVENTS = 100;
 const MANY_SHARDS = 16;
@@ -26,7 +26,7 @@ function make(tag, className, ...children) {
 }
 
 /** Works out roles, as `skein status` does: only the highest ballot leads. */
-function interpret({ nodes, waits }, id) {
+function interpret({ nodes, latency }, id) {
   const highest = Math.max(...nodes.map(({ status }) => status?.ballot ?? 0));
   for (const node of nodes) {
     const deposed = node.status?.role === "leader" && node.status.ballot < highest;
@@ -38,11 +38,11 @@ function interpret({ nodes, waits }, id) {
   for (const node of nodes) node.lag = followers.find((follower) => follower.id === node.id)?.lag_blocks;
   const able = nodes.filter(({ role }) => role === "leader" || role === "follower");
   const serves = Boolean(leader) && able.length > nodes.length / 2;
-  const troubled = able.length < nodes.length || nodes.some(({ status }) => status.concerns.length > 0);
+  const troubled = able.length < nodes.length || nodes.some(({ status }) => status.warnings.length > 0);
   const lags = able.map(({ lag }) => lag).filter((lag) => lag != null);
   const lag = lags.length > 0 ? Math.max(...lags) : null;
   const rate = serves ? leader.status.recent.applied_per_s : 0;
-  return { id, nodes, waits, able, serves, rate, lag, mood: !serves ? "bad" : troubled ? "warn" : "" };
+  return { id, nodes, latency, able, serves, rate, lag, severity: !serves ? "bad" : troubled ? "warn" : "" };
 }
 
 /** Adds a value to a chart's history, and redraws it. The chart's top is at least `floor`. */
@@ -65,13 +65,13 @@ function drawTile(id, headline, note, value, floor) {
   plot(find(`#${id} svg`), value, floor);
 }
 
-function drawTiles(waits) {
+function drawTiles(latency) {
   const nodes = shards.flatMap((shard) => shard.nodes);
   const total = (field) => sum(nodes, ({ status }) => status?.recent[field] ?? 0);
   const [answered, refused] = [total("answered_per_s"), total("refused_per_s")];
   const able = sum(shards, (shard) => shard.able.length);
   drawTile("rate", count(answered), "reads and commits", answered, 10);
-  drawTile("waits", millis(waits.p99_us), `half within ${millis(waits.p50_us)}`, waits.p99_us ?? 0, SLOW_US);
+  drawTile("latency", millis(latency.p99_us), `half within ${millis(latency.p50_us)}`, latency.p99_us ?? 0, SLOW_US);
   drawTile("refused", count(refused), "told to try again", refused, 10);
   drawTile("nodes", `${able} of ${nodes.length}`, `in ${shards.length} ${shards.length > 1 ? "shards" : "shard"}`, able, nodes.length);
 }
@@ -89,13 +89,13 @@ function addCard({ id, nodes }) {
 
 function drawCard(shard, busiest) {
   const card = find("#shards").children[shard.id] ?? addCard(shard);
-  card.className = `card ${shard.mood}`;
+  card.className = `card ${shard.severity}`;
   shard.nodes.forEach(({ id, client, role }, replica) => {
     Object.assign(find(".chips", card).children[replica], { className: `chip ${role}`, title: `${id} at ${client}: ${role}` });
   });
   find(".rate", card).textContent = shard.serves ? `${count(shard.rate)}/s` : "not serving";
-  find(".wait", card).textContent = millis(shard.waits.p99_us);
-  find(".wait", card).classList.toggle("warn", shard.waits.p99_us > SLOW_US);
+  find(".wait", card).textContent = millis(shard.latency.p99_us);
+  find(".wait", card).classList.toggle("warn", shard.latency.p99_us > SLOW_US);
   find(".lag", card).textContent = shard.lag == null ? "" : `lag ${count(shard.lag)}`;
   // All shards share a scale, so that a busy one stands out.
   plot(find("svg", card), shard.rate, Math.max(busiest, 10));
@@ -114,8 +114,8 @@ const DETAILS = {
 
 /** Shows the picked shard, or else the one that is worst off. */
 function drawDetail() {
-  const withMood = (mood) => shards.find((shard) => shard.mood === mood);
-  const { id, nodes } = shards[picked] ?? withMood("bad") ?? withMood("warn") ?? shards[0];
+  const withSeverity = (severity) => shards.find((shard) => shard.severity === severity);
+  const { id, nodes } = shards[picked] ?? withSeverity("bad") ?? withSeverity("warn") ?? shards[0];
   const row = (name, cell) => make("tr", "", make("th", "", name), ...nodes.map((node) => make("td", "", cell(node))));
   const rows = Object.entries(DETAILS).map(([name, cell]) => row(name, (node) => (node.status ? cell(node) : "")));
   find("#detail h2").textContent = `Shard ${id}`;
@@ -126,7 +126,7 @@ function drawDetail() {
 const withCode = (text) => text.split("`").map((piece, at) => (at % 2 ? make("code", "", piece) : piece));
 
 function troubleOf({ id, client, status }) {
-  const texts = status?.concerns ?? [`does not answer. Start it on ${client.replace(/:\d+$/, "")}, or see \`skein replace\`.`];
+  const texts = status?.warnings ?? [`does not answer. Start it on ${client.replace(/:\d+$/, "")}, or see \`skein replace\`.`];
   return texts.map((text) => make("li", status ? "warn" : "bad", make("b", "", id), " ", ...withCode(text)));
 }
 
@@ -143,8 +143,8 @@ function drawVerdict() {
   else say("good", "Every shard serves, with all of its replicas");
 }
 
-function say(mood, verdict) {
-  find("#head").className = mood;
+function say(severity, verdict) {
+  find("#head").className = severity;
   if (find("#verdict").textContent !== verdict) find("#verdict").textContent = verdict;
 }
 
@@ -164,8 +164,8 @@ function noteChanges(earlier) {
   );
   // Within one poll, a leader's end came before its successor's start.
   changes.sort(([one], [other]) => (one.role === "leader") - (other.role === "leader"));
-  for (const [node, [mood, text]] of changes.filter(([, change]) => change)) {
-    list.prepend(make("li", mood, make("time", "", new Date().toLocaleTimeString("en-GB")), make("b", "", node.id), " ", text));
+  for (const [node, [severity, text]] of changes.filter(([, change]) => change)) {
+    list.prepend(make("li", severity, make("time", "", new Date().toLocaleTimeString("en-GB")), make("b", "", node.id), " ", text));
   }
   [...list.children].slice(MOST_EVENTS).forEach((event) => event.remove());
 }
@@ -177,7 +177,7 @@ function draw(overview) {
   find("#shards").classList.toggle("many", shards.length > MANY_SHARDS);
   const busiest = Math.max(...shards.map((shard) => shard.rate));
   shards.forEach((shard) => drawCard(shard, busiest));
-  drawTiles(overview.waits);
+  drawTiles(overview.latency);
   drawVerdict();
   drawDetail();
   noteChanges(earlier);
@@ -186,7 +186,7 @@ function draw(overview) {
 async function fetchOverview() {
   try {
     // The page's own address may hold a password, which `fetch` would refuse.
-    const response = await fetch(location.origin + location.pathname + "overview", { signal: AbortSignal.timeout(PATIENCE_MS) });
+    const response = await fetch(location.origin + location.pathname + "overview", { signal: AbortSignal.timeout(TIMEOUT_MS) });
     return response.ok ? await response.json() : null;
   } catch {
     return null;

@@ -49,7 +49,7 @@ pub(super) struct Nodes {
 
 impl Nodes {
     pub fn of(cluster: &RemoteCluster) -> Result<Self, Error> {
-        let status = cluster.status(ClusterStatus::PATIENCE)?;
+        let status = cluster.status(ClusterStatus::TIMEOUT)?;
         let leaders = status.shards.iter().map(|shard| {
             let replica = shard.nodes.iter().position(|node| node.role == Some(Role::Leader));
             (usize::from(shard.id) * shard.nodes.len() + replica.unwrap_or(0)) as Node

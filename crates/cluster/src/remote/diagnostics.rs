@@ -11,11 +11,11 @@ use skein_server::{HotKey, StuckTransaction};
 use super::RemoteCluster;
 use crate::Error;
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the nodes said.
 #[derive(Clone, Debug, Serialize)]
-pub struct Inquiry<T> {
+pub struct Answers<T> {
     /// The most notable first.
     pub found: Vec<T>,
     /// The nodes that did not answer.
@@ -36,19 +36,19 @@ pub struct Stuck {
 
 impl RemoteCluster {
     /// Each node's oldest transactions that have waited for long.
-    pub fn stuck(&self) -> Result<Inquiry<Stuck>, Error> {
-        let mut inquiry = self.inquire("/stuck", |node, shard, transaction| Stuck {
+    pub fn stuck(&self) -> Result<Answers<Stuck>, Error> {
+        let mut answers = self.query_all("/stuck", |node, shard, transaction| Stuck {
             node: node.to_owned(),
             shard,
             transaction,
         })?;
-        inquiry.found.sort_by_key(|stuck| std::cmp::Reverse(stuck.transaction.age_us));
-        Ok(inquiry)
+        answers.found.sort_by_key(|stuck| std::cmp::Reverse(stuck.transaction.age_us));
+        Ok(answers)
     }
 
     /// The keys that clients have asked for most in the last seconds.
-    pub fn hot_keys(&self) -> Result<Inquiry<HotKey>, Error> {
-        let Inquiry { found, silent } = self.inquire("/hot", |_, _, key: HotKey| key)?;
+    pub fn hot_keys(&self) -> Result<Answers<HotKey>, Error> {
+        let Answers { found, silent } = self.query_all("/hot", |_, _, key: HotKey| key)?;
         let mut keys = BTreeMap::<_, HotKey>::new();
         for more in found {
             let add = |sum: &mut HotKey| {
@@ -59,26 +59,26 @@ impl RemoteCluster {
         }
         let mut found: Vec<_> = keys.into_values().collect();
         found.sort_by(|a, b| (b.reads_per_s + b.writes_per_s).total_cmp(&(a.reads_per_s + a.writes_per_s)));
-        Ok(Inquiry { found, silent })
+        Ok(Answers { found, silent })
     }
 
     /// A node that refuses the question fails it, for the others would refuse it too.
-    fn inquire<A: DeserializeOwned, T>(
+    fn query_all<A: DeserializeOwned, T>(
         &self,
         path: &str,
         label: impl Fn(&str, ShardId, A) -> T,
-    ) -> Result<Inquiry<T>, Error> {
-        let bodies = self.ask_all(path, PATIENCE)?;
-        let mut inquiry = Inquiry { found: Vec::new(), silent: Vec::new() };
+    ) -> Result<Answers<T>, Error> {
+        let bodies = self.ask_all(path, TIMEOUT)?;
+        let mut answers = Answers { found: Vec::new(), silent: Vec::new() };
         for ((place, node), body) in self.config.nodes().zip(bodies) {
             match body.map(|body| serde_json::from_slice::<Vec<A>>(&body)) {
-                Ok(Ok(answers)) => {
-                    inquiry.found.extend(answers.into_iter().map(|it| label(&node.id, place.shard, it)))
+                Ok(Ok(items)) => {
+                    answers.found.extend(items.into_iter().map(|it| label(&node.id, place.shard, it)))
                 }
                 Err(refusal @ Error::Refused { .. }) => return Err(refusal),
-                _ => inquiry.silent.push(node.id.clone()),
+                _ => answers.silent.push(node.id.clone()),
             }
         }
-        Ok(inquiry)
+        Ok(answers)
     }
 }

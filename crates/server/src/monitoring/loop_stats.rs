@@ -7,7 +7,7 @@ use crate::net::PeerTraffic;
 
 /// A copy of the event loop's numbers, so that reading them never waits for it.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Readings {
+pub(crate) struct LoopStats {
     /// `None` until the loop has turned once.
     pub status: Option<Status>,
     pub marks: Vec<(Mark, u64)>,
@@ -16,7 +16,7 @@ pub(crate) struct Readings {
     pub peers: PeerTraffic,
 }
 
-impl Readings {
+impl LoopStats {
     pub fn take(replica: &Replica, shards: u16, peers: PeerTraffic) -> Self {
         let leaders = (0..shards).map(|shard| replica.leader_of(shard).replica).collect();
         Self { status: Some(replica.status()), marks: replica.marks().collect(), leaders, peers }

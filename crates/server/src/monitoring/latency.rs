@@ -10,12 +10,12 @@ const BOUNDS_US: [u64; 15] = [
 
 /// A histogram. Unlike percentiles, these can be added up over nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Waits {
+pub struct LatencyHistogram {
     counts: [u64; BOUNDS_US.len() + 1],
     sum_us: u64,
 }
 
-impl Waits {
+impl LatencyHistogram {
     pub(crate) fn record(&mut self, wait_us: u64) {
         self.counts[BOUNDS_US.partition_point(|&bound_us| bound_us < wait_us)] += 1;
         self.sum_us += wait_us;
@@ -54,7 +54,7 @@ impl Waits {
     }
 }
 
-impl std::iter::Sum for Waits {
+impl std::iter::Sum for LatencyHistogram {
     fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
         all.fold(Self::default(), |sum, more| Self {
             counts: std::array::from_fn(|at| sum.counts[at] + more.counts[at]),
@@ -69,15 +69,15 @@ mod tests {
 
     #[test]
     fn quantiles_lie_in_the_right_buckets() {
-        let mut waits = Waits::default();
-        assert_eq!(waits.quantile_us(0.5), None);
-        (0..98).for_each(|_| waits.record(4_000));
-        let earlier = waits;
-        (0..2).for_each(|_| waits.record(60_000));
-        assert!((3_000..5_000).contains(&waits.quantile_us(0.5).unwrap()));
-        assert_eq!(waits.quantile_us(0.99), Some(75_000));
-        assert_eq!([earlier, waits.since(&earlier)].into_iter().sum::<Waits>(), waits);
-        waits.record(u32::MAX.into());
-        assert_eq!(waits.quantile_us(1.0), Some(5_000_000));
+        let mut latency = LatencyHistogram::default();
+        assert_eq!(latency.quantile_us(0.5), None);
+        (0..98).for_each(|_| latency.record(4_000));
+        let earlier = latency;
+        (0..2).for_each(|_| latency.record(60_000));
+        assert!((3_000..5_000).contains(&latency.quantile_us(0.5).unwrap()));
+        assert_eq!(latency.quantile_us(0.99), Some(75_000));
+        assert_eq!([earlier, latency.since(&earlier)].into_iter().sum::<LatencyHistogram>(), latency);
+        latency.record(u32::MAX.into());
+        assert_eq!(latency.quantile_us(1.0), Some(5_000_000));
     }
 }

@@ -8,7 +8,7 @@ use skein_protocol::{Mark, NodeId, Role};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::node::Node;
-use crate::{ClusterId, Origin, Waits};
+use crate::{ClusterId, LatencyHistogram, Origin};
 
 /// One node's view of itself. Missing fields take their defaults, so that tools and nodes of different
 /// versions understand each other.
@@ -31,7 +31,7 @@ pub struct NodeStatus {
     pub stall: Option<String>,
     /// The history of the shard that its disk belongs to. An empty disk has none.
     pub origin: Option<Origin>,
-    /// The one that it had before an operator vouched, if its log has not changed since.
+    /// The one that it had before an unsafe recovery, if its log has not changed since.
     pub former_origin: Option<Origin>,
     /// Whether the first `skein bootstrap` has found its folder, and may initialize it.
     pub enrolled: bool,
@@ -78,7 +78,7 @@ pub struct NodeStatus {
     /// If it leads, how the others keep up.
     pub followers: Vec<Follower>,
     /// What has been wrong for a second or more, and what to do about it.
-    pub concerns: Vec<String>,
+    pub warnings: Vec<String>,
 }
 
 impl NodeStatus {
@@ -99,7 +99,7 @@ pub struct Recent {
     /// Its shard's transactions, whoever's clients sent them. Reads of one shard are not among them.
     pub applied_per_s: u64,
     /// How long its clients waited.
-    pub waits: Waits,
+    pub latency: LatencyHistogram,
 }
 
 /// A follower as its leader sees it.
@@ -125,16 +125,16 @@ impl Follower {
 
 /// The node as it is now.
 pub(crate) fn of(node: &Node) -> NodeStatus {
-    let findings = node.insight.findings.lock().clone();
+    let report = node.monitoring.report.lock().clone();
     let status = NodeStatus {
-        store_bytes: findings.store_bytes,
-        disk_free_bytes: findings.disk_free_bytes,
-        quarantined: findings.quarantined.iter().map(|copy| copy.path.display().to_string()).collect(),
-        damaged_tables: findings.damaged_tables,
+        store_bytes: report.store_bytes,
+        disk_free_bytes: report.disk_free_bytes,
+        quarantined: report.quarantined.iter().map(|copy| copy.path.display().to_string()).collect(),
+        damaged_tables: report.damaged_tables,
         repaired_tables: node.disk.repair.repaired_tables.load(Relaxed),
-        recent: findings.recent,
-        followers: findings.followers,
-        concerns: findings.concerns,
+        recent: report.recent,
+        followers: report.followers,
+        warnings: report.warnings,
         cluster: node.config.cluster,
         id: node.own().id.clone(),
         shard: node.me.shard,
@@ -143,8 +143,8 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
         save_us: node.disk.save_us.load(Relaxed),
         ..machine()
     };
-    let readings = node.insight.readings.lock();
-    let Some(replica) = &readings.status else { return status };
+    let loop_stats = node.monitoring.loop_stats.lock();
+    let Some(replica) = &loop_stats.status else { return status };
     NodeStatus {
         role: replica.role,
         waiting: replica.waiting.as_ref().map(|waiting| node.explain(waiting)),
@@ -163,9 +163,9 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
         log_index: replica.log_index,
         applied_index: replica.applied_index,
         open_transactions: replica.open_transactions as u64,
-        elections: readings.marks[Mark::Campaigned as usize].1,
+        elections: loop_stats.marks[Mark::Campaigned as usize].1,
         handovers: [Mark::ReturnedLead, Mark::Starved]
-            .map(|mark| readings.marks[mark as usize].1)
+            .map(|mark| loop_stats.marks[mark as usize].1)
             .iter()
             .sum(),
         ..status

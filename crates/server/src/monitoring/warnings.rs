@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-const LASTING_US: u64 = 1_000_000;
+const MIN_DURATION_US: u64 = 1_000_000;
 const REPEAT_US: u64 = 60_000_000;
 
 /// One thing that is wrong at this moment.
-pub(super) struct Concern {
+pub(super) struct Warning {
     /// For filtering logs.
     pub kind: &'static str,
     /// What is wrong, and what to do.
@@ -18,42 +18,42 @@ pub(super) struct Concern {
 
 /// A line for the log.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Remark {
-    Wrong(&'static str, String),
-    Over(&'static str),
+pub(super) enum LogEvent {
+    Raised(&'static str, String),
+    Cleared(&'static str),
 }
 
 #[derive(Default)]
-pub(super) struct Concerns(BTreeMap<&'static str, Course>);
+pub(super) struct WarningTracker(BTreeMap<&'static str, WarningState>);
 
 #[derive(Default)]
-struct Course {
+struct WarningState {
     since_us: Option<u64>,
     quiet_until_us: u64,
     /// The log's last word is that it is wrong.
     told: bool,
 }
 
-impl Concerns {
+impl WarningTracker {
     /// Takes all that is wrong now, at most one of each kind. Returns what has lasted, and what to log.
-    pub fn update(&mut self, mut present: Vec<Concern>, now_us: u64) -> (Vec<Concern>, Vec<Remark>) {
-        let mut remarks = Vec::new();
-        for (&kind, course) in &mut self.0 {
-            if present.iter().all(|concern| concern.kind != kind) {
-                course.since_us = None;
-                remarks.extend(std::mem::take(&mut course.told).then_some(Remark::Over(kind)));
+    pub fn update(&mut self, mut present: Vec<Warning>, now_us: u64) -> (Vec<Warning>, Vec<LogEvent>) {
+        let mut events = Vec::new();
+        for (&kind, state) in &mut self.0 {
+            if present.iter().all(|warning| warning.kind != kind) {
+                state.since_us = None;
+                events.extend(std::mem::take(&mut state.told).then_some(LogEvent::Cleared(kind)));
             }
         }
-        present.retain(|Concern { kind, text }| {
-            let course = self.0.entry(kind).or_default();
-            let has_lasted = now_us - *course.since_us.get_or_insert(now_us) >= LASTING_US;
-            if has_lasted && now_us >= course.quiet_until_us {
-                (course.quiet_until_us, course.told) = (now_us + REPEAT_US, true);
-                remarks.push(Remark::Wrong(kind, text.clone()));
+        present.retain(|Warning { kind, text }| {
+            let state = self.0.entry(kind).or_default();
+            let has_lasted = now_us - *state.since_us.get_or_insert(now_us) >= MIN_DURATION_US;
+            if has_lasted && now_us >= state.quiet_until_us {
+                (state.quiet_until_us, state.told) = (now_us + REPEAT_US, true);
+                events.push(LogEvent::Raised(kind, text.clone()));
             }
             has_lasted
         });
-        (present, remarks)
+        (present, events)
     }
 }
 
@@ -63,10 +63,10 @@ mod tests {
 
     /// The seconds at which something is logged in 130 s, if the disk is slow whenever `is_wrong` says.
     fn logged_s(is_wrong: impl Fn(u64) -> bool) -> Vec<u64> {
-        let mut concerns = Concerns::default();
+        let mut warnings = WarningTracker::default();
         let speaks = |&at_s: &u64| {
-            let present = is_wrong(at_s).then(|| Concern { kind: "slow_disk", text: String::new() });
-            !concerns.update(present.into_iter().collect(), at_s * 1_000_000).1.is_empty()
+            let present = is_wrong(at_s).then(|| Warning { kind: "slow_disk", text: String::new() });
+            !warnings.update(present.into_iter().collect(), at_s * 1_000_000).1.is_empty()
         };
         (0..130).filter(speaks).collect()
     }

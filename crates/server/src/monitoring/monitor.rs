@@ -10,8 +10,8 @@ use skein_protocol::{Inspection, Stall};
 use skein_storage::{Quarantine, Quarantined, Reader};
 use tokio::time::{sleep, timeout};
 
-use super::concerns::{Concern, Concerns, Remark};
 use super::stuck;
+use super::warnings::{LogEvent, Warning, WarningTracker};
 use crate::frontend::ClientTraffic;
 use crate::node::Node;
 use crate::run::DataFolder;
@@ -34,7 +34,7 @@ const LEAST_FREE_SHARE_OF_STORE: u64 = 4;
 
 /// What the last round found.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Findings {
+pub(crate) struct MonitorReport {
     pub recent: Recent,
     pub followers: Vec<Follower>,
     pub has_leader: bool,
@@ -48,7 +48,7 @@ pub(crate) struct Findings {
     pub disk_free_bytes: u64,
     pub quarantined: Vec<Quarantined>,
     pub damaged_tables: u64,
-    pub concerns: Vec<String>,
+    pub warnings: Vec<String>,
 }
 
 struct Monitor {
@@ -56,7 +56,7 @@ struct Monitor {
     reader: Reader,
     folder: DataFolder,
     quarantine: Quarantine,
-    concerns: Concerns,
+    warnings: WarningTracker,
     /// The counts at the last round, and its time.
     last: (ClientTraffic, u64, u64),
 }
@@ -64,7 +64,7 @@ struct Monitor {
 pub(crate) async fn run(node: Arc<Node>, reader: Reader, folder: DataFolder, quarantine: Quarantine) {
     let last = (ClientTraffic::default(), 0, node.clock.monotonic_us());
     let mut monitor =
-        Monitor { node: node.clone(), reader, folder, quarantine, concerns: Concerns::default(), last };
+        Monitor { node: node.clone(), reader, folder, quarantine, warnings: WarningTracker::default(), last };
     let mut inspection = Inspection::default();
     loop {
         let mut answer = stuck::inspect(&node, STUCK_US + 12 * node.round_trip_us());
@@ -88,7 +88,7 @@ impl Monitor {
             silent_us: lag.silent_us,
             is_unfit: lag.is_unfit,
         };
-        let mut findings = Findings {
+        let mut report = MonitorReport {
             followers: inspection.followers.iter().map(follower).collect(),
             recent: self.recent(),
             has_leader: inspection.has_leader,
@@ -100,21 +100,21 @@ impl Monitor {
             disk_free_bytes: free_bytes(Path::new(DataFolder::HERE)),
             quarantined: self.quarantine.copies().unwrap_or_default(),
             damaged_tables: self.reader.damage().len() as u64,
-            concerns: Vec::new(),
+            warnings: Vec::new(),
         };
-        findings.quarantined.iter_mut().for_each(|copy| copy.path = self.folder.full_path(&copy.path));
-        let mut present = of_shard(&self.node, &findings);
-        present.extend(of_machine(&self.node, &self.folder, &findings));
-        let (lasting, remarks) = self.concerns.update(present, self.node.clock.monotonic_us());
-        for remark in remarks {
-            match remark {
-                Remark::Wrong(concern, text) => tracing::warn!(concern, "{text}"),
-                Remark::Over(concern) => tracing::info!(concern, "that is over"),
+        report.quarantined.iter_mut().for_each(|copy| copy.path = self.folder.full_path(&copy.path));
+        let mut present = of_shard(&self.node, &report);
+        present.extend(of_machine(&self.node, &self.folder, &report));
+        let (lasting, events) = self.warnings.update(present, self.node.clock.monotonic_us());
+        for event in events {
+            match event {
+                LogEvent::Raised(warning, text) => tracing::warn!(warning, "{text}"),
+                LogEvent::Cleared(warning) => tracing::info!(warning, "that is over"),
             }
         }
-        findings.stays_stalled = lasting.iter().any(|concern| concern.kind == "stalled");
-        findings.concerns = lasting.into_iter().map(|concern| concern.text).collect();
-        *self.node.insight.findings.lock() = findings;
+        report.stays_stalled = lasting.iter().any(|warning| warning.kind == "stalled");
+        report.warnings = lasting.into_iter().map(|warning| warning.text).collect();
+        *self.node.monitoring.report.lock() = report;
     }
 
     fn recent(&mut self) -> Recent {
@@ -127,7 +127,7 @@ impl Monitor {
             answered_per_s: per_s(traffic.answered - earlier.answered),
             refused_per_s: per_s(traffic.refused - earlier.refused),
             applied_per_s: per_s(applied - applied_earlier),
-            waits: traffic.waits.since(&earlier.waits),
+            latency: traffic.latency.since(&earlier.latency),
         }
     }
 }
@@ -137,16 +137,16 @@ fn free_bytes(folder: &Path) -> u64 {
     rustix::fs::statvfs(folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
-fn of_shard(node: &Node, findings: &Findings) -> Vec<Concern> {
-    let mut concerns = Vec::new();
-    let mut note = |kind, text| concerns.push(Concern { kind, text });
-    match node.insight.readings.lock().status.as_ref().and_then(|status| status.waiting.as_ref()) {
+fn of_shard(node: &Node, report: &MonitorReport) -> Vec<Warning> {
+    let mut warnings = Vec::new();
+    let mut note = |kind, text| warnings.push(Warning { kind, text });
+    match node.monitoring.loop_stats.lock().status.as_ref().and_then(|status| status.waiting.as_ref()) {
         Some(waiting) => note("recovering", node.explain(waiting)),
-        _ if findings.has_leader => {}
+        _ if report.has_leader => {}
         _ => note("no_leader", "hears no leader; check its network, and that most of its shard is up".into()),
     }
     let names = |is_bad: fn(&Follower) -> bool| {
-        let bad = findings.followers.iter().filter(|follower| is_bad(follower));
+        let bad = report.followers.iter().filter(|follower| is_bad(follower));
         bad.map(|follower| follower.id.as_str()).reduce(|_, _| "several followers")
     };
     if let Some(who) = names(|follower| !follower.is_acking()) {
@@ -158,28 +158,28 @@ fn of_shard(node: &Node, findings: &Findings) -> Vec<Concern> {
     if let Some(who) = names(|it| it.is_acking() && it.lag_blocks > Some(LAGGING_BLOCKS)) {
         note("follower_lags", format!("is far ahead of {who}; check the disk and the network there"));
     }
-    if findings.stuck_count > 0 {
-        let (count, oldest_s) = (findings.stuck_count, findings.oldest_stuck_us / 1_000_000);
+    if report.stuck_count > 0 {
+        let (count, oldest_s) = (report.stuck_count, report.oldest_stuck_us / 1_000_000);
         note(
             "stuck",
             format!("has transactions stuck, {count} for up to {oldest_s} s; `skein stuck` says on what"),
         );
     }
-    let Recent { answered_per_s, refused_per_s, .. } = findings.recent;
+    let Recent { answered_per_s, refused_per_s, .. } = report.recent;
     if refused_per_s > answered_per_s / 100 {
         let advice = "if every shard serves it is overloaded, see `skein hot`";
         note("refusing", format!("refuses {refused_per_s} requests a second; {advice}"));
     }
-    concerns
+    warnings
 }
 
-fn of_machine(node: &Node, folder: &DataFolder, findings: &Findings) -> Vec<Concern> {
-    let mut concerns = Vec::new();
-    let mut note = |kind, text| concerns.push(Concern { kind, text });
-    if findings.stalled {
+fn of_machine(node: &Node, folder: &DataFolder, report: &MonitorReport) -> Vec<Warning> {
+    let mut warnings = Vec::new();
+    let mut note = |kind, text| warnings.push(Warning { kind, text });
+    if report.stalled {
         note("stalled", "its event loop stands still; check the machine's disk, memory and load".into());
     }
-    if let Some(stall) = node.insight.readings.lock().status.as_ref().and_then(|status| status.stall) {
+    if let Some(stall) = node.monitoring.loop_stats.lock().status.as_ref().and_then(|status| status.stall) {
         note(if stall == Stall::Log { "log_stalled" } else { "store_stalled" }, stall.to_string());
     }
     if folder.is_displaced() {
@@ -194,22 +194,20 @@ fn of_machine(node: &Node, folder: &DataFolder, findings: &Findings) -> Vec<Conc
     }
     // An idle node's last saves may be long past.
     let save_us = node.disk.save_us.load(Relaxed);
-    if save_us > SLOW_SAVE_US && findings.recent.applied_per_s > 0 {
+    if save_us > SLOW_SAVE_US && report.recent.applied_per_s > 0 {
         note("slow_disk", format!("takes {} ms to sync its log; give it a disk of its own", save_us / 1_000));
     }
     if node.disk.space.is_full.load(Relaxed) {
         let advice = "its shard refuses new data unless most replicas have room; delete keys or add space";
         note("disk_full", format!("has a full disk, and lives on its reserve; {advice}"));
-    } else if findings.disk_free_bytes
-        < LEAST_FREE_BYTES.max(findings.store_bytes / LEAST_FREE_SHARE_OF_STORE)
-    {
-        let free = ByteSize(findings.disk_free_bytes);
+    } else if report.disk_free_bytes < LEAST_FREE_BYTES.max(report.store_bytes / LEAST_FREE_SHARE_OF_STORE) {
+        let free = ByteSize(report.disk_free_bytes);
         note(
             "disk_filling",
             format!("has only {free} of disk left; make room, or replace it with a larger server"),
         );
     }
-    if findings.damaged_tables > 0 {
+    if report.damaged_tables > 0 {
         let ranges = node.disk.repair.stalled_ranges.load(Relaxed);
         let advice = match ranges {
             0 => {
@@ -217,23 +215,23 @@ fn of_machine(node: &Node, folder: &DataFolder, findings: &Findings) -> Vec<Conc
             }
             _ => "it serves the rest; check its disk",
         };
-        note("damaged_tables", format!("has damaged tables, {} of them; {advice}", findings.damaged_tables));
+        note("damaged_tables", format!("has damaged tables, {} of them; {advice}", report.damaged_tables));
         if ranges > 0 {
             let advice = "bring back any peer that is down, and wipe no replica while another is damaged";
             let what = format!("no peer supplies the damaged key ranges, {ranges} of them");
             note("repair_stalled", format!("cannot repair its tables: {what}; {advice}"));
         }
     }
-    if !findings.quarantined.is_empty() {
-        let paths: Vec<_> = findings.quarantined.iter().map(|copy| copy.path.to_string_lossy()).collect();
-        let fate = if findings.quarantined.iter().any(Quarantined::is_foreign) {
+    if !report.quarantined.is_empty() {
+        let paths: Vec<_> = report.quarantined.iter().map(|copy| copy.path.to_string_lossy()).collect();
+        let fate = if report.quarantined.iter().any(Quarantined::is_foreign) {
             "what ends in `.foreign` holds files that are not this node's (its log says whose), and stays until you delete it"
-        } else if findings.quarantined.iter().any(|copy| copy.is_kept) {
+        } else if report.quarantined.iter().any(|copy| copy.is_kept) {
             "what ends in `.keep` may hold commits that the shard lacks, and stays until you delete it"
         } else {
             "it goes once the node has a verified copy from its peers"
         };
         note("quarantine", format!("has data in quarantine, in {}; {fate}", paths.join(" and ")));
     }
-    concerns
+    warnings
 }

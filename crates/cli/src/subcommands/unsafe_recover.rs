@@ -1,15 +1,15 @@
-//! `skein vouch`
+//! `skein unsafe-recover`
 
 use std::time::Duration;
 
 use anyhow::ensure;
 use skein_cluster::NodeReport;
-use skein_cluster::origin::Vouching;
+use skein_cluster::origin::UnsafeRecoveryPlan;
 use skein_data::ShardId;
 
 use crate::options::TargetArgs;
 
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,24 +23,21 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let target = args.target.find(PATIENCE)?;
+    let target = args.target.find(TIMEOUT)?;
     let cluster = target.remote();
     let (place, _) = cluster.config.find(&args.node)?;
-    let status = cluster.status(PATIENCE)?;
-    let vouching = Vouching::plan(&status, place)?;
+    let status = cluster.status(TIMEOUT)?;
+    let plan = UnsafeRecoveryPlan::plan(&status, place)?;
 
-    remark!(
-        "WARNING: this can lose acknowledged commits, for good.\n\n{}\n\n",
-        stakes(place.shard, &vouching)
-    );
+    say_err!("WARNING: this can lose acknowledged commits, for good.\n\n{}\n\n", stakes(place.shard, &plan));
     ensure!(args.accept_data_loss, "nothing was done; add --accept-data-loss to go ahead");
-    cluster.vouch(&vouching)?;
-    say!("Vouched for shard {}. `skein status` shows when it serves.", place.shard);
+    cluster.unsafe_recover(&plan)?;
+    say!("Started an unsafe recovery of shard {}. `skein status` shows when it serves.", place.shard);
     Ok(())
 }
 
 /// What the operator accepts.
-fn stakes(shard: ShardId, Vouching { kept, left_out }: &Vouching) -> String {
+fn stakes(shard: ShardId, UnsafeRecoveryPlan { kept, left_out }: &UnsafeRecoveryPlan) -> String {
     let names = |nodes: &[&NodeReport]| nodes.iter().map(|node| &*node.id).collect::<Vec<_>>().join(" and ");
     let (best, without) = match left_out.is_empty() {
         true => (&kept[0].id, String::new()),

@@ -15,14 +15,14 @@ use std::time::SystemTime;
 use skein_server::{Config, Generation, NodeConfig};
 
 use crate::error::Context;
-use crate::{Authority, CONFIG_FILE, Error, addresses, certify, folder};
+use crate::{Authority, CONFIG_FILE, Error, addresses, folder, issue_certificate};
 
 /// Two rivals that are appointed in the same second get the same generation once in 268 million times.
 const LOT_BITS: u32 = 28;
 
 /// Rewrites the cluster.toml in `dir` with a successor for node `id`, and makes its key if the cluster is locked.
 /// The successor gets three ports of `host` from `port` up, by default the first that follow those in use there.
-pub fn appoint(dir: &Path, id: &str, host: &str, port: Option<u16>) -> Result<NodeConfig, Error> {
+pub fn add_successor(dir: &Path, id: &str, host: &str, port: Option<u16>) -> Result<NodeConfig, Error> {
     let _turn = fs::File::open(dir).and_then(|dir| dir.lock().map(|()| dir)).while_trying_to("lock", dir)?;
     let mut config = Config::load(dir.join(CONFIG_FILE))?;
     let (place, old) = config.find(id)?;
@@ -39,7 +39,7 @@ pub fn appoint(dir: &Path, id: &str, host: &str, port: Option<u16>) -> Result<No
 
     let authority = Authority::at(dir);
     if authority.keys_dir().exists() {
-        certify(&authority, &config, &successor.id)?;
+        issue_certificate(&authority, &config, &successor.id)?;
     }
     folder::save(&config, &dir.join(CONFIG_FILE), dir)?;
     let list = dir.join("nodes.txt");

@@ -18,12 +18,12 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::net::handshake::{self, Purpose};
 use crate::net::length_prefix;
 use crate::node::Node;
-use crate::{NodeStatus, Waits};
+use crate::{LatencyHistogram, NodeStatus};
 
 const INTERVAL: Duration = Duration::from_millis(400);
 
 /// A node that takes longer to answer is shown as down.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The asking ends this long after the last look.
 const LINGER: Duration = Duration::from_secs(3);
@@ -54,14 +54,14 @@ pub(crate) async fn look(node: &Arc<Node>) -> Value {
     let began = Instant::now();
     keep_asking(node);
     let is_awaited = |heard: &LastHeard| matches!(heard, LastHeard::Awaited);
-    while began.elapsed() < PATIENCE && node.insight.overview.0.lock().last_heard.values().any(is_awaited) {
+    while began.elapsed() < TIMEOUT && node.monitoring.overview.0.lock().last_heard.values().any(is_awaited) {
         sleep(Duration::from_millis(10)).await;
     }
     describe(node)
 }
 
 fn keep_asking(node: &Arc<Node>) {
-    let mut watch = node.insight.overview.0.lock();
+    let mut watch = node.monitoring.overview.0.lock();
     watch.looked = Some(Instant::now());
     for other in node.config.nodes().map(|(place, _)| place) {
         watch.last_heard.entry(other).or_insert_with(|| {
@@ -74,10 +74,10 @@ fn keep_asking(node: &Arc<Node>) {
 async fn follow(node: Arc<Node>, other: NodeId) {
     let mut connection = None;
     loop {
-        let answer = timeout(PATIENCE, ask(&node, other, &mut connection)).await;
+        let answer = timeout(TIMEOUT, ask(&node, other, &mut connection)).await;
         let heard = answer.ok().and_then(Result::ok).map_or(LastHeard::Down, |it| LastHeard::Up(it.into()));
         {
-            let mut watch = node.insight.overview.0.lock();
+            let mut watch = node.monitoring.overview.0.lock();
             if watch.looked.is_none_or(|looked| looked.elapsed() > LINGER) {
                 return drop(watch.last_heard.remove(&other));
             }
@@ -119,27 +119,26 @@ pub(crate) async fn answer(node: Arc<Node>, mut stream: Stream) -> io::Result<()
 }
 
 fn describe(node: &Node) -> Value {
-    let (config, watch) = (node.membership.config(), node.insight.overview.0.lock());
+    let (config, watch) = (node.membership.config(), node.monitoring.overview.0.lock());
     let status_of = |shard, replica| match watch.last_heard.get(&NodeId { shard, replica }) {
         Some(LastHeard::Up(status)) => Some(status),
         _ => None,
     };
-    let waits_of = |shard| -> Waits {
+    let latency_of = |shard| -> LatencyHistogram {
         let statuses = (0..config.replicas() as u8).filter_map(|replica| status_of(shard, replica));
-        statuses.map(|status| status.recent.waits).sum()
+        statuses.map(|status| status.recent.latency).sum()
     };
-    let quantiles =
-        |waits: Waits| json!({ "p50_us": waits.quantile_us(0.5), "p99_us": waits.quantile_us(0.99) });
+    let quantiles = |latency: LatencyHistogram| json!({ "p50_us": latency.quantile_us(0.5), "p99_us": latency.quantile_us(0.99) });
     let shards = (0..).zip(&config.shards).map(|(shard, members)| {
         let nodes = (0..).zip(&members.nodes).map(|(replica, member)| {
             json!({ "id": member.id, "client": member.client, "status": status_of(shard, replica) })
         });
-        json!({ "nodes": nodes.collect::<Vec<_>>(), "waits": quantiles(waits_of(shard)) })
+        json!({ "nodes": nodes.collect::<Vec<_>>(), "latency": quantiles(latency_of(shard)) })
     });
     json!({
         "cluster": config.cluster,
         "viewer": node.own().id,
-        "waits": quantiles((0..config.shards.len() as u16).map(waits_of).sum()),
+        "latency": quantiles((0..config.shards.len() as u16).map(latency_of).sum()),
         "shards": shards.collect::<Vec<_>>(),
     })
 }

@@ -1,8 +1,8 @@
-//! `skein certify`
+//! `skein issue-cert`
 
 use std::path::PathBuf;
 
-use skein_cluster::{Authority, CONFIG_FILE, Config, certify};
+use skein_cluster::{Authority, CONFIG_FILE, Config, issue_certificate};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,7 +15,7 @@ pub struct Args {
 
 pub fn run(Args { dir, node }: Args) -> anyhow::Result<()> {
     let config = Config::load(dir.join(CONFIG_FILE))?;
-    let path = certify(&Authority::at(dir), &config, &node)?;
+    let path = issue_certificate(&Authority::at(dir), &config, &node)?;
     say!("Wrote {}. Copy it to {node}'s folder of keys, and restart {node}.", path.display());
     Ok(())
 }
