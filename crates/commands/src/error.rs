@@ -4,7 +4,7 @@ use skein_data::limits::{
     MAX_COST_BYTES, MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
 };
 use skein_data::script::Recorder;
-use skein_data::{Fault, Rights};
+use skein_data::{Rights, StepError};
 
 use crate::limits::{MAX_CLIENT_NAME_BYTES, MAX_REQUEST_BYTES, MAX_WORDS};
 use crate::limits::{MAX_SCRIPT_BYTES, MAX_SCRIPT_MEMORY_BYTES, MAX_SCRIPT_STEPS};
@@ -163,18 +163,18 @@ impl Error {
     }
 }
 
-impl From<Fault> for Error {
-    fn from(fault: Fault) -> Self {
-        match fault {
-            Fault::WrongType => Self::WrongType,
-            Fault::NotAnInteger => Self::NotAnInteger,
-            Fault::FieldNotAnInteger => Self::Invalid("hash value is not an integer"),
-            Fault::Overflow => Self::Overflow,
-            Fault::ValueTooLarge => Self::ValueTooLarge,
-            Fault::OutputTooLarge => Self::OutputTooLarge,
-            Fault::TooExpensive => Self::TooExpensive,
-            Fault::FieldsCollide => Self::FieldsCollide,
-            Fault::PageUnknown => Self::ScriptReadsTooMuch,
+impl From<StepError> for Error {
+    fn from(error: StepError) -> Self {
+        match error {
+            StepError::WrongType => Self::WrongType,
+            StepError::NotAnInteger => Self::NotAnInteger,
+            StepError::FieldNotAnInteger => Self::Invalid("hash value is not an integer"),
+            StepError::Overflow => Self::Overflow,
+            StepError::ValueTooLarge => Self::ValueTooLarge,
+            StepError::OutputTooLarge => Self::OutputTooLarge,
+            StepError::TooExpensive => Self::TooExpensive,
+            StepError::FieldsCollide => Self::FieldsCollide,
+            StepError::PageUnknown => Self::ScriptReadsTooMuch,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The `MATCH` and `TYPE` of a scan. They are applied as the reply is written, so no shard knows of them.
 
-use skein_data::{Blob, Kind};
+use skein_data::{Blob, ValueType};
 
 use crate::glob::Glob;
 
@@ -13,7 +13,7 @@ pub(crate) struct Filter {
 
 impl Filter {
     /// The test of a name and its type.
-    pub fn compile(&self) -> impl Fn(&[u8], Kind) -> bool {
+    pub fn compile(&self) -> impl Fn(&[u8], ValueType) -> bool {
         let glob = self.pattern.as_deref().map(Glob::new);
         move |name, kind| {
             self.kind.as_ref().is_none_or(|wanted| wanted.eq_ignore_ascii_case(kind_name(kind).as_bytes()))
@@ -26,9 +26,9 @@ impl Filter {
     }
 }
 
-pub(crate) fn kind_name(kind: Kind) -> &'static str {
+pub(crate) fn kind_name(kind: ValueType) -> &'static str {
     match kind {
-        Kind::String => "string",
-        Kind::Hash => "hash",
+        ValueType::String => "string",
+        ValueType::Hash => "hash",
     }
 }

@@ -5,7 +5,7 @@
 //! shapes once more.
 
 use skein_data::script::{Cause, ScriptFailure};
-use skein_data::{Answer, Blob, Key, Kind, Output, Rejection, SLOTS, cursor_at};
+use skein_data::{Answer, Blob, Key, Output, Rejection, SLOTS, ValueType, cursor_at};
 
 use crate::error::Error;
 use crate::filter::{Filter, kind_name};
@@ -83,15 +83,15 @@ impl ReplyFormat {
     fn write_rejection(&self, rejection: Rejection, out: &mut Writer) {
         match (self, rejection) {
             (Self::Command(Shape::Outcome), _) => out.status("ABORTED"),
-            (Self::Command(_), Rejection::Failed { fault, .. }) => out.error(&fault.into()),
+            (Self::Command(_), Rejection::Failed { error, .. }) => out.error(&error.into()),
             // Outside a block only `MSETNX` has conditions.
             (Self::Command(_), _) => out.integer(0),
             (Self::Block(_), Rejection::Conflict) => out.null_array(),
             (Self::Block(queued), Rejection::Declined { position }) => {
                 out.error(&Error::Declined(command_at(queued, position)))
             }
-            (Self::Block(queued), Rejection::Failed { position, fault }) => {
-                out.error(&Error::from(fault).in_command(command_at(queued, position)).aborts())
+            (Self::Block(queued), Rejection::Failed { position, error }) => {
+                out.error(&Error::from(error).in_command(command_at(queued, position)).aborts())
             }
         };
     }
@@ -109,8 +109,8 @@ impl ReplyFormat {
             (_, &Cause::Rejected(Rejection::Declined { position: call })) => {
                 out.error(&Error::DeclinedInCall { index: index.unwrap_or(0), call })
             }
-            (_, &Cause::Rejected(Rejection::Failed { position: call, fault })) => {
-                out.error(&aborting(Error::InCall { call, cause: Box::new(fault.into()) }))
+            (_, &Cause::Rejected(Rejection::Failed { position: call, error })) => {
+                out.error(&aborting(Error::InCall { call, cause: Box::new(error.into()) }))
             }
             (_, Cause::Rejected(Rejection::Conflict)) => out.null_array(),
             (_, Cause::Error(text)) => {
@@ -168,7 +168,7 @@ impl Shape {
                 outputs.iter().fold(out.array(outputs.len()), |out, (_, output)| out.output(output))
             }
             Self::Sum => out.integer(outputs.iter().filter(|(_, output)| yes(output)).count()),
-            Self::Type => out.status(if let Output::Kind(kind) = first { kind_name(*kind) } else { "none" }),
+            Self::Type => out.status(if let Output::Type(kind) = first { kind_name(*kind) } else { "none" }),
             Self::Seconds => match first {
                 Output::Integer(left_ms @ 0..) => out.integer(left_ms.saturating_add(500) / 1_000),
                 other => out.output(other),
@@ -197,7 +197,7 @@ fn write_scan<'a, 'w>(filter: &Filter, output: &Output, out: &'a mut Writer<'w>)
     let passes = filter.compile();
     let (next, words): (u64, Vec<&Blob>) = match output {
         Output::Fields { next, fields } => {
-            let passing = fields.iter().filter(|(name, _)| passes(name, Kind::String));
+            let passing = fields.iter().filter(|(name, _)| passes(name, ValueType::String));
             ((*next).into(), passing.flat_map(|(name, value)| [name, value]).collect())
         }
         Output::Walked(walked) => {

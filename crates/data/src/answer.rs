@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES};
 use crate::planted::{Bug, planted};
 use crate::script::{Cause, ScriptFailure, Snapshot};
-use crate::{Blob, Due, Fields, Guess, Kind, Version, Walked};
+use crate::{Blob, Due, Fields, Guess, ValueType, Version, WalkResult};
 
 /// What a step found.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub enum Output {
     /// A key's version; `None` if it does not exist.
     Version(Option<Version>),
     /// The type of a key's value.
-    Kind(Kind),
+    Type(ValueType),
     /// Some or all of a hash.
     Fields {
         /// The cursor from which to go on, or 0 at the end.
@@ -28,7 +28,7 @@ pub enum Output {
         fields: Fields,
     },
     /// What a walk has found.
-    Walked(Box<Walked>),
+    Walked(Box<WalkResult>),
 }
 
 /// About what an output takes besides its strings.
@@ -56,7 +56,7 @@ impl Output {
 
 /// Why a step could not run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Fault {
+pub enum StepError {
     /// The key holds another type of value.
     WrongType,
     /// The value does not spell a 64-bit integer.
@@ -92,7 +92,7 @@ pub enum Rejection {
         /// The step.
         position: u32,
         /// What was wrong.
-        fault: Fault,
+        error: StepError,
     },
 }
 
@@ -107,8 +107,8 @@ pub enum Answer {
     TokenMisused,
     /// Its token is too old for the shard to know whether it was used.
     TokenExpired,
-    /// It changed nothing, not even its token. The delegate removes the hitch and tries again; no client sees this.
-    Postponed(Box<Hitch>),
+    /// It changed nothing, not even its token. The delegate removes the retry reason and tries again; no client sees this.
+    Postponed(Box<RetryReason>),
     /// Its token is not known, and has a `SENT` far in the future. The token is not saved.
     SentInFuture,
     /// It changed nothing, because one of its scripts failed.
@@ -119,11 +119,11 @@ pub enum Answer {
 
 /// Why an attempt could not be judged.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Hitch {
+pub enum RetryReason {
     /// These keys must be expired first.
     Due(Vec<Due>),
-    /// The outputs fit the limit, but not the parts' rations. These, one for each part, would do.
-    Rations(Vec<u32>),
+    /// The outputs fit the limit, but not the parts' quotas. These, one for each part, would do.
+    OutputQuotas(Vec<u32>),
     /// Some guesses were wrong, and these are better. They are sorted, and no two are for one command.
     Guesses(Vec<Guess>),
 }
@@ -136,14 +136,14 @@ pub enum Verdict {
     /// The part cannot commit.
     No(Rejection),
     /// The token settles the matter, whatever the other shards say: no step runs, and this is the answer.
-    Overruled(Box<Answer>),
+    DecidedByToken(Box<Answer>),
     /// The part has met keys that are past their deadlines.
     Due(Box<[Due]>),
-    /// The part could commit, but its outputs are left out, mostly because they pass its ration. These are their positions
+    /// The part could commit, but its outputs are left out, mostly because they pass its quota. These are their positions
     /// and sizes.
-    Bulky(Box<[(u32, u32)]>),
+    SizesOnly(Box<[(u32, u32)]>),
     /// The part has found guesses to be wrong, and these are better.
-    Mistaken(Box<[Guess]>),
+    WrongGuess(Box<[Guess]>),
     /// A script saw other results than the steps have now.
     Stale(Box<Snapshot>),
     /// The part could commit, but a script has raised an error.
@@ -153,7 +153,7 @@ pub enum Verdict {
 impl Verdict {
     /// The verdict that tells only how large these outputs are.
     pub fn sizes_of(outputs: &[(u32, Output)]) -> Self {
-        Self::Bulky(
+        Self::SizesOnly(
             outputs.iter().map(|(position, output)| (*position, output.payload_bytes() as u32)).collect(),
         )
     }
@@ -162,12 +162,12 @@ impl Verdict {
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Yes(outputs) => Output::size_bytes_of(outputs),
-            Self::Overruled(answer) => answer.size_bytes(),
+            Self::DecidedByToken(answer) => answer.size_bytes(),
             Self::Stale(snapshot) => snapshot.size_bytes(),
             Self::ScriptFailed(failure) => failure.size_bytes(),
             Self::Due(keys) => keys.iter().map(|due| OUTPUT_BYTES + due.name.len()).sum(),
-            Self::Bulky(sizes) => OUTPUT_BYTES * sizes.len(),
-            Self::Mistaken(guesses) => OUTPUT_BYTES * guesses.len(),
+            Self::SizesOnly(sizes) => OUTPUT_BYTES * sizes.len(),
+            Self::WrongGuess(guesses) => OUTPUT_BYTES * guesses.len(),
             Self::No(_) => 0,
         }
     }
@@ -176,7 +176,7 @@ impl Verdict {
     fn sizes(&self) -> impl Iterator<Item = (u32, usize)> {
         let (shown, withheld) = match self {
             Self::Yes(outputs) => (&outputs[..], &[][..]),
-            Self::Bulky(sizes) => (&[][..], &sizes[..]),
+            Self::SizesOnly(sizes) => (&[][..], &sizes[..]),
             _ => Default::default(),
         };
         let shown = shown.iter().map(|(position, output)| (*position, output.payload_bytes()));
@@ -213,31 +213,31 @@ impl Answer {
 
     /// Combines the verdicts of all of a transaction's shards.
     pub fn of(verdicts: &[Verdict]) -> Self {
-        let (mut outputs, mut due, mut is_bulky) = (Vec::new(), Vec::new(), false);
+        let (mut outputs, mut due, mut has_sizes_only) = (Vec::new(), Vec::new(), false);
         let (mut rejection, mut guesses) = (None, Vec::new());
         let (mut snapshots, mut failure) = (Vec::new(), None);
         for verdict in verdicts {
             match verdict {
-                Verdict::Overruled(answer) => return (**answer).clone(),
+                Verdict::DecidedByToken(answer) => return (**answer).clone(),
                 Verdict::No(reason) => {
                     rejection = Some(rejection.map_or(*reason, |least| (*reason).min(least)))
                 }
                 Verdict::Yes(found) => outputs.extend_from_slice(found),
                 Verdict::Due(keys) => due.extend_from_slice(keys),
-                Verdict::Bulky(_) => is_bulky = true,
-                Verdict::Mistaken(better) => guesses.extend_from_slice(better),
+                Verdict::SizesOnly(_) => has_sizes_only = true,
+                Verdict::WrongGuess(better) => guesses.extend_from_slice(better),
                 Verdict::Stale(snapshot) => snapshots.push((**snapshot).clone()),
                 Verdict::ScriptFailed(failed) => failure = Some(failed.clone()),
             }
         }
         // A part without a verdict might have had a lesser rejection than the others have.
         if !due.is_empty() {
-            return Self::Postponed(Box::new(Hitch::Due(due)));
+            return Self::Postponed(Box::new(RetryReason::Due(due)));
         }
         if !guesses.is_empty() {
             guesses.sort_unstable();
             guesses.dedup_by_key(|guess| guess.command);
-            return Self::Postponed(Box::new(Hitch::Guesses(guesses)));
+            return Self::Postponed(Box::new(RetryReason::Guesses(guesses)));
         }
         // Whatever else a stale run did or failed to do, it might not have on fresh data.
         if !snapshots.is_empty() && (failure.is_none() || !planted(Bug::StaleRunsErrorCounts)) {
@@ -251,9 +251,11 @@ impl Answer {
         else {
             return Self::Rejected(too_large(verdicts));
         };
-        if is_bulky {
-            let ration = |verdict: &Verdict| (verdict.output_bytes() + spare_bytes / verdicts.len()) as u32;
-            return Self::Postponed(Box::new(Hitch::Rations(verdicts.iter().map(ration).collect())));
+        if has_sizes_only {
+            let quota = |verdict: &Verdict| (verdict.output_bytes() + spare_bytes / verdicts.len()) as u32;
+            return Self::Postponed(Box::new(RetryReason::OutputQuotas(
+                verdicts.iter().map(quota).collect(),
+            )));
         }
         outputs.sort_by_key(|(position, _)| *position);
         Self::Committed(outputs)
@@ -269,5 +271,8 @@ fn too_large(verdicts: &[Verdict]) -> Rejection {
         total_bytes += bytes;
         total_bytes > MAX_OUTPUT_BYTES
     });
-    Rejection::Failed { position: last.expect("the outputs pass the limit").0, fault: Fault::OutputTooLarge }
+    Rejection::Failed {
+        position: last.expect("the outputs pass the limit").0,
+        error: StepError::OutputTooLarge,
+    }
 }

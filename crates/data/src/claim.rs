@@ -14,14 +14,14 @@ pub enum Claim {
     /// It only reads. Readers pass each other.
     Read,
     /// It only adds, and tests bounds. Such claims pass each other while no test's answer can change.
-    Count(Swing),
+    Count(EscrowBounds),
     /// Anything else. It passes nobody.
     Write,
 }
 
 /// How far a part can move a counter, and where its verdict depends on the counter.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Swing {
+pub struct EscrowBounds {
     /// The sum of its negative adds.
     pub down: i128,
     /// The sum of its positive adds.
@@ -32,11 +32,15 @@ pub struct Swing {
 
 impl Claim {
     fn of(op: &Op) -> Self {
-        let threshold = |at| Self::Count(Swing { thresholds: SmallVec::from_buf([at]), ..Swing::default() });
+        let threshold = |at| {
+            Self::Count(EscrowBounds { thresholds: SmallVec::from_buf([at]), ..EscrowBounds::default() })
+        };
         match *op {
-            Op::Add(n) => {
-                Self::Count(Swing { down: n.min(0).into(), up: n.max(0).into(), ..Swing::default() })
-            }
+            Op::Add(n) => Self::Count(EscrowBounds {
+                down: n.min(0).into(),
+                up: n.max(0).into(),
+                ..EscrowBounds::default()
+            }),
             Op::Require(Condition::AtLeast(bound)) => threshold(i128::from(bound)),
             Op::Require(Condition::AtMost(bound)) => threshold(i128::from(bound) + 1),
             Op::Hash(_) if planted(Bug::FieldWritesPassEachOther) => Self::Read,
@@ -48,10 +52,10 @@ impl Claim {
     fn widen(&mut self, other: Self) {
         match (&mut *self, other) {
             (Self::Read, Self::Read) => {}
-            (Self::Count(swing), Self::Count(more)) if swing.thresholds.len() < MAX_THRESHOLDS => {
-                swing.down += more.down;
-                swing.up += more.up;
-                swing.thresholds.extend(more.thresholds);
+            (Self::Count(bounds), Self::Count(more)) if bounds.thresholds.len() < MAX_THRESHOLDS => {
+                bounds.down += more.down;
+                bounds.up += more.up;
+                bounds.thresholds.extend(more.thresholds);
             }
             _ => *self = Self::Write,
         }

@@ -1,6 +1,6 @@
 //! Certifying and applying a part. Both run the same steps, so they cannot disagree about their meaning.
 
-use crate::draft::{Draft, look};
+use crate::executor::{Executor, look};
 use crate::planted::{Bug, planted};
 use crate::script::{Cause, ScriptFailure, Snapshot};
 use crate::{
@@ -83,7 +83,7 @@ impl Applied {
 
 /// Keeps the steps' writes if the transaction commits, and saves its answer under its token. Returns the cost of that.
 fn settle(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &[Verdict]) -> Cost {
-    if verdicts.iter().any(|verdict| matches!(verdict, Verdict::Overruled(_))) {
+    if verdicts.iter().any(|verdict| matches!(verdict, Verdict::DecidedByToken(_))) {
         writes.clear();
         return Cost::default();
     }
@@ -151,10 +151,10 @@ pub fn replay(
     let budget = Budget { limit_bytes: u64::MAX, allowance_bytes };
     let mut applied = execute(budget, Some(outputs), part, window, stamp, view)?;
     if applied.verdict != *voted {
-        let mut draft =
-            Draft::new(view, stamp, window.time(), Budget { allowance_bytes: u64::MAX, ..budget });
-        draft.voted = Some(outputs);
-        applied.writes = draft.run(part).map(|_| draft.written.writes).unwrap_or_default();
+        let mut executor =
+            Executor::new(view, stamp, window.time(), Budget { allowance_bytes: u64::MAX, ..budget });
+        executor.voted = Some(outputs);
+        applied.writes = executor.run(part).map(|_| executor.written.writes).unwrap_or_default();
     }
     Some(applied)
 }
@@ -181,32 +181,32 @@ fn execute(
             return Some(Applied { verdict, writes: Vec::new(), cost: token_cost, output_bytes: 0 });
         }
     }
-    let mut draft = Draft::new(view, stamp, window.time(), budget);
-    draft.voted = voted;
-    let ran = match part.steps.iter().filter_map(|step| unmet_condition(step, &mut draft)).min() {
-        Some(failure @ Rejection::Failed { .. }) if !draft.is_exhausted => {
-            Err(draft.run(part).err().map_or(failure, |own| own.min(failure)))
+    let mut executor = Executor::new(view, stamp, window.time(), budget);
+    executor.voted = voted;
+    let ran = match part.steps.iter().filter_map(|step| unmet_condition(step, &mut executor)).min() {
+        Some(failure @ Rejection::Failed { .. }) if !executor.is_exhausted => {
+            Err(executor.run(part).err().map_or(failure, |own| own.min(failure)))
         }
         Some(rejection) => {
             // A condition that a stale run has set says nothing.
-            _ = part.has_expectations().then(|| draft.run(part));
+            _ = part.has_expectations().then(|| executor.run(part));
             Err(rejection)
         }
-        None => draft.run(part),
+        None => executor.run(part),
     };
-    let gave_up = draft.is_exhausted && allowance_bytes < limit_bytes;
+    let gave_up = executor.is_exhausted && allowance_bytes < limit_bytes;
     if gave_up {
         return None;
     }
-    let mut cost = draft.cost() + token_cost;
+    let mut cost = executor.cost() + token_cost;
     let mut snapshot = None;
-    if !draft.stale.is_empty() {
-        let (mut records, more) = part.snapshot(&draft.stale, window.time(), budget, view)?;
+    if !executor.stale.is_empty() {
+        let (mut records, more) = part.snapshot(&executor.stale, window.time(), budget, view)?;
         records.truncated_at =
-            records.truncated_at.or(draft.stale.first().filter(|_| draft.is_exhausted).cloned());
+            records.truncated_at.or(executor.stale.first().filter(|_| executor.is_exhausted).cloned());
         (snapshot, cost) = (Some(Box::new(records)), cost + more);
     }
-    Some(conclude(part, ran, snapshot, cost, draft))
+    Some(conclude(part, ran, snapshot, cost, executor))
 }
 
 fn conclude(
@@ -214,19 +214,19 @@ fn conclude(
     ran: Result<Vec<(u32, Output)>, Rejection>,
     snapshot: Option<Box<Snapshot>>,
     cost: Cost,
-    draft: Draft<impl View>,
+    executor: Executor<impl View>,
 ) -> Applied {
-    let output_bytes = draft.output_bytes as u64;
+    let output_bytes = executor.output_bytes as u64;
     let without_effect = |verdict| Applied { verdict, writes: Vec::new(), cost, output_bytes };
-    let mut due = draft.due;
+    let mut due = executor.due;
     if !due.is_empty() {
         due.sort_unstable();
         due.dedup();
         return without_effect(Verdict::Due(due.into()));
     }
     // Even a failure may be only the fault of a wrong guess.
-    if let Some(guesses) = draft.findings.mistakes() {
-        return without_effect(Verdict::Mistaken(guesses));
+    if let Some(guesses) = executor.guess_check.wrong_guesses() {
+        return without_effect(Verdict::WrongGuess(guesses));
     }
     if let Some(snapshot) = snapshot.filter(|_| ran.is_ok() || !planted(Bug::StaleRunIsRejected)) {
         return without_effect(Verdict::Stale(snapshot));
@@ -237,23 +237,25 @@ fn conclude(
     }
     match ran {
         Err(rejection) => without_effect(Verdict::No(rejection)),
-        Ok(outputs) if part.ration_bytes.is_some_and(|ration| draft.output_bytes > ration as usize) => {
+        Ok(outputs)
+            if part.output_quota_bytes.is_some_and(|quota| executor.output_bytes > quota as usize) =>
+        {
             without_effect(Verdict::sizes_of(&outputs))
         }
-        Ok(outputs) => Applied { writes: draft.written.writes, ..without_effect(Verdict::Yes(outputs)) },
+        Ok(outputs) => Applied { writes: executor.written.writes, ..without_effect(Verdict::Yes(outputs)) },
     }
 }
 
-fn unmet_condition(step: &Step, draft: &mut Draft<impl View>) -> Option<Rejection> {
+fn unmet_condition(step: &Step, executor: &mut Executor<impl View>) -> Option<Rejection> {
     let position = step.position;
     let (condition, rejection) = match &step.op {
-        _ if draft.is_exhausted => return None,
+        _ if executor.is_exhausted => return None,
         Op::Guard(condition) => (condition, Rejection::Conflict),
         Op::Require(condition) => (condition, Rejection::Declined { position }),
         _ => return None,
     };
-    match draft.get_before(&step.key).and_then(|record| condition.holds(record.as_ref())) {
+    match executor.get_before(&step.key).and_then(|record| condition.holds(record.as_ref())) {
         Ok(holds) => (!holds).then_some(rejection),
-        Err(fault) => Some(Rejection::Failed { position, fault }),
+        Err(error) => Some(Rejection::Failed { position, error }),
     }
 }

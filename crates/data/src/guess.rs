@@ -1,4 +1,4 @@
-//! What the steps of a [joint](crate::joint) command suppose of each other's keys, and what a shard finds instead.
+//! What the steps of a [`MSETNX`](crate::msetnx) command suppose of each other's keys, and what a shard finds instead.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,17 +11,17 @@ pub struct Guess {
     pub taken: Option<u32>,
 }
 
-/// What a draft has found out about guesses.
+/// What a executor has found out about guesses.
 #[derive(Default)]
-pub(crate) struct Findings {
+pub(crate) struct GuessCheck {
     pub is_whole: bool,
     /// A better guess for each that was wrong. In a whole transaction it is the truth, and is acted on at once.
     pub corrections: Vec<Guess>,
 }
 
-impl Findings {
+impl GuessCheck {
     /// The better guesses, if the part has run on wrong ones.
-    pub fn mistakes(self) -> Option<Box<[Guess]>> {
+    pub fn wrong_guesses(self) -> Option<Box<[Guess]>> {
         (!self.is_whole && !self.corrections.is_empty()).then(|| self.corrections.into())
     }
 

@@ -22,7 +22,7 @@ pub enum Space {
     Token,
     /// The pages of large hashes.
     Page,
-    /// The timetable: an entry for each deadline that a key was given.
+    /// The expiry index: an entry for each deadline that a key was given.
     Deadline,
     /// The elements of ordered collections. A store keeps those of one key in the order of their bytes.
     Element,

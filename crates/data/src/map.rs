@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use crate::{Due, Hash, Key, Record, Space, View, Walk, Walked, Write, cursor_at, slot_of};
+use crate::{Due, Hash, Key, Record, Space, View, Walk, WalkResult, Write, cursor_at, slot_of};
 
 /// A shard's records, or a whole database's.
 pub type Records = BTreeMap<Key, Record>;
@@ -21,10 +21,10 @@ pub trait MapStore {
     fn write(&mut self, writes: Vec<Write>);
     /// Drops the pages that no hash needs, and returns whether there were any.
     fn drop_orphans(&mut self) -> bool;
-    /// The timetable, up to a time.
+    /// The expiry index, up to a time.
     fn due(&self, now_ms: u64) -> Vec<Due>;
     /// A leg that goes as far as the cursor `end`.
-    fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Walked;
+    fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> WalkResult;
 }
 
 impl MapStore for Records {
@@ -53,11 +53,11 @@ impl MapStore for Records {
         passed.map(|(deadline_ms, name)| Due { deadline_ms, name: name.into() }).collect()
     }
 
-    fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Walked {
+    fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> WalkResult {
         let is_met = |(key, _): &(&Key, &Record)| {
             key.space == Space::Data && (walk.cursor..end).contains(&cursor_at(slot_of(&key.name)))
         };
-        let mut walked = Walked { next: end, ..Walked::default() };
+        let mut walked = WalkResult { next: end, ..WalkResult::default() };
         for (key, record) in self.iter().filter(is_met) {
             if record.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {
                 walked.due.push(key.name.clone());

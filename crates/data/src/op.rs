@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::{counter, string};
 use crate::script::{Eval, Expected};
-use crate::{Blob, Fault, HashOp, JointOp, LifetimeOp, Record, Version, Walk};
+use crate::{Blob, ExpiryOp, HashOp, MsetnxOp, Record, StepError, Version, Walk};
 
 /// A test of one key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ pub enum Condition {
 }
 
 impl Condition {
-    pub(crate) fn holds(&self, record: Option<&Record>) -> Result<bool, Fault> {
+    pub(crate) fn holds(&self, record: Option<&Record>) -> Result<bool, StepError> {
         Ok(match self {
             Self::Exists => record.is_some(),
             Self::Absent => record.is_none(),
@@ -72,9 +72,9 @@ pub enum Op {
     /// Outputs the string, or `Nil` if the key holds anything else.
     GetIfString,
     /// Outputs the type of the key's value, or `Nil`.
-    Kind,
+    Type,
     /// Reads or changes the key's deadline.
-    Lifetime(Box<LifetimeOp>),
+    Expiry(Box<ExpiryOp>),
     /// Reads or changes a hash.
     Hash(Box<HashOp>),
     /// Removes all keys. Its own key is [`Key::all`](crate::Key::all), and it goes to every shard. No output.
@@ -82,7 +82,7 @@ pub enum Op {
     /// A leg of a walk, which stands alone; see [`Walk::request`].
     Walk(Box<Walk>),
     /// One step of a command that sets several keys if none of them exists.
-    Joint(Box<JointOp>),
+    Msetnx(Box<MsetnxOp>),
     /// A [script](crate::script). A run of it replaces this step, which no shard is sent.
     Eval(Box<Eval>),
     /// Takes the result of the step before it, which has the same key. If that is another, the transaction is stale.
@@ -98,13 +98,13 @@ impl Op {
     pub fn writes(&self) -> bool {
         match self {
             Self::Guard(_) | Self::Require(_) | Self::Get | Self::GetIfString | Self::Exists => false,
-            Self::Kind | Self::Length | Self::Version | Self::Walk(_) => false,
+            Self::Type | Self::Length | Self::Version | Self::Walk(_) => false,
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
             Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) => true,
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) => false,
-            Self::Lifetime(op) => **op != LifetimeOp::Left,
+            Self::Expiry(op) => **op != ExpiryOp::Left,
             Self::Hash(op) => op.writes(),
-            Self::Joint(op) => op.value().is_some(),
+            Self::Msetnx(op) => op.value().is_some(),
         }
     }
 
@@ -123,8 +123,8 @@ impl Op {
     pub fn moves_no_value(&self) -> bool {
         match self {
             Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) => true,
-            Self::Exists | Self::Kind | Self::Length | Self::Version => true,
-            Self::Lifetime(op) => matches!(**op, LifetimeOp::Left | LifetimeOp::Expire(_)),
+            Self::Exists | Self::Type | Self::Length | Self::Version => true,
+            Self::Expiry(op) => matches!(**op, ExpiryOp::Left | ExpiryOp::Expire(_)),
             _ => false,
         }
     }
@@ -140,14 +140,14 @@ impl Op {
             Self::SetIf(condition, value) => compared(condition) + value.len(),
             Self::Set(value) | Self::Append(value) | Self::Return(value) | Self::Fail(value) => value.len(),
             Self::Eval(eval) => eval.size_bytes(),
-            Self::Lifetime(op) => match &**op {
-                LifetimeOp::Set { value, condition, .. } => {
+            Self::Expiry(op) => match &**op {
+                ExpiryOp::Set { value, condition, .. } => {
                     value.len() + condition.as_ref().map_or(0, compared)
                 }
                 _ => 0,
             },
             Self::Hash(op) => op.payload_bytes(),
-            Self::Joint(op) => op.value().map_or(0, |value| value.len()),
+            Self::Msetnx(op) => op.value().map_or(0, |value| value.len()),
             _ => 0,
         }
     }

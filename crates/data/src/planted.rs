@@ -195,7 +195,7 @@ bugs! {
     ReadIgnoresDeadlines,
     /// An expiry deletes a key that has been given a new deadline since.
     ExpiryIgnoresRenewal,
-    /// A deadline is not entered in the timetable.
+    /// A deadline is not entered in the expiry index.
     DeadlineNotInTimetable,
     /// A postponed attempt is saved under its token.
     PostponementSpendsToken,

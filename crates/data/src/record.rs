@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::cost::MAX_INTEGER_BYTES;
-use crate::{Blob, Fault, Hash, Page, ShardId, TokenRecord};
+use crate::{Blob, Hash, Page, ShardId, StepError, TokenRecord};
 
 /// A place in the one agreed order. The shard makes stamps from different shards distinct.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ pub enum Value {
 
 /// The types of value that clients know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Kind {
+pub enum ValueType {
     /// A string.
     String,
     /// A hash.
@@ -66,8 +66,8 @@ pub enum Kind {
 
 impl Value {
     /// The type of an ordinary key's value.
-    pub fn kind(&self) -> Kind {
-        if matches!(self, Self::Hash(_)) { Kind::Hash } else { Kind::String }
+    pub fn kind(&self) -> ValueType {
+        if matches!(self, Self::Hash(_)) { ValueType::Hash } else { ValueType::String }
     }
 
     /// A record that serves another, whose version and deadline count for both.
@@ -104,13 +104,13 @@ impl Record {
 }
 
 /// A key's value as a string.
-pub(crate) fn string(record: Option<&Record>) -> Result<Option<&Blob>, Fault> {
-    record.map(|record| record.string().ok_or(Fault::WrongType)).transpose()
+pub(crate) fn string(record: Option<&Record>) -> Result<Option<&Blob>, StepError> {
+    record.map(|record| record.string().ok_or(StepError::WrongType)).transpose()
 }
 
 /// A key's value as a counter.
-pub(crate) fn counter(record: Option<&Record>) -> Result<i64, Fault> {
-    string(record)?.map_or(Ok(0), |text| parse_integer(text).ok_or(Fault::NotAnInteger))
+pub(crate) fn counter(record: Option<&Record>) -> Result<i64, StepError> {
+    string(record)?.map_or(Ok(0), |text| parse_integer(text).ok_or(StepError::NotAnInteger))
 }
 
 /// Reads an integer as strictly as Redis does: no `+`, no leading zeros, no spaces.

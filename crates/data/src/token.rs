@@ -81,7 +81,7 @@ impl Token {
             (_, TokenUse::Outcome) => return Some(Verdict::No(Rejection::Conflict)),
             (_, TokenUse::Once { .. }) => return None,
         };
-        Some(Verdict::Overruled(Box::new(answer)))
+        Some(Verdict::DecidedByToken(Box::new(answer)))
     }
 
     /// The record that saves `answer` under this token.

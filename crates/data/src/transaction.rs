@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_PART_WHEN_FULL_BYTES};
 use crate::script::Eval;
-use crate::{Key, LifetimeOp, Op, ShardId, SlotMap, Space, Token};
+use crate::{ExpiryOp, Key, Op, ShardId, SlotMap, Space, Token};
 
 /// One operation on one key.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,14 +40,14 @@ pub struct Part {
     pub token: Option<Token>,
     /// Its share of [`MAX_OUTPUT_BYTES`], if and only if there are other parts. Every destination logs the outputs of all.
     /// It is 0 if no part can output a value.
-    pub ration_bytes: Option<u32>,
+    pub output_quota_bytes: Option<u32>,
     /// There are other parts, and neither they nor this one can change anything.
     pub is_cross_shard_read: bool,
 }
 
 impl From<Transaction> for Part {
     fn from(Transaction { steps, token }: Transaction) -> Self {
-        Self { steps, token, ration_bytes: None, is_cross_shard_read: false }
+        Self { steps, token, output_quota_bytes: None, is_cross_shard_read: false }
     }
 }
 
@@ -74,10 +74,10 @@ impl Part {
     /// verdict, and those of the other parts.
     pub fn is_allowed_when_full(&self) -> bool {
         // Expiring is exempt, for it happens once to each key, and other requests wait for it.
-        let expires = |op: &Op| matches!(op, Op::Lifetime(op) if matches!(**op, LifetimeOp::Expire(_)));
+        let expires = |op: &Op| matches!(op, Op::Expiry(op) if matches!(**op, ExpiryOp::Expire(_)));
         let sizes = self.steps.iter().filter(|step| !expires(&step.op)).map(Step::payload_bytes);
         self.token.is_none()
-            && self.ration_bytes.is_none_or(|bytes| bytes == 0)
+            && self.output_quota_bytes.is_none_or(|bytes| bytes == 0)
             && self.steps.iter().all(|step| step.op.moves_no_value())
             && sizes.sum::<usize>() <= MAX_PART_WHEN_FULL_BYTES
     }
@@ -121,7 +121,7 @@ impl Transaction {
     }
 
     /// Cuts the transaction into one part for each shard that it touches, in shard order.
-    pub fn cut(self, slots: &SlotMap) -> SmallVec<[(ShardId, Part); 2]> {
+    pub fn split(self, slots: &SlotMap) -> SmallVec<[(ShardId, Part); 2]> {
         let mut parts = SmallVec::new();
         let mut steps = self.steps;
         if steps.iter().any(|step| step.key.space == Space::All) {
@@ -150,11 +150,12 @@ impl Transaction {
         if parts.len() > 1 {
             let outputs_values =
                 parts.iter().flat_map(|(_, part)| &part.steps).any(|step| step.op.outputs_value());
-            let ration_bytes = Some(if outputs_values { (MAX_OUTPUT_BYTES / parts.len()) as u32 } else { 0 });
+            let output_quota_bytes =
+                Some(if outputs_values { (MAX_OUTPUT_BYTES / parts.len()) as u32 } else { 0 });
             let writes = |part: &Part| part.token.is_some() || part.steps.iter().any(|step| step.op.writes());
             let only_reads = !parts.iter().any(|(_, part)| writes(part));
             for (_, part) in &mut parts {
-                (part.ration_bytes, part.is_cross_shard_read) = (ration_bytes, only_reads);
+                (part.output_quota_bytes, part.is_cross_shard_read) = (output_quota_bytes, only_reads);
             }
         }
         parts

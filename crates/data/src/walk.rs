@@ -4,12 +4,12 @@
 //! each one bounded read of a store. Every key has a fixed place on the way, so one that exists from a walk's
 //! beginning to its end is met exactly once.
 //!
-//! A key is absent only once it has been deleted (see [`lifetime`](crate::lifetime)). So a leg does not leave out a key that is past its
+//! A key is absent only once it has been deleted (see [`expiry`](crate::expiry)). So a leg does not leave out a key that is past its
 //! deadline, but reports it as due. It is then read like any other key, which has it expired.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Key, Kind, Op, Output, Part, SLOTS, Step, Transaction};
+use crate::{Blob, Key, Op, Output, Part, SLOTS, Step, Transaction, ValueType};
 
 /// A cursor's bits below its slot, whose meaning is up to the store. With these, a cursor fits in the 53 bits that
 /// survive in clients whose numbers are floats.
@@ -34,13 +34,13 @@ pub struct Walk {
 
 /// What some legs of a walk have found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Walked {
+pub struct WalkResult {
     /// Where the next leg would begin.
     pub next: u64,
     /// How many keys there were.
     pub count: u64,
     /// The keys, if their names were wanted.
-    pub keys: Vec<(Blob, Kind)>,
+    pub keys: Vec<(Blob, ValueType)>,
     /// The keys that were past their deadlines, which are not among the above.
     pub due: Vec<Blob>,
 }
@@ -58,14 +58,14 @@ impl Walk {
     }
 
     /// What is left of it after it has found this much.
-    pub fn after(&self, walked: &Walked) -> Option<Self> {
+    pub fn after(&self, walked: &WalkResult) -> Option<Self> {
         let has_enough = self.names_wanted.is_some_and(|wanted| walked.count >= wanted.into())
             || walked.keys.iter().map(|(name, _)| name.len()).sum::<usize>() >= ENOUGH_NAME_BYTES;
         (walked.next < cursor_at(SLOTS) && !has_enough).then_some(Self { cursor: walked.next, ..*self })
     }
 }
 
-impl Walked {
+impl WalkResult {
     /// Takes in the next leg.
     pub fn extend(&mut self, leg: Self) {
         (self.next, self.count) = (leg.next, self.count + leg.count);
@@ -76,7 +76,7 @@ impl Walked {
     /// The read that tells what has become of the due keys, if there are any.
     pub fn read_due(&self) -> Option<Transaction> {
         let step =
-            |(name, position): (&Blob, _)| Step { position, key: Key::data(name.clone()), op: Op::Kind };
+            |(name, position): (&Blob, _)| Step { position, key: Key::data(name.clone()), op: Op::Type };
         let steps: Vec<_> = self.due.iter().zip(0..).map(step).collect();
         (!steps.is_empty()).then_some(Transaction { steps, token: None })
     }
@@ -84,7 +84,7 @@ impl Walked {
     /// Takes in the outputs of that read. A key that is still there has been renewed meanwhile.
     pub fn settle_due(&mut self, walk: &Walk, outputs: Vec<(u32, Output)>) {
         for (name, (_, output)) in self.due.drain(..).zip(outputs) {
-            if let Output::Kind(kind) = output {
+            if let Output::Type(kind) = output {
                 self.count += 1;
                 self.keys.extend(walk.names_wanted.map(|_| (name, kind)));
             }

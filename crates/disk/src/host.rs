@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use skein_data::{Due, Walked};
+use skein_data::{Due, WalkResult};
 use skein_env::thread;
 use skein_protocol::{
     Checkpoint, Index, Message, NodeId, Origin, Prepared, Receipt, Refusal, Replica, Status, Ticket, TxnId,
@@ -127,7 +127,7 @@ pub enum Event {
         has_deadlines: bool,
     },
     /// A leg of a walk is done.
-    Walked(TxnId, Walked),
+    Walked(TxnId, WalkResult),
 }
 
 impl Event {

@@ -61,13 +61,13 @@ fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
         _ => "did not commit",
     };
     let found = match found {
-        Verdict::Yes(_) | Verdict::Bulky(_) => "other replies".into(),
+        Verdict::Yes(_) | Verdict::SizesOnly(_) => "other replies".into(),
         Verdict::No(rejection) => format!("a rejection ({rejection:?})"),
-        Verdict::Overruled(_) => "a token that is used already".into(),
+        Verdict::DecidedByToken(_) => "a token that is used already".into(),
         Verdict::Due(_) => "a key that has expired".into(),
         Verdict::Stale(_) => "other results than its script saw".into(),
         Verdict::ScriptFailed(_) => "a script's error".into(),
-        Verdict::Mistaken(_) => "another result of MSETNX".into(),
+        Verdict::WrongGuess(_) => "another result of MSETNX".into(),
     };
     let mut keys: Vec<_> = part.claims().iter().map(|(key, _)| format!("{key:?}")).collect();
     if keys.len() > KEYS_NAMED {

@@ -125,7 +125,7 @@ impl<'r> Reader<'r> {
 
 /// Appends the value in `slot` to `out` as RESP3.
 pub fn write_value(stack: &mut Stack, slot: Slot, out: &mut Vec<u8>) -> Result<()> {
-    let resp3 = stack.session().resp3;
+    let resp3 = stack.run_state().resp3;
     let mut writer = Writer { limit: out.len() + MAX_REPLY_BYTES, out, resp3 };
     writer.value(stack, slot, 0)?;
     writer.make_room(stack, 0)

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use foldhash::HashMap;
 
-use crate::library::{self, Buffers, Session};
+use crate::library::{self, Buffers, RunState};
 use crate::resp::{self, error_text};
 use crate::vm::{Function, Raise, Result, Slot, Snapshot, Stack, Value, Vm};
 use crate::{Budget, Failure, Host, Invocation, source};
@@ -82,8 +82,8 @@ impl Sandbox {
         reply: &mut Vec<u8>,
     ) -> Result<(), Failure> {
         let script = self.load(invocation.sha1, invocation.source, budget)?;
-        let session = Session::new(host, &mut self.buffers, invocation.random_seed);
-        let result = self.vm.run(&script.snapshot, budget, session, |stack| {
+        let run_state = RunState::new(host, &mut self.buffers, invocation.random_seed);
+        let result = self.vm.run(&script.snapshot, budget, run_state, |stack| {
             let mut steps = || {
                 set_words(stack, "KEYS", invocation.keys)?;
                 set_words(stack, "ARGV", invocation.args)?;
@@ -158,7 +158,7 @@ fn set_words<W: AsRef<[u8]>>(stack: &mut Stack, name: &str, words: &[W]) -> Resu
 
 /// Called where an error that no `pcall` will catch is raised, while the script's frames still exist.
 fn note_error_line(stack: &mut Stack) -> Result<usize> {
-    stack.session().error_line = (1..=3).find_map(|level| stack.frame(level)?.line);
+    stack.run_state().error_line = (1..=3).find_map(|level| stack.frame(level)?.line);
     Ok(1)
 }
 
@@ -170,7 +170,7 @@ fn describe(stack: &mut Stack, error: Raise, sha1: &[u8; 20]) -> Vec<u8> {
         Raise::Message(message) | Raise::Argument(_, message) => format!("ERR {message}").into_bytes(),
         Raise::Abort => Vec::new(),
     };
-    if let Some(line) = stack.session().error_line {
+    if let Some(line) = stack.run_state().error_line {
         text.extend(format!(" script: {}, on @user_script:{line}.", library::hex(sha1)).bytes());
     }
     text

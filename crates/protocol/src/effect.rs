@@ -52,7 +52,7 @@ pub enum Effect {
         /// Whether its disk is [whole](crate::HardState::whole). If not, no quorum counts on what it holds.
         is_whole: bool,
     },
-    /// Read the store's timetable from its beginning, then call [`handle_due`](crate::Replica::handle_due).
+    /// Read the store's expiry index from its beginning, then call [`handle_due`](crate::Replica::handle_due).
     FindDue {
         /// The latest deadline of interest.
         now_ms: u64,

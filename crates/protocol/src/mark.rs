@@ -112,7 +112,7 @@ marks! {
     PostponedForExpiry,
     /// A delegate had guessed wrong whether keys exist, and tried again.
     GuessedAgain,
-    /// A leader expired keys that it found in its timetable.
+    /// A leader expired keys that it found in its expiry index.
     Reaped,
     /// A delegate narrowed its window at a slow shard.
     Narrowed,

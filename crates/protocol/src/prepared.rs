@@ -32,7 +32,7 @@ impl Prepared {
     /// Prepares `transaction` for a cluster with these slots.
     pub fn new(transaction: Transaction, slots: &SlotMap) -> Self {
         let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
-        let shares = transaction.cut(slots).into_iter().map(|(shard, part)| (shard, Arc::new(part.into())));
+        let shares = transaction.split(slots).into_iter().map(|(shard, part)| (shard, Arc::new(part.into())));
         Self {
             shares: shares.collect(),
             program: None,

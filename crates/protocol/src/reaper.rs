@@ -1,6 +1,6 @@
 //! Expiring the keys that nobody touches, so that their space comes back.
 //!
-//! A leader now and then asks its store for the part of the timetable that has passed, and has its own delegate
+//! A leader now and then asks its store for the part of the expiry index that has passed, and has its own delegate
 //! expire those keys, a few at a time. It is a client like any other. What it has read may be stale, and it may be
 //! deposed at any moment: an expiry that is not due, or has been done already, changes nothing.
 
@@ -15,7 +15,7 @@ use crate::{Effect, Mark};
 
 /// The keys in one transaction. It holds them all for a round, and takes its leader about a millisecond.
 const KEYS_AT_ONCE: usize = 256;
-/// The keys that one search of the timetable finds at most.
+/// The keys that one search of the expiry index finds at most.
 const KEYS_PER_SEARCH: usize = 32 * KEYS_AT_ONCE;
 
 #[derive(Clone, Debug, Default)]

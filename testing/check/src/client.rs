@@ -12,15 +12,15 @@ use fastrand::Rng;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Config, NodeConfig, NodeId};
 
-use crate::record::{Answer, Clock, Ending, Exchange, Operation};
+use crate::history::{Answer, Clock, Ending, Exchange, Operation};
 use crate::workload::{Intent, Workload};
 
 /// Outlasts any pause, so that what a node says on waking is heard.
-const LONG_PATIENCE: Duration = Duration::from_secs(4);
+const LONG_TIMEOUT: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// What the clients of one cluster share.
-pub struct Stage {
+pub struct ClientContext {
     pub config: RwLock<Config>,
     pub workload: Workload,
     pub clock: Arc<Clock>,
@@ -31,7 +31,7 @@ pub struct Stage {
     pub over: AtomicBool,
 }
 
-impl Stage {
+impl ClientContext {
     fn config(&self) -> impl std::ops::Deref<Target = Config> {
         self.config.read().unwrap_or_else(PoisonError::into_inner)
     }
@@ -42,33 +42,33 @@ impl Stage {
 }
 
 pub struct Client<'a> {
-    stage: &'a Stage,
+    context: &'a ClientContext,
     number: usize,
     rng: Rng,
-    /// The one node that it talks to, if it does not roam.
+    /// The one node that it talks to, if it does not run_on_any_node.
     post: Option<(NodeId, NodeConfig)>,
     connection: Option<(NodeConfig, Connection)>,
     operations: Vec<Operation>,
 }
 
 impl<'a> Client<'a> {
-    pub fn new(stage: &'a Stage, number: usize, rng: Rng) -> Self {
-        Self { stage, number, rng, post: None, connection: None, operations: Vec::new() }
+    pub fn new(context: &'a ClientContext, number: usize, rng: Rng) -> Self {
+        Self { context, number, rng, post: None, connection: None, operations: Vec::new() }
     }
 
     /// Runs the whole workload, moving from node to node.
-    pub fn roam(mut self) -> Vec<Operation> {
-        while !self.stage.winding_down.load(Relaxed) {
+    pub fn run_on_any_node(mut self) -> Vec<Operation> {
+        while !self.context.winding_down.load(Relaxed) {
             if self.rng.u8(..50) == 0 {
                 self.connection = None;
             }
-            let patience = match self.rng.u8(..10) {
+            let timeout = match self.rng.u8(..10) {
                 0 => Duration::from_micros(self.rng.u64(100..5_000)),
-                1 => LONG_PATIENCE,
+                1 => LONG_TIMEOUT,
                 _ => Duration::from_millis(200),
             };
-            let intent = self.stage.workload.draw(&mut self.rng);
-            self.perform(intent, patience);
+            let intent = self.context.workload.draw(&mut self.rng);
+            self.perform(intent, timeout);
             sleep(Duration::from_millis(self.rng.u64(..20)));
         }
         self.operations
@@ -77,15 +77,15 @@ impl<'a> Client<'a> {
     /// Reads one node's own shard from it, whatever befalls it. Roaming clients get stuck on a node as soon
     /// as it is paused or cut off. But a read can be provably stale only if it is sent later, when a new leader
     /// has committed something; so this one asks again and again, and at times waits for the node to return.
-    pub fn witness(mut self, place: NodeId) -> Vec<Operation> {
-        self.post = Some((place, self.stage.holder(place)));
-        while !self.stage.winding_down.load(Relaxed) {
-            let patience = if self.rng.u8(..4) == 0 { LONG_PATIENCE } else { Duration::from_millis(100) };
-            let intent = self.stage.workload.draw_local_read(&mut self.rng, place.shard);
-            self.perform(intent, patience);
+    pub fn run_on_one_node(mut self, place: NodeId) -> Vec<Operation> {
+        self.post = Some((place, self.context.holder(place)));
+        while !self.context.winding_down.load(Relaxed) {
+            let timeout = if self.rng.u8(..4) == 0 { LONG_TIMEOUT } else { Duration::from_millis(100) };
+            let intent = self.context.workload.draw_local_read(&mut self.rng, place.shard);
+            self.perform(intent, timeout);
             if self.rng.u8(..4) == 0 {
-                let script = self.stage.workload.draw_local_script(&mut self.rng, place.shard);
-                self.perform(script, patience);
+                let script = self.context.workload.draw_local_script(&mut self.rng, place.shard);
+                self.perform(script, timeout);
             }
             sleep(Duration::from_millis(self.rng.u64(..100)));
         }
@@ -93,9 +93,9 @@ impl<'a> Client<'a> {
     }
 
     /// Repeats each of these reads until it is answered.
-    pub fn insist(mut self, reads: impl Iterator<Item = Intent>) -> Vec<Operation> {
+    pub fn read_until_answered(mut self, reads: impl Iterator<Item = Intent>) -> Vec<Operation> {
         for read in reads {
-            while !self.stage.over.load(Relaxed) && self.perform(read.clone(), LONG_PATIENCE) != Ending::Done
+            while !self.context.over.load(Relaxed) && self.perform(read.clone(), LONG_TIMEOUT) != Ending::Done
             {
                 sleep(RETRY_PAUSE);
             }
@@ -103,12 +103,12 @@ impl<'a> Client<'a> {
         self.operations
     }
 
-    fn perform(&mut self, intent: Intent, patience: Duration) -> Ending {
-        let workload = &self.stage.workload;
+    fn perform(&mut self, intent: Intent, timeout: Duration) -> Ending {
+        let workload = &self.context.workload;
         let (id, reads) = (workload.next_id(), workload.reads(&intent));
         let mut operation = Operation { id, client: self.number, intent, exchanges: Vec::new() };
         if !reads.is_empty() {
-            self.exchange(&mut operation, &reads, patience);
+            self.exchange(&mut operation, &reads, timeout);
         }
         let seen = match operation.values() {
             Some([Reply::Text(first), ..]) => first,
@@ -116,8 +116,8 @@ impl<'a> Client<'a> {
         };
         let has_read = reads.is_empty() || operation.values().is_some();
         if let Some(block) = workload.block(id, &operation.intent, seen).filter(|_| has_read) {
-            self.settle(&mut operation, &block, patience);
-            self.stage.commits.fetch_add((operation.ending() == Ending::Done).into(), Relaxed);
+            self.settle(&mut operation, &block, timeout);
+            self.context.commits.fetch_add((operation.ending() == Ending::Done).into(), Relaxed);
         }
         let ending = operation.ending();
         if !operation.exchanges.is_empty() {
@@ -127,12 +127,12 @@ impl<'a> Client<'a> {
     }
 
     /// Sends a transaction, and goes on until its fate is known.
-    fn settle(&mut self, operation: &mut Operation, block: &[String], mut patience: Duration) {
-        let outcome = [format!("OUTCOME {}", self.stage.workload.token(operation.id, &operation.intent))];
+    fn settle(&mut self, operation: &mut Operation, block: &[String], mut timeout: Duration) {
+        let outcome = [format!("OUTCOME {}", self.context.workload.token(operation.id, &operation.intent))];
         // A `WATCH` ends with its connection or its `EXEC`, and without it a resend would run unguarded.
         let may_resend = !matches!(operation.intent, Intent::Rewrite { .. });
-        self.exchange(operation, block, patience);
-        while !self.stage.over.load(Relaxed) {
+        self.exchange(operation, block, timeout);
+        while !self.context.over.load(Relaxed) {
             let commands = match operation.ending() {
                 Ending::Unknown if may_resend && self.rng.bool() => block,
                 Ending::Unknown => &outcome,
@@ -147,22 +147,22 @@ impl<'a> Client<'a> {
                 }
                 Ending::Done | Ending::Rejected => break,
             };
-            patience = (patience * 2).clamp(Duration::from_millis(100), LONG_PATIENCE);
-            self.exchange(operation, commands, patience);
+            timeout = (timeout * 2).clamp(Duration::from_millis(100), LONG_TIMEOUT);
+            self.exchange(operation, commands, timeout);
         }
     }
 
     /// Records nothing if no node could be reached, as nothing was sent.
-    fn exchange(&mut self, operation: &mut Operation, commands: &[String], patience: Duration) {
+    fn exchange(&mut self, operation: &mut Operation, commands: &[String], timeout: Duration) {
         let Some((node, mut connection)) = self.connection.take().or_else(|| self.connect()) else {
             return sleep(RETRY_PAUSE);
         };
-        let began_us = self.stage.clock.now_us();
-        let got = match connection.set_timeout(patience).and_then(|()| connection.send(commands)) {
+        let began_us = self.context.clock.now_us();
+        let got = match connection.set_timeout(timeout).and_then(|()| connection.send(commands)) {
             Ok(()) => commands.iter().map_while(|_| connection.receive().ok()).collect(),
             Err(_) => Vec::new(),
         };
-        let ended_us = self.stage.clock.now_us();
+        let ended_us = self.context.clock.now_us();
         let exchange = Exchange { node: node.id.clone(), began_us, ended_us, sent: commands.to_vec(), got };
         match exchange.answer() {
             Answer::Lost => {}
@@ -172,19 +172,19 @@ impl<'a> Client<'a> {
         operation.exchanges.push(exchange);
     }
 
-    /// A witness stays with a node that has been replaced for as long as that takes connections.
+    /// A run_on_one_node stays with a node that has been replaced for as long as that takes connections.
     fn connect(&mut self) -> Option<(NodeConfig, Connection)> {
         let node = match &self.post {
             Some((_, node)) => node.clone(),
             None => {
-                let config = self.stage.config();
+                let config = self.context.config();
                 let shard = self.rng.choice(&config.shards)?;
                 self.rng.choice(&shard.nodes)?.clone()
             }
         };
         let connection = Connection::open(&node.client, Duration::from_secs(1));
         if let (Err(_), Some((place, node))) = (&connection, &mut self.post) {
-            *node = self.stage.holder(*place);
+            *node = self.context.holder(*place);
         }
         Some((node, connection.ok()?))
     }

@@ -7,15 +7,15 @@ use std::path::Path;
 use serde::Serialize;
 use skein_cluster::ClusterStatus;
 
-use crate::judge::elle_history;
-use crate::record::Operation;
-use crate::{Findings, Injury};
+use crate::checker::elle_history;
+use crate::history::Operation;
+use crate::{InjectedFault, RoundReport};
 
 pub fn keep(
     dir: &Path,
-    findings: &Findings,
+    findings: &RoundReport,
     operations: &[Operation],
-    injuries: &[Injury],
+    fault_log: &[InjectedFault],
     last_status: &ClusterStatus,
 ) -> io::Result<()> {
     let violations: String = findings.violations.iter().map(|violation| format!("{violation}\n\n")).collect();
@@ -24,7 +24,7 @@ pub fn keep(
     fs::write(dir.join("status.json"), serde_json::to_vec_pretty(last_status)?)?;
     // Elle itself reads this too.
     fs::write(dir.join("history.jsonl"), elle_history(operations))?;
-    write_lines(&dir.join("faults.jsonl"), injuries)?;
+    write_lines(&dir.join("faults.jsonl"), fault_log)?;
     write_lines(&dir.join("operations.jsonl"), operations)
 }
 

@@ -6,32 +6,32 @@
 //! outages, and several bad disks at once. Last comes a calm, in which the cluster must heal, every
 //! open question must get its answer, and everything is read back.
 //!
-//! The judges see only the record. They know nothing of the protocol, and the one that decides on strict
+//! The checkers see only the record. They know nothing of the protocol, and the one that decides on strict
 //! serializability is not ours: it is the `adya` crate, an implementation of Jepsen's Elle.
 //!
 //! [`Fuzz`] breaks nothing, but sends legal commands of extreme sizes, and watches what they do to the nodes and to others.
 
+mod checker;
 mod client;
 pub mod disk;
 mod evidence;
 mod fuzz;
-mod judge;
+mod history;
 mod load;
 mod nemesis;
-mod record;
 mod round;
 mod scenario;
 mod scripts;
-mod tally;
+mod stats;
 mod timeline;
 mod workload;
 
-pub use fuzz::{Fuzz, FuzzReport, Tactic, Waits};
-pub use judge::Violation;
+pub use checker::Violation;
+pub use fuzz::{AttackKind, Fuzz, FuzzReport, Waits};
 pub use load::Load;
-pub use nemesis::{Harm, Injury};
-pub use round::{Error, Findings, Progress, Round};
-pub use tally::Tally;
+pub use nemesis::{FaultKind, InjectedFault};
+pub use round::{Error, Progress, Round, RoundReport};
+pub use stats::Stats;
 
 /// A thread's result. Its panic becomes ours.
 fn joined<T>(result: std::thread::Result<T>) -> T {

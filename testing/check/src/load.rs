@@ -8,18 +8,18 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use skein_cluster::Config;
 
-use crate::client::{Client, Stage};
-use crate::record::{Clock, Operation};
+use crate::client::{Client, ClientContext};
+use crate::history::{Clock, Operation};
 use crate::workload::Workload;
-use crate::{Violation, judge};
+use crate::{Violation, checker};
 
 const ROAMING_CLIENTS: usize = 32;
-const WITNESSES_PER_NODE: usize = 2;
+const PINNED_CLIENTS_PER_NODE: usize = 2;
 const FINAL_READERS: usize = 8;
 
 /// Recorded traffic. A [`Round`](crate::Round) runs it under random faults; a test can bring its own.
 pub struct Load {
-    stage: Arc<Stage>,
+    context: Arc<ClientContext>,
     rng: Rng,
     clients: Vec<JoinHandle<Vec<Operation>>>,
 }
@@ -27,7 +27,7 @@ pub struct Load {
 impl Load {
     /// Starts the clients, on a cluster that has not had such a load before.
     pub fn start(config: &Config, seed: u64) -> Self {
-        let stage = Stage {
+        let context = ClientContext {
             config: RwLock::new(config.clone()),
             workload: Workload::new(config.slot_map()),
             clock: Arc::new(Clock::start()),
@@ -35,29 +35,30 @@ impl Load {
             winding_down: false.into(),
             over: false.into(),
         };
-        let mut load = Self { stage: Arc::new(stage), rng: Rng::with_seed(seed), clients: Vec::new() };
+        let mut load = Self { context: Arc::new(context), rng: Rng::with_seed(seed), clients: Vec::new() };
         for _ in 0..ROAMING_CLIENTS {
-            load.add_client(|client| client.roam());
+            load.add_client(|client| client.run_on_any_node());
         }
         for (place, _) in config.nodes() {
-            (0..WITNESSES_PER_NODE).for_each(|_| load.add_client(move |client| client.witness(place)));
+            (0..PINNED_CLIENTS_PER_NODE)
+                .for_each(|_| load.add_client(move |client| client.run_on_one_node(place)));
         }
         load
     }
 
     /// Has the clients use the servers that have replaced others.
     pub fn follow(&self, config: &Config) {
-        self.stage.config.write().unwrap_or_else(PoisonError::into_inner).clone_from(config);
+        self.context.config.write().unwrap_or_else(PoisonError::into_inner).clone_from(config);
     }
 
     /// How many transactions have been acknowledged so far.
     pub fn commits(&self) -> u64 {
-        self.stage.commits.load(Relaxed)
+        self.context.commits.load(Relaxed)
     }
 
-    /// Lets the clients finish, reads everything back, and judges the record. The cluster must be serving.
-    pub fn audit(mut self, patience: Duration) -> Vec<Violation> {
-        let deadline = Instant::now() + patience;
+    /// Lets the clients finish, reads everything back, and checkers the record. The cluster must be serving.
+    pub fn audit(mut self, timeout: Duration) -> Vec<Violation> {
+        let deadline = Instant::now() + timeout;
         let finishes = |load: &Self| {
             while !load.is_idle() && Instant::now() < deadline {
                 sleep(Duration::from_millis(10));
@@ -69,20 +70,20 @@ impl Load {
             self.read_everything();
             finishes(&self)
         };
-        let mut violations = judge::judge(&self.stop());
+        let mut violations = checker::check(&self.stop());
         if !finished {
-            violations.push(Violation::new("stuck", format!("clients still waited after {patience:?}")));
+            violations.push(Violation::new("stuck", format!("clients still waited after {timeout:?}")));
         }
         violations
     }
 
     pub(crate) fn clock(&self) -> Arc<Clock> {
-        self.stage.clock.clone()
+        self.context.clock.clone()
     }
 
     /// Has the clients begin nothing new.
     pub(crate) fn wind_down(&self) {
-        self.stage.winding_down.store(true, Relaxed);
+        self.context.winding_down.store(true, Relaxed);
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -91,16 +92,16 @@ impl Load {
 
     /// Starts clients that read all that may have been written.
     pub(crate) fn read_everything(&mut self) {
-        let reads = self.stage.workload.read_everything();
+        let reads = self.context.workload.read_everything();
         for share in reads.chunks(reads.len().div_ceil(FINAL_READERS)).map(<[_]>::to_vec) {
-            self.add_client(move |client| client.insist(share.into_iter()));
+            self.add_client(move |client| client.read_until_answered(share.into_iter()));
         }
     }
 
     /// Stops the clients where they are, and returns their record.
     pub(crate) fn stop(&mut self) -> Vec<Operation> {
         self.wind_down();
-        self.stage.over.store(true, Relaxed);
+        self.context.over.store(true, Relaxed);
         let mut operations: Vec<_> =
             self.clients.drain(..).flat_map(|client| crate::joined(client.join())).collect();
         operations.sort_by_key(|operation| operation.id);
@@ -108,8 +109,8 @@ impl Load {
     }
 
     fn add_client(&mut self, run: impl FnOnce(Client) -> Vec<Operation> + Send + 'static) {
-        let (stage, number, rng) = (self.stage.clone(), self.clients.len(), self.rng.fork());
-        self.clients.push(thread::spawn(move || run(Client::new(&stage, number, rng))));
+        let (context, number, rng) = (self.context.clone(), self.clients.len(), self.rng.fork());
+        self.clients.push(thread::spawn(move || run(Client::new(&context, number, rng))));
     }
 }
 

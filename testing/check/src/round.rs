@@ -11,10 +11,10 @@ use skein_cluster::{ClusterStatus, LocalCluster, Ports, ShardStatus, Spec};
 
 use crate::nemesis::{MAX_REPLACEMENTS, Nemesis};
 use crate::scenario::{ScenarioLog, Scenarios};
-use crate::{Load, Tally, Violation, evidence, judge, timeline};
+use crate::{Load, Stats, Violation, checker, evidence, timeline};
 
 /// How long the calm may take over any one thing before the cluster counts as stuck.
-pub(crate) const CALM_PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) const TICK: Duration = Duration::from_millis(20);
 
 /// Why a round could not be run. What it finds wrong with the cluster is a [`Violation`] instead.
@@ -53,11 +53,11 @@ pub struct Progress {
 }
 
 /// What a round found.
-pub struct Findings {
+pub struct RoundReport {
     /// The promises broken; none, if all is well.
     pub violations: Vec<Violation>,
     /// How much was tried.
-    pub tally: Tally,
+    pub stats: Stats,
     /// Faults and waits over time, as a self-contained HTML page.
     pub timeline: String,
 }
@@ -65,7 +65,7 @@ pub struct Findings {
 impl Round {
     /// Runs the round. If it finds a violation, it leaves its evidence in `dir`. `progress` is called
     /// often, and can interrupt the round by returning false.
-    pub fn run(&self, mut progress: impl FnMut(Progress) -> bool) -> Result<Findings, Error> {
+    pub fn run(&self, mut progress: impl FnMut(Progress) -> bool) -> Result<RoundReport, Error> {
         let nodes = usize::from(self.spec.shards.unwrap_or(3)) * usize::from(self.spec.replicas.unwrap_or(3));
         let ports = Ports::reserve(nodes + MAX_REPLACEMENTS)?;
         let spec = Spec { port: self.spec.port.or(Some(ports.first())), ..self.spec.clone() };
@@ -77,12 +77,17 @@ impl Round {
         let load = Load::start(cluster.config(), rng.u64(..));
         let clock = load.clock();
         let nemesis = Nemesis::new(&cluster, &clock, rng, self.dir.join("old-disks"));
-        let mut play =
-            Play { load, nemesis, stormed: Duration::ZERO, lost_majorities: 0, progress: &mut progress };
-        let stuck = play.run(self);
-        let operations = play.load.stop();
-        let mut ids: Vec<_> = play.nemesis.predecessors().map(str::to_owned).collect();
-        let Nemesis { cluster: latest, injuries, crashes: mut violations, .. } = play.nemesis;
+        let mut running = RunningRound {
+            load,
+            nemesis,
+            nemesis_time: Duration::ZERO,
+            lost_majorities: 0,
+            progress: &mut progress,
+        };
+        let stuck = running.run(self);
+        let operations = running.load.stop();
+        let mut ids: Vec<_> = running.nemesis.predecessors().map(str::to_owned).collect();
+        let Nemesis { cluster: latest, fault_log, crashes: mut violations, .. } = running.nemesis;
         match stuck {
             Ok(()) => {}
             Err(Halt::Interrupted) => return Err(skein_cluster::Error::Interrupted.into()),
@@ -95,23 +100,23 @@ impl Round {
         ids.extend(latest.config().nodes().map(|(_, node)| node.id.clone()));
         for id in ids {
             let log = std::fs::read(cluster.log_path(&id))?;
-            violations.extend(judge::judge_log(&id, &String::from_utf8_lossy(&log), &injuries));
+            violations.extend(checker::check_log(&id, &String::from_utf8_lossy(&log), &fault_log));
         }
-        violations.extend(judge::judge(&operations));
-        let tally = Tally { lost_majorities: play.lost_majorities, ..Tally::of(&operations, &injuries) };
-        if tally.committed == 0 {
+        violations.extend(checker::check(&operations));
+        let stats = Stats { lost_majorities: running.lost_majorities, ..Stats::of(&operations, &fault_log) };
+        if stats.committed == 0 {
             violations.push(Violation::new("stuck", "nothing committed, so nothing was tested".to_owned()));
         }
-        let timeline = timeline::draw(cluster.config(), &operations, &injuries, &tally, &violations);
-        let findings = Findings { violations, tally, timeline };
+        let timeline = timeline::draw(cluster.config(), &operations, &fault_log, &stats, &violations);
+        let findings = RoundReport { violations, stats, timeline };
         if !findings.violations.is_empty() {
-            evidence::keep(&self.dir, &findings, &operations, &injuries, &last_status)?;
+            evidence::keep(&self.dir, &findings, &operations, &fault_log, &last_status)?;
         }
         Ok(findings)
     }
 }
 
-/// Why a round ended early. Unless the user asked for that, its record is judged all the same.
+/// Why a round ended early. Unless the user asked for that, its record is checked all the same.
 pub(crate) enum Halt {
     Failed(Error),
     Stuck(String),
@@ -125,38 +130,38 @@ impl<E: Into<Error>> From<E> for Halt {
 }
 
 /// A round while it runs.
-struct Play<'a> {
+struct RunningRound<'a> {
     load: Load,
     nemesis: Nemesis<'a>,
     /// How long the random faults have gone on.
-    stormed: Duration,
+    nemesis_time: Duration,
     lost_majorities: usize,
     progress: &'a mut dyn FnMut(Progress) -> bool,
 }
 
-impl Play<'_> {
+impl RunningRound<'_> {
     fn run(&mut self, round: &Round) -> Result<(), Halt> {
-        self.storm(round.duration / 2)?;
+        self.run_nemesis(round.duration / 2)?;
         if self.nemesis.crashes.is_empty() {
             self.scenarios(round.duration / 4, round.seed, &round.dir.join("aside"))?;
         }
-        self.storm(round.duration)?;
-        self.calm()
+        self.run_nemesis(round.duration)?;
+        self.liveness_phase()
     }
 
-    fn storm(&mut self, until: Duration) -> Result<(), Halt> {
-        while self.stormed < until && self.nemesis.crashes.is_empty() {
+    fn run_nemesis(&mut self, until: Duration) -> Result<(), Halt> {
+        while self.nemesis_time < until && self.nemesis.crashes.is_empty() {
             let started = Instant::now();
-            self.nemesis.storm()?;
+            self.nemesis.tick()?;
             self.load.follow(self.nemesis.cluster.config());
             self.tick()?;
-            self.stormed += started.elapsed();
+            self.nemesis_time += started.elapsed();
         }
         Ok(())
     }
 
-    fn scenarios(&mut self, duration: Duration, seed: u64, attic: &Path) -> Result<(), Halt> {
-        self.nemesis.calm()?;
+    fn scenarios(&mut self, duration: Duration, seed: u64, spare_dir: &Path) -> Result<(), Halt> {
+        self.nemesis.heal_all()?;
         self.wait_for("every node to take part again", |_, status| status.is_healthy())?;
         self.nemesis.wipe_damaged_disks()?;
         self.wait_for("every wiped node to take part again", |_, status| status.is_healthy())?;
@@ -167,8 +172,8 @@ impl Play<'_> {
         let ends: Vec<_> = thread::scope(|scope| {
             let start = |shard| {
                 let (cluster, clock, interrupted) = (&*cluster, &*clock, &interrupted);
-                let (rng, attic, log) = (rng.fork(), attic.to_owned(), ScenarioLog::default());
-                let mut scenarios = Scenarios { cluster, shard, clock, rng, attic, interrupted, log };
+                let (rng, spare_dir, log) = (rng.fork(), spare_dir.to_owned(), ScenarioLog::default());
+                let mut scenarios = Scenarios { cluster, shard, clock, rng, spare_dir, interrupted, log };
                 scope.spawn(move || (scenarios.run(duration), scenarios.log))
             };
             let threads: Vec<_> = (0..cluster.config().slot_map().shards()).map(start).collect();
@@ -179,7 +184,7 @@ impl Play<'_> {
         });
         let mut result = Ok(());
         for (end, log) in ends {
-            self.nemesis.injuries.extend(log.injuries);
+            self.nemesis.fault_log.extend(log.fault_log);
             self.lost_majorities += log.lost_majorities;
             result = result.and(end);
         }
@@ -188,14 +193,14 @@ impl Play<'_> {
 
     /// Everything must now finish. The data is read twice, the second time from other replicas, as a follower
     /// whose copy has gone wrong shows it only when it leads.
-    fn calm(&mut self) -> Result<(), Halt> {
-        self.nemesis.calm()?;
+    fn liveness_phase(&mut self) -> Result<(), Halt> {
+        self.nemesis.heal_all()?;
         self.wait_for("every node to take part again", |_, status| status.is_healthy())?;
-        self.wait_for("every replaced node to end", |play, _| {
-            play.nemesis.predecessors().all(|id| play.nemesis.cluster.pid(id).is_none())
+        self.wait_for("every replaced node to end", |running, _| {
+            running.nemesis.predecessors().all(|id| running.nemesis.cluster.pid(id).is_none())
         })?;
         self.load.wind_down();
-        self.wait_for("every client to learn its outcome", |play, _| play.load.is_idle())?;
+        self.wait_for("every client to learn its outcome", |running, _| running.load.is_idle())?;
         self.read_everything()?;
         let status = self.wait_for("every open transaction to end", |_, status| {
             let mut answers = status.nodes().filter_map(|node| node.status.as_ref());
@@ -210,19 +215,19 @@ impl Play<'_> {
                 status.shards.iter().all(|shard| shard.is_serving() || lacks_two(shard))
             })?;
         }
-        self.nemesis.calm()?;
+        self.nemesis.heal_all()?;
         self.read_everything()
     }
 
     fn read_everything(&mut self) -> Result<(), Halt> {
         self.load.read_everything();
-        self.wait_for("the final reads", |play, _| play.load.is_idle()).map(drop)
+        self.wait_for("the final reads", |running, _| running.load.is_idle()).map(drop)
     }
 
     fn tick(&mut self) -> Result<(), Halt> {
         sleep(TICK);
-        let (commits, faults) = (self.load.commits(), self.nemesis.injuries.len());
-        let go_on = (self.progress)(Progress { elapsed: self.stormed, commits, faults });
+        let (commits, faults) = (self.load.commits(), self.nemesis.fault_log.len());
+        let go_on = (self.progress)(Progress { elapsed: self.nemesis_time, commits, faults });
         if go_on { Ok(()) } else { Err(Halt::Interrupted) }
     }
 
@@ -238,7 +243,7 @@ impl Play<'_> {
             if done(self, &status) {
                 return Ok(status);
             }
-            if started.elapsed() > CALM_PATIENCE || self.nemesis.crashes.len() > 10 {
+            if started.elapsed() > LIVENESS_TIMEOUT || self.nemesis.crashes.len() > 10 {
                 let problem =
                     status.first_problem().unwrap_or_else(|| "no node reports a problem".to_owned());
                 return Err(Halt::Stuck(format!("waited {:.0?} for {what}; {problem}", started.elapsed())));

@@ -18,7 +18,7 @@ const READ: &str = "local seen = {}
     end
     return seen";
 
-/// Its calls 1 and 2 are a plain booking's conditions. Call 3 is false only in a stale run, which must decline nothing.
+/// Its calls 1 and 2 are a plain booking's conditions. ListFields 3 is false only in a stale run, which must decline nothing.
 const BOOK: &str = "local sold = redis.call('GET', KEYS[4]) or 0
     redis.call('REQUIRE', KEYS[1], 'ABSENT')
     redis.call('REQUIRE', KEYS[2], 'GE', ARGV[2] - ARGV[3])

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use skein_chart::{Chart, STYLE, escape, round_step};
 use skein_cluster::Config;
 
-use crate::record::{Answer, Ending, Operation};
-use crate::{Harm, Injury, Tally, Violation};
+use crate::history::{Answer, Ending, Operation};
+use crate::{FaultKind, InjectedFault, Stats, Violation};
 
 const BUCKET_US: u64 = 200_000;
 const VIOLATIONS_SHOWN: usize = 5;
@@ -16,16 +16,16 @@ const NAMED_LANES: usize = 16;
 pub fn draw(
     config: &Config,
     operations: &[Operation],
-    injuries: &[Injury],
-    tally: &Tally,
+    fault_log: &[InjectedFault],
+    stats: &Stats,
     violations: &[Violation],
 ) -> String {
     let end_us = operations.iter().map(Operation::ended_us).fold(BUCKET_US, u64::max);
     let tiles = [
-        (tally.faults.values().sum(), "faults"),
-        (tally.committed, "commits"),
-        (tally.reads, "reads"),
-        (tally.resolved, "lost replies resolved"),
+        (stats.faults.values().sum(), "faults"),
+        (stats.committed, "commits"),
+        (stats.reads, "reads"),
+        (stats.resolved, "lost replies resolved"),
         (violations.len(), "violations"),
     ];
     let shown = violations.iter().take(VIOLATIONS_SHOWN);
@@ -37,8 +37,9 @@ pub fn draw(
         violations =
             shown.map(|found| format!("<li>{}</li>", escape(&found.to_string()))).collect::<String>(),
         tiles = tiles.map(|(figure, label)| format!("<div><b>{figure}</b>{label}</div>")).concat(),
-        harms = Harm::ALL.map(|harm| format!(r#"<span class="{harm:?}">{}</span>"#, harm.name())).concat(),
-        faults = faults(config, injuries, end_us),
+        harms =
+            FaultKind::ALL.map(|kind| format!(r#"<span class="{kind:?}">{}</span>"#, kind.name())).concat(),
+        faults = faults(config, fault_log, end_us),
         waits = waits(operations, end_us),
         answers = answers(operations, end_us),
     )
@@ -49,7 +50,7 @@ fn seconds(us: u64) -> f64 {
 }
 
 /// One lane for each node, the first on top.
-fn faults(config: &Config, injuries: &[Injury], end_us: u64) -> String {
+fn faults(config: &Config, fault_log: &[InjectedFault], end_us: u64) -> String {
     let lanes = config.nodes().count();
     let mut chart = Chart::new(seconds(end_us), |lane| 1.0 - (lane + 0.5) / lanes as f64);
     for (index, (_, node)) in config.nodes().enumerate() {
@@ -57,11 +58,12 @@ fn faults(config: &Config, injuries: &[Injury], end_us: u64) -> String {
         if index % lanes.div_ceil(NAMED_LANES) == 0 {
             chart.level("grid", lane, &node.id);
         }
-        for injury in injuries.iter().filter(|injury| injury.node.split('-').next() == Some(&node.id)) {
-            let Injury { node, harm, detail, .. } = injury;
-            let (from_s, until_s) = (seconds(injury.from_us), seconds(injury.until_us));
-            let tooltip = format!("{from_s:.3}–{until_s:.3} s: {}, {node} {detail}", harm.name());
-            chart.bar(&format!("{harm:?}"), (from_s, lane + 0.35), (until_s, lane - 0.35), &tooltip);
+        for injected in fault_log.iter().filter(|injected| injected.node.split('-').next() == Some(&node.id))
+        {
+            let InjectedFault { node, kind, detail, .. } = injected;
+            let (from_s, until_s) = (seconds(injected.from_us), seconds(injected.until_us));
+            let tooltip = format!("{from_s:.3}–{until_s:.3} s: {}, {node} {detail}", kind.name());
+            chart.bar(&format!("{kind:?}"), (from_s, lane + 0.35), (until_s, lane - 0.35), &tooltip);
         }
     }
     chart.finish("Each node's faults")

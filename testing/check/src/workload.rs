@@ -7,7 +7,7 @@
 //! They use what lists cannot: conditions, and counters whose adds may pass one another. Each departure has
 //! few seats and wallets of its own, so that both run out, and one `MGET` can show its whole ledger.
 //!
-//! **Holds** take a seat for a moment, and are left to expire. **Rolls** are hashes that grow a field at a time.
+//! **Holds** take a seat for a moment, and are left to expire. **Hashes** are hashes that grow a field at a time.
 //!
 //! **Scripts** make some of the bookings, and read and rewrite the same lists as the other clients.
 //!
@@ -33,9 +33,9 @@ pub const CREDIT: i64 = 450;
 pub const HOLD_MS: u64 = 150;
 /// Holds, and looks at them, that go to one seat. Four seats are in use at once.
 const VISITS_PER_SEAT: u64 = 40;
-const SIGNATURES_PER_ROLL: u64 = 40;
-/// A roll needs pages from about its eighth signature on.
-const SIGNATURE_BYTES: usize = 80;
+const FIELDS_PER_HASH: u64 = 40;
+/// A hash needs pages from about its eighth addition on.
+const FIELD_BYTES: usize = 80;
 
 /// The positions of a booking's two conditions among its queued commands.
 pub const SEAT_CONDITION: usize = 1;
@@ -78,10 +78,10 @@ pub enum Intent {
     Hold { seat: u64 },
     /// A `GET` of a seat's hold.
     Look { seat: u64 },
-    /// Adds the operation's id to a roll, and counts the fields.
-    Sign { roll: u64 },
-    /// An `HKEYS` of a roll.
-    Call { roll: u64 },
+    /// Adds the operation's id to a hash, and counts the fields.
+    AddField { hash: u64 },
+    /// An `HKEYS` of a hash.
+    ListFields { hash: u64 },
 }
 
 /// Hands out intents to all clients.
@@ -92,15 +92,15 @@ pub struct Workload {
     elements: AtomicU64,
     bookings: AtomicU64,
     visits: AtomicU64,
-    signatures: AtomicU64,
+    additions: AtomicU64,
 }
 
 impl Workload {
     pub fn new(map: SlotMap) -> Self {
         let tag = |shard| (0..).find(|tag: &u32| map.shard_of(tag.to_string().as_bytes()) == shard);
         let tags = (0..map.shards()).filter_map(tag).collect();
-        let [operations, elements, bookings, visits, signatures] = Default::default();
-        Self { tags, operations, elements, bookings, visits, signatures }
+        let [operations, elements, bookings, visits, additions] = Default::default();
+        Self { tags, operations, elements, bookings, visits, additions }
     }
 
     pub fn next_id(&self) -> u64 {
@@ -138,8 +138,8 @@ impl Workload {
             99 => Intent::Read { lists: vec![rng.u64(..self.lists())] },
             100..104 => Intent::Hold { seat: seat(rng) },
             104..112 => Intent::Look { seat: seat(rng) },
-            112..117 => Intent::Sign { roll: self.signatures.fetch_add(1, Relaxed) / SIGNATURES_PER_ROLL },
-            117..120 => Intent::Call { roll: self.roll() },
+            112..117 => Intent::AddField { hash: self.additions.fetch_add(1, Relaxed) / FIELDS_PER_HASH },
+            117..120 => Intent::ListFields { hash: self.hash() },
             _ => Intent::Script(self.draw_script(rng)),
         }
     }
@@ -175,7 +175,11 @@ impl Workload {
         let lists = lists.chunks(16).map(|lists| Intent::Read { lists: lists.to_vec() });
         let ledgers = (0..=self.departure()).map(|departure| Intent::Ledger { departure });
         let seats = (0..self.visits.load(Relaxed) / VISITS_PER_SEAT + 4).map(|seat| Intent::Look { seat });
-        lists.chain(ledgers).chain(seats).chain((0..=self.roll()).map(|roll| Intent::Call { roll })).collect()
+        lists
+            .chain(ledgers)
+            .chain(seats)
+            .chain((0..=self.hash()).map(|hash| Intent::ListFields { hash }))
+            .collect()
     }
 
     /// List `n` lives on shard `n % shards`.
@@ -196,8 +200,8 @@ impl Workload {
         self.bookings.load(Relaxed) / BOOKINGS_PER_DEPARTURE
     }
 
-    fn roll(&self) -> u64 {
-        self.signatures.load(Relaxed) / SIGNATURES_PER_ROLL
+    fn hash(&self) -> u64 {
+        self.additions.load(Relaxed) / FIELDS_PER_HASH
     }
 
     fn shards(&self) -> u64 {
@@ -226,13 +230,13 @@ impl Workload {
                 vec![format!("MGET{seats}{wallets} points:{departure} sold:{{d{departure}}}")]
             }
             Intent::Look { seat } => vec![format!("GET hold:{seat}")],
-            Intent::Call { roll } => vec![format!("HKEYS roll:{roll}")],
+            Intent::ListFields { hash } => vec![format!("HKEYS hash:{hash}")],
             Intent::Script(script) if !script.has_token => vec![script.command(&self.keys(&script.lists))],
             Intent::Transact { .. }
             | Intent::Script(_)
             | Intent::Book(_)
             | Intent::Hold { .. }
-            | Intent::Sign { .. } => Vec::new(),
+            | Intent::AddField { .. } => Vec::new(),
         }
     }
 
@@ -279,14 +283,14 @@ impl Workload {
             Intent::Hold { seat } => {
                 vec![format!("REQUIRE hold:{seat} ABSENT"), format!("SET hold:{seat} {id} PX {HOLD_MS}")]
             }
-            Intent::Sign { roll } => {
-                vec![format!("HSET roll:{roll} {id} {id:0SIGNATURE_BYTES$}"), format!("HLEN roll:{roll}")]
+            Intent::AddField { hash } => {
+                vec![format!("HSET hash:{hash} {id} {id:0FIELD_BYTES$}"), format!("HLEN hash:{hash}")]
             }
             Intent::Read { .. }
             | Intent::Script(_)
             | Intent::Ledger { .. }
             | Intent::Look { .. }
-            | Intent::Call { .. } => {
+            | Intent::ListFields { .. } => {
                 return None;
             }
         };

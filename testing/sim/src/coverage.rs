@@ -119,16 +119,18 @@ impl Observation {
             Ok(Answer::Committed(_)) => Self::Committed,
             Ok(Answer::Rejected(Rejection::Conflict)) => Self::Conflict,
             Ok(Answer::Rejected(Rejection::Declined { .. })) => Self::Declined,
-            Ok(Answer::Rejected(Rejection::Failed { fault: skein_data::Fault::TooExpensive, .. })) => {
-                Self::TooExpensive
-            }
+            Ok(Answer::Rejected(Rejection::Failed {
+                error: skein_data::StepError::TooExpensive, ..
+            })) => Self::TooExpensive,
             Ok(Answer::Rejected(Rejection::Failed { .. })) => Self::Failed,
             Ok(Answer::ScriptFailed(_)) => Self::ScriptFailed,
             Ok(Answer::Stale(_)) => Self::ScriptStale,
             Ok(Answer::TokenMisused) => Self::TokenMisused,
             Ok(Answer::TokenExpired) => Self::TokenExpired,
             Ok(Answer::SentInFuture) => Self::SentInFuture,
-            Ok(Answer::Postponed(hitch)) => panic!("a client is told of a hitch: {hitch:?}"),
+            Ok(Answer::Postponed(retry_reason)) => {
+                panic!("a client is told of a retry_reason: {retry_reason:?}")
+            }
             Err(Refusal::Recovering) => Self::RefusedRecovering,
             Err(Refusal::Overloaded) => Self::RefusedOverloaded,
             Err(Refusal::Unreachable(_)) => Self::RefusedUnreachable,

@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use bytesize::ByteSize;
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressStyle};
-use skein_check::{Findings, Round, Tally};
+use skein_check::{Round, RoundReport, Stats};
 use skein_cluster::{Order, Spec};
 
 use crate::interrupt::Interrupt;
@@ -51,7 +51,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (shards, replicas, memory) = (Some(args.shards), Some(args.replicas), Some(NODE_MEMORY));
     let spec =
         Spec { shards, replicas, memory, delay: args.delay, delivery: args.delivery, ..Spec::default() };
-    let mut tally = Tally::default();
+    let mut stats = Stats::default();
     for number in 0..rounds {
         let dir = tempfile::Builder::new().prefix("skein-check-").tempdir()?;
         let seed = first_seed.wrapping_add(number.into());
@@ -59,20 +59,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             Round { dir: dir.path().into(), spec: spec.clone(), duration: args.duration / rounds, seed };
         say!("Round {} of {rounds}: {} × {} nodes, seed {seed}.", number + 1, args.shards, args.replicas);
         let findings = run_round(&round, &interrupt)?;
-        tally.add(&findings.tally);
+        stats.add(&findings.stats);
         let saved = std::fs::write(&args.report, &findings.timeline);
         if !findings.violations.is_empty() {
             return fail(&findings, &dir.keep());
         }
         saved.with_context(|| format!("cannot write {}; give another --report", args.report.display()))?;
     }
-    say!("{tally}");
+    say!("{stats}");
     say!("Clean: strictly serializable, every booking accounted for, no outcome unknown.");
     say!("Timeline: {}", args.report.display());
     Ok(())
 }
 
-fn run_round(round: &Round, interrupt: &Interrupt) -> anyhow::Result<Findings> {
+fn run_round(round: &Round, interrupt: &Interrupt) -> anyhow::Result<RoundReport> {
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} s  {msg}")?;
     let bar = ProgressBar::new(round.duration.as_secs()).with_style(style);
     let findings = round.run(|progress| {
@@ -84,8 +84,8 @@ fn run_round(round: &Round, interrupt: &Interrupt) -> anyhow::Result<Findings> {
     Ok(findings?)
 }
 
-fn fail(findings: &Findings, evidence: &Path) -> anyhow::Result<()> {
-    say!("{}", findings.tally);
+fn fail(findings: &RoundReport, evidence: &Path) -> anyhow::Result<()> {
+    say!("{}", findings.stats);
     for violation in findings.violations.iter().take(VIOLATIONS_SHOWN) {
         say!("\nVIOLATION {violation}");
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::bail;
 use bytesize::ByteSize;
 use humantime::{format_rfc3339_seconds, parse_duration};
-use skein_check::{Fuzz, Tactic};
+use skein_check::{AttackKind, Fuzz};
 use skein_cluster::{LocalCluster, Ports, Spec};
 
 use crate::interrupt::Interrupt;
@@ -75,10 +75,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let fuzz = Fuzz {
         seed: args.seed.unwrap_or_else(|| fastrand::u32(..).into()),
         only: args.only.map(|only| match only {
-            Only::Floods => Tactic::Floods,
-            Only::Replies => Tactic::Replies,
-            Only::Races => Tactic::Races,
-            Only::Scripts => Tactic::Scripts,
+            Only::Floods => AttackKind::Floods,
+            Only::Replies => AttackKind::Replies,
+            Only::Races => AttackKind::Races,
+            Only::Scripts => AttackKind::Scripts,
         }),
         memory_limit_bytes: args.memory_limit.as_u64(),
         longest_wait: (!args.untimed).then_some(args.longest_wait),

@@ -1,6 +1,6 @@
 //! Deadlines.
 
-use skein_data::{Deadline, LifetimeOp, Only};
+use skein_data::{Deadline, ExpireIf, ExpiryOp};
 
 use crate::Args;
 use crate::error::{Error, quote};
@@ -42,7 +42,7 @@ impl ExpiryFormat {
 
 fn set(plan: &mut Plan, args: Args, format: ExpiryFormat, command: &'static str) -> Planned {
     let deadline = Some(format.read_positive(args[1], command)?);
-    plan.push(args[0], LifetimeOp::Set { value: value(args[2]), condition: None, deadline }.into())?;
+    plan.push(args[0], ExpiryOp::Set { value: value(args[2]), condition: None, deadline }.into())?;
     Ok(Shape::Ok)
 }
 
@@ -66,8 +66,8 @@ fn set_expiry(plan: &mut Plan, args: Args, format: ExpiryFormat, command: &'stat
     } else if gt && lt {
         return Err(Error::Invalid("GT and LT options at the same time are not compatible"));
     }
-    let only = Only { having: (nx || xx).then_some(xx), later: (gt || lt).then_some(gt) };
-    plan.push(args[0], LifetimeOp::Limit(format.read(args[1], command)?, only).into())?;
+    let only = ExpireIf { having: (nx || xx).then_some(xx), later: (gt || lt).then_some(gt) };
+    plan.push(args[0], ExpiryOp::Limit(format.read(args[1], command)?, only).into())?;
     Ok(Shape::First)
 }
 
@@ -92,9 +92,9 @@ pub fn ttl(plan: &mut Plan, args: Args) -> Planned {
 }
 
 pub fn pttl(plan: &mut Plan, args: Args) -> Planned {
-    plan.push(args[0], LifetimeOp::Left.into()).map(|()| Shape::First)
+    plan.push(args[0], ExpiryOp::Left.into()).map(|()| Shape::First)
 }
 
 pub fn persist(plan: &mut Plan, args: Args) -> Planned {
-    plan.push(args[0], LifetimeOp::Persist.into()).map(|()| Shape::First)
+    plan.push(args[0], ExpiryOp::Persist.into()).map(|()| Shape::First)
 }

@@ -21,7 +21,7 @@ pub fn exists(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
 }
 
 pub fn type_of(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
-    plan.push(args[0], Op::Kind).map(|()| Shape::Type)
+    plan.push(args[0], Op::Type).map(|()| Shape::Type)
 }
 
 /// `FLUSHALL [ASYNC | SYNC]`. Either way the keys are gone at once, and their space comes back soon after.

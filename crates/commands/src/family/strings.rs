@@ -1,6 +1,6 @@
 //! Strings and counters.
 
-use skein_data::{Condition, JointOp, LifetimeOp, Op};
+use skein_data::{Condition, ExpiryOp, MsetnxOp, Op};
 
 use super::expiry::ExpiryFormat;
 use super::keys::each;
@@ -36,7 +36,7 @@ pub fn set(plan: &mut Plan, args: Args) -> Planned {
     }
     let (value, shape) = (value(args[1]), if condition.is_some() { Shape::OkIfSet } else { Shape::Ok });
     let op = match condition {
-        _ if keeps_deadline || deadline.is_some() => LifetimeOp::Set { value, condition, deadline }.into(),
+        _ if keeps_deadline || deadline.is_some() => ExpiryOp::Set { value, condition, deadline }.into(),
         Some(condition) => Op::SetIf(condition.into(), value),
         None => Op::Set(value),
     };
@@ -116,7 +116,7 @@ pub fn msetnx(plan: &mut Plan, args: Args) -> Planned {
     let pairs = pairs("msetnx", args)?;
     if plan.is_block {
         let pairs: Vec<_> = pairs.iter().map(|&[key, new]| (key, value(new))).collect();
-        JointOp::steps(plan.command_number(), &pairs).try_for_each(|(key, op)| plan.push(key, op))?;
+        MsetnxOp::steps(plan.command_number(), &pairs).try_for_each(|(key, op)| plan.push(key, op))?;
         return Ok(Shape::First);
     }
     // Alone it needs no guess, and so never a second attempt.

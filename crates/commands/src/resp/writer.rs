@@ -51,7 +51,7 @@ impl Writer<'_> {
             Output::Integer(n) => self.integer(*n),
             Output::String(value) => self.bulk(value),
             Output::Walked(walked) => self.integer(walked.count),
-            Output::Nil | Output::Version(_) | Output::Kind(_) | Output::Fields { .. } => self.null(),
+            Output::Nil | Output::Version(_) | Output::Type(_) | Output::Fields { .. } => self.null(),
         }
     }
 

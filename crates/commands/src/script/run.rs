@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS};
 use skein_data::script::{Cause, Eval, Expected, Recorder, Rerun, Source};
-use skein_data::{Answer, Blob, Fault, Key, Op, Output, SlotMap, Space, Step, Token, Transaction};
+use skein_data::{Answer, Blob, Key, Op, Output, SlotMap, Space, Step, StepError, Token, Transaction};
 use skein_lua::{Budget, Failure, Invocation};
 
 use super::calls::Calls;
@@ -86,9 +86,9 @@ impl From<Error> for Stopped {
     }
 }
 
-impl From<Fault> for Stopped {
-    fn from(fault: Fault) -> Self {
-        Error::from(fault).into()
+impl From<StepError> for Stopped {
+    fn from(error: StepError) -> Self {
+        Error::from(error).into()
     }
 }
 

@@ -9,8 +9,8 @@ use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, RequestId, Session};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Answer, Due, Hitch, Key, MapStore, Output, Part, Record, Records, Rights, SLOTS, ShardId, SlotMap, Stamp,
-    TokenWindow, Transaction, Value, apply, certify, cursor_at,
+    Answer, Due, Key, MapStore, Output, Part, Record, Records, RetryReason, Rights, SLOTS, ShardId, SlotMap,
+    Stamp, TokenWindow, Transaction, Value, apply, certify, cursor_at,
 };
 
 #[derive(Default)]
@@ -33,10 +33,10 @@ impl Memory {
         self.run_with(transaction, &[])
     }
 
-    fn run_with(&mut self, transaction: Transaction, rations: &[u32]) -> Result<Answer, &'static str> {
+    fn run_with(&mut self, transaction: Transaction, quotas: &[u32]) -> Result<Answer, &'static str> {
         assert_within_limits(&transaction);
         self.transactions += 1;
-        let mut parts = transaction.clone().cut(&self.slot_map());
+        let mut parts = transaction.clone().split(&self.slot_map());
         if parts.iter().any(|(shard, _)| self.down.contains(shard)) {
             return Err("a shard is unreachable");
         }
@@ -44,8 +44,8 @@ impl Memory {
             let walked = self.records.walk(walk, cursor_at(SLOTS), self.window.now_ms);
             return Ok(Answer::Committed(vec![(0, Output::Walked(Box::new(walked)))]));
         }
-        for ((_, part), &ration_bytes) in parts.iter_mut().zip(rations) {
-            part.ration_bytes = Some(ration_bytes);
+        for ((_, part), &output_quota_bytes) in parts.iter_mut().zip(quotas) {
+            part.output_quota_bytes = Some(output_quota_bytes);
         }
         let stamp = Stamp { counter: self.transactions, shard: 0 };
         let verdicts: Vec<_> =
@@ -56,14 +56,14 @@ impl Memory {
         let (flushes, rest): (Vec<_>, _) = writes.partition(|(key, _)| *key == Key::all());
         self.records.write([flushes, rest].concat());
         match Answer::of(&verdicts) {
-            Answer::Postponed(hitch) => match *hitch {
-                Hitch::Due(due) => self.run(Due::expire(due)).and_then(|_| self.run(transaction)),
-                Hitch::Guesses(guesses) => {
+            Answer::Postponed(retry_reason) => match *retry_reason {
+                RetryReason::Due(due) => self.run(Due::expire(due)).and_then(|_| self.run(transaction)),
+                RetryReason::Guesses(guesses) => {
                     let mut whole = Part::from(transaction);
                     whole.correct(&guesses);
                     self.run(Transaction { steps: whole.steps, token: whole.token })
                 }
-                Hitch::Rations(rations) => self.run_with(transaction, &rations),
+                RetryReason::OutputQuotas(quotas) => self.run_with(transaction, &quotas),
             },
             answer => Ok(answer),
         }

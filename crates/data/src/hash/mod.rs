@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::page::Page;
 pub use self::table::Hash;
-use self::table::Opened;
-use crate::draft::{Draft, spell};
+use self::table::OpenHash;
+use crate::executor::{Executor, format_integer};
 use crate::limits::MAX_OUTPUT_BYTES;
-use crate::{Blob, Fault, Key, Op, Output, Record, Value, View, parse_integer};
+use crate::{Blob, Key, Op, Output, Record, StepError, Value, View, parse_integer};
 
 /// Fields and their values, in the order of their names.
 pub type Fields = Vec<(Blob, Blob)>;
@@ -101,18 +101,18 @@ impl HashOp {
     }
 }
 
-impl<V: View> Draft<'_, V> {
+impl<V: View> Executor<'_, V> {
     #[inline(never)]
-    pub(crate) fn hash_step(&mut self, key: &Key, op: &HashOp) -> Result<Output, Fault> {
+    pub(crate) fn hash_step(&mut self, key: &Key, op: &HashOp) -> Result<Output, StepError> {
         let old = self.get(key)?;
         let hash = match old.as_ref().map(|old| &old.value) {
             Some(Value::Hash(hash)) => Hash::clone(hash),
-            Some(_) => return Err(Fault::WrongType),
+            Some(_) => return Err(StepError::WrongType),
             None => Hash::default(),
         };
-        let mut opened = Opened { draft: self, key, hash, changed: false };
+        let mut opened = OpenHash { executor: self, key, hash, changed: false };
         let output = opened.step(op)?;
-        let Opened { hash, changed, .. } = opened;
+        let OpenHash { hash, changed, .. } = opened;
         match old {
             _ if !changed => {}
             Some(old) if hash.fields == 0 => self.delete(key, &old),
@@ -122,16 +122,18 @@ impl<V: View> Draft<'_, V> {
     }
 }
 
-impl<V: View> Opened<'_, '_, V> {
-    fn step(&mut self, op: &HashOp) -> Result<Output, Fault> {
+impl<V: View> OpenHash<'_, '_, V> {
+    fn step(&mut self, op: &HashOp) -> Result<Output, StepError> {
         let flag = |yes: bool| Output::Integer(yes.into());
         Ok(match op {
             HashOp::Get(name) => self.get(name)?.map_or(Output::Nil, Output::String),
             HashOp::Exists(name) => flag(self.get(name)?.is_some()),
             HashOp::Length => Output::Integer(self.hash.fields as i64),
-            HashOp::All if self.hash.bytes > MAX_OUTPUT_BYTES as u64 => return Err(Fault::OutputTooLarge),
+            HashOp::All if self.hash.bytes > MAX_OUTPUT_BYTES as u64 => {
+                return Err(StepError::OutputTooLarge);
+            }
             HashOp::All => {
-                self.draft.afford(self.hash.bytes)?;
+                self.executor.afford(self.hash.bytes)?;
                 self.scan(0, usize::MAX, usize::MAX)?
             }
             HashOp::Scan { cursor, count } => self.scan(*cursor, *count as usize, SCAN_BYTES)?,
@@ -142,8 +144,9 @@ impl<V: View> Opened<'_, '_, V> {
             HashOp::Delete(name) => flag(self.put(name, None)?),
             HashOp::Increment(name, n) => {
                 let old = self.get(name)?.map_or(Some(0), |value| parse_integer(&value));
-                let sum = old.ok_or(Fault::FieldNotAnInteger)?.checked_add(*n).ok_or(Fault::Overflow)?;
-                self.put(name, Some(spell(sum)))?;
+                let sum =
+                    old.ok_or(StepError::FieldNotAnInteger)?.checked_add(*n).ok_or(StepError::Overflow)?;
+                self.put(name, Some(format_integer(sum)))?;
                 Output::Integer(sum)
             }
         })

@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::page::{Entry, Field, Page};
-use crate::draft::Draft;
+use crate::executor::Executor;
 use crate::limits::FIELD_OVERHEAD_BYTES;
-use crate::{Blob, Fault, Fields, Key, Output, Record, Space, Value, View};
+use crate::{Blob, Fields, Key, Output, Record, Space, StepError, Value, View};
 
 /// A hash has about one page for this many bytes, and up to this size has none.
 const PAGE_BYTES: u64 = 1 << 10;
@@ -134,8 +134,8 @@ impl Hash {
 }
 
 /// A hash while a step works on it.
-pub(super) struct Opened<'d, 'a, V> {
-    pub draft: &'d mut Draft<'a, V>,
+pub(super) struct OpenHash<'d, 'a, V> {
+    pub executor: &'d mut Executor<'a, V>,
     pub key: &'d Key,
     pub hash: Hash,
     pub changed: bool,
@@ -160,19 +160,19 @@ fn parent(number: u32) -> u32 {
     number - (1 << number.ilog2())
 }
 
-impl<V: View> Opened<'_, '_, V> {
-    fn load(&mut self, key: &Key) -> Result<Option<Value>, Fault> {
-        match self.draft.stored(key)? {
-            None if V::IS_PARTIAL => Err(Fault::PageUnknown),
+impl<V: View> OpenHash<'_, '_, V> {
+    fn load(&mut self, key: &Key) -> Result<Option<Value>, StepError> {
+        match self.executor.stored(key)? {
+            None if V::IS_PARTIAL => Err(StepError::PageUnknown),
             record => Ok(record.map(|record| record.value)),
         }
     }
 
     fn store(&mut self, key: &Key, value: Value) {
-        self.draft.written.insert(key, Some(value.unversioned()));
+        self.executor.written.insert(key, Some(value.unversioned()));
     }
 
-    fn read(&mut self, number: u32) -> Result<Arc<Page>, Fault> {
+    fn read(&mut self, number: u32) -> Result<Arc<Page>, StepError> {
         if self.hash.pages == 0 {
             return Ok(self.hash.inline.clone());
         }
@@ -191,7 +191,7 @@ impl<V: View> Opened<'_, '_, V> {
     }
 
     /// The field's name and value.
-    fn open(&mut self, field: &Field) -> Result<(Blob, Blob), Fault> {
+    fn open(&mut self, field: &Field) -> Result<(Blob, Blob), StepError> {
         match *field {
             Field::Small(ref name, ref value) => Ok((name.clone(), value.clone())),
             Field::Large { slot, .. } => match self.load(&slot_key(self.key, slot))? {
@@ -202,7 +202,7 @@ impl<V: View> Opened<'_, '_, V> {
     }
 
     /// The place of a field in its page, and its value.
-    fn find(&mut self, page: &Page, cursor: u32, name: &Blob) -> Result<Option<(usize, Blob)>, Fault> {
+    fn find(&mut self, page: &Page, cursor: u32, name: &Blob) -> Result<Option<(usize, Blob)>, StepError> {
         for at in page.at(cursor) {
             let (other, value) = self.open(&page.entries[at].field)?;
             if other == *name {
@@ -212,14 +212,14 @@ impl<V: View> Opened<'_, '_, V> {
         Ok(None)
     }
 
-    pub fn get(&mut self, name: &Blob) -> Result<Option<Blob>, Fault> {
+    pub fn get(&mut self, name: &Blob) -> Result<Option<Blob>, StepError> {
         let cursor = cursor_of(self.key, name);
         let page = self.read(self.hash.page_at(cursor).0)?;
         Ok(self.find(&page, cursor, name)?.map(|(_, value)| value))
     }
 
     /// Sets or removes a field, and returns whether it existed.
-    pub fn put(&mut self, name: &Blob, value: Option<Blob>) -> Result<bool, Fault> {
+    pub fn put(&mut self, name: &Blob, value: Option<Blob>) -> Result<bool, StepError> {
         let cursor = cursor_of(self.key, name);
         let number = self.hash.page_at(cursor).0;
         let mut page = self.read(number)?;
@@ -230,14 +230,14 @@ impl<V: View> Opened<'_, '_, V> {
             None if page.entries.len() >= MAX_PAGE_FIELDS
                 || page.at(cursor).len() >= MAX_FIELDS_PER_CURSOR =>
             {
-                return Err(Fault::FieldsCollide);
+                return Err(StepError::FieldsCollide);
             }
             None => {}
         }
         let field = value.map(|value| self.make_field(name.clone(), value)).transpose()?;
         if self.hash.pages > 0 {
             // With no other copy left, the page changes in place.
-            self.draft.written.insert(&page_key(self.key, number), None);
+            self.executor.written.insert(&page_key(self.key, number), None);
         }
         let at = found.unwrap_or_else(|| page.seek(cursor));
         let (places, entry) =
@@ -249,7 +249,7 @@ impl<V: View> Opened<'_, '_, V> {
         Ok(found.is_some())
     }
 
-    fn make_field(&mut self, name: Blob, value: Blob) -> Result<Field, Fault> {
+    fn make_field(&mut self, name: Blob, value: Blob) -> Result<Field, StepError> {
         let field = match name.len() + value.len() {
             ..=MAX_SMALL_FIELD_BYTES => Field::Small(name, value),
             bytes => {
@@ -262,13 +262,13 @@ impl<V: View> Opened<'_, '_, V> {
         Ok(field)
     }
 
-    fn take_slot(&mut self) -> Result<u32, Fault> {
+    fn take_slot(&mut self) -> Result<u32, StepError> {
         let Some(slot) = self.hash.first_free_slot else {
             self.hash.slots += 1;
             return if self.hash.slots < FIRST_SLOT {
                 Ok(self.hash.slots - 1)
             } else {
-                Err(Fault::ValueTooLarge)
+                Err(StepError::ValueTooLarge)
             };
         };
         match self.load(&slot_key(self.key, slot))? {
@@ -287,7 +287,7 @@ impl<V: View> Opened<'_, '_, V> {
     }
 
     /// Moves toward the right number of pages, fast enough to keep up with a change in the number of fields.
-    fn resize(&mut self) -> Result<(), Fault> {
+    fn resize(&mut self) -> Result<(), StepError> {
         let wanted = self.hash.bytes_in_pages.div_ceil(PAGE_BYTES).min(FIRST_SLOT.into());
         if self.hash.pages == 0 && wanted > 1 {
             let page = std::mem::take(&mut self.hash.inline);
@@ -305,7 +305,7 @@ impl<V: View> Opened<'_, '_, V> {
     }
 
     /// The new page takes the upper half of its parent's range.
-    fn split(&mut self) -> Result<(), Fault> {
+    fn split(&mut self) -> Result<(), StepError> {
         let new = self.hash.pages;
         let page = self.read(parent(new))?;
         let (kept, moved) = page.entries.split_at(page.seek(new.reverse_bits()));
@@ -315,19 +315,19 @@ impl<V: View> Opened<'_, '_, V> {
         Ok(())
     }
 
-    fn join(&mut self) -> Result<(), Fault> {
+    fn join(&mut self) -> Result<(), StepError> {
         let last = self.hash.pages - 1;
         let (lower, upper) = (self.read(parent(last))?, self.read(last)?);
         if lower.entries.len() + upper.entries.len() <= MAX_PAGE_FIELDS {
             self.hash.pages = last;
             self.write(parent(last), Arc::new([&lower.entries[..], &upper.entries].concat().into()));
-            self.draft.written.insert(&page_key(self.key, last), None);
+            self.executor.written.insert(&page_key(self.key, last), None);
         }
         Ok(())
     }
 
     /// The fields from `cursor` on: whole pages until there are `count`, unless they pass `most_bytes` first.
-    pub fn scan(&mut self, mut cursor: u32, count: usize, most_bytes: usize) -> Result<Output, Fault> {
+    pub fn scan(&mut self, mut cursor: u32, count: usize, most_bytes: usize) -> Result<Output, StepError> {
         let (mut fields, mut bytes) = (Fields::new(), 0);
         let next = 'pages: loop {
             let (number, next_page) = self.hash.page_at(cursor);

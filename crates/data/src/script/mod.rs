@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 pub use self::recorder::{Recorder, Source};
-use crate::{Blob, Cost, Fault, Key, Output, Record, Rejection, Rights, ShardTime, Step, Transaction};
+use crate::{Blob, Cost, Key, Output, Record, Rejection, Rights, ShardTime, Step, StepError, Transaction};
 
 /// The longest string that an expectation holds in full.
 const MAX_EXPECTED_BYTES: usize = 32;
@@ -76,16 +76,16 @@ pub enum Expected {
     /// The 128-bit hash of a large one.
     Digest([u8; 16]),
     /// The step failed, and changed nothing.
-    Fault(Fault),
+    StepError(StepError),
     /// A time to live. That shrinks between the run and its certification, so the deadline is compared instead: the one
     /// before the transaction, from which the script's own steps lead to the rest.
     TimeToLive(Option<u64>),
 }
 
 impl Expected {
-    fn of(result: &Result<Output, Fault>) -> Self {
+    fn of(result: &Result<Output, StepError>) -> Self {
         match result {
-            Err(fault) => Self::Fault(*fault),
+            Err(error) => Self::StepError(*error),
             Ok(Output::String(value)) if value.len() > MAX_EXPECTED_BYTES => {
                 Self::Digest(xxh3_128(value).to_le_bytes())
             }
@@ -110,7 +110,7 @@ pub struct Snapshot {
     pub time: ShardTime,
     /// The pages of a hash come after its key.
     pub records: Vec<(Key, Option<Record>)>,
-    /// A key that has not been dealt with in full, because of the shard's ration or the cost limit.
+    /// A key that has not been dealt with in full, because of the shard's quota or the cost limit.
     pub truncated_at: Option<Key>,
 }
 

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Expected;
-use crate::draft::Draft;
+use crate::executor::Executor;
 use crate::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
-use crate::{Budget, Fault, Key, LifetimeOp, Op, Output, Record, ShardTime, Stamp, Step, View};
+use crate::{Budget, ExpiryOp, Key, Op, Output, Record, ShardTime, Stamp, Step, StepError, View};
 
 /// What a node knows or guesses of the data. It may be out of date in any way, but the pages of a hash must be from the same
 /// instant as its key.
@@ -23,7 +23,7 @@ pub trait Source {
 /// round trip, and an add stays commutative. It is run if the script later looks at the same key.
 pub struct Recorder<'a> {
     source: &'a dyn Source,
-    draft: Draft<'a, &'a dyn Source>,
+    executor: Executor<'a, &'a dyn Source>,
     /// Stands in for a shard's time where that is unknown.
     unix_ms: u64,
     steps: Vec<Step>,
@@ -50,7 +50,7 @@ impl Op {
     pub fn is_observed(&self) -> bool {
         match self {
             Self::Set(_) | Self::Add(_) | Self::Require(_) | Self::Guard(_) | Self::Flush => false,
-            Self::Lifetime(op) => !matches!(**op, LifetimeOp::Set { condition: None, .. }),
+            Self::Expiry(op) => !matches!(**op, ExpiryOp::Set { condition: None, .. }),
             _ => true,
         }
     }
@@ -64,11 +64,11 @@ impl<'a> Recorder<'a> {
     pub fn new(source: &'a &'a dyn Source, unix_ms: u64, limit_bytes: u64) -> Self {
         const USUAL_STEPS: usize = 12;
         let budget = Budget { limit_bytes, allowance_bytes: u64::MAX };
-        let mut draft = Draft::new(source, Stamp::default(), ShardTime::default(), budget);
-        draft.findings.is_whole = true;
+        let mut executor = Executor::new(source, Stamp::default(), ShardTime::default(), budget);
+        executor.guess_check.is_whole = true;
         Self {
             source: *source,
-            draft,
+            executor,
             unix_ms,
             steps: Vec::with_capacity(USUAL_STEPS),
             payload_bytes: 0,
@@ -91,11 +91,11 @@ impl<'a> Recorder<'a> {
     }
 
     /// Keeps a step whose result no script sees.
-    pub fn keep(&mut self, step: Step) -> Result<(), Fault> {
+    pub fn keep(&mut self, step: Step) -> Result<(), StepError> {
         // What it does to its own key depends on the other keys of its command, so those must be known.
-        if matches!(step.op, Op::Joint(_)) {
+        if matches!(step.op, Op::Msetnx(_)) {
             self.observe(Step { op: Op::Exists, ..step.clone() })?;
-            self.draft.step(&step.key, &step.op)?;
+            self.executor.step(&step.key, &step.op)?;
             self.indexed += 1;
         }
         self.push(step);
@@ -103,26 +103,26 @@ impl<'a> Recorder<'a> {
     }
 
     /// Runs a step and keeps it, with the expectation of the same result. One that is too expensive is not kept.
-    pub fn observe(&mut self, step: Step) -> Result<Option<Output>, Fault> {
+    pub fn observe(&mut self, step: Step) -> Result<Option<Output>, StepError> {
         let Step { position, ref key, ref op } = step;
         let time = self.source.time(key);
-        self.draft.time = time.unwrap_or(ShardTime { now_ms: self.unix_ms, offset_ms: 0 });
+        self.executor.time = time.unwrap_or(ShardTime { now_ms: self.unix_ms, offset_ms: 0 });
         self.catch_up(key);
         let result = if self.unreadable.contains(key) {
-            Err(Fault::PageUnknown)
+            Err(StepError::PageUnknown)
         } else {
-            self.draft.observed_step(key, op)
+            self.executor.observed_step(key, op)
         };
-        self.draft.afford(0)?;
+        self.executor.afford(0)?;
         let seen = result.clone().map(|output| output.unwrap_or(Output::Nil));
-        let expected = match self.draft.expectation(key, op, &seen) {
-            Expected::Fault(Fault::PageUnknown) => Expected::Unknown,
+        let expected = match self.executor.expectation(key, op, &seen) {
+            Expected::StepError(StepError::PageUnknown) => Expected::Unknown,
             Expected::TimeToLive(_) if time.is_none() => Expected::Unknown,
             expected => expected,
         };
         self.has_missed |= expected == Expected::Unknown;
         let expectation = Step { position, key: key.clone(), op: Op::Expect(expected) };
-        let result = if result == Err(Fault::PageUnknown) {
+        let result = if result == Err(StepError::PageUnknown) {
             self.unreadable.insert(key.clone());
             // Any guess will do. The further the script gets, the more of what it needs is fetched at once.
             Ok(Some(Output::Nil))
@@ -142,7 +142,7 @@ impl<'a> Recorder<'a> {
 
     /// What the steps that were run have cost.
     pub fn cost_bytes(&self) -> u64 {
-        self.draft.cost().total_bytes()
+        self.executor.cost().total_bytes()
     }
 
     /// All steps, in order.
@@ -161,7 +161,7 @@ impl<'a> Recorder<'a> {
             if step.op == Op::Flush {
                 self.unrun.clear();
                 self.unreadable.clear();
-                _ = self.draft.step(&step.key, &step.op);
+                _ = self.executor.step(&step.key, &step.op);
             } else if step.op.writes() {
                 self.unrun.entry(step.key.clone()).or_default().push(at);
             }
@@ -170,7 +170,7 @@ impl<'a> Recorder<'a> {
         for at in self.unrun.remove(key).unwrap_or_default() {
             // Any other failure changes nothing, here as at the shard.
             if !self.unreadable.contains(key)
-                && self.draft.step(key, &self.steps[at].op) == Err(Fault::PageUnknown)
+                && self.executor.step(key, &self.steps[at].op) == Err(StepError::PageUnknown)
             {
                 self.unreadable.insert(key.clone());
             }

@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Expected, Recorder, Snapshot};
-use crate::draft::Draft;
+use crate::executor::Executor;
 use crate::limits::MAX_OUTPUT_BYTES;
-use crate::{Budget, Cost, Fault, Key, LifetimeOp, Op, Output, Part, Record, Rejection, Space, Stamp};
+use crate::{Budget, Cost, ExpiryOp, Key, Op, Output, Part, Record, Rejection, Space, Stamp, StepError};
 use crate::{ShardTime, Step, View};
 
 impl Part {
@@ -21,9 +21,9 @@ impl Part {
     pub fn is_stale(&self, time: ShardTime, budget: Budget, view: &impl View) -> bool {
         let checked =
             self.steps.iter().rposition(|step| matches!(step.op, Op::Expect(_))).map_or(0, |last| last + 1);
-        let mut draft = Draft::new(view, Stamp::default(), time, budget);
-        _ = draft.validate(&self.steps[..checked]);
-        !draft.is_exhausted && !draft.stale.is_empty()
+        let mut executor = Executor::new(view, Stamp::default(), time, budget);
+        _ = executor.validate(&self.steps[..checked]);
+        !executor.is_exhausted && !executor.stale.is_empty()
     }
 
     /// The records that the steps on `keys` read, and what it cost to find them. `None` if it gives up for the allowance.
@@ -37,28 +37,28 @@ impl Part {
     ) -> Option<(Snapshot, Cost)> {
         // A script could not get any further with them.
         let budget = Budget { limit_bytes: budget.limit_bytes.min(Recorder::MAX_COST_BYTES), ..budget };
-        let view = Watched { view, seen: RefCell::default() };
-        let mut draft = Draft::new(&view, Stamp::default(), time, budget);
+        let view = RecordingView { view, seen: RefCell::default() };
+        let mut executor = Executor::new(&view, Stamp::default(), time, budget);
         let mut last_ops = BTreeMap::new();
         for Step { key, op, .. } in self.steps.iter().filter(|step| step.op.uses_key()) {
-            if draft.is_exhausted {
+            if executor.is_exhausted {
                 break;
             } else if keys.contains(key) {
                 // The same read again would find no other records.
                 if last_ops.insert(key, op) != Some(op) || op.writes() {
-                    _ = draft.get_before(key).and_then(|_| draft.observed_step(key, op));
+                    _ = executor.get_before(key).and_then(|_| executor.observed_step(key, op));
                 }
             } else if *op == Op::Flush {
-                _ = draft.step(key, op);
+                _ = executor.step(key, op);
             }
         }
-        let (cost, is_exhausted) = (draft.cost(), draft.is_exhausted);
+        let (cost, is_exhausted) = (executor.cost(), executor.is_exhausted);
         if is_exhausted && budget.allowance_bytes < budget.limit_bytes {
             return None;
         }
         // In the order of keys, all pages come after all the keys that they belong to.
         let mut seen = view.seen.into_inner().into_iter().peekable();
-        let mut room_bytes = self.ration_bytes.map_or(MAX_OUTPUT_BYTES, |ration| ration as usize);
+        let mut room_bytes = self.output_quota_bytes.map_or(MAX_OUTPUT_BYTES, |quota| quota as usize);
         let mut fits = |(key, record): &(Key, Option<Record>)| {
             let rest_bytes = room_bytes.checked_sub(Snapshot::bytes_of(key, record.as_ref()));
             rest_bytes.map(|rest_bytes| room_bytes = rest_bytes).is_some()
@@ -71,12 +71,12 @@ impl Part {
 }
 
 /// A view that remembers what it has shown.
-struct Watched<'a, V> {
+struct RecordingView<'a, V> {
     view: &'a V,
     seen: RefCell<BTreeMap<Key, Option<Record>>>,
 }
 
-impl<V> Watched<'_, V> {
+impl<V> RecordingView<'_, V> {
     fn note(&self, key: &Key, record: Option<Record>) -> Option<Record> {
         if matches!(key.space, Space::Data | Space::Page) {
             self.seen.borrow_mut().insert(key.clone(), record.clone());
@@ -85,7 +85,7 @@ impl<V> Watched<'_, V> {
     }
 }
 
-impl<V: View> View for Watched<'_, V> {
+impl<V: View> View for RecordingView<'_, V> {
     fn get(&self, key: &Key) -> Option<Record> {
         self.note(key, self.view.get(key))
     }
@@ -95,8 +95,8 @@ impl<V: View> View for Watched<'_, V> {
     }
 }
 
-impl<V: View> Draft<'_, V> {
-    /// As [`Draft::run`], and notes the keys whose results are not the expected ones.
+impl<V: View> Executor<'_, V> {
+    /// As [`Executor::run`], and notes the keys whose results are not the expected ones.
     ///
     /// It goes on after a failure. That may be reported only if the whole run was right, so every expectation must be checked.
     pub(crate) fn validate(&mut self, steps: &[Step]) -> Result<Vec<(u32, Output)>, Rejection> {
@@ -108,12 +108,12 @@ impl<V: View> Draft<'_, V> {
             }
             let next = steps.get(at + 1).map(|next| &next.op);
             let result = match next {
-                _ if self.is_exhausted => Err(Fault::TooExpensive),
+                _ if self.is_exhausted => Err(StepError::TooExpensive),
                 Some(Op::Expect(_)) => self.observed_step(key, op),
                 _ => self.step(key, op),
             };
             let result = self.afford(0).and(result);
-            let fault = match (result, next) {
+            let error = match (result, next) {
                 (result, Some(Op::Expect(expected))) => {
                     let found =
                         self.expectation(key, op, &result.map(|output| output.unwrap_or(Output::Nil)));
@@ -123,17 +123,17 @@ impl<V: View> Draft<'_, V> {
                     None
                 }
                 (Ok(output), _) => output.and_then(|output| self.keep(*position, output, &mut outputs).err()),
-                (Err(fault), _) => Some(fault),
+                (Err(error), _) => Some(error),
             };
-            failure = failure.or(fault.map(|fault| Rejection::Failed { position: *position, fault }));
+            failure = failure.or(error.map(|error| Rejection::Failed { position: *position, error }));
         }
         failure.map_or(Ok(outputs), Err)
     }
 
     /// What a script that saw this result of `op` depends on.
-    pub(super) fn expectation(&mut self, key: &Key, op: &Op, result: &Result<Output, Fault>) -> Expected {
+    pub(super) fn expectation(&mut self, key: &Key, op: &Op, result: &Result<Output, StepError>) -> Expected {
         match (op, result) {
-            (Op::Lifetime(op), Ok(Output::Integer(0..))) if **op == LifetimeOp::Left => {
+            (Op::Expiry(op), Ok(Output::Integer(0..))) if **op == ExpiryOp::Left => {
                 let before = self.get_before(key).ok().flatten();
                 Expected::TimeToLive(before.and_then(|record| record.deadline_ms))
             }

@@ -1,7 +1,7 @@
 //! A claim must cover all that a part does, or transactions would pass each other that do not commute.
 
 use proptest::prelude::*;
-use skein_data::{Claim, Condition, Key, Op, Part, Swing, Token, TokenUse, Transaction};
+use skein_data::{Claim, Condition, EscrowBounds, Key, Op, Part, Token, TokenUse, Transaction};
 
 use crate::{Database, any_database, any_transaction, set, transaction};
 
@@ -27,8 +27,8 @@ fn counter_ops() -> impl Strategy<Value = Vec<Op>> {
 #[test]
 fn only_adds_and_bounds_make_a_counter_claim() {
     let at_least = Op::Require(Condition::AtLeast(5));
-    let swing = Swing { down: -5, up: 2, thresholds: [5].into() };
-    assert_eq!(claim(&[at_least.clone(), Op::Add(-5), Op::Add(2)]), Claim::Count(swing));
+    let bounds = EscrowBounds { down: -5, up: 2, thresholds: [5].into() };
+    assert_eq!(claim(&[at_least.clone(), Op::Add(-5), Op::Add(2)]), Claim::Count(bounds));
     assert_eq!(claim(&[Op::Get, Op::Require(Condition::Exists), Op::Version]), Claim::Read);
     for ops in
         [[Op::Add(1), Op::Get], [Op::Exists, at_least], [Op::Increment(1), Op::Add(1)], [set(1), Op::Get]]
@@ -64,13 +64,13 @@ proptest! {
         start in prop::option::of(-9..10_i64),
         ops in [counter_ops(), counter_ops()],
     ) {
-        let swings = ops.each_ref().map(|ops| match claim(ops) {
-            Claim::Count(swing) => swing,
+        let all_bounds = ops.each_ref().map(|ops| match claim(ops) {
+            Claim::Count(bounds) => bounds,
             other => panic!("{ops:?} claim {other:?}"),
         });
         let now = i128::from(start.unwrap_or(0));
-        let (low, high) = swings.iter().fold((now, now), |(low, high), swing| (low + swing.down, high + swing.up));
-        if swings.iter().flat_map(|swing| &swing.thresholds).any(|&at| low < at && at <= high) {
+        let (low, high) = all_bounds.iter().fold((now, now), |(low, high), bounds| (low + bounds.down, high + bounds.up));
+        if all_bounds.iter().flat_map(|bounds| &bounds.thresholds).any(|&at| low < at && at <= high) {
             return Ok(());
         }
         let mut forward = Database::default();

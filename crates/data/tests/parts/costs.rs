@@ -5,8 +5,8 @@ use std::cell::Cell;
 use proptest::prelude::*;
 use skein_data::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_VALUE_BYTES};
 use skein_data::{
-    Answer, Blob, Budget, Condition, Cost, Deadline, Due, Fault, HashOp, Key, LifetimeOp, MapStore, Op, Part,
-    Record, Records, Rejection, Stamp, Step, Transaction, Verdict, View, apply_alone, certify, replay,
+    Answer, Blob, Budget, Condition, Cost, Deadline, Due, ExpiryOp, HashOp, Key, MapStore, Op, Part, Record,
+    Records, Rejection, Stamp, Step, StepError, Transaction, Verdict, View, apply_alone, certify, replay,
     run_within,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -65,11 +65,11 @@ fn a_small_allowance_does_not_cover_a_small_record_that_is_output_many_times() {
 #[test]
 fn a_part_fails_at_the_step_that_passes_the_limit_and_reads_no_further() {
     let mut database = Database::with_large_keys(100, &Op::Set(large(MAX_VALUE_BYTES)));
-    let touch = LifetimeOp::Limit(Deadline::In(5), Default::default()).into();
+    let touch = ExpiryOp::Limit(Deadline::In(5), Default::default()).into();
     for (op, position) in
         [(Op::Exists, 31), (Op::Require(Condition::Exists), 31), (Op::Delete, 31), (touch, 15)]
     {
-        let failure = Rejection::Failed { position, fault: Fault::TooExpensive };
+        let failure = Rejection::Failed { position, error: StepError::TooExpensive };
         assert_eq!(database.run_on(1, on_keys(100, &op)), Answer::Rejected(failure));
         assert!(database.traffic(on_keys(100, &op)).0 as u64 <= MAX_COST_BYTES);
         assert!(matches!(database.clone().run_on(1, on_keys(position, &op)), Answer::Committed(_)));
@@ -111,14 +111,14 @@ fn a_small_field_costs_nothing_for_its_large_neighbours() {
 fn a_page_cannot_be_made_to_grow_without_end() {
     let mut database = Database::default();
     let sets = colliding_names().take(300).map(|name| ("a", HashOp::Set(name, "v".into()).into()));
-    let failure = Rejection::Failed { position: 256, fault: Fault::FieldsCollide };
+    let failure = Rejection::Failed { position: 256, error: StepError::FieldsCollide };
     assert_eq!(database.run(transaction(sets)), Answer::Rejected(failure));
 }
 
 #[test]
 fn expiring_more_than_the_limit_allows_still_makes_progress() {
     let value = large(MAX_VALUE_BYTES);
-    let set = LifetimeOp::Set { value, condition: None, deadline: Some(Deadline::In(1)) };
+    let set = ExpiryOp::Set { value, condition: None, deadline: Some(Deadline::In(1)) };
     let mut database = Database::with_large_keys(100, &set.into());
     database.window.now_ms += 1;
     for _ in 0..7 {
@@ -143,7 +143,7 @@ fn adds_that_pass_each_other_do_not_change_each_others_cost() {
 #[test]
 fn a_replay_keeps_to_the_vote_whatever_the_part_costs_now() {
     let value = large(MAX_VALUE_BYTES);
-    let set = LifetimeOp::Set { value, condition: None, deadline: Some(Deadline::In(1)) };
+    let set = ExpiryOp::Set { value, condition: None, deadline: Some(Deadline::In(1)) };
     let Database { records, window, .. } = Database::with_large_keys(40, &set.into());
     let (stamp, later) = (Stamp::default(), skein_data::TokenWindow { now_ms: 1, ..window });
     let deletes = |count| on_keys(count, &Op::Delete);

@@ -3,7 +3,7 @@
 mod claims;
 mod costs;
 mod hashes;
-mod joints;
+mod msetnx;
 mod steps;
 mod tokens;
 
@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use proptest::sample::select;
 use skein_data::{
-    Answer, Blob, Condition, Deadline, HashOp, Key, LifetimeOp, MapStore, Op, Part, Record, ShardId, SlotMap,
+    Answer, Blob, Condition, Deadline, ExpiryOp, HashOp, Key, MapStore, Op, Part, Record, ShardId, SlotMap,
     Stamp, Step, TokenWindow, Transaction, apply, certify,
 };
 
@@ -30,7 +30,7 @@ impl Database {
     }
 
     fn run_on(&mut self, shards: u16, transaction: Transaction) -> Answer {
-        self.run_parts(&transaction.cut(&SlotMap::even(shards)))
+        self.run_parts(&transaction.split(&SlotMap::even(shards)))
     }
 
     fn run_parts(&mut self, parts: &[(ShardId, Part)]) -> Answer {
@@ -85,8 +85,8 @@ fn any_op() -> impl Strategy<Value = Op> {
         1 => (condition(), value()).prop_map(|(condition, value)| Op::SetIf(condition.into(), value)),
         1 => value().prop_map(Op::Append),
         1 => (value(), value()).prop_map(|(name, value)| HashOp::Set(name, value).into()),
-        1 => select(vec![HashOp::All.into(), LifetimeOp::Left.into(), LifetimeOp::Persist.into()]),
-        1 => (0..2_u64).prop_map(|ms| LifetimeOp::Limit(Deadline::In(ms), Default::default()).into()),
+        1 => select(vec![HashOp::All.into(), ExpiryOp::Left.into(), ExpiryOp::Persist.into()]),
+        1 => (0..2_u64).prop_map(|ms| ExpiryOp::Limit(Deadline::In(ms), Default::default()).into()),
         1 => (-2..3_i64).prop_map(Op::Increment),
         3 => (-2..3_i64).prop_map(Op::Add),
     ]

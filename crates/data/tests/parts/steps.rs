@@ -2,12 +2,12 @@
 
 use proptest::prelude::*;
 use skein_data::limits::{MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
-use skein_data::{Answer, Condition, Fault, Op, Output, Rejection, parse_integer};
+use skein_data::{Answer, Condition, Op, Output, Rejection, StepError, parse_integer};
 
 use crate::{Database, any_database, any_transaction, set, transaction};
 
-fn failed(position: usize, fault: Fault) -> Answer {
-    Answer::Rejected(Rejection::Failed { position: position as u32, fault })
+fn failed(position: usize, error: StepError) -> Answer {
+    Answer::Rejected(Rejection::Failed { position: position as u32, error })
 }
 
 #[test]
@@ -28,7 +28,7 @@ fn a_conflict_outranks_the_first_decline_which_outranks_a_failure() {
         ("c", Op::Guard(Condition::Exists)),
     ];
     let answer = |count| Database::default().run(transaction(ops[..count].to_vec()));
-    assert_eq!(answer(2), failed(1, Fault::NotAnInteger));
+    assert_eq!(answer(2), failed(1, StepError::NotAnInteger));
     assert_eq!(answer(4), Answer::Rejected(Rejection::Declined { position: 2 }));
     assert_eq!(answer(5), Answer::Rejected(Rejection::Conflict));
 }
@@ -38,14 +38,17 @@ fn values_and_outputs_stay_within_their_limits() {
     let mut database = Database::default();
     let largest = set("x".repeat(MAX_VALUE_BYTES));
     database.run(transaction([("a", largest.clone()), ("b", largest)]));
-    assert_eq!(database.run(transaction([("a", Op::Append("x".into()))])), failed(0, Fault::ValueTooLarge));
+    assert_eq!(
+        database.run(transaction([("a", Op::Append("x".into()))])),
+        failed(0, StepError::ValueTooLarge)
+    );
 
     // Neither shard passes the limit alone.
     let fitting = MAX_OUTPUT_BYTES / MAX_VALUE_BYTES;
     let reads = |count| ["a", "b"].into_iter().cycle().take(count).map(|name| (name, Op::Get));
     assert!(matches!(database.run(transaction(reads(fitting))), Answer::Committed(_)));
     let too_much = transaction(reads(fitting + 1).chain([("c", set(1))]));
-    assert_eq!(database.run(too_much), failed(fitting, Fault::OutputTooLarge));
+    assert_eq!(database.run(too_much), failed(fitting, StepError::OutputTooLarge));
     assert_eq!(database.record("c"), None);
 }
 

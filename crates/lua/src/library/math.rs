@@ -60,7 +60,7 @@ impl Random {
 }
 
 fn random(stack: &mut Stack) -> Result<usize> {
-    let fraction = stack.session().random.next();
+    let fraction = stack.run_state().random.next();
     let bound = |slot| stack.integer_argument(slot, None).map(|bound| f64::from(bound as i32));
     let (low, high) = match stack.arguments() {
         0 => return return_number(stack, fraction),
@@ -76,6 +76,6 @@ fn random(stack: &mut Stack) -> Result<usize> {
 
 fn randomseed(stack: &mut Stack) -> Result<usize> {
     let seed = stack.integer_argument(1, None)? as u32;
-    stack.session().random = Random(u64::from(seed) << 16 | 0x330e);
+    stack.run_state().random = Random(u64::from(seed) << 16 | 0x330e);
     Ok(0)
 }

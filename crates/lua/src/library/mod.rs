@@ -10,14 +10,14 @@ mod math;
 mod msgpack;
 mod pattern;
 mod redis;
-mod session;
+mod run_state;
 mod string;
 mod structs;
 mod table;
 
 pub use self::base::push_text;
 pub use self::redis::hex;
-pub use self::session::{Buffers, Session};
+pub use self::run_state::{Buffers, RunState};
 use crate::meter::steps_for_bytes;
 use crate::number::write_general;
 use crate::vm::{Function, Raise, Result, Slot, Stack, Value};

@@ -68,8 +68,8 @@ fn command(stack: &mut Stack) -> Result<bool> {
         return push_error(stack, "Please specify at least one argument for this redis lib call")
             .map(|()| false);
     }
-    let session = &mut *stack.session();
-    let (host, Buffers { numbers, reply }) = session.host.as_mut().ok_or("no command can run here")?;
+    let run_state = &mut *stack.run_state();
+    let (host, Buffers { numbers, reply }) = run_state.host.as_mut().ok_or("no command can run here")?;
     numbers.clear();
     let mut words = SmallVec::<[&[u8]; 16]>::new();
     let mut number_positions = SmallVec::<[usize; 16]>::new();
@@ -100,9 +100,11 @@ fn command(stack: &mut Stack) -> Result<bool> {
     stack.charge(COMMAND_STEPS + 2 * words.len() as u64 + steps_for_bytes(bytes))?;
     reply.clear();
     let meter = stack.meter();
-    meter.untimed(|| host.call(&words, session.resp3, reply)).map_err(|Stop| meter.abort(Abort::Stopped))?;
+    meter
+        .untimed(|| host.call(&words, run_state.resp3, reply))
+        .map_err(|Stop| meter.abort(Abort::Stopped))?;
     stack.charge(steps_for_bytes(reply.len()))?;
-    push_reply(stack, reply, session.resp3)?;
+    push_reply(stack, reply, run_state.resp3)?;
     Ok(!reply.starts_with(b"-"))
 }
 
@@ -167,7 +169,7 @@ fn setresp(stack: &mut Stack) -> Result<usize> {
         return raise(stack, "redis.setresp() requires one argument.");
     }
     match stack.integer_argument(1, None) {
-        Ok(version @ (2 | 3)) => stack.session().resp3 = version == 3,
+        Ok(version @ (2 | 3)) => stack.run_state().resp3 = version == 3,
         _ => return raise(stack, "RESP version must be 2 or 3."),
     }
     Ok(0)

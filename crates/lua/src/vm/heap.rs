@@ -33,7 +33,7 @@ fn size_class(bytes: usize) -> usize {
     if (129..=SMALL).contains(&bytes) { grains.next_multiple_of(1 << (grains.ilog2() - 2)) } else { grains }
 }
 
-pub struct Image {
+pub struct HeapImage {
     pub bytes: Box<[u8]>,
     free: FreeLists,
 }
@@ -71,10 +71,10 @@ impl Heap {
     }
 
     /// Copies the heap, unless it has outgrown the arena.
-    pub fn save(&self) -> Option<Image> {
+    pub fn save(&self) -> Option<HeapImage> {
         // SAFETY: `top` is within the mapping, whose bytes all start as zeros.
         let bytes = unsafe { std::slice::from_raw_parts(self.arena, self.top) };
-        self.outside.is_empty().then(|| Image { bytes: bytes.into(), free: self.free })
+        self.outside.is_empty().then(|| HeapImage { bytes: bytes.into(), free: self.free })
     }
 
     /// Frees every block.
@@ -99,7 +99,7 @@ impl Heap {
     }
 
     /// Replaces every block by those of `image`, which must have been saved from this heap.
-    pub fn restore(&mut self, image: &Image) {
+    pub fn restore(&mut self, image: &HeapImage) {
         if self.top > GRAIN {
             self.clear();
         }

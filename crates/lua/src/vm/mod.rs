@@ -23,10 +23,10 @@ use std::rc::Rc;
 
 use mlua_sys as ffi;
 
-use self::heap::{Heap, Image};
+use self::heap::{Heap, HeapImage};
 pub use self::stack::{Raise, Result, Slot, Stack, Value};
 use crate::Budget;
-use crate::library::Session;
+use crate::library::RunState;
 use crate::meter::{Abort, Meter, steps_for_bytes};
 
 /// The most VM instructions between two calls of the hook.
@@ -71,8 +71,8 @@ struct Context {
     may_throw: Cell<bool>,
     hook_interval: Cell<u64>,
     largest_block: Cell<usize>,
-    /// The `RefCell<Session>` of the current call of [`Vm::enter`].
-    session: Cell<*const c_void>,
+    /// The `RefCell<RunState>` of the current call of [`Vm::enter`].
+    run_state: Cell<*const c_void>,
 }
 
 impl Context {
@@ -143,7 +143,7 @@ impl Context {
 
 /// The state of an interpreter at one moment.
 pub struct Snapshot {
-    image: Image,
+    image: HeapImage,
     largest_block: usize,
     owner: Rc<Context>,
 }
@@ -170,7 +170,7 @@ impl Vm {
             may_throw: Cell::new(false),
             hook_interval: Cell::new(0),
             largest_block: Cell::new(0),
-            session: Cell::new(ptr::null()),
+            run_state: Cell::new(ptr::null()),
         });
         // SAFETY: the context outlives every use of the state, and the allocator does not fail here.
         context.state.set(unsafe { ffi::lua_newstate(allocate, Rc::as_ptr(&context).cast_mut().cast()) });
@@ -187,7 +187,7 @@ impl Vm {
         prepare: impl FnOnce(&mut Stack) -> Result<(), E>,
     ) -> Result<Snapshot, E> {
         self.context.with_heap(|heap| heap.is_preparing_image = true);
-        self.enter(from.unwrap_or(&self.empty), &mut budget, Session::default(), |stack| {
+        self.enter(from.unwrap_or(&self.empty), &mut budget, RunState::default(), |stack| {
             stack.meter().stop_counting();
             prepare(stack)?;
             let image = self.context.with_heap(|heap| heap.save()).ok_or(Abort::OutOfMemory)?;
@@ -204,25 +204,25 @@ impl Vm {
         &mut self,
         from: &Snapshot,
         budget: &mut Budget,
-        session: Session,
+        run_state: RunState,
         run: impl FnOnce(&mut Stack) -> Result<(), E>,
     ) -> Result<(), E> {
         self.context.with_heap(|heap| heap.is_preparing_image = false);
-        self.enter(from, budget, session, run)
+        self.enter(from, budget, run_state, run)
     }
 
     fn enter<T, E: From<Abort>>(
         &self,
         from: &Snapshot,
         budget: &mut Budget,
-        session: Session,
+        run_state: RunState,
         body: impl FnOnce(&mut Stack) -> Result<T, E>,
     ) -> Result<T, E> {
         let context = &*self.context;
         assert!(Rc::ptr_eq(&from.owner, &self.context), "a snapshot of another interpreter");
-        let session = RefCell::new(session);
+        let run_state = RefCell::new(run_state);
         context.with_heap(|heap| heap.restore(&from.image));
-        context.session.set(ptr::from_ref(&session).cast());
+        context.run_state.set(ptr::from_ref(&run_state).cast());
         context.memory_limit.set(budget.memory_bytes.min(MAX_MEMORY_BYTES));
         context.meter.start(budget);
         context.largest_block.set(0);
@@ -236,7 +236,7 @@ impl Vm {
         _ = context
             .check_memory(0)
             .and(context.meter.charge(HOOK_INTERVAL + steps_for_bytes(from.size()) / 16));
-        // SAFETY: the state is at its outermost level, and the session outlives the stack.
+        // SAFETY: the state is at its outermost level, and the run_state outlives the stack.
         let result = body(&mut unsafe { Stack::outermost(context) });
         context.with_heap(Heap::clear);
         budget.steps = context.meter.left();
@@ -312,7 +312,7 @@ unsafe extern "C-unwind" fn dispatch(state: *mut ffi::lua_State) -> c_int {
 /// Lua must just have called a C function on `state`.
 #[inline(never)]
 unsafe fn call_function(state: *mut ffi::lua_State, function: Function) -> Option<c_int> {
-    // SAFETY: the caller's promise. Lua code runs only within `Vm::enter`, so there is a session.
+    // SAFETY: the caller's promise. Lua code runs only within `Vm::enter`, so there is a run_state.
     let (context, mut stack) =
         unsafe { (Context::of(state), Stack::of_call(state, matches!(function, Function::InPlace(_)))) };
     context.may_throw.set(false);

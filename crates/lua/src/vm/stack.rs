@@ -11,7 +11,7 @@ use std::ptr;
 use mlua_sys as ffi;
 
 use super::Context;
-use crate::library::Session;
+use crate::library::RunState;
 use crate::meter::{Abort, Meter, steps_for_bytes};
 use crate::number::truncate;
 
@@ -101,7 +101,7 @@ pub struct Stack<'a> {
 
 impl<'a> Stack<'a> {
     /// # Safety
-    /// No function may be running, and the context's session must outlive the stack.
+    /// No function may be running, and the context's run_state must outlive the stack.
     pub(super) unsafe fn outermost(context: &'a Context) -> Self {
         let state = context.state.get();
         // SAFETY: the state is live. Its outermost level has as many slots as a call.
@@ -187,9 +187,9 @@ impl<'a> Stack<'a> {
     }
 
     #[inline]
-    pub fn session(&self) -> RefMut<'a, Session<'a>> {
-        // SAFETY: `Vm::enter` keeps the session alive for longer than any stack.
-        unsafe { &*self.context.session.get().cast::<RefCell<Session>>() }.borrow_mut()
+    pub fn run_state(&self) -> RefMut<'a, RunState<'a>> {
+        // SAFETY: `Vm::enter` keeps the run_state alive for longer than any stack.
+        unsafe { &*self.context.run_state.get().cast::<RefCell<RunState>>() }.borrow_mut()
     }
 
     #[inline]

@@ -39,7 +39,8 @@ impl Delegate {
     pub fn on_read_reply(&mut self, id: TxnId, shard: ShardId, verdict: Verdict, cx: &mut Context) {
         let Some(Attempt { job, replies, .. }) = self.attempt_mut(id, cx) else { return };
         // A saved answer never changes, so a read may tell it. Anything else about a token is final only once logged.
-        let is_saved = matches!(&verdict, Verdict::Overruled(answer) if **answer != Answer::TokenExpired);
+        let is_saved =
+            matches!(&verdict, Verdict::DecidedByToken(answer) if **answer != Answer::TokenExpired);
         let is_unknown_token = job.parts[0].1.token.is_some() && !is_saved;
         let (answer, weight) = if job.is_read() {
             (Answer::of(&[verdict]), 1)

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Answer, Map, Part, ShardId, Verdict, Walked};
+use skein_data::{Answer, Map, Part, ShardId, Verdict, WalkResult};
 use smallvec::{SmallVec, smallvec};
 
 use self::hot_keys::{HotKeys, Use};
@@ -245,7 +245,8 @@ impl Delegate {
             None => return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new())))),
             Some((_, part)) => {
                 if let Some(walk) = part.walk().cloned() {
-                    job.asker = Asker::Walker(Box::new(Walker { ticket, walk, walked: Walked::default() }))
+                    job.asker =
+                        Asker::Walker(Box::new(Walker { ticket, walk, walked: WalkResult::default() }))
                 }
             }
         }

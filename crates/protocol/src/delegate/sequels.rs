@@ -1,12 +1,12 @@
 //! Requests that take more than one transaction or read.
 //!
-//! An attempt that is postponed has changed nothing, and is made again once its hitch is removed. A walk goes on leg
+//! An attempt that is postponed has changed nothing, and is made again once its retry reason is removed. A walk goes on leg
 //! after leg, and reads the keys that a leg has found due. The client hears only of the end.
 
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Answer, Due, Hitch, Output, Part, Transaction, Walk, Walked};
+use skein_data::{Answer, Due, Output, Part, RetryReason, Transaction, Walk, WalkResult};
 
 use super::{Delegate, Job};
 use crate::context::Context;
@@ -29,7 +29,7 @@ pub(super) struct Walker {
     pub ticket: Ticket,
     pub walk: Walk,
     /// What the earlier legs have found.
-    pub walked: Walked,
+    pub walked: WalkResult,
 }
 
 impl Job {
@@ -77,7 +77,7 @@ impl Delegate {
     #[inline]
     pub(super) fn conclude(&mut self, job: Job, answer: Answer, cx: &mut Context) {
         match (answer, &job.asker) {
-            (Answer::Postponed(hitch), _) => self.remove_hitch(job, *hitch, cx),
+            (Answer::Postponed(retry_reason), _) => self.prepare_retry(job, *retry_reason, cx),
             (Answer::Committed(outputs), Asker::Walker(_)) => self.walk_on(job, outputs, cx),
             // So many of the due keys have been renewed that reading them is too expensive.
             (_, Asker::Walker(_)) => self.reply(job, Err(Refusal::Blocked), cx),
@@ -90,13 +90,13 @@ impl Delegate {
     }
 
     #[cold]
-    fn remove_hitch(&mut self, mut job: Job, hitch: Hitch, cx: &mut Context) {
-        match hitch {
-            Hitch::Due(due) => {
+    fn prepare_retry(&mut self, mut job: Job, retry_reason: RetryReason, cx: &mut Context) {
+        match retry_reason {
+            RetryReason::Due(due) => {
                 cx.mark(Mark::PostponedForExpiry);
                 self.expire(due, Asker::Postponed(Box::new(job)), cx);
             }
-            Hitch::Guesses(guesses) => {
+            RetryReason::Guesses(guesses) => {
                 cx.mark(Mark::GuessedAgain);
                 for (_, share) in &mut job.parts {
                     let mut part = Part::clone(share);
@@ -105,9 +105,11 @@ impl Delegate {
                 }
                 self.resume(job);
             }
-            Hitch::Rations(rations) => {
-                for ((_, part), ration_bytes) in job.parts.iter_mut().zip(rations) {
-                    *part = Arc::new(Part { ration_bytes: Some(ration_bytes), ..Part::clone(part) }.into());
+            RetryReason::OutputQuotas(quotas) => {
+                for ((_, part), output_quota_bytes) in job.parts.iter_mut().zip(quotas) {
+                    *part = Arc::new(
+                        Part { output_quota_bytes: Some(output_quota_bytes), ..Part::clone(part) }.into(),
+                    );
                 }
                 self.resume(job);
             }

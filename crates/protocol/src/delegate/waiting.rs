@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::multicast::Directory;
 use crate::time::RecentCount;
 
-/// A queue is overloaded at this many times what it can serve by the deadline. Its rate swings as its window does, and a
+/// A queue is overloaded at this many times what it can serve by the deadline. Its rate escrow bounds as its window does, and a
 /// fixed crowd that is served newest first starves its oldest.
 const OVERLOAD_FACTOR: u64 = 2;
 

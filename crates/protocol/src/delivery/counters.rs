@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Record, Swing};
+use skein_data::{EscrowBounds, Record};
 
 /// A set of adds to a counter that can only grow, and that knows whether it is settled.
 pub(super) struct Escrow {
@@ -34,18 +34,18 @@ impl Escrow {
     }
 
     /// Takes in one more transaction's adds and tests, and returns whether the set is still settled.
-    pub fn admit(&mut self, swing: &Swing) -> bool {
+    pub fn admit(&mut self, bounds: &EscrowBounds) -> bool {
         let Some(value) = self.value else { return true };
-        (self.low, self.high) = (self.low + swing.down, self.high + swing.up);
+        (self.low, self.high) = (self.low + bounds.down, self.high + bounds.up);
         if planted(Bug::CounterOwnConditionsOnly) {
             (self.least, self.most) = (i64::MIN.into(), i64::MAX.into());
         }
         // A test sees the counter as it was before its own transaction's adds.
-        for &threshold in &swing.thresholds {
+        for &threshold in &bounds.thresholds {
             if threshold <= value {
-                self.least = self.least.max(threshold + swing.down);
+                self.least = self.least.max(threshold + bounds.down);
             } else {
-                self.most = self.most.min(threshold - 1 + swing.up);
+                self.most = self.most.min(threshold - 1 + bounds.up);
             }
         }
         self.least <= self.low && self.high <= self.most
@@ -58,25 +58,25 @@ impl Escrow {
 pub(super) struct Reach {
     down: i128,
     up: i128,
-    /// Each with the number of swings that have it.
+    /// Each with the number of escrow bounds that have it.
     thresholds: BTreeMap<i128, u32>,
 }
 
 impl Reach {
-    pub fn add(&mut self, swing: &Swing) {
-        self.down += swing.down;
-        self.up += swing.up;
-        for &threshold in &swing.thresholds {
+    pub fn add(&mut self, bounds: &EscrowBounds) {
+        self.down += bounds.down;
+        self.up += bounds.up;
+        for &threshold in &bounds.thresholds {
             *self.thresholds.entry(threshold).or_default() += 1;
         }
     }
 
-    pub fn remove(&mut self, swing: &Swing) {
-        self.down -= swing.down;
-        self.up -= swing.up;
-        for &threshold in &swing.thresholds {
+    pub fn remove(&mut self, bounds: &EscrowBounds) {
+        self.down -= bounds.down;
+        self.up -= bounds.up;
+        for &threshold in &bounds.thresholds {
             let Entry::Occupied(mut count) = self.thresholds.entry(threshold) else {
-                panic!("the swing was added")
+                panic!("the bounds was added")
             };
             *count.get_mut() -= 1;
             if *count.get() == 0 {
@@ -116,7 +116,7 @@ mod tests {
         };
         let mut escrow = Escrow::new(Some(&record));
         all.iter().all(|&(add, threshold)| {
-            escrow.admit(&Swing {
+            escrow.admit(&EscrowBounds {
                 down: add.min(0),
                 up: add.max(0),
                 thresholds: threshold.into_iter().collect(),

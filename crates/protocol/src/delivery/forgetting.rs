@@ -34,7 +34,7 @@ pub(super) struct Forgetting {
     /// The transactions that have ended since the last sweep, each by its [weight](crate::Decision::weight).
     pub ends: u64,
     due_us: u64,
-    /// Whether the timetable had entries when it was last searched.
+    /// Whether the expiry index had entries when it was last searched.
     pub has_deadlines: bool,
 }
 

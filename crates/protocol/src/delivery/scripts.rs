@@ -164,7 +164,7 @@ impl Scheduler {
         let (view, predictor) = (self.overlay.over(store), predicts.then_some(&*self));
         let source = Cached { view, predictor, slots, shard, time, has_missed: false.into() };
         let Rerun { steps, work_bytes } = run_scripts(program, &source, env.cx.wall_us, allowance);
-        let parts = steps.map(|steps| Transaction { steps, token: program.token.clone() }.cut(&slots));
+        let parts = steps.map(|steps| Transaction { steps, token: program.token.clone() }.split(&slots));
         // Nobody has fetched the keys that the earlier run did not use, and the leader must not wait for its disk.
         let is_cached = |part: &Part| part.lookups().all(|(_, key)| source.lookup(key).is_some());
         let mut own = parts.iter().flatten().filter(|(owner, _)| *owner == shard);

@@ -4,7 +4,7 @@ mod wiring;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use skein_data::{Due, Output, ShardId, Verdict, View, Walked};
+use skein_data::{Due, Output, ShardId, Verdict, View, WalkResult};
 
 use crate::context::Context;
 use crate::delegate::Delegate;
@@ -156,13 +156,13 @@ impl Replica {
         }
     }
 
-    /// An [`Effect::FindDue`] has found these. `has_deadlines` is false only if the timetable is empty.
+    /// An [`Effect::FindDue`] has found these. `has_deadlines` is false only if the expiry index is empty.
     pub fn handle_due(&mut self, due: Vec<Due>, has_deadlines: bool) {
         self.reaper.on_found(due, has_deadlines);
     }
 
     /// An [`Effect::Walk`] has found this.
-    pub fn handle_walked(&mut self, id: TxnId, walked: Walked) {
+    pub fn handle_walked(&mut self, id: TxnId, walked: WalkResult) {
         let verdict = Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]);
         self.cx.send(id.delegate, Message::ReadReply(id, verdict));
     }

@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Blob, Due, Hash, Key, Kind, Record, SLOTS, Space, Version, slot_of};
+use skein_data::{Blob, Due, Hash, Key, Record, SLOTS, Space, ValueType, Version, slot_of};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Error;
@@ -131,7 +131,7 @@ pub(super) fn decode_record(bytes: &[u8], folder: &Path) -> Result<Option<Record
 }
 
 /// The type of an ordinary key's encoded record.
-pub(super) fn kind(bytes: &[u8], folder: &Path) -> Result<Kind, Error> {
+pub(super) fn kind(bytes: &[u8], folder: &Path) -> Result<ValueType, Error> {
     /// The first variants of [`skein_data::Value`], without their contents.
     #[derive(Deserialize)]
     enum Tag {
@@ -140,8 +140,8 @@ pub(super) fn kind(bytes: &[u8], folder: &Path) -> Result<Kind, Error> {
         Hash,
     }
     match postcard::from_bytes::<(Option<u64>, Version, Tag)>(bytes) {
-        Ok((.., Tag::String)) => Ok(Kind::String),
-        Ok((.., Tag::Hash)) => Ok(Kind::Hash),
+        Ok((.., Tag::String)) => Ok(ValueType::String),
+        Ok((.., Tag::Hash)) => Ok(ValueType::Hash),
         _ => Err(Error::corrupt(folder, "a record makes no sense")),
     }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use skein_data::{CURSOR_BITS_IN_SLOT, Due, Space, Walk, Walked};
+use skein_data::{CURSOR_BITS_IN_SLOT, Due, Space, Walk, WalkResult};
 
 use super::Reader;
 use super::encoding::{self, SortPrefix, TOMBSTONE};
@@ -28,10 +28,10 @@ const MAX_DUE_BYTES: usize = 1 << 20;
 impl Reader {
     /// The next leg of a walk over the keys, which stops at the cursor `end` or before. It sees every
     /// [`write`](super::Writer::write) that has returned, and reports keys whose deadlines are not after `now_ms` as due.
-    pub fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Result<Walked, Error> {
+    pub fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Result<WalkResult, Error> {
         let rows =
             walk.names_wanted.map_or(MAX_ROWS, |wanted| (wanted as usize).clamp(FEWEST_ROWS, MAX_ROWS));
-        let (mut walked, mut name_bytes, mut due_bytes) = (Walked::default(), 0, 0);
+        let (mut walked, mut name_bytes, mut due_bytes) = (WalkResult::default(), 0, 0);
         let span = [walk.cursor.min(end), end].map(|cursor| SortPrefix(cursor * GRAIN));
         let next = self.scan_batch(Space::Data, span, rows, |name, value| {
             if encoding::deadline_ms(value) <= now_ms {
@@ -46,7 +46,7 @@ impl Reader {
             }
             Ok(name_bytes < MAX_NAME_BYTES)
         })?;
-        Ok(Walked { next: next.0 / GRAIN, ..walked })
+        Ok(WalkResult { next: next.0 / GRAIN, ..walked })
     }
 
     /// The first `most` entries of the expiry index, as far as their deadlines are not after `now_ms`. Only one thread

@@ -48,14 +48,14 @@ impl Attack {
         let template = templates[rng.usize(..templates.len())];
         let shape = match rng.u8(..4) {
             _ if template.contains("WATCH") || template.contains("EXEC") => Shape::Pipeline,
-            roll if CONDITIONS.contains(&template) || (roll < 2 && COMMANDS.contains(&template)) => {
+            hash if CONDITIONS.contains(&template) || (hash < 2 && COMMANDS.contains(&template)) => {
                 Shape::Blocks {
                     repeats: [1, 7, 30, MAX_STEPS, MAX_STEPS][rng.usize(..5)],
                     is_async: rng.bool(),
                     has_token: rng.u8(..4) == 0,
                 }
             }
-            roll if roll % 2 == 0 => Shape::Pipeline,
+            hash if hash % 2 == 0 => Shape::Pipeline,
             _ => Shape::Async,
         };
         let flood = Flood {

@@ -42,7 +42,7 @@ const ERROR_WORDS: usize = 12;
 
 /// The things that a round can do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Tactic {
+pub enum AttackKind {
     /// Floods of large or repeated commands.
     Floods,
     /// Short commands with long replies.
@@ -59,10 +59,10 @@ pub struct Fuzz {
     /// Round *n* has this seed plus *n*, and its commands depend on nothing else.
     pub seed: u64,
     /// If set, every round does only this.
-    pub only: Option<Tactic>,
+    pub only: Option<AttackKind>,
     /// The most that a node may ever have resident.
     pub memory_limit_bytes: u64,
-    /// The longest that a bystander may wait. `None` judges nothing that depends on the machine's speed.
+    /// The longest that a bystander may wait. `None` checkers nothing that depends on the machine's speed.
     pub longest_wait: Option<Duration>,
 }
 
@@ -139,7 +139,7 @@ impl Fuzz {
                 let is_complete = |status: &ClusterStatus| status.nodes().all(|node| node.status.is_some());
                 let now = count_elections(&cluster.wait_until(PATIENCE, is_complete)?);
                 report.elections = now - std::mem::replace(&mut elections, now);
-                self.judge_timing(&mut report);
+                self.check_timing(&mut report);
             }
             let goes_on = go_on(seed, &report) && is_alive;
             total.add(report);
@@ -155,19 +155,19 @@ impl Fuzz {
         if seed.is_multiple_of(ROUNDS_PER_FLUSH) {
             report.add(attack::flush(config));
         }
-        if self.only.is_none_or(|only| only == Tactic::Floods) {
+        if self.only.is_none_or(|only| only == AttackKind::Floods) {
             report.add(floods(cluster, seed, bystanders));
         }
-        if self.only.map_or(!seed.is_multiple_of(2), |only| only == Tactic::Scripts) {
+        if self.only.map_or(!seed.is_multiple_of(2), |only| only == AttackKind::Scripts) {
             report.add(scripts::run(config, &mut Rng::with_seed(seed).fork()));
         }
         let rng = &mut Rng::with_seed(!seed);
-        let second = [Tactic::Replies, Tactic::Races][rng.usize(..2)];
+        let second = [AttackKind::Replies, AttackKind::Races][rng.usize(..2)];
         let result = match self.only.unwrap_or(second) {
-            Tactic::Floods | Tactic::Scripts => return report,
-            Tactic::Replies => Ok(Attack::draw_for_replies(config, rng.fork()).run()),
-            Tactic::Races if rng.u8(..10) == 0 => tokens::run(config, rng),
-            Tactic::Races => {
+            AttackKind::Floods | AttackKind::Scripts => return report,
+            AttackKind::Replies => Ok(Attack::draw_for_replies(config, rng.fork()).run()),
+            AttackKind::Races if rng.u8(..10) == 0 => tokens::run(config, rng),
+            AttackKind::Races => {
                 let race = Race::draw(config, rng);
                 report.attacks.push(format!("{race:?}"));
                 race.run(rng)
@@ -203,7 +203,7 @@ impl Fuzz {
         report.violations.len() == before
     }
 
-    fn judge_timing(&self, report: &mut FuzzReport) {
+    fn check_timing(&self, report: &mut FuzzReport) {
         let Some(longest_wait) = self.longest_wait else { return };
         let during = report.attacks.join("; ");
         if report.elections > 0 {

@@ -2,7 +2,7 @@
 
 use skein_cluster::{Fault, NodeId};
 
-use super::{Harm, Nemesis};
+use super::{FaultKind, Nemesis};
 use crate::{Error, disk};
 
 /// A shard's one bad disk.
@@ -10,7 +10,7 @@ use crate::{Error, disk};
 pub(super) enum BadDisk {
     /// Wiped or old. It is good again once the replica has recovered.
     Behind(NodeId),
-    /// Damage can lie unread, and strike at any later time. So it counts as bad until we wipe it.
+    /// Damage can lie unread, and inject_random at any later time. So it counts as bad until we wipe it.
     Damaged(NodeId),
 }
 
@@ -19,21 +19,21 @@ impl Nemesis<'_> {
     pub fn wipe_damaged_disks(&mut self) -> Result<(), Error> {
         for bad_disk in self.bad_disks.clone() {
             if let Some(BadDisk::Damaged(place)) = bad_disk {
-                self.injure(place, Harm::Wipe, "to end its damage")?;
+                self.inject(place, FaultKind::Wipe, "to end its damage")?;
             }
         }
-        self.calm()
+        self.heal_all()
     }
 
-    /// Does a killed node's disk its harm, or else perhaps keeps a copy for later.
-    pub(super) fn treat_disk(&mut self, place: NodeId, harm: Harm) -> Result<String, Error> {
+    /// Does a killed node's disk its fault, or else perhaps keeps a copy for later.
+    pub(super) fn treat_disk(&mut self, place: NodeId, kind: FaultKind) -> Result<String, Error> {
         let id = &self.id(place);
         let (data, old) = (self.cluster.data_dir(id), self.old_disks.join(id));
         let bad_disk = &mut self.bad_disks[usize::from(place.shard)];
-        match harm {
-            Harm::Wipe => self.cluster.fault(Fault::Wipe, id)?,
-            Harm::OldDisk => disk::copy(&old, &data)?,
-            Harm::Corrupt => {
+        match kind {
+            FaultKind::Wipe => self.cluster.fault(Fault::Wipe, id)?,
+            FaultKind::OldDisk => disk::copy(&old, &data)?,
+            FaultKind::Corrupt => {
                 let Some(file) = self.rng.choice(disk::files(&data)?) else { return Ok(String::new()) };
                 *bad_disk = Some(BadDisk::Damaged(place));
                 let offset = disk::flip_bit(&file, &mut self.rng)?;

@@ -1,16 +1,16 @@
-//! Hurts nodes at random, and mends each a little later.
+//! Hurts nodes at random, and heals each a little later.
 //!
-//! Any number of nodes may be down, paused or cut off at once, and the next blow does not wait for a node to
+//! Any number of nodes may be down, paused or cut off at once, and the next fault does not wait for a node to
 //! get over the last. The one limit is that each shard has at most one bad disk, so that it must heal by itself. The
 //! [scenarios](crate::scenario) go beyond that.
 //!
-//! This file picks and strikes the blows. [`disks`] has those that harm data, [`mending`] ends them all, and [`upkeep`] is
+//! This file picks and strikes the faults. [`disks`] has those that fault data, [`healing`] ends them all, and [`maintenance`] is
 //! what an operator does meanwhile.
 
 mod disks;
-mod injury;
-mod mending;
-mod upkeep;
+mod fault_log;
+mod healing;
+mod maintenance;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -21,30 +21,30 @@ use fastrand::Rng;
 use skein_cluster::{ClusterStatus, Fault, LocalCluster, NodeId};
 
 use self::disks::BadDisk;
-pub use self::injury::{Harm, Injury};
-pub use self::upkeep::MAX_REPLACEMENTS;
-use self::upkeep::Upkeep;
-use crate::record::Clock;
+pub use self::fault_log::{FaultKind, InjectedFault};
+pub use self::maintenance::MAX_REPLACEMENTS;
+use self::maintenance::Maintenance;
+use crate::history::Clock;
 use crate::{Error, Violation};
 
-/// The mean time between two blows to one shard.
+/// The mean time between two faults to one shard.
 const MEAN_GAP_US: u64 = 2_000_000;
-const INJURY_US: std::ops::Range<u64> = 50_000..2_000_000;
+const FAULT_DURATION_US: std::ops::Range<u64> = 50_000..2_000_000;
 const STATUS_PATIENCE: Duration = Duration::from_millis(100);
 
 pub struct Nemesis<'a> {
     /// With every successor so far.
     pub cluster: Arc<LocalCluster>,
-    upkeep: Upkeep,
+    maintenance: Maintenance,
     clock: &'a Clock,
     rng: Rng,
     old_disks: PathBuf,
-    next_blow_us: u64,
+    next_fault_us: u64,
     /// For each shard.
     bad_disks: Vec<Option<BadDisk>>,
-    /// The nodes that are hurt now, with their positions in `injuries`.
-    hurt: Vec<(NodeId, usize)>,
-    pub injuries: Vec<Injury>,
+    /// The nodes that are hurt now, with their positions in `faults`.
+    faulty: Vec<(NodeId, usize)>,
+    pub fault_log: Vec<InjectedFault>,
     /// Nodes that stopped with no reason to.
     pub crashes: Vec<Violation>,
 }
@@ -52,92 +52,92 @@ pub struct Nemesis<'a> {
 impl<'a> Nemesis<'a> {
     pub fn new(cluster: &LocalCluster, clock: &'a Clock, rng: Rng, old_disks: PathBuf) -> Self {
         let bad_disks = vec![None; cluster.config().shards.len()];
-        let (hurt, injuries, crashes) = Default::default();
+        let (faulty, fault_log, crashes) = Default::default();
         Self {
             cluster: Arc::new(cluster.clone()),
-            upkeep: Upkeep::new(&rng),
+            maintenance: Maintenance::new(&rng),
             clock,
             rng,
             old_disks,
-            next_blow_us: MEAN_GAP_US / 2,
+            next_fault_us: MEAN_GAP_US / 2,
             bad_disks,
-            hurt,
-            injuries,
+            faulty,
+            fault_log,
             crashes,
         }
     }
 
     /// Does whatever is due.
-    pub fn storm(&mut self) -> Result<(), Error> {
-        self.mend_until(self.clock.now_us())?;
+    pub fn tick(&mut self) -> Result<(), Error> {
+        self.heal_until(self.clock.now_us())?;
         self.keep_up()?;
-        if self.clock.now_us() >= self.next_blow_us {
-            self.strike()?;
-            self.next_blow_us =
+        if self.clock.now_us() >= self.next_fault_us {
+            self.inject_random()?;
+            self.next_fault_us =
                 self.clock.now_us() + self.rng.u64(..2 * MEAN_GAP_US) / self.bad_disks.len() as u64;
         }
         Ok(())
     }
 
-    /// Kills every leader, to stay down until the next [`calm`](Self::calm).
+    /// Kills every leader, to stay down until the next [`heal_all`](Self::heal_all).
     pub fn depose_leaders(&mut self, status: &ClusterStatus) -> Result<(), Error> {
         for (place, node) in self.cluster.clone().config().nodes() {
             if status.leader(place.shard).is_some_and(|leader| leader.id == node.id) {
-                self.injure(place, Harm::Kill, "leader")?;
+                self.inject(place, FaultKind::Kill, "leader")?;
             }
         }
         Ok(())
     }
 
-    fn strike(&mut self) -> Result<(), Error> {
+    fn inject_random(&mut self) -> Result<(), Error> {
         if self.rng.u8(..40) == 0 {
             return self.blackout();
         }
         let status = self.cluster.remote().status(STATUS_PATIENCE)?;
         let shard = self.rng.u16(..status.shards.len() as u16);
         let leads = |id: &str| status.leader(shard).is_some_and(|leader| leader.id == id);
-        let well = self.cluster.config().nodes().filter(|(at, _)| at.shard == shard && !self.is_hurt(*at));
+        let well = self.cluster.config().nodes().filter(|(at, _)| at.shard == shard && !self.is_faulty(*at));
         let mut well: Vec<_> = well.collect();
         self.rng.shuffle(&mut well);
         if self.rng.bool() {
             well.sort_by_key(|(_, node)| leads(&node.id));
         }
         let Some((mut place, _)) = well.pop() else { return Ok(()) };
-        let mut harm = match self.rng.u8(..10) {
-            0..2 => Harm::Kill,
-            2..4 => Harm::Pause,
-            4..6 => Harm::Cut,
-            6..8 => Harm::OldDisk,
-            8 => Harm::Wipe,
-            _ => Harm::Corrupt,
+        let mut kind = match self.rng.u8(..10) {
+            0..2 => FaultKind::Kill,
+            2..4 => FaultKind::Pause,
+            4..6 => FaultKind::Cut,
+            6..8 => FaultKind::OldDisk,
+            8 => FaultKind::Wipe,
+            _ => FaultKind::Corrupt,
         };
-        if matches!(harm, Harm::Wipe | Harm::OldDisk | Harm::Corrupt) {
+        if matches!(kind, FaultKind::Wipe | FaultKind::OldDisk | FaultKind::Corrupt) {
             match self.bad_disks[usize::from(shard)] {
-                Some(BadDisk::Damaged(bad)) if !self.is_hurt(bad) => (place, harm) = (bad, Harm::Wipe),
+                Some(BadDisk::Damaged(bad)) if !self.is_faulty(bad) => (place, kind) = (bad, FaultKind::Wipe),
                 Some(BadDisk::Behind(bad)) if bad == place || status.node(bad).is_active() => {}
                 None if self.cluster.config().replicas() > 1 => {}
-                _ => harm = Harm::Kill,
+                _ => kind = FaultKind::Kill,
             }
         }
-        if harm == Harm::OldDisk && !self.old_disks.join(self.id(place)).exists() {
-            harm = Harm::Kill;
+        if kind == FaultKind::OldDisk && !self.old_disks.join(self.id(place)).exists() {
+            kind = FaultKind::Kill;
         }
-        self.injure(place, harm, if leads(&self.id(place)) { "leader" } else { "follower" })
+        self.inject(place, kind, if leads(&self.id(place)) { "leader" } else { "follower" })
     }
 
-    fn injure(&mut self, place: NodeId, harm: Harm, role: &str) -> Result<(), Error> {
+    fn inject(&mut self, place: NodeId, kind: FaultKind, role: &str) -> Result<(), Error> {
         let (id, from_us) = (self.id(place), self.clock.now_us());
-        let fault = match harm {
-            Harm::Pause => Fault::Pause,
-            Harm::Cut => Fault::Cut,
-            Harm::Stop => Fault::Stop,
+        let fault = match kind {
+            FaultKind::Pause => Fault::Pause,
+            FaultKind::Cut => Fault::Cut,
+            FaultKind::Stop => Fault::Stop,
             _ => Fault::Kill,
         };
         if self.apply(fault, place)? {
-            let damage = if fault == Fault::Kill { self.treat_disk(place, harm)? } else { String::new() };
+            let damage = if fault == Fault::Kill { self.treat_disk(place, kind)? } else { String::new() };
             self.note(
                 place,
-                Injury { node: id, harm, detail: format!("{role}{damage}"), from_us, until_us: 0 },
+                InjectedFault { node: id, kind, detail: format!("{role}{damage}"), from_us, until_us: 0 },
             );
         }
         Ok(())
@@ -152,19 +152,20 @@ impl<'a> Nemesis<'a> {
                 .map(|(_, node)| scope.spawn(|| cluster.fault(Fault::Kill, &node.id)));
             kills.collect::<Vec<_>>().into_iter().try_for_each(|kill| crate::joined(kill.join()))
         })?;
-        for (_, injury) in self.hurt.drain(..) {
-            self.injuries[injury].until_us = from_us;
+        for (_, injected) in self.faulty.drain(..) {
+            self.fault_log[injected].until_us = from_us;
         }
         for (place, node) in cluster.config().nodes() {
             let (node, detail) = (node.id.clone(), String::new());
-            self.note(place, Injury { node, harm: Harm::Blackout, detail, from_us, until_us: 0 });
+            self.note(place, InjectedFault { node, kind: FaultKind::Blackout, detail, from_us, until_us: 0 });
         }
         Ok(())
     }
 
-    fn note(&mut self, place: NodeId, injury: Injury) {
-        self.hurt.push((place, self.injuries.len()));
-        self.injuries.push(Injury { until_us: injury.from_us + self.rng.u64(INJURY_US), ..injury });
+    fn note(&mut self, place: NodeId, injected: InjectedFault) {
+        self.faulty.push((place, self.fault_log.len()));
+        self.fault_log
+            .push(InjectedFault { until_us: injected.from_us + self.rng.u64(FAULT_DURATION_US), ..injected });
     }
 
     /// Returns false if the node has stopped by itself, which is for [`revive`](Self::revive) to judge.
@@ -176,8 +177,8 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    fn is_hurt(&self, place: NodeId) -> bool {
-        self.hurt.iter().any(|(hurt, _)| *hurt == place)
+    fn is_faulty(&self, place: NodeId) -> bool {
+        self.faulty.iter().any(|(faulty, _)| *faulty == place)
     }
 
     fn id(&self, place: NodeId) -> String {

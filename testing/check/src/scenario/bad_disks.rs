@@ -1,6 +1,6 @@
 //! Several of a shard's disks go bad at once, up to all of them, in ways that a node can detect.
 //!
-//! The shard may then be unavailable, and must never be wrong. It is mended as an operator would, one node at a time, by
+//! The shard may then be unavailable, and must never be wrong. It is healed as an operator would, one node at a time, by
 //! putting back real folders and quarantined copies. After that it must serve, with every commit.
 
 use std::fs;
@@ -10,7 +10,7 @@ use skein_cluster::Fault;
 
 use super::Scenarios;
 use crate::round::Halt;
-use crate::{Harm, disk};
+use crate::{FaultKind, disk};
 
 /// What a node logs, and what it keeps in its folder. The manual names them too.
 const CAUGHT_UP: &str = "caught up with its peers";
@@ -50,7 +50,7 @@ impl Scenarios<'_> {
         // A shard that trusted the disks that are left would then lose commits.
         let laggards = &spared[..if self.rng.bool() { spared.len().min(minority) } else { 0 }];
         self.fault_all(Fault::Cut, laggards)?;
-        laggards.iter().for_each(|id| self.note(id, Harm::Cut, "before its peers lose their disks"));
+        laggards.iter().for_each(|id| self.note(id, FaultKind::Cut, "before its peers lose their disks"));
         self.wait_until_serving(laggards, "a minority was cut off")?;
         self.pause(100..=500)?;
 
@@ -58,35 +58,35 @@ impl Scenarios<'_> {
         let mut disks = Vec::new();
         for id in &victims {
             let wiped = disks.iter().filter(|disk: &&BadDisk| matches!(disk.cause, Cause::Wiped)).count();
-            disks.push(self.spoil(id, wiped < minority)?);
+            disks.push(self.damage(id, wiped < minority)?);
         }
         self.fault_all(Fault::Restart, &victims)?;
         self.fault_all(Fault::Heal, laggards)?;
-        laggards.iter().for_each(|id| self.note_mended(id));
+        laggards.iter().for_each(|id| self.note_healed(id));
         self.pause(1_000..=2_000)?;
         let lost = self.status()?.nodes.iter().filter(|node| node.has_lost_disk()).count();
         self.log.lost_majorities += usize::from(lost > minority);
 
         self.rng.shuffle(&mut disks);
         for disk in &disks {
-            self.mend(disk)?;
-            self.note_mended(&disk.id);
+            self.heal(disk)?;
+            self.note_healed(&disk.id);
             self.pause(0..=600)?;
         }
         self.wait_until_serving(&[], &format!("the disks of {} were mended", victims.join(", ")))
     }
 
-    fn spoil(&mut self, id: &str, may_wipe: bool) -> Result<BadDisk, Halt> {
-        let (data, aside) = (self.cluster.data_dir(id), self.attic.join(id));
+    fn damage(&mut self, id: &str, may_wipe: bool) -> Result<BadDisk, Halt> {
+        let (data, aside) = (self.cluster.data_dir(id), self.spare_dir.join(id));
         let cause = match self.rng.u8(..5) {
             0 if may_wipe => {
                 self.cluster.fault(Fault::Wipe, id)?;
-                self.note(id, Harm::Wipe, "among several");
+                self.note(id, FaultKind::Wipe, "among several");
                 Cause::Wiped
             }
             0..3 => {
                 disk::move_folder(&data, &aside)?;
-                self.note(id, Harm::MoveAside, "among several");
+                self.note(id, FaultKind::MoveAside, "among several");
                 Cause::MovedTo(aside)
             }
             kind => {
@@ -96,7 +96,11 @@ impl Scenarios<'_> {
                 if self.rng.bool() {
                     files = self.rng.choice(files).into_iter().collect();
                 }
-                self.note(id, Harm::Corrupt, &format!("among several, {} files of its {part}", files.len()));
+                self.note(
+                    id,
+                    FaultKind::Corrupt,
+                    &format!("among several, {} files of its {part}", files.len()),
+                );
                 let flips = files.iter().map(|file| Flip::new(&data, file, &mut self.rng));
                 Cause::Damaged(flips.collect::<Result<_, _>>()?)
             }
@@ -105,7 +109,7 @@ impl Scenarios<'_> {
     }
 
     /// Puts back what the node had, unless it has caught up without: then that would be an old disk.
-    fn mend(&mut self, BadDisk { id, cause, logged_bytes }: &BadDisk) -> Result<(), Halt> {
+    fn heal(&mut self, BadDisk { id, cause, logged_bytes }: &BadDisk) -> Result<(), Halt> {
         let data = self.cluster.data_dir(id);
         self.cluster.fault(Fault::Kill, id)?;
         while SWAP_UNDER_WAY.iter().any(|name| data.join(name).exists()) {

@@ -1,8 +1,8 @@
-//! Sequences of faults that random blows would hardly ever line up, or that go beyond one bad disk.
+//! Sequences of faults that random faults would hardly ever line up, or that go beyond one bad disk.
 //!
 //! Halfway through a round the nemesis rests, and each shard goes through these on a thread of its own while the clients
 //! carry on. A scenario begins and ends with a whole shard on sound disks. It fails by itself only if the shard stays
-//! down when it should serve; whether the answers were right is for the judges to say.
+//! down when it should serve; whether the answers were right is for the checkers to say.
 
 mod bad_disks;
 mod outage;
@@ -18,9 +18,9 @@ use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Fault, LocalCluster, NodeReport, ShardStatus};
 use skein_data::ShardId;
 
-use crate::record::Clock;
-use crate::round::{CALM_PATIENCE, Halt, TICK};
-use crate::{Harm, Injury};
+use crate::history::Clock;
+use crate::round::{Halt, LIVENESS_TIMEOUT, TICK};
+use crate::{FaultKind, InjectedFault};
 
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -31,7 +31,7 @@ pub struct Scenarios<'a> {
     pub clock: &'a Clock,
     pub rng: Rng,
     /// Where folders are put aside.
-    pub attic: PathBuf,
+    pub spare_dir: PathBuf,
     pub interrupted: &'a AtomicBool,
     pub log: ScenarioLog,
 }
@@ -39,7 +39,7 @@ pub struct Scenarios<'a> {
 /// What the scenarios did.
 #[derive(Default)]
 pub struct ScenarioLog {
-    pub injuries: Vec<Injury>,
+    pub fault_log: Vec<InjectedFault>,
     /// How often most of the shard's nodes said at once that they had lost their disks.
     pub lost_majorities: usize,
 }
@@ -75,15 +75,15 @@ impl Scenarios<'_> {
         })
     }
 
-    /// Records a harm that lasts until the next [`note_mended`](Self::note_mended) of that node.
-    fn note(&mut self, id: &str, harm: Harm, detail: &str) {
+    /// Records a fault that lasts until the next [`note_healed`](Self::note_healed) of that node.
+    fn note(&mut self, id: &str, kind: FaultKind, detail: &str) {
         let (node, detail, from_us) = (id.to_owned(), detail.to_owned(), self.clock.now_us());
-        self.log.injuries.push(Injury { node, harm, detail, from_us, until_us: from_us });
+        self.log.fault_log.push(InjectedFault { node, kind, detail, from_us, until_us: from_us });
     }
 
-    fn note_mended(&mut self, id: &str) {
-        if let Some(injury) = self.log.injuries.iter_mut().rfind(|injury| injury.node == id) {
-            injury.until_us = self.clock.now_us();
+    fn note_healed(&mut self, id: &str) {
+        if let Some(injected) = self.log.fault_log.iter_mut().rfind(|injected| injected.node == id) {
+            injected.until_us = self.clock.now_us();
         }
     }
 
@@ -113,12 +113,12 @@ impl Scenarios<'_> {
             if absent.is_none() && status.leader().is_some_and(|leader| self.commits(leader)) {
                 return Ok(());
             }
-            if started.elapsed() > CALM_PATIENCE {
+            if started.elapsed() > LIVENESS_TIMEOUT {
                 let problem =
                     absent.and_then(|node| Some(format!("{}: {}", node.id, node.problem.as_ref()?)));
                 let (shard, problem) = (self.shard, problem.unwrap_or_else(|| "it commits nothing".into()));
                 return Err(Halt::Stuck(format!(
-                    "waited {CALM_PATIENCE:?} for shard {shard} after {after}; {problem}"
+                    "waited {LIVENESS_TIMEOUT:?} for shard {shard} after {after}; {problem}"
                 )));
             }
             self.tick()?;

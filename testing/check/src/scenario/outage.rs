@@ -4,7 +4,7 @@ use skein_cluster::Fault;
 
 use super::Scenarios;
 use crate::round::Halt;
-use crate::{Harm, disk};
+use crate::{FaultKind, disk};
 
 /// The promise holds once a replica has been gone for this long.
 const OUTAGE_MS: u64 = 10_000;
@@ -18,9 +18,9 @@ impl Scenarios<'_> {
         let gone = others.split_off(others.len() - self.rng.usize(1..=others.len() / 2));
         // This copy knows nothing of the outage.
         let aged = others[0].clone();
-        let (data, old) = (self.cluster.data_dir(&aged), self.attic.join(&aged));
+        let (data, old) = (self.cluster.data_dir(&aged), self.spare_dir.join(&aged));
         self.cluster.fault(Fault::Kill, &aged)?;
-        self.note(&aged, Harm::Kill, "to copy its disk");
+        self.note(&aged, FaultKind::Kill, "to copy its disk");
         disk::copy(&data, &old)?;
         self.restart(&aged)?;
         self.wait_until_serving(&[], "a restart")?;
@@ -28,7 +28,7 @@ impl Scenarios<'_> {
         let ways = [(Fault::Kill, Fault::Restart), (Fault::Pause, Fault::Resume), (Fault::Cut, Fault::Heal)];
         let (fault, remedy) = ways[self.rng.usize(..ways.len())];
         self.fault_all(fault, &gone)?;
-        gone.iter().for_each(|id| self.note(id, Harm::Outage, &format!("by a {fault:?}")));
+        gone.iter().for_each(|id| self.note(id, FaultKind::Outage, &format!("by a {fault:?}")));
         self.pause(OUTAGE_MS..=OUTAGE_MS)?;
 
         for _ in 0..WAVES {
@@ -40,7 +40,7 @@ impl Scenarios<'_> {
             for id in crashed {
                 self.note(
                     id,
-                    if is_aged && *id == aged { Harm::OldDisk } else { Harm::Kill },
+                    if is_aged && *id == aged { FaultKind::OldDisk } else { FaultKind::Kill },
                     "during an outage",
                 );
             }
@@ -58,12 +58,12 @@ impl Scenarios<'_> {
         }
 
         self.fault_all(remedy, &gone)?;
-        gone.iter().for_each(|id| self.note_mended(id));
+        gone.iter().for_each(|id| self.note_healed(id));
         self.wait_until_serving(&[], "the end of an outage")
     }
 
     fn restart(&mut self, id: &str) -> Result<(), Halt> {
-        self.note_mended(id);
+        self.note_healed(id);
         Ok(self.cluster.fault(Fault::Restart, id)?)
     }
 }

@@ -45,7 +45,7 @@ pub(crate) fn load(railway: &Railway, map: &ClusterMap, shards: &[ShardId], tell
         if all_pages == 0 { riders } else { format!("{riders}, {done} of {all} of archive") }
     };
     let load_shard = async |client: &Client, shard: ShardId| {
-        client.write(timetable(railway, shard)).await?;
+        client.write(expiry_index(railway, shard)).await?;
         let riders = railway.riders[usize::from(shard)].chunks(RIDERS_PER_BATCH);
         write_all(
             client,
@@ -104,7 +104,7 @@ async fn lag_blocks(client: &Client, shard: ShardId) -> Option<u64> {
 }
 
 /// A shard's fares, and the stock if it lives there.
-fn timetable(railway: &Railway, shard: ShardId) -> Command {
+fn expiry_index(railway: &Railway, shard: ShardId) -> Command {
     let fares = railway.trains_of(shard).fold(Command::new("MSET"), |command, train| {
         command.key(railway.keys.fare(railway.trains[train].tag)).integer(railway.fare(train, 0).into())
     });

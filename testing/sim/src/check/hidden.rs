@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::{Answer, Key, LifetimeOp, Op, Output, Step, Transaction};
+use skein_data::{Answer, ExpiryOp, Key, Op, Output, Step, Transaction};
 
 use super::history::Call;
 
@@ -28,9 +28,7 @@ impl Call {
             .iter()
             .filter(|step| outputs.contains(&(step.position, Output::Integer(1))));
         self.with_steps(
-            ended.flat_map(|step| {
-                [LifetimeOp::Persist.into(), Op::Delete].map(|op| (step.key.clone(), op, 1))
-            }),
+            ended.flat_map(|step| [ExpiryOp::Persist.into(), Op::Delete].map(|op| (step.key.clone(), op, 1))),
         )
     }
 

@@ -200,7 +200,7 @@ impl History {
             let (mut logged, mut own) = (proposed.part.unpack().steps.into_iter().peekable(), Vec::new());
             while let Some(step) = logged.next() {
                 // Run alone, a step of `MSETNX` would not know that another has found its key taken.
-                let is_idle = matches!(step.op, Op::Joint(_))
+                let is_idle = matches!(step.op, Op::Msetnx(_))
                     && logged
                         .peek()
                         .is_some_and(|next| next.op == Op::Expect(Expected::Output(Output::Integer(0))));

@@ -4,7 +4,7 @@
 //! request that deletes a key with a deadline.
 
 use skein_data::script::Expected;
-use skein_data::{Answer, Deadline, Key, LifetimeOp, Map, Op, Output, ShardId, SlotMap, Space};
+use skein_data::{Answer, Deadline, ExpiryOp, Key, Map, Op, Output, ShardId, SlotMap, Space};
 use skein_data::{Transaction, Version, Write};
 use skein_protocol::{Delivery, Ticket};
 
@@ -46,7 +46,7 @@ impl Lifetimes {
         let (true, Answer::Committed(outputs)) = (ran, Answer::of(verdicts)) else { return Ok(()) };
         let mut steps = delivery.proposed.part.unpack().steps.into_iter().peekable();
         while let Some(step) = steps.next() {
-            let (Op::Lifetime(op), key) = (step.op, step.key) else { continue };
+            let (Op::Expiry(op), key) = (step.op, step.key) else { continue };
             let has_worked = outputs.contains(&(step.position, Output::Integer(1)))
                 || steps
                     .peek()
@@ -54,15 +54,15 @@ impl Lifetimes {
             match (*op, ticket) {
                 _ if !has_worked => {}
                 (
-                    LifetimeOp::Set { deadline: Some(Deadline::In(lifetime_ms)), .. }
-                    | LifetimeOp::Limit(Deadline::In(lifetime_ms), _),
+                    ExpiryOp::Set { deadline: Some(Deadline::In(lifetime_ms)), .. }
+                    | ExpiryOp::Limit(Deadline::In(lifetime_ms), _),
                     Some(ticket),
                 ) => {
                     // A shard's time is in whole milliseconds.
                     let shortest_us = (lifetime_ms - 1) * 1_000;
                     self.earliest_end_us.insert(key, self.asked[ticket as usize].0 + shortest_us);
                 }
-                (LifetimeOp::Expire(_), _) => {
+                (ExpiryOp::Expire(_), _) => {
                     let early_us = self.earliest_end_us[&key].saturating_sub(true_us);
                     ensure!(
                         early_us == 0,

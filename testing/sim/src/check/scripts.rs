@@ -7,7 +7,9 @@
 use std::collections::BTreeSet;
 
 use skein_data::script::{Cause, Eval, ScriptFailure};
-use skein_data::{Answer, Blob, Condition, Deadline, Fault, HashOp, Key, LifetimeOp, MapStore, Only, Op};
+use skein_data::{
+    Answer, Blob, Condition, Deadline, ExpireIf, ExpiryOp, HashOp, Key, MapStore, Op, StepError,
+};
 use skein_data::{Output, Part, Record, Records, Rejection, Stamp, Step, TokenRecord, TokenUse, TokenWindow};
 use skein_data::{Transaction, Value, Verdict, Version, Write};
 use skein_lua::{Budget, Failure, Host, Invocation, Stop};
@@ -22,7 +24,7 @@ pub(super) fn writes(call: &Call, applied: Option<&[Step]>, state: &Records) -> 
     let is_told = |answer: &Answer| call.reply.as_ref().is_none_or(|reply| reply.as_ref() == Ok(answer));
     let token_alone = Part::from(Transaction { steps: Vec::new(), token: token.clone() });
     let (answer, after) = match skein_data::certify(&token_alone, TokenWindow::default(), state) {
-        Verdict::Overruled(answer) => return is_told(&answer).then(Vec::new),
+        Verdict::DecidedByToken(answer) => return is_told(&answer).then(Vec::new),
         Verdict::No(rejection) => (Answer::Rejected(rejection), state.clone()),
         _ => match steps.iter().find(|step| matches!(&step.op, Op::Eval(eval) if eval.source.is_none())) {
             Some(step) => return is_told(&failure(step.position, Cause::NoSuchScript)).then(Vec::new),
@@ -94,8 +96,8 @@ impl<'a> Model<'a> {
             (Rejection::Declined { position }, Some(call)) => {
                 failure(position, Cause::Rejected(Rejection::Declined { position: call }))
             }
-            (Rejection::Failed { position, fault }, Some(call)) => {
-                failure(position, Cause::Rejected(Rejection::Failed { position: call, fault }))
+            (Rejection::Failed { position, error }, Some(call)) => {
+                failure(position, Cause::Rejected(Rejection::Failed { position: call, error }))
             }
             (rejection, _) => Answer::Rejected(rejection),
         });
@@ -168,7 +170,7 @@ impl Host for Model<'_> {
                         fields.iter().map(|(name, value)| bulk(name) + &bulk(value)).collect();
                     format!("*{}\r\n{pairs}", 2 * fields.len())
                 }
-                (_, Err(Rejection::Failed { fault, .. })) => format!("-{}\r\n", message(fault)),
+                (_, Err(Rejection::Failed { error, .. })) => format!("-{}\r\n", message(error)),
                 other => panic!("a simulated script gets {other:?}"),
             },
         };
@@ -182,7 +184,7 @@ fn operation(words: &[&str]) -> Op {
     let number = |word: &str| word.parse::<i64>().expect("a simulated script sends sound numbers");
     let deadline = |word| Deadline::In(number(word) as u64);
     let set = |value: &str, condition, ms| {
-        LifetimeOp::Set { value: value.into(), condition, deadline: Some(deadline(ms)) }.into()
+        ExpiryOp::Set { value: value.into(), condition, deadline: Some(deadline(ms)) }.into()
     };
     match *words {
         ["GET", _] => Op::Get,
@@ -196,8 +198,8 @@ fn operation(words: &[&str]) -> Op {
         ["ADD", _, n] => Op::Add(number(n)),
         ["REQUIRE", _, "GE", bound] => Op::Require(Condition::AtLeast(number(bound))),
         ["REQUIRE", _, "LE", bound] => Op::Require(Condition::AtMost(number(bound))),
-        ["PTTL", _] => LifetimeOp::Left.into(),
-        ["PEXPIRE", _, ms] => LifetimeOp::Limit(deadline(ms), Only::default()).into(),
+        ["PTTL", _] => ExpiryOp::Left.into(),
+        ["PEXPIRE", _, ms] => ExpiryOp::Limit(deadline(ms), ExpireIf::default()).into(),
         ["HGET", _, field] => HashOp::Get(field.into()).into(),
         ["HSET", _, field, value] => HashOp::Set(field.into(), value.into()).into(),
         ["HINCRBY", _, field, n] => HashOp::Increment(field.into(), number(n)).into(),
@@ -214,12 +216,12 @@ fn bulk(value: &Blob) -> String {
 }
 
 /// In Redis's words.
-fn message(fault: Fault) -> &'static str {
-    match fault {
-        Fault::WrongType => "WRONGTYPE Operation against a key holding the wrong kind of value",
-        Fault::NotAnInteger => "ERR value is not an integer or out of range",
-        Fault::Overflow => "ERR increment or decrement would overflow",
-        Fault::FieldNotAnInteger => "ERR hash value is not an integer",
+fn message(error: StepError) -> &'static str {
+    match error {
+        StepError::WrongType => "WRONGTYPE Operation against a key holding the wrong kind of value",
+        StepError::NotAnInteger => "ERR value is not an integer or out of range",
+        StepError::Overflow => "ERR increment or decrement would overflow",
+        StepError::FieldNotAnInteger => "ERR hash value is not an integer",
         other => panic!("a simulated script meets {other:?}"),
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::Verdict::Overruled;
+use skein_data::Verdict::DecidedByToken;
 use skein_data::script::Cause;
 use skein_data::{Answer, Key, Map, Transaction};
 use skein_protocol::{Delivery, Effect, Ticket, TxnId};
@@ -44,7 +44,7 @@ impl Tokens {
                 if answer == Answer::TokenExpired && !self.committed_us.contains_key(&token.key) {
                     self.expired_unused.insert(*id);
                 } else if answer.is_final()
-                    && !decision.verdicts.iter().any(|one| matches!(one, Overruled(_)))
+                    && !decision.verdicts.iter().any(|one| matches!(one, DecidedByToken(_)))
                 {
                     self.committed_us.entry(token.key).or_insert(true_us);
                 }

@@ -4,7 +4,7 @@
 //! votes again has no logged verdict to go by.
 
 use skein_data::limits::MAX_COST_BYTES;
-use skein_data::{Budget, Fault, Part, Rejection, SlotMap, Stamp, TokenWindow, Transaction, View, Write};
+use skein_data::{Budget, Part, Rejection, SlotMap, Stamp, StepError, TokenWindow, Transaction, View, Write};
 use skein_protocol::{Delivery, NodeId, Settings};
 
 use super::{CheckResult, Invariant, Violation, ensure};
@@ -54,11 +54,14 @@ impl Verdicts {
         data: &impl View,
     ) -> Option<Vec<skein_data::Verdict>> {
         let parts =
-            (self.budget.limit_bytes < MAX_COST_BYTES).then(|| transaction.clone().cut(&self.slots))?;
+            (self.budget.limit_bytes < MAX_COST_BYTES).then(|| transaction.clone().split(&self.slots))?;
         let verdicts: Vec<_> =
             parts.iter().map(|(_, part)| self.certify(part, TokenWindow::default(), data)).collect();
         let is_too_expensive = |verdict: &_| {
-            matches!(verdict, skein_data::Verdict::No(Rejection::Failed { fault: Fault::TooExpensive, .. }))
+            matches!(
+                verdict,
+                skein_data::Verdict::No(Rejection::Failed { error: StepError::TooExpensive, .. })
+            )
         };
         verdicts.iter().any(is_too_expensive).then_some(verdicts)
     }

@@ -1,6 +1,6 @@
 //! What must come to hold of the real stores, once the faults have stopped.
 
-use skein_data::{MapStore, Records, SLOTS, Walk, Walked, cursor_at};
+use skein_data::{MapStore, Records, SLOTS, Walk, WalkResult, cursor_at};
 use skein_storage::{DataDir, Error, Reader};
 
 use crate::check::{CheckResult, Invariant, Violation};
@@ -33,7 +33,7 @@ fn find_flaw(reader: &Reader, dir: &DataDir, mut model: Records) -> Result<Optio
         }
     }
     let (whole, end, mut walked) =
-        (Walk { cursor: 0, names_wanted: Some(u32::MAX) }, cursor_at(SLOTS), Walked::default());
+        (Walk { cursor: 0, names_wanted: Some(u32::MAX) }, cursor_at(SLOTS), WalkResult::default());
     while walked.next < end {
         walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole }, end, 0)?);
     }

@@ -3,7 +3,7 @@
 use skein_data::{
     Answer, Blob, Condition, Key, Op, Output, ShardId, Step, Token, TokenUse, Transaction, Version,
 };
-use skein_data::{Cost, Deadline, HashOp, JointOp, LifetimeOp, Only, Walk};
+use skein_data::{Cost, Deadline, ExpireIf, ExpiryOp, HashOp, MsetnxOp, Walk};
 use skein_protocol::{NodeId, Settings};
 
 use super::config::{KEEP_TOKENS_LONG_MS, LOW_COST_LIMIT_BYTES};
@@ -275,10 +275,10 @@ impl Workload {
             format!("{};", world.checkers.history.calls.len())
         };
         let deadline = Deadline::In(lifetime_ms(world, rng));
-        let set = |condition| LifetimeOp::Set { value: value.into(), condition, deadline: Some(deadline) };
+        let set = |condition| ExpiryOp::Set { value: value.into(), condition, deadline: Some(deadline) };
         let op = match rng.up_to(7) {
-            0 => LifetimeOp::Persist,
-            1 | 2 => LifetimeOp::Limit(deadline, Only::default()),
+            0 => ExpiryOp::Persist,
+            1 | 2 => ExpiryOp::Limit(deadline, ExpireIf::default()),
             3 | 4 => set(Some(Condition::Absent)),
             _ => set(None),
         };
@@ -364,7 +364,7 @@ fn field_ops(number: usize, rng: &mut Rng) -> Vec<Op> {
     let field = Blob::from(vec![rng.pick(b"abcdefg"); FIELD_NAME_BYTES]);
     vec![match rng.up_to(19) {
         0 => Op::Delete,
-        1 => LifetimeOp::Limit(Deadline::In(20), Only::default()).into(),
+        1 => ExpiryOp::Limit(Deadline::In(20), ExpireIf::default()).into(),
         2..=4 => HashOp::Delete(field).into(),
         5..=6 => HashOp::Get(field).into(),
         7..=12 => HashOp::Increment(field, 1).into(),
@@ -379,7 +379,7 @@ fn jointly(mut steps: Vec<(Key, Op)>, number: usize, rng: &mut Rng) -> Vec<(Key,
     let pairs: Vec<_> = steps.iter().map(|(key, _)| (key.clone(), number.to_string().into())).collect();
     steps.truncate(rng.pick(&[0, 1]));
     steps.extend(pairs.iter().filter(|_| rng.percent(50)).map(|(key, _)| (key.clone(), Op::Delete)));
-    JointOp::steps(0, &pairs).chain(steps).collect()
+    MsetnxOp::steps(0, &pairs).chain(steps).collect()
 }
 
 pub(crate) fn transaction(steps: impl IntoIterator<Item = (Key, Op)>) -> Transaction {

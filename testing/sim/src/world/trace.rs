@@ -1,7 +1,7 @@
 //! Telling what happens, in words that a person can follow. It costs nothing unless it is turned on.
 
 use skein_data::script::Expected;
-use skein_data::{Answer, Condition, Deadline, LifetimeOp, Op, Output, Step, TokenUse, Transaction, Verdict};
+use skein_data::{Answer, Condition, Deadline, ExpiryOp, Op, Output, Step, TokenUse, Transaction, Verdict};
 use skein_protocol::{
     Append, Block, Delivery, Entry, Event, Evidence, GroupMessage, Index, Message, Promise, Standing,
 };
@@ -116,11 +116,11 @@ fn step(Step { key, op, .. }: &Step) -> String {
         Op::Expect(other) => format!("expect {other:?}"),
         Op::Return(reply) => format!("return {}", reply.escape_ascii()),
         Op::Fail(text) => format!("fail {}", text.escape_ascii()),
-        Op::Lifetime(op) => match &**op {
-            LifetimeOp::Set { value, condition: None, deadline: Some(Deadline::In(ms)) } => {
+        Op::Expiry(op) => match &**op {
+            ExpiryOp::Set { value, condition: None, deadline: Some(Deadline::In(ms)) } => {
                 format!("set {key:?} {} for {ms}", value.escape_ascii())
             }
-            LifetimeOp::Expire(_) => format!("expire {key:?}"),
+            ExpiryOp::Expire(_) => format!("expire {key:?}"),
             other => format!("{other:?} {key:?}"),
         },
         Op::Add(n) => format!("add {key:?} {n}"),
@@ -158,8 +158,8 @@ fn verdict(verdict: &Verdict) -> String {
     match verdict {
         Verdict::Yes(found) => format!("yes{}", outputs(found)),
         Verdict::No(rejection) => format!("no ({rejection:?})"),
-        Verdict::Overruled(_) => "overruled by the token".into(),
-        Verdict::Due(_) | Verdict::Bulky(_) | Verdict::Mistaken(_) => format!("{verdict:?}"),
+        Verdict::DecidedByToken(_) => "overruled by the token".into(),
+        Verdict::Due(_) | Verdict::SizesOnly(_) | Verdict::WrongGuess(_) => format!("{verdict:?}"),
         Verdict::Stale(_) => "stale".into(),
         Verdict::ScriptFailed(_) => "script failed".into(),
     }

@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use skein_data::{Answer, Condition, Deadline, Key, LifetimeOp, Op, SlotMap, Step, Token, Transaction};
+use skein_data::{Answer, Condition, Deadline, ExpiryOp, Key, Op, SlotMap, Step, Token, Transaction};
 use skein_protocol::{NodeId, Settings, Ticket};
 use skein_sim::world::{Conditions, TraceLine, World};
 
@@ -91,7 +91,7 @@ impl TestCluster {
             ["set", name, value] => (name, Op::Set(value.to_owned().into())),
             ["set", name, value, how @ ("for" | "until"), ms] => {
                 let deadline = Some(if how == "for" { Deadline::In } else { Deadline::At }(ms.parse()?));
-                (name, LifetimeOp::Set { value: value.into(), condition: None, deadline }.into())
+                (name, ExpiryOp::Set { value: value.into(), condition: None, deadline }.into())
             }
             ["delete", name] => (name, Op::Delete),
             ["flush"] => return Ok(Step { position, key: Key::all(), op: Op::Flush }),

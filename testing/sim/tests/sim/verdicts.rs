@@ -1,6 +1,6 @@
 //! Votes are not logged, so a new leader must arrive at its predecessor's.
 
-use skein_data::{Answer, Fault, Rejection};
+use skein_data::{Answer, Rejection, StepError};
 use skein_sim::world::TraceLine;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -34,7 +34,7 @@ fn a_new_leader_repeats_a_vote_at_the_cost_limit_although_an_add_has_passed() ->
         cluster.world.check_history()?;
         were_too_expensive.push(matches!(
             answer,
-            Ok(Answer::Rejected(Rejection::Failed { fault: Fault::TooExpensive, .. }))
+            Ok(Answer::Rejected(Rejection::Failed { error: StepError::TooExpensive, .. }))
         ));
     }
     ensure(were_too_expensive.contains(&true) && were_too_expensive.contains(&false), were_too_expensive)

@@ -82,7 +82,7 @@ fn integer(
     range: RangeInclusive<i32>,
     field: fn(&mut Settings) -> &mut i32,
 ) -> Result<usize> {
-    let current = *field(&mut stack.session().json);
+    let current = *field(&mut stack.run_state().json);
     let value = stack.integer_argument(slot, Some(current.into()))? as i32;
     if !range.contains(&value) {
         return Err(Raise::Argument(
@@ -90,20 +90,20 @@ fn integer(
             format!("expected integer between {} and {}", range.start(), range.end()),
         ));
     }
-    *field(&mut stack.session().json) = value;
+    *field(&mut stack.run_state().json) = value;
     super::return_number(stack, value.into())
 }
 
 /// As [`integer`], for a setting that is on or off.
 fn switch(stack: &Stack, slot: Slot, field: fn(&mut Settings) -> &mut Switch) -> Result<usize> {
     let value = match stack.argument(slot) {
-        Value::Nil => *field(&mut stack.session().json),
+        Value::Nil => *field(&mut stack.run_state().json),
         Value::Boolean(false) | Value::String(b"off") => Switch::Off,
         Value::Boolean(true) | Value::String(b"on") => Switch::On,
         Value::String(b"null") => Switch::Null,
         _ => return Err(Raise::Argument(slot, "invalid option".into())),
     };
-    *field(&mut stack.session().json) = value;
+    *field(&mut stack.run_state().json) = value;
     stack.push_value(if value == Switch::Null {
         Value::String(b"null")
     } else {
@@ -130,5 +130,5 @@ fn settings(stack: &Stack) -> Result<Settings> {
     if stack.arguments() != 1 {
         return Err(Raise::Argument(1, "expected 1 argument".into()));
     }
-    Ok(stack.session().json)
+    Ok(stack.run_state().json)
 }

@@ -13,7 +13,7 @@ mod obstacles;
 mod queue;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, Map, ShardId, Stamp, Swing, View};
+use skein_data::{Claim, EscrowBounds, Map, ShardId, Stamp, View};
 use slab::Slab;
 
 use self::queue::Queue;
@@ -114,11 +114,11 @@ impl Conflicts {
                 self.queues.resize_with(row + 1, Queue::default);
             }
             let queue = &mut self.queues[row];
-            if let Claim::Count(swing) = claim {
+            if let Claim::Count(bounds) = claim {
                 if let (None, Some(first)) = (&queue.reach, queue.counters.places().next()) {
-                    queue.reach.insert(Box::default()).add(self.places[first].swing(row));
+                    queue.reach.insert(Box::default()).add(self.places[first].bounds(row));
                 }
-                queue.reach.iter_mut().for_each(|reach| reach.add(swing));
+                queue.reach.iter_mut().for_each(|reach| reach.add(bounds));
             }
             queue.line(claim).insert((floor, id));
             queue.waiting_reads += u32::from(holder == Holder::Reads);
@@ -205,8 +205,8 @@ impl Conflicts {
             }
             if queue.counters.is_empty() {
                 queue.reach = None;
-            } else if let (Some(reach), Claim::Count(swing)) = (&mut queue.reach, claim) {
-                reach.remove(swing);
+            } else if let (Some(reach), Claim::Count(bounds)) = (&mut queue.reach, claim) {
+                reach.remove(bounds);
             }
         }
         if let (Some(everyone), Holder::Transaction(_)) = (&mut self.everyone, place.holder) {
@@ -318,7 +318,7 @@ impl Conflicts {
                             || (earlier().nth(MAX_SUMMED_COUNTERS).is_none()
                                 && earlier()
                                     .inspect(|_| cx.count_steps(1))
-                                    .all(|other| escrow.admit(self.places[other].swing(row))))
+                                    .all(|other| escrow.admit(self.places[other].bounds(row))))
                     });
                     cx.mark(if passes { Mark::CounterPassed } else { Mark::CounterWaited });
                     (!passes).then_some(blocker)
@@ -360,7 +360,7 @@ impl Conflicts {
             for id in queue.counters.places().take(MAX_SUMMED_COUNTERS) {
                 cx.count_steps(1);
                 let place = &self.places[id];
-                if barrier.is_some_and(|floor| floor <= place.floor) || !escrow.admit(place.swing(row)) {
+                if barrier.is_some_and(|floor| floor <= place.floor) || !escrow.admit(place.bounds(row)) {
                     break;
                 }
                 if place.blocker.is_some_and(|blocker| blocker.row == Some(row)) {
@@ -419,10 +419,10 @@ impl Place {
         self.claims.binary_search_by_key(&row, |(other, _)| *other).ok().map(|at| &self.claims[at].1)
     }
 
-    fn swing(&self, row: RowId) -> &Swing {
-        let Some(Claim::Count(swing)) = self.claim(row) else {
+    fn bounds(&self, row: RowId) -> &EscrowBounds {
+        let Some(Claim::Count(bounds)) = self.claim(row) else {
             unreachable!("only counters stand in that line")
         };
-        swing
+        bounds
     }
 }

@@ -60,7 +60,7 @@ impl Conflicts {
         let mut places = places.iter().take(MAX_SUMMED_COUNTERS).map(|&id| &self.places[id]);
         let blocks = |place: &&Place| match (place.claim(row), &mut escrow) {
             (Some(Claim::Read), _) => *claim != Claim::Read,
-            (Some(Claim::Count(swing)), Some(escrow)) => !escrow.admit(swing),
+            (Some(Claim::Count(bounds)), Some(escrow)) => !escrow.admit(bounds),
             _ => true,
         };
         places.find(blocks)?.in_doubt_since_us

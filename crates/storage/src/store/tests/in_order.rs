@@ -1,6 +1,6 @@
 //! What the store finds without being given its keys: walks, the expiry index, and pages that nobody needs.
 
-use skein_data::{HashOp, Op, Part, SLOTS, Stamp, TokenWindow, Walk, Walked, apply_alone, cursor_at};
+use skein_data::{HashOp, Op, Part, SLOTS, Stamp, TokenWindow, Walk, WalkResult, apply_alone, cursor_at};
 
 use super::*;
 
@@ -8,7 +8,7 @@ impl Rig {
     pub(super) fn check_in_order(&self, stamp: u64) {
         let (end, now_ms) = (cursor_at(SLOTS), stamp / 2);
         let whole = Walk { cursor: 0, names_wanted: Some(1) };
-        let mut walked = Walked::default();
+        let mut walked = WalkResult::default();
         while walked.next < end {
             walked.extend(self.reader.walk(&Walk { cursor: walked.next, ..whole }, end, now_ms).unwrap());
         }

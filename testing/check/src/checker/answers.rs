@@ -3,11 +3,11 @@
 use skein_cluster::resp::Reply;
 
 use super::Violation;
-use crate::record::{Answer, Ending, Operation};
+use crate::history::{Answer, Ending, Operation};
 use crate::scripts::ListScript;
 use crate::workload::Intent;
 
-pub fn judge(operations: &[Operation]) -> Vec<Violation> {
+pub fn check(operations: &[Operation]) -> Vec<Violation> {
     let violation = |operation: &Operation| {
         let answers: Vec<_> = operation.answers().collect();
         Some(Violation::new(

@@ -7,38 +7,38 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::draft::Draft;
+use crate::executor::Executor;
 use crate::guess::Guess;
 use crate::planted::{Bug, planted};
-use crate::{Blob, Fault, Key, Op, Output, Part, Value, View};
+use crate::{Blob, Key, Op, Output, Part, StepError, Value, View};
 
 /// One step of such a command.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct JointOp {
+pub struct MsetnxOp {
     guess: Guess,
-    deed: Deed,
+    action: Action,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-enum Deed {
+enum Action {
     /// Looks at the key that has this number. No output.
     Look(u32),
     /// Outputs 1 if it has set the key, else 0.
     Set(Blob),
 }
 
-impl JointOp {
+impl MsetnxOp {
     /// The steps that set all of `pairs` or none. No other command of the transaction may have the same number.
     pub fn steps<K: Clone>(command: u32, pairs: &[(K, Blob)]) -> impl Iterator<Item = (K, Op)> {
-        let op = move |deed| Op::Joint(Box::new(Self { guess: Guess { command, taken: None }, deed }));
+        let op = move |action| Op::Msetnx(Box::new(Self { guess: Guess { command, taken: None }, action }));
         let looks =
-            pairs.iter().zip(0..).map(move |((key, _), number)| (key.clone(), op(Deed::Look(number))));
-        looks.chain(pairs.iter().map(move |(key, value)| (key.clone(), op(Deed::Set(value.clone())))))
+            pairs.iter().zip(0..).map(move |((key, _), number)| (key.clone(), op(Action::Look(number))));
+        looks.chain(pairs.iter().map(move |(key, value)| (key.clone(), op(Action::Set(value.clone())))))
     }
 
     /// The value that it may write.
     pub(crate) fn value(&self) -> Option<&Blob> {
-        if let Deed::Set(value) = &self.deed { Some(value) } else { None }
+        if let Action::Set(value) = &self.action { Some(value) } else { None }
     }
 }
 
@@ -46,7 +46,7 @@ impl Part {
     /// Takes on better guesses, which are sorted.
     pub fn correct(&mut self, guesses: &[Guess]) {
         for step in &mut self.steps {
-            if let Op::Joint(op) = &mut step.op
+            if let Op::Msetnx(op) = &mut step.op
                 && let Ok(at) = guesses.binary_search_by_key(&op.guess.command, |guess| guess.command)
             {
                 op.guess = guesses[at];
@@ -55,29 +55,29 @@ impl Part {
     }
 }
 
-impl<V: View> Draft<'_, V> {
+impl<V: View> Executor<'_, V> {
     #[cold]
-    pub(crate) fn joint_step(
+    pub(crate) fn msetnx_step(
         &mut self,
         key: &Key,
-        &JointOp { guess, ref deed }: &JointOp,
-    ) -> Result<Option<Output>, Fault> {
-        let correction = self.findings.correction(guess.command);
-        Ok(match *deed {
-            Deed::Look(number) => {
+        &MsetnxOp { guess, ref action }: &MsetnxOp,
+    ) -> Result<Option<Output>, StepError> {
+        let correction = self.guess_check.correction(guess.command);
+        Ok(match *action {
+            Action::Look(number) => {
                 let is_checked = match guess.taken {
                     None => correction.is_none(),
                     Some(taken) => taken == number && !planted(Bug::SecondGuessUnchecked),
                 };
                 if is_checked {
                     let taken = self.get(key)?.map(|_| number);
-                    self.findings
+                    self.guess_check
                         .corrections
                         .extend((taken != guess.taken).then_some(Guess { taken, ..guess }));
                 }
                 None
             }
-            Deed::Set(ref value) => {
+            Action::Set(ref value) => {
                 let sets = correction.unwrap_or(guess).taken.is_none();
                 if sets {
                     self.overwrite(key, Value::String(value.clone()), None);

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use skein_cluster::resp::Reply;
 
 use super::Violation;
-use crate::record::{Answer, Ending, Operation};
+use crate::history::{Answer, Ending, Operation};
 use crate::workload::{Booking, CREDIT, Intent, SEAT_CONDITION, SEATS, WALLET_CONDITION, WALLETS};
 
 /// The committed bookings of one departure.
 type Sales<'a> = [(&'a Operation, Booking)];
 
-pub fn judge(operations: &[Operation]) -> Vec<Violation> {
+pub fn check(operations: &[Operation]) -> Vec<Violation> {
     let mut sales = BTreeMap::<u64, Vec<_>>::new();
     for operation in operations {
         if let (Intent::Book(booking), Ending::Done) = (&operation.intent, operation.ending()) {

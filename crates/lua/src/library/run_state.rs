@@ -24,7 +24,7 @@ impl Buffers {
 }
 
 #[derive(Default)]
-pub struct Session<'a> {
+pub struct RunState<'a> {
     /// Absent while compiling.
     pub(super) host: Option<(&'a mut dyn Host, &'a mut Buffers)>,
     pub(super) random: Random,
@@ -34,7 +34,7 @@ pub struct Session<'a> {
     pub error_line: Option<u32>,
 }
 
-impl<'a> Session<'a> {
+impl<'a> RunState<'a> {
     pub fn new(host: &'a mut dyn Host, buffers: &'a mut Buffers, random_seed: u64) -> Self {
         Self { host: Some((host, buffers)), random: Random::new(random_seed), ..Self::default() }
     }

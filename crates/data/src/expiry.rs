@@ -3,17 +3,17 @@
 //! Each transaction has its own time, fixed when it was proposed, and transactions do not take effect in the order of
 //! those times. If one took a key past its deadline to be absent, the next might find it alive. So a key is absent
 //! only once it has been deleted. A part that meets a key which is [`Due`] has no verdict and no effect: its
-//! transaction is postponed until [`LifetimeOp::Expire`], an ordinary conditional delete, has run.
+//! transaction is postponed until [`ExpiryOp::Expire`], an ordinary conditional delete, has run.
 //!
-//! For the keys that nobody touches, every deadline also has an entry in the shard's **timetable**, the records of
+//! For the keys that nobody touches, every deadline also has an entry in the shard's **expiry index**, the records of
 //! [`Space::Deadline`]. An entry is only a reminder. A plain `SET` does not read the old record and so leaves its
 //! entry behind, which in its time expires nothing and is removed.
 
 use serde::{Deserialize, Serialize};
 
-use crate::draft::Draft;
+use crate::executor::Executor;
 use crate::planted::{Bug, planted};
-use crate::{Blob, Condition, Fault, Key, Op, Output, Space, Step, Transaction, Value, View};
+use crate::{Blob, Condition, Key, Op, Output, Space, Step, StepError, Transaction, Value, View};
 
 /// A shard's time, as one transaction sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub enum Deadline {
 
 /// Which of a key's present deadlines may be replaced. Having none counts as having the latest of all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Only {
+pub struct ExpireIf {
     /// Only if it has one, or only if it has none.
     pub having: Option<bool>,
     /// Only if the new one is later, or only if it is earlier.
@@ -44,7 +44,7 @@ pub struct Only {
 
 /// An operation that has to do with a key's deadline. This is a stored format: add variants only at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum LifetimeOp {
+pub enum ExpiryOp {
     /// Outputs the milliseconds that are left; -1 if there is no deadline, and -2 if there is no key.
     Left,
     /// Overwrites the key if the condition holds. Outputs 1 if it did, else 0.
@@ -57,18 +57,18 @@ pub enum LifetimeOp {
         deadline: Option<Deadline>,
     },
     /// Gives the key a deadline, or deletes it if that has passed. Outputs 1 if it did, else 0.
-    Limit(Deadline, Only),
+    Limit(Deadline, ExpireIf),
     /// Takes the key's deadline away. Outputs 1 if it had one, else 0.
     Persist,
-    /// Strikes this deadline, once it has passed, from the timetable, and deletes the key if it still has it.
+    /// Strikes this deadline, once it has passed, from the expiry index, and deletes the key if it still has it.
     /// Outputs 1 if it deleted the key, else 0. It does nothing, and outputs `Nil`, if the steps before it have used half
     /// of the cost limit.
     Expire(u64),
 }
 
-impl From<LifetimeOp> for Op {
-    fn from(op: LifetimeOp) -> Self {
-        Self::Lifetime(Box::new(op))
+impl From<ExpiryOp> for Op {
+    fn from(op: ExpiryOp) -> Self {
+        Self::Expiry(Box::new(op))
     }
 }
 
@@ -82,7 +82,7 @@ pub struct Due {
 }
 
 impl Due {
-    /// Its entry in the timetable. The entries' names sort by deadline.
+    /// Its entry in the expiry index. The entries' names sort by deadline.
     pub fn entry(&self) -> Key {
         Key {
             space: Space::Deadline,
@@ -101,13 +101,13 @@ impl Due {
         let step = |(Self { deadline_ms, name }, position)| Step {
             position,
             key: Key::data(name),
-            op: LifetimeOp::Expire(deadline_ms).into(),
+            op: ExpiryOp::Expire(deadline_ms).into(),
         };
         Transaction { steps: all.into_iter().zip(0..).map(step).collect(), token: None }
     }
 }
 
-impl Only {
+impl ExpireIf {
     fn allows(self, old_ms: Option<u64>, new_ms: u64) -> bool {
         let old_or_never = old_ms.unwrap_or(u64::MAX);
         self.having.is_none_or(|having| having == old_ms.is_some())
@@ -117,16 +117,16 @@ impl Only {
     }
 }
 
-impl<V: View> Draft<'_, V> {
+impl<V: View> Executor<'_, V> {
     #[inline(never)]
-    pub(crate) fn lifetime_step(&mut self, key: &Key, op: &LifetimeOp) -> Result<Output, Fault> {
+    pub(crate) fn expiry_step(&mut self, key: &Key, op: &ExpiryOp) -> Result<Output, StepError> {
         let done = match *op {
-            LifetimeOp::Left => {
+            ExpiryOp::Left => {
                 let old = self.get(key)?;
                 let left = |deadline_ms: u64| deadline_ms.saturating_sub(self.time.now_ms) as i64;
                 return Ok(Output::Integer(old.map_or(-2, |old| old.deadline_ms.map_or(-1, left))));
             }
-            LifetimeOp::Set { ref value, ref condition, deadline } => {
+            ExpiryOp::Set { ref value, ref condition, deadline } => {
                 // If nothing of the old record is to count, it does not matter whether it is due.
                 let is_blind = condition.is_none() && deadline.is_some();
                 let old = if is_blind { self.stored(key)? } else { self.get(key)? };
@@ -138,16 +138,16 @@ impl<V: View> Draft<'_, V> {
                 }
                 holds
             }
-            LifetimeOp::Limit(deadline, only) => {
+            ExpiryOp::Limit(deadline, only) => {
                 let new_ms = self.time_of(deadline);
                 let old = self.get(key)?.filter(|old| only.allows(old.deadline_ms, new_ms));
                 old.map(|old| self.limit(key, old.value, old.deadline_ms, Some(new_ms))).is_some()
             }
-            LifetimeOp::Persist => {
+            ExpiryOp::Persist => {
                 let old = self.get(key)?.filter(|old| old.deadline_ms.is_some());
                 old.map(|old| self.limit(key, old.value, old.deadline_ms, None)).is_some()
             }
-            LifetimeOp::Expire(deadline_ms) => {
+            ExpiryOp::Expire(deadline_ms) => {
                 deadline_ms <= self.time.now_ms && self.expire(key, deadline_ms)?
             }
         };
@@ -173,7 +173,7 @@ impl<V: View> Draft<'_, V> {
         }
     }
 
-    fn expire(&mut self, key: &Key, deadline_ms: u64) -> Result<bool, Fault> {
+    fn expire(&mut self, key: &Key, deadline_ms: u64) -> Result<bool, StepError> {
         self.reschedule(key, Some(deadline_ms), None);
         let still_has_it = |kept_ms| kept_ms == deadline_ms || planted(Bug::ExpiryIgnoresRenewal);
         let ends = self.stored(key)?.and_then(|record| record.deadline_ms).is_some_and(still_has_it);
@@ -183,7 +183,7 @@ impl<V: View> Draft<'_, V> {
         Ok(ends)
     }
 
-    /// Moves the key's entry in the timetable. The claim on the key covers its entries.
+    /// Moves the key's entry in the expiry index. The claim on the key covers its entries.
     pub(crate) fn reschedule(&mut self, key: &Key, old_ms: Option<u64>, new_ms: Option<u64>) {
         if old_ms == new_ms {
             return;

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use proptest::sample::select;
-use skein_data::{Answer, Hitch, JointOp, Op, SlotMap, Transaction};
+use skein_data::{Answer, MsetnxOp, Op, RetryReason, SlotMap, Transaction};
 
 use crate::{Database, any_database, any_op, transaction};
 
@@ -16,7 +16,7 @@ fn any_block() -> impl Strategy<Value = Transaction> {
     ];
     prop::collection::vec(command, 1..=MAX_COMMANDS).prop_map(|commands| {
         transaction(commands.into_iter().zip(0..).flat_map(|(command, number)| match command {
-            Ok(pairs) => JointOp::steps(number, &pairs).collect(),
+            Ok(pairs) => MsetnxOp::steps(number, &pairs).collect(),
             Err(step) => vec![step],
         }))
     })
@@ -28,13 +28,13 @@ proptest! {
     #[test]
     fn guessing_on_three_shards_ends_as_knowing_on_one(mut cut in any_database(), block in any_block()) {
         let mut whole: Database = cut.clone();
-        let mut parts = block.clone().cut(&SlotMap::even(3));
+        let mut parts = block.clone().split(&SlotMap::even(3));
         let mut attempts = 1;
         let answer = loop {
             cut.clock = whole.clock;
             let answer = cut.run_parts(&parts);
-            let Answer::Postponed(hitch) = &answer else { break answer };
-            let Hitch::Guesses(guesses) = &**hitch else { break answer };
+            let Answer::Postponed(retry_reason) = &answer else { break answer };
+            let RetryReason::Guesses(guesses) = &**retry_reason else { break answer };
             parts.iter_mut().for_each(|(_, part)| part.correct(guesses));
             attempts += 1;
             prop_assert!(attempts <= 2 * MAX_COMMANDS);

@@ -149,7 +149,7 @@ impl Operation {
     fn decisive(&self) -> Option<&Exchange> {
         let only_reads = matches!(
             self.intent,
-            Intent::Read { .. } | Intent::Ledger { .. } | Intent::Look { .. } | Intent::Call { .. }
+            Intent::Read { .. } | Intent::Ledger { .. } | Intent::Look { .. } | Intent::ListFields { .. }
         );
         self.exchanges.iter().find(|exchange| match exchange.answer() {
             Answer::Values(_) => only_reads || self.is_bare_script(),

@@ -2,25 +2,25 @@
 
 use skein_cluster::Fault;
 
-use super::{BadDisk, Harm, Nemesis};
+use super::{BadDisk, FaultKind, Nemesis};
 use crate::{Error, Violation};
 
 impl Nemesis<'_> {
-    /// Mends everything, as an operator would.
-    pub fn calm(&mut self) -> Result<(), Error> {
+    /// Heals everything, as an operator would.
+    pub fn heal_all(&mut self) -> Result<(), Error> {
         self.wake_predecessors(u64::MAX);
-        self.mend_until(u64::MAX)
+        self.heal_until(u64::MAX)
     }
 
-    pub(super) fn mend_until(&mut self, due_us: u64) -> Result<(), Error> {
+    pub(super) fn heal_until(&mut self, due_us: u64) -> Result<(), Error> {
         while let Some(at) =
-            self.hurt.iter().position(|(_, injury)| self.injuries[*injury].until_us <= due_us)
+            self.faulty.iter().position(|(_, injected)| self.fault_log[*injected].until_us <= due_us)
         {
-            let (place, injury) = self.hurt.swap_remove(at);
-            self.injuries[injury].until_us = self.clock.now_us();
-            let remedy = match self.injuries[injury].harm {
-                Harm::Pause => Fault::Resume,
-                Harm::Cut => Fault::Heal,
+            let (place, injected) = self.faulty.swap_remove(at);
+            self.fault_log[injected].until_us = self.clock.now_us();
+            let remedy = match self.fault_log[injected].kind {
+                FaultKind::Pause => Fault::Resume,
+                FaultKind::Cut => Fault::Heal,
                 _ => Fault::Restart,
             };
             self.apply(remedy, place)?;
@@ -32,7 +32,7 @@ impl Nemesis<'_> {
     /// whose data it is: a node may not discard what could be another's, so it asks an operator to.
     pub fn revive(&mut self) -> Result<(), Error> {
         for (place, node) in self.cluster.clone().config().nodes() {
-            if self.is_hurt(place) || self.cluster.pid(&node.id).is_some() {
+            if self.is_faulty(place) || self.cluster.pid(&node.id).is_some() {
                 continue;
             }
             let log_tail = self.cluster.log_tail(&node.id);
@@ -40,7 +40,7 @@ impl Nemesis<'_> {
             if damaged
                 && log_tail.lines().last().is_some_and(|line| line.contains("cannot use the data folder"))
             {
-                self.treat_disk(place, Harm::Wipe)?;
+                self.treat_disk(place, FaultKind::Wipe)?;
             } else {
                 let at_s = self.clock.now_us() as f64 / 1e6;
                 let evidence = format!("{} stopped by itself at {at_s:.1} s, saying:\n{log_tail}", node.id);

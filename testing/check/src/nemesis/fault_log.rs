@@ -5,7 +5,7 @@ use serde::Serialize;
 /// What was done to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Harm {
+pub enum FaultKind {
     /// SIGKILL, and a restart.
     Kill,
     /// SIGSTOP, and SIGCONT.
@@ -30,7 +30,7 @@ pub enum Harm {
     Outage,
 }
 
-impl Harm {
+impl FaultKind {
     pub(crate) const ALL: [Self; 11] = [
         Self::Kill,
         Self::Pause,
@@ -63,17 +63,17 @@ impl Harm {
     }
 }
 
-/// One harm to one node.
+/// One fault to one node.
 #[derive(Clone, Debug, Serialize)]
-pub struct Injury {
+pub struct InjectedFault {
     /// The node.
     pub node: String,
     /// What was done to it.
-    pub harm: Harm,
+    pub kind: FaultKind,
     /// Whether it led, and which file was damaged where.
     pub detail: String,
-    /// When it began. The injuries of one blackout share this.
+    /// When it began. The faults of one blackout share this.
     pub from_us: u64,
-    /// When it was mended, or is due to be.
+    /// When it was healed, or is due to be.
     pub until_us: u64,
 }

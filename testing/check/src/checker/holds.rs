@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use skein_cluster::resp::Reply;
 
 use super::Violation;
-use crate::record::{Answer, Ending, Operation};
+use crate::history::{Answer, Ending, Operation};
 use crate::workload::{HOLD_MS, Intent};
 
 /// A shard's time is in whole milliseconds, and never runs ahead.
@@ -21,7 +21,7 @@ struct Seat<'a> {
     looks: Vec<(&'a Operation, &'a Reply)>,
 }
 
-pub fn judge(operations: &[Operation]) -> Vec<Violation> {
+pub fn check(operations: &[Operation]) -> Vec<Violation> {
     let mut seats = BTreeMap::<u64, Seat>::new();
     for operation in operations {
         let (Intent::Hold { seat } | Intent::Look { seat }) = operation.intent else { continue };

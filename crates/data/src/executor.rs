@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::guess::Findings;
+use crate::guess::GuessCheck;
 use crate::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
 use crate::planted::{Bug, planted};
 use crate::record::{counter, string};
 use crate::{
-    Blob, Budget, Cost, Due, Fault, Key, LifetimeOp, Op, Output, Part, Record, Rejection, Stamp, Step,
+    Blob, Budget, Cost, Due, ExpiryOp, Key, Op, Output, Part, Record, Rejection, Stamp, Step, StepError,
 };
 use crate::{ShardTime, Value, Version, View, Write};
 
@@ -17,11 +17,11 @@ const REREAD_BYTES: u64 = 512;
 /// A run of a script has half of the cost limit, and so may see as much as a plain transaction may output.
 const SEEN_FACTOR: u64 = MAX_COST_BYTES / 2 / MAX_OUTPUT_BYTES as u64;
 
-pub(crate) struct Draft<'a, V> {
+pub(crate) struct Executor<'a, V> {
     view: &'a V,
     pub stamp: Stamp,
     pub time: ShardTime,
-    pub written: Written,
+    pub written: WriteSet,
     /// The costlier keys that were looked up, found or not. Clients choose the keys, so this is no hash table.
     read: BTreeMap<Key, Option<Record>>,
     /// Of the reads, and of the writes that a flush has discarded.
@@ -35,7 +35,7 @@ pub(crate) struct Draft<'a, V> {
     flushed: bool,
     /// The keys that were found past their deadlines. If there are any, nothing else that was found counts.
     pub due: Vec<Due>,
-    pub findings: Findings,
+    pub guess_check: GuessCheck,
     /// The keys on which a script saw other results.
     pub stale: BTreeSet<Key>,
     pub output_bytes: usize,
@@ -47,14 +47,14 @@ pub(crate) struct Draft<'a, V> {
 
 /// A part's writes, one for each key. A few are found fastest by looking at each; many need an index.
 #[derive(Default)]
-pub(crate) struct Written {
+pub(crate) struct WriteSet {
     pub writes: Vec<Write>,
     index: Option<BTreeMap<Key, usize>>,
     /// Of their keys and values.
     bytes: u64,
 }
 
-impl Written {
+impl WriteSet {
     const FEW: usize = 16;
 
     fn find(&self, key: &Key) -> Option<usize> {
@@ -91,13 +91,13 @@ pub(crate) fn look(view: &impl View, key: &Key, allowance_bytes: u64) -> Option<
     if allowance_bytes <= CHEAP_COST_BYTES { view.get_if_small(key) } else { Some(view.get(key)) }
 }
 
-impl<'a, V: View> Draft<'a, V> {
+impl<'a, V: View> Executor<'a, V> {
     pub fn new(view: &'a V, stamp: Stamp, time: ShardTime, budget: Budget) -> Self {
         Self {
             view,
             stamp,
             time,
-            written: Written::default(),
+            written: WriteSet::default(),
             read: BTreeMap::new(),
             spent: Cost::default(),
             allowance_bytes: budget.allowance_bytes.min(budget.limit_bytes),
@@ -105,7 +105,7 @@ impl<'a, V: View> Draft<'a, V> {
             is_exhausted: false,
             flushed: false,
             due: Vec::new(),
-            findings: Findings::default(),
+            guess_check: GuessCheck::default(),
             stale: BTreeSet::new(),
             output_bytes: 0,
             seen_bytes: 0,
@@ -121,22 +121,22 @@ impl<'a, V: View> Draft<'a, V> {
 
     /// Fails if the allowance does not cover the cost so far and this much more.
     #[inline]
-    pub fn afford(&mut self, bytes: u64) -> Result<(), Fault> {
+    pub fn afford(&mut self, bytes: u64) -> Result<(), StepError> {
         self.is_exhausted |= self.cost().total_bytes() + bytes > self.allowance_bytes;
-        if self.is_exhausted { Err(Fault::TooExpensive) } else { Ok(()) }
+        if self.is_exhausted { Err(StepError::TooExpensive) } else { Ok(()) }
     }
 
     /// Runs the steps other than conditions, as far as the first that fails.
     pub fn run(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
         let writing = part.steps.iter().filter(|step| step.op.writes()).count();
         self.written.writes.reserve_exact(writing + usize::from(part.token.is_some()));
-        self.findings.is_whole = part.ration_bytes.is_none();
+        self.guess_check.is_whole = part.output_quota_bytes.is_none();
         if part.has_expectations() {
             return self.validate(&part.steps);
         }
         let mut outputs = Vec::new();
         for Step { position, key, op } in &part.steps {
-            let failed = |fault| Rejection::Failed { position: *position, fault };
+            let failed = |error| Rejection::Failed { position: *position, error };
             let output = match self.skips(op, outputs.len()) {
                 true => Some(Output::Nil),
                 false => self.step(key, op).map_err(failed)?,
@@ -155,15 +155,15 @@ impl<'a, V: View> Draft<'a, V> {
         position: u32,
         output: Output,
         outputs: &mut Vec<(u32, Output)>,
-    ) -> Result<(), Fault> {
+    ) -> Result<(), StepError> {
         self.output_bytes += output.payload_bytes();
         if self.output_bytes > MAX_OUTPUT_BYTES {
-            return Err(Fault::OutputTooLarge);
+            return Err(StepError::OutputTooLarge);
         }
         // One small record can be output many times. That is no part of the cost, but it is work.
         if self.output_bytes as u64 > self.allowance_bytes && self.allowance_bytes < self.limit_bytes {
             self.is_exhausted = true;
-            return Err(Fault::TooExpensive);
+            return Err(StepError::TooExpensive);
         }
         outputs.push((position, output));
         Ok(())
@@ -173,7 +173,7 @@ impl<'a, V: View> Draft<'a, V> {
     /// what is left stays due. A replay stops where the vote did. `earlier` is the number of outputs so far.
     #[inline]
     fn skips(&self, op: &Op, earlier: usize) -> bool {
-        matches!(op, Op::Lifetime(op) if matches!(**op, LifetimeOp::Expire(_)))
+        matches!(op, Op::Expiry(op) if matches!(**op, ExpiryOp::Expire(_)))
             && match self.voted {
                 Some(voted) => matches!(voted.get(earlier), Some((_, Output::Nil))),
                 None => self.cost().total_bytes() >= self.limit_bytes / 2,
@@ -182,14 +182,14 @@ impl<'a, V: View> Draft<'a, V> {
 
     /// Runs a step whose output goes to a script, and so is under no limit on outputs. A record is paid for only once, but
     /// each output of it is made and hashed anew. So the cost is at least a multiple of those outputs.
-    pub fn observed_step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, Fault> {
+    pub fn observed_step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, StepError> {
         let output = self.step(key, op)?;
         self.seen_bytes += output.as_ref().map_or(0, Output::payload_bytes) as u64;
         self.spent.bytes = self.spent.bytes.max(SEEN_FACTOR * self.seen_bytes);
         self.afford(0).map(|()| output)
     }
 
-    pub fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, Fault> {
+    pub fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, StepError> {
         Ok(Some(match op {
             Op::Guard(_) | Op::Require(_) | Op::Expect(_) | Op::Fail(_) => return Ok(None),
             Op::Return(reply) => Output::String(reply.clone()),
@@ -200,7 +200,7 @@ impl<'a, V: View> Draft<'a, V> {
                 _ => Output::Nil,
             },
             Op::Exists => Output::Integer(self.get(key)?.is_some().into()),
-            Op::Kind => self.get(key)?.map_or(Output::Nil, |record| Output::Kind(record.value.kind())),
+            Op::Type => self.get(key)?.map_or(Output::Nil, |record| Output::Type(record.value.kind())),
             Op::Length => Output::Integer(string(self.get(key)?.as_ref())?.map_or(0, |s| s.len() as i64)),
             Op::Version => Output::Version(self.get_before(key)?.map(|record| record.version)),
             Op::Set(value) => {
@@ -218,19 +218,19 @@ impl<'a, V: View> Draft<'a, V> {
             Op::Append(tail) => Output::Integer(self.append(key, tail)? as i64),
             Op::Increment(n) => {
                 let old = self.get(key)?;
-                let sum = counter(old.as_ref())?.checked_add(*n).ok_or(Fault::Overflow)?;
-                self.overwrite(key, Value::String(spell(sum)), old.and_then(|old| old.deadline_ms));
+                let sum = counter(old.as_ref())?.checked_add(*n).ok_or(StepError::Overflow)?;
+                self.overwrite(key, Value::String(format_integer(sum)), old.and_then(|old| old.deadline_ms));
                 Output::Integer(sum)
             }
             Op::Add(n) => {
                 self.add(key, *n)?;
                 return Ok(None);
             }
-            Op::Lifetime(op) => self.lifetime_step(key, op)?,
+            Op::Expiry(op) => self.expiry_step(key, op)?,
             Op::Hash(op) => self.hash_step(key, op)?,
-            Op::Joint(op) => return self.joint_step(key, op),
+            Op::Msetnx(op) => return self.msetnx_step(key, op),
             Op::Flush => {
-                (self.flushed, self.spent, self.written) = (true, self.cost(), Written::default());
+                (self.flushed, self.spent, self.written) = (true, self.cost(), WriteSet::default());
                 self.written.insert(key, None);
                 return Ok(None);
             }
@@ -239,13 +239,13 @@ impl<'a, V: View> Draft<'a, V> {
     }
 
     #[inline]
-    fn read_view(&mut self, key: &Key) -> Result<Option<Record>, Fault> {
+    fn read_view(&mut self, key: &Key) -> Result<Option<Record>, StepError> {
         if let Some(record) = self.read.get(key) {
             return Ok(record.clone());
         }
         let Some(record) = look(self.view, key, self.allowance_bytes) else {
             self.is_exhausted = true;
-            return Err(Fault::TooExpensive);
+            return Err(StepError::TooExpensive);
         };
         let cost = Cost::of(key, record.as_ref());
         self.spent += cost;
@@ -258,7 +258,7 @@ impl<'a, V: View> Draft<'a, V> {
 
     /// What is stored under `key`, even if it is past its deadline.
     #[inline]
-    pub fn stored(&mut self, key: &Key) -> Result<Option<Record>, Fault> {
+    pub fn stored(&mut self, key: &Key) -> Result<Option<Record>, StepError> {
         match self.written.find(key) {
             Some(at) => Ok(self.written.writes[at].1.clone()),
             None if self.flushed => Ok(None),
@@ -268,7 +268,7 @@ impl<'a, V: View> Draft<'a, V> {
 
     /// The key as the steps so far have left it.
     #[inline]
-    pub fn get(&mut self, key: &Key) -> Result<Option<Record>, Fault> {
+    pub fn get(&mut self, key: &Key) -> Result<Option<Record>, StepError> {
         let mut record = self.stored(key)?;
         self.note_if_due(key, &mut record);
         Ok(record)
@@ -276,7 +276,7 @@ impl<'a, V: View> Draft<'a, V> {
 
     /// The key as it was before the transaction.
     #[inline]
-    pub fn get_before(&mut self, key: &Key) -> Result<Option<Record>, Fault> {
+    pub fn get_before(&mut self, key: &Key) -> Result<Option<Record>, StepError> {
         let mut record = self.read_view(key)?;
         self.note_if_due(key, &mut record);
         Ok(record)
@@ -307,12 +307,12 @@ impl<'a, V: View> Draft<'a, V> {
         self.reschedule(key, old.deadline_ms, None);
     }
 
-    fn append(&mut self, key: &Key, tail: &[u8]) -> Result<usize, Fault> {
+    fn append(&mut self, key: &Key, tail: &[u8]) -> Result<usize, StepError> {
         let old = self.get(key)?;
         let mut value = string(old.as_ref())?.cloned().unwrap_or_default();
         let (length, deadline_ms) = (value.len() + tail.len(), old.and_then(|old| old.deadline_ms));
         if length > MAX_VALUE_BYTES {
-            return Err(Fault::ValueTooLarge);
+            return Err(StepError::ValueTooLarge);
         }
         // With no other copy left, the value grows in place.
         self.written.insert(key, None);
@@ -321,20 +321,21 @@ impl<'a, V: View> Draft<'a, V> {
         Ok(length)
     }
 
-    fn add(&mut self, key: &Key, n: i64) -> Result<(), Fault> {
+    fn add(&mut self, key: &Key, n: i64) -> Result<(), StepError> {
         let old = self.get(key)?;
-        let sum = counter(old.as_ref())?.checked_add(n).ok_or(Fault::Overflow)?;
+        let sum = counter(old.as_ref())?.checked_add(n).ok_or(StepError::Overflow)?;
         let (before, deadline_ms) = old.map(|old| (old.version, old.deadline_ms)).unwrap_or_default();
         let version = if planted(Bug::VersionIsLastWriter) {
             Version { overwritten: self.stamp, ..Version::default() }
         } else {
             Version { adds: before.adds + 1, added: before.added.wrapping_add(n), ..before }
         };
-        self.written.insert(key, Some(Record { value: Value::String(spell(sum)), version, deadline_ms }));
+        self.written
+            .insert(key, Some(Record { value: Value::String(format_integer(sum)), version, deadline_ms }));
         Ok(())
     }
 }
 
-pub(crate) fn spell(n: i64) -> Blob {
+pub(crate) fn format_integer(n: i64) -> Blob {
     Blob::new(itoa::Buffer::new().format(n).as_bytes())
 }

@@ -2,18 +2,18 @@
 
 mod answers;
 mod bookings;
+mod hashes;
 mod holds;
 mod lists;
 mod logs;
-mod rolls;
 #[cfg(test)]
 mod tests;
 
 use std::fmt;
 
-use crate::record::Operation;
+use crate::history::Operation;
 pub use lists::elle_history;
-pub use logs::judge_log;
+pub use logs::check_log;
 
 /// A broken promise.
 #[derive(Clone, Debug)]
@@ -36,9 +36,9 @@ impl fmt::Display for Violation {
     }
 }
 
-pub fn judge(operations: &[Operation]) -> Vec<Violation> {
-    [answers::judge, lists::judge, bookings::judge, holds::judge, rolls::judge]
+pub fn check(operations: &[Operation]) -> Vec<Violation> {
+    [answers::check, lists::check, bookings::check, holds::check, hashes::check]
         .iter()
-        .flat_map(|judge| judge(operations))
+        .flat_map(|check| check(operations))
         .collect()
 }

@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::record::{Answer, Ending, Operation};
+use crate::history::{Answer, Ending, Operation};
 use crate::workload::{Booking, Intent};
-use crate::{Harm, Injury};
+use crate::{FaultKind, InjectedFault};
 
 /// How much was tried.
 #[derive(Clone, Debug, Default)]
-pub struct Tally {
+pub struct Stats {
     /// Faults of each kind. A kill of all nodes is one fault.
-    pub faults: BTreeMap<Harm, usize>,
+    pub faults: BTreeMap<FaultKind, usize>,
     /// How often a shard had lost most of its disks.
     pub lost_majorities: usize,
     /// Transactions that committed.
@@ -27,37 +27,38 @@ pub struct Tally {
     pub refusals: usize,
 }
 
-impl Tally {
-    pub(crate) fn of(operations: &[Operation], injuries: &[Injury]) -> Self {
-        let mut tally = Self::default();
-        for (harm, _) in injuries.iter().map(|injury| (injury.harm, injury.from_us)).collect::<BTreeSet<_>>()
+impl Stats {
+    pub(crate) fn of(operations: &[Operation], fault_log: &[InjectedFault]) -> Self {
+        let mut stats = Self::default();
+        for (kind, _) in
+            fault_log.iter().map(|injected| (injected.kind, injected.from_us)).collect::<BTreeSet<_>>()
         {
-            *tally.faults.entry(harm).or_default() += 1;
+            *stats.faults.entry(kind).or_default() += 1;
         }
         for operation in operations {
             let rewrites = matches!(&operation.intent, Intent::Script(script) if !script.elements.is_empty());
             let is_settled = operation.answers().any(Answer::is_verdict);
             match operation.ending() {
-                Ending::Done if is_settled || rewrites => tally.committed += 1,
-                Ending::Done => tally.reads += 1,
-                Ending::Rejected => tally.rejected += 1,
+                Ending::Done if is_settled || rewrites => stats.committed += 1,
+                Ending::Done => stats.reads += 1,
+                Ending::Rejected => stats.rejected += 1,
                 Ending::Dropped | Ending::Unknown => {}
             }
             let is_script =
                 matches!(operation.intent, Intent::Script(_) | Intent::Book(Booking { is_script: true, .. }));
-            tally.scripts +=
+            stats.scripts +=
                 usize::from(is_script && matches!(operation.ending(), Ending::Done | Ending::Rejected));
             let mut until_verdict = operation.answers().take_while(|answer| !answer.is_verdict());
-            tally.resolved += usize::from(is_settled && until_verdict.any(|answer| answer == Answer::Lost));
-            tally.refusals += operation.answers().filter(|answer| *answer == Answer::Refused).count();
+            stats.resolved += usize::from(is_settled && until_verdict.any(|answer| answer == Answer::Lost));
+            stats.refusals += operation.answers().filter(|answer| *answer == Answer::Refused).count();
         }
-        tally
+        stats
     }
 
     /// Adds another round's counts to these.
     pub fn add(&mut self, other: &Self) {
-        for (harm, count) in &other.faults {
-            *self.faults.entry(*harm).or_default() += count;
+        for (kind, count) in &other.faults {
+            *self.faults.entry(*kind).or_default() += count;
         }
         self.lost_majorities += other.lost_majorities;
         self.committed += other.committed;
@@ -69,10 +70,10 @@ impl Tally {
     }
 }
 
-impl std::fmt::Display for Tally {
+impl std::fmt::Display for Stats {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { faults, lost_majorities, committed, rejected, reads, resolved, scripts, refusals } = self;
-        let kinds: Vec<_> = faults.iter().map(|(harm, count)| format!("{count} {}", harm.name())).collect();
+        let kinds: Vec<_> = faults.iter().map(|(kind, count)| format!("{count} {}", kind.name())).collect();
         writeln!(f, "{} faults: {}.", faults.values().sum::<usize>(), kinds.join(", "))?;
         writeln!(f, "A shard had lost most of its disks {lost_majorities} times.")?;
         write!(

@@ -1,13 +1,15 @@
 //! Failures that clients cannot see, because the other replicas cover for them.
 
 use super::Violation;
-use crate::{Harm, Injury};
+use crate::{FaultKind, InjectedFault};
 
 /// A node must never panic. Nor may it find its data damaged more often than we damaged it: it would rebuild
 /// and carry on, but a kill that can ruin one disk can ruin all three.
-pub fn judge_log(node: &str, log: &str, injuries: &[Injury]) -> Vec<Violation> {
-    let damaged =
-        injuries.iter().filter(|injury| injury.node == node && injury.harm == Harm::Corrupt).count();
+pub fn check_log(node: &str, log: &str, fault_log: &[InjectedFault]) -> Vec<Violation> {
+    let damaged = fault_log
+        .iter()
+        .filter(|injected| injected.node == node && injected.kind == FaultKind::Corrupt)
+        .count();
     let violation = |kind, line| Violation::new(kind, format!("{node} logged: {line}"));
     let panics = log.lines().filter(|line| line.contains("panicked at"));
     // Several layers may log one discovery, so it counts once between two starts.

@@ -7,10 +7,10 @@ use serde_json::{Value, json};
 use skein_cluster::resp::Reply;
 
 use super::Violation;
-use crate::record::{Answer, Ending, Operation};
+use crate::history::{Answer, Ending, Operation};
 use crate::workload::{Intent, Step};
 
-pub fn judge(operations: &[Operation]) -> Vec<Violation> {
+pub fn check(operations: &[Operation]) -> Vec<Violation> {
     let history = match adya::History::from_json(&elle_history(operations)) {
         Ok(history) => history,
         Err(error) => return vec![Violation::new("unreadable history", error.to_string())],
