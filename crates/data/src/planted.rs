@@ -104,7 +104,7 @@ bugs! {
     /// A follower ignores those who cannot reach its leader.
     ComplaintsGoUnheard,
     /// A node that asks again is left to count the replicas' acks, though too few of them may reach it.
-    ChaserGetsOnlyAcks,
+    QuerierGetsOnlyAcks,
     /// A node that misses most leaders complains of them all.
     ComplainerNeverBlamesItself,
     /// A node that was cut off from a whole shard complains as soon as a follower answers.
@@ -151,8 +151,8 @@ bugs! {
     DeposedLeaderAnswersRead,
     /// A delegate's window does not narrow, however late the answers come.
     WindowsNeverNarrow,
-    /// A leader chases all its late transactions at once.
-    ChasesAreNotRationed,
+    /// A leader queries the status of all its late transactions at once.
+    StatusQueriesAreNotRationed,
     /// A delegate sends all its late requests again at once.
     ResendsAreNotRationed,
     /// A key takes new transactions however long its queue is.

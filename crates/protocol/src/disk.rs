@@ -87,7 +87,7 @@ pub struct Checkpoint {
     /// The data reflects exactly the blocks up to here.
     pub position: Position,
     /// The protocol's own state at that position.
-    pub ledger: Bytes,
+    pub txn_table: Bytes,
     /// No later block looks at a token that is dated before this.
     pub token_floor_ms: u64,
 }

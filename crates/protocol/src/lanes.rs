@@ -54,7 +54,7 @@ mod tests {
         assert!(std::iter::from_fn(|| lanes.pop()).take(4).eq([0, 999, 1, 2]));
     }
 
-    /// A chase that overtook its part would get the transaction refused.
+    /// A status query that overtook its part would get the transaction refused.
     #[test]
     fn no_other_item_passes_any() {
         for mut choices in 0..3_u32.pow(11) {

@@ -74,8 +74,8 @@ marks! {
     ReadQueued,
     /// Reads gave up their place behind a transaction in doubt.
     ReadYielded,
-    /// A leader chased a transaction.
-    Chased,
+    /// A leader asked the other shards for the status of a transaction.
+    StatusQueried,
     /// A leader abandoned a transaction of which it had no record.
     AbandonedUnknown,
     /// A leader abandoned a transaction that had waited too long.

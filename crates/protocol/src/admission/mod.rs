@@ -3,20 +3,20 @@
 //! The event loop serves other nodes first, and takes only so many new requests in a turn. So when it has too much
 //! to do, the excess gathers here, where it has cost almost nothing yet, and what was admitted finishes at full speed.
 //!
-//! Each shard has a [`line`](mod@line) of its own, and the lines take turns. So it is the work for a hot shard that waits and is
+//! Each shard has a [`queue`](mod@queue) of its own, and the queues take turns. So it is the work for a hot shard that waits and is
 //! refused, and not whatever else comes through the same node. A request that touches the node's own shard stands in that
-//! shard's line, since it costs the most there; any other in that of its first shard.
+//! shard's queue, since it costs the most there; any other in that of its first shard.
 //!
-//! [Sparse](Prepared::mark_sparse) requests have lines apart. The other lines also stand still while the replica has enough under way
+//! [Sparse](Prepared::mark_sparse) requests have queues apart. The other queues also stand still while the replica has enough under way
 //! at a shard that they need. So a client that floods a node queues here, behind itself.
 
-mod line;
+mod queue;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use skein_data::ShardId;
 
-use self::line::Line;
+use self::queue::Queue;
 use crate::{Prepared, Ticket};
 
 /// The most requests, and about the most bytes, that the event loop takes in one turn: a few milliseconds' work.
@@ -24,22 +24,22 @@ pub const TURN_REQUESTS: usize = 128;
 const TURN_BYTES: usize = 1 << 20;
 const TURN_REFUSALS: usize = 16 * TURN_REQUESTS;
 
-/// The lines never hold more than this together, and none gets more while it has more than is free.
+/// The queues never hold more than this together, and none gets more while it has more than is free.
 const MAX_BYTES: usize = 128 << 20;
 
-/// Except that a line for sparse requests may always have this much. A flood overshoots by what is still being fetched for.
+/// Except that a queue for sparse requests may always have this much. A flood overshoots by what is still being fetched for.
 const SPARSE_BYTES: usize = 64 << 10;
 
-/// A shard, and whether the line is for sparse requests.
-type LineId = (ShardId, bool);
+/// A shard, and whether the queue is for sparse requests.
+type QueueId = (ShardId, bool);
 
-/// One node's lines. Its host keeps them beside the replica, so that other threads can fill them.
+/// One node's queues. Its host keeps them beside the replica, so that other threads can fill them.
 pub struct Admission {
     own: ShardId,
     turn_requests: usize,
-    by_shard: BTreeMap<LineId, Line>,
-    /// The lines that are not empty, in the order of their turns.
-    turns: VecDeque<LineId>,
+    by_shard: BTreeMap<QueueId, Queue>,
+    /// The queues that are not empty, in the order of their turns.
+    turns: VecDeque<QueueId>,
     bytes: usize,
 }
 
@@ -49,7 +49,7 @@ impl Admission {
         Self { own, turn_requests, by_shard: BTreeMap::new(), turns: VecDeque::new(), bytes: 0 }
     }
 
-    fn line_of(own: ShardId, request: &Prepared) -> LineId {
+    fn queue_of(own: ShardId, request: &Prepared) -> QueueId {
         let shard = request.shards().next().filter(|_| request.share(own).is_none()).unwrap_or(own);
         (shard, request.is_sparse())
     }
@@ -57,21 +57,21 @@ impl Admission {
     /// Takes out the requests for which there is no room.
     pub fn refuse(&mut self, requests: &mut Vec<(Ticket, Prepared)>, now_us: u64) -> Vec<(Ticket, Prepared)> {
         let is_refused = |(_, request): &mut (_, Prepared)| {
-            let line = self.by_shard.entry(Self::line_of(self.own, request)).or_default();
-            let is_reserved = request.is_sparse() && line.bytes < SPARSE_BYTES;
-            line.is_full(now_us) || (self.bytes + line.bytes > MAX_BYTES && !is_reserved)
+            let queue = self.by_shard.entry(Self::queue_of(self.own, request)).or_default();
+            let is_reserved = request.is_sparse() && queue.bytes < SPARSE_BYTES;
+            queue.is_full(now_us) || (self.bytes + queue.bytes > MAX_BYTES && !is_reserved)
         };
         requests.extract_if(.., is_refused).collect()
     }
 
-    /// Puts requests in line.
+    /// Puts requests in their queues.
     pub fn push(&mut self, requests: Vec<(Ticket, Prepared)>, now_us: u64) {
         for (ticket, request) in requests {
-            let id = Self::line_of(self.own, &request);
-            let line = self.by_shard.entry(id).or_default();
-            self.turns.extend(line.is_empty().then_some(id));
+            let id = Self::queue_of(self.own, &request);
+            let queue = self.by_shard.entry(id).or_default();
+            self.turns.extend(queue.is_empty().then_some(id));
             self.bytes += request.size_bytes();
-            line.push(ticket, request, now_us);
+            queue.push(ticket, request, now_us);
         }
     }
 
@@ -85,31 +85,32 @@ impl Admission {
         let Self { by_shard, turns, bytes, .. } = self;
         let (floor_bytes, mut taken, mut skipped) = (bytes.saturating_sub(TURN_BYTES), 0, 0);
         while taken < self.turn_requests && *bytes >= floor_bytes && skipped < turns.len() {
-            let id = turns.pop_front().expect("some line has not been skipped");
-            let line = by_shard.get_mut(&id).expect("only a line has turns");
-            if may_move(line, &is_saturated) {
-                let (ticket, request) = line.pop(now_us).expect("an empty line has no turn");
+            let id = turns.pop_front().expect("some queue has not been skipped");
+            let queue = by_shard.get_mut(&id).expect("only a queue has turns");
+            if may_move(queue, &is_saturated) {
+                let (ticket, request) = queue.pop(now_us).expect("an empty queue has no turn");
                 (*bytes, taken, skipped) = (*bytes - request.size_bytes(), taken + 1, 0);
                 take(ticket, request);
             } else {
                 skipped += 1;
             }
-            turns.extend((!line.is_empty()).then_some(id));
+            turns.extend((!queue.is_empty()).then_some(id));
         }
     }
 
-    /// Takes out some of the requests that have waited for too long in lines that stand still.
+    /// Takes out some of the requests that have waited for too long in their queuess that stand still.
     pub fn expire(&mut self, is_saturated: impl Fn(ShardId) -> bool, now_us: u64) -> Vec<Ticket> {
         let Self { by_shard, turns, bytes, .. } = self;
         let mut expired = Vec::new();
         turns.retain(|id| {
-            let line = by_shard.get_mut(id).expect("only a line has turns");
-            while expired.len() < TURN_REFUSALS && line.is_overdue(now_us) && !may_move(line, &is_saturated) {
-                let (ticket, request) = line.pop(now_us).expect("an empty line is not overdue");
+            let queue = by_shard.get_mut(id).expect("only a queue has turns");
+            while expired.len() < TURN_REFUSALS && queue.is_overdue(now_us) && !may_move(queue, &is_saturated)
+            {
+                let (ticket, request) = queue.pop(now_us).expect("an empty queue is not overdue");
                 *bytes -= request.size_bytes();
                 expired.push(ticket);
             }
-            !line.is_empty()
+            !queue.is_empty()
         });
         expired
     }
@@ -120,8 +121,8 @@ impl Admission {
     }
 }
 
-fn may_move(line: &Line, is_saturated: impl Fn(ShardId) -> bool) -> bool {
-    line.first().is_some_and(|request| request.is_sparse() || !request.shards().any(is_saturated))
+fn may_move(queue: &Queue, is_saturated: impl Fn(ShardId) -> bool) -> bool {
+    queue.first().is_some_and(|request| request.is_sparse() || !request.shards().any(is_saturated))
 }
 
 #[cfg(test)]
@@ -168,7 +169,7 @@ mod tests {
     }
 
     #[test]
-    fn work_for_other_shards_passes_a_hot_shards_overdue_line() {
+    fn work_for_other_shards_passes_a_hot_shards_overdue_queue() {
         for (own, hot, sound) in [(1, &[0, 1][..], &[0, 2][..]), (0, &[1], &[2]), (0, &[1], &[0])] {
             let (admission, now_us) = (&mut Admission::new(own, TURN_REQUESTS), 10_000_000);
             admission.push(requests(0, hot, 100 * TURN_REQUESTS), 0);

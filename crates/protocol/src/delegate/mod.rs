@@ -4,18 +4,18 @@
 //! It never guesses. A transaction that has been sent is refused only when a shard has refused it, or when one
 //! of its parts provably never left this node. Until then the delegate asks again, for as long as it takes.
 //! What it can do for a client whose shard is down is not to send at all: it **holds** the request for as long
-//! as a failover takes, and then refuses it. Requests also wait here for the windows of their shards ([`windows`]) and of
+//! as a failover takes, and then refuses it. Requests also wait here for the windows of their shards ([`shard_windows`]) and of
 //! their [`hot_keys`], because here they hold nothing. [`waiting`] has all the reasons to wait, and the deadline.
 
-mod endings;
+mod continuations;
 mod hot_keys;
+mod outcomes;
+mod quotas;
 mod refusals;
-mod room;
-mod sequels;
+mod shard_windows;
 #[cfg(test)]
 mod tests;
 mod waiting;
-mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,12 +24,12 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Answer, Map, Part, ShardId, Verdict, WalkResult};
 use smallvec::{SmallVec, smallvec};
 
-use self::hot_keys::{HotKeys, Use};
+use self::continuations::{Requester, Walker};
+use self::hot_keys::{HotKeys, KeyClass};
+use self::quotas::{Footprint, Quotas};
 use self::refusals::{HOLD_US, Refusals};
-use self::room::{Load, Room};
-use self::sequels::{Asker, Walker};
+use self::shard_windows::ShardWindows;
 use self::waiting::{Queues, Wait};
-use self::windows::Windows;
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::multicast::Directory;
 use crate::time::{Backoff, most_urgent};
@@ -50,7 +50,7 @@ pub(crate) struct Delegate {
     next_sequence: u64,
     /// The attempts under way, by sequence number.
     sent: Map<u64, Attempt>,
-    windows: Windows,
+    windows: ShardWindows,
     hot_keys: HotKeys,
     queues: Queues,
     /// Requests that wait for anything but a window. Each sweep looks at them again.
@@ -58,7 +58,7 @@ pub(crate) struct Delegate {
     /// One of those can go at once.
     resumed: bool,
     reaping: bool,
-    room: Room,
+    quotas: Quotas,
     refusals: Refusals,
     /// The shards that remember transactions which this delegate is done with.
     to_release: BTreeSet<ShardId>,
@@ -69,14 +69,14 @@ pub(crate) struct Delegate {
 /// A request.
 #[derive(Clone, Debug)]
 struct Job {
-    asker: Asker,
+    requester: Requester,
     parts: SmallVec<[(ShardId, Arc<Share>); 2]>,
     writes: bool,
-    load: Load,
+    footprint: Footprint,
     /// Its client waits for nothing else.
     is_last: bool,
     /// When it reached this node.
-    came_us: u64,
+    arrived_us: u64,
     /// After this it is not kept waiting or sent, but refused.
     deadline_us: u64,
     /// It is not sent before then.
@@ -96,7 +96,7 @@ struct Attempt {
     /// It waits for a shard that has failed, and so no longer counts in any window.
     stranded: bool,
     /// The hot keys in whose windows it counts.
-    hot_keys: Vec<Use>,
+    hot_keys: Vec<KeyClass>,
     /// A leader has complained of one of its keys.
     contended: bool,
     /// For a read of several shards, the verdict of each part whose shard has replied. Empty until any has.
@@ -107,14 +107,24 @@ struct Attempt {
 
 impl Job {
     #[inline]
-    fn new(asker: Asker, request: Prepared, cx: &Context) -> Self {
+    fn new(requester: Requester, request: Prepared, cx: &Context) -> Self {
         let Prepared { shares: parts, writes, bytes, is_sparse, is_last, is_impatient, .. } = request;
-        let load = Load::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
-        let came_us = cx.now_us.saturating_sub(request.waited_us);
+        let footprint = Footprint::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
+        let arrived_us = cx.now_us.saturating_sub(request.waited_us);
         // A timeout costs a client with one request its connection, which is worse for everybody than a refusal.
         let allowed_us = if is_impatient && is_sparse { HOLD_US } else { u64::MAX };
-        let deadline_us = came_us + allowed_us.min(cx.timing.refuse_us);
-        Self { asker, parts, writes, load, is_last, came_us, deadline_us, not_before_us: 0, refusals: 0 }
+        let deadline_us = arrived_us + allowed_us.min(cx.timing.refuse_us);
+        Self {
+            requester,
+            parts,
+            writes,
+            footprint,
+            is_last,
+            arrived_us,
+            deadline_us,
+            not_before_us: 0,
+            refusals: 0,
+        }
     }
 
     /// A read of one shard needs no place in the log. A read of several is a transaction like any other.
@@ -130,7 +140,7 @@ impl Job {
         self.parts.iter().map(|(shard, _)| *shard)
     }
 
-    fn windows(&self, hot_keys: &[Use]) -> impl Iterator<Item = Wait> {
+    fn windows(&self, hot_keys: &[KeyClass]) -> impl Iterator<Item = Wait> {
         self.shards().map(Wait::Shard).chain(hot_keys.iter().cloned().map(Wait::Key))
     }
 
@@ -205,10 +215,10 @@ impl Delegate {
 
     /// The attempts under way for requests that came before `before_us`.
     pub fn pending(&self, before_us: u64, cx: &Context) -> impl Iterator<Item = Pending> {
-        let old = self.sent.iter().filter(move |(_, attempt)| attempt.job.came_us < before_us);
+        let old = self.sent.iter().filter(move |(_, attempt)| attempt.job.arrived_us < before_us);
         old.map(|(&sequence, Attempt { job, .. })| Pending {
             id: self.id(sequence, cx),
-            since_us: job.came_us,
+            since_us: job.arrived_us,
             shards: job.shards().collect(),
             part: job.parts[0].1.clone(),
             hindrance: Hindrance::Outcome,
@@ -216,7 +226,7 @@ impl Delegate {
     }
 
     pub fn has_room(&self, cx: &Context) -> bool {
-        !self.room.is_full(&cx.settings.limits)
+        !self.quotas.is_full(&cx.settings.limits)
     }
 
     pub fn is_saturated(&self, shard: ShardId) -> bool {
@@ -237,36 +247,42 @@ impl Delegate {
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Prepared, directory: &mut Directory, cx: &mut Context) {
-        let mut job = Job::new(Asker::Client(ticket), request, cx);
-        if !self.room.admits(job.load, &cx.settings.limits) {
+        let mut job = Job::new(Requester::Client(ticket), request, cx);
+        if !self.quotas.admits(job.footprint, &cx.settings.limits) {
             return cx.emit(Effect::Reply(ticket, Err(Refusal::Overloaded)));
         }
         match job.parts.first() {
             None => return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new())))),
             Some((_, part)) => {
                 if let Some(walk) = part.walk().cloned() {
-                    job.asker =
-                        Asker::Walker(Box::new(Walker { ticket, walk, walked: WalkResult::default() }))
+                    job.requester =
+                        Requester::Walker(Box::new(Walker { ticket, walk, walked: WalkResult::default() }))
                 }
             }
         }
-        self.room.enter(job.load);
+        self.quotas.enter(job.footprint);
         self.dispatch(job, directory, cx);
     }
 
-    fn attempt(&mut self, mut job: Job, hot_keys: Vec<Use>, directory: &mut Directory, cx: &mut Context) {
+    fn attempt(
+        &mut self,
+        mut job: Job,
+        hot_keys: Vec<KeyClass>,
+        directory: &mut Directory,
+        cx: &mut Context,
+    ) {
         // A leader favours these, which evens out the waits at all the delegates that share a key.
-        if !hot_keys.is_empty() && cx.now_us - job.came_us > cx.timing.refuse_us / 2 {
+        if !hot_keys.is_empty() && cx.now_us - job.arrived_us > cx.timing.refuse_us / 2 {
             job.parts.iter_mut().for_each(|(_, part)| Arc::make_mut(part).is_urgent = true);
         }
         let id = self.id(self.next_sequence, cx);
         self.next_sequence += 1;
         cx.trace(|| job.sent_as(id));
-        job.shards().for_each(|shard| self.windows.on_sent(shard, job.load, cx));
+        job.shards().for_each(|shard| self.windows.on_sent(shard, job.footprint, cx));
         if job.shards().any(|shard| shard == cx.me.shard) {
-            cx.note_bulk(job.load.bulk_bytes());
+            cx.note_bulk(job.footprint.bulk_bytes());
         }
-        let sending_us = job.load.bulk_bytes() as u64 / SLOW_LINK_BYTES_PER_US;
+        let sending_us = job.footprint.bulk_bytes() as u64 / SLOW_LINK_BYTES_PER_US;
         let resend = Backoff::new(cx.now_us, 2 * cx.timing.retry_us + sending_us);
         let copies = job.parts.iter().map(|_| 0).collect();
         self.hot_keys.on_sent(&hot_keys);
@@ -318,10 +334,10 @@ impl Delegate {
                 attempt
                     .job
                     .shards()
-                    .for_each(|shard| self.windows.on_ended(shard, attempt.job.load, None, cx));
+                    .for_each(|shard| self.windows.on_ended(shard, attempt.job.footprint, None, cx));
             }
             let harmless = attempt.job.is_harmless() || planted(Bug::DelegateGuessesRefusal);
-            if harmless && cx.now_us - attempt.job.came_us > cx.timing.refuse_us {
+            if harmless && cx.now_us - attempt.job.arrived_us > cx.timing.refuse_us {
                 given_up.push(id);
             } else if let Some(urgency) = attempt.resend.urgency(cx.now_us)
                 // Otherwise it is sent when a leader is found.

@@ -33,7 +33,7 @@ impl Refusals {
 
     /// Never if the client has other commands, whose replies would be held up too.
     pub fn must_delay(&mut self, job: &Job, cx: &Context) -> bool {
-        if !job.is_last || cx.now_us >= job.came_us + HOLD_US {
+        if !job.is_last || cx.now_us >= job.arrived_us + HOLD_US {
             return false;
         }
         let has_allowance = self.earned_us < cx.now_us + BURST * INTERVAL_US;
@@ -46,7 +46,7 @@ impl Refusals {
     pub fn delay(&mut self, job: Job, refusal: Refusal, cx: &mut Context) {
         cx.mark(Mark::RefusalDelayed);
         self.serial += 1;
-        self.delayed.insert((job.came_us + HOLD_US, self.serial), (job, refusal));
+        self.delayed.insert((job.arrived_us + HOLD_US, self.serial), (job, refusal));
     }
 
     /// The next refusal that is due.

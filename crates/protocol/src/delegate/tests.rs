@@ -63,8 +63,8 @@ impl Rig {
 
     /// In the order in which they were sent.
     fn attempts(&self) -> Vec<(TxnId, Ticket)> {
-        let attempt = |(&sequence, attempt): (_, &Attempt)| match attempt.job.asker {
-            Asker::Client(ticket) => (self.delegate.id(sequence, &self.cx), ticket),
+        let attempt = |(&sequence, attempt): (_, &Attempt)| match attempt.job.requester {
+            Requester::Client(ticket) => (self.delegate.id(sequence, &self.cx), ticket),
             _ => unreachable!("only clients ask"),
         };
         let mut attempts: Vec<_> = self.delegate.sent.iter().map(attempt).collect();
@@ -72,7 +72,7 @@ impl Rig {
         attempts
     }
 
-    fn under_way(&self) -> Vec<Ticket> {
+    fn in_flight(&self) -> Vec<Ticket> {
         self.attempts().into_iter().map(|(_, ticket)| ticket).collect()
     }
 
@@ -137,7 +137,7 @@ fn the_wait_in_line_and_the_wait_for_a_window_share_one_deadline() {
 fn a_request_that_has_waited_in_vain_for_a_shard_is_told_of_overload() {
     let mut rig = Rig::new();
     let tickets = rig.submit_many(request("cold", Op::Delete, &[1, 2]), 100);
-    let sent = rig.under_way().len();
+    let sent = rig.in_flight().len();
     assert!(sent < 100);
     rig.pass(rig.deadline_ms() + 2);
     assert!(rig.refusals().into_iter().eq(tickets[sent..].iter().map(|&it| (it, Refusal::Overloaded))));
@@ -167,9 +167,9 @@ fn a_request_that_is_sent_back_keeps_its_place() {
     rig.complain(first, None);
     rig.send_back(first);
     rig.pass(1);
-    assert_eq!(rig.under_way(), [others[0]]);
+    assert_eq!(rig.in_flight(), [others[0]]);
     rig.commit(others[0]);
-    assert_eq!(rig.under_way(), [first]);
+    assert_eq!(rig.in_flight(), [first]);
 }
 
 #[test]
@@ -180,7 +180,7 @@ fn the_oldest_go_first_unless_the_queue_is_far_too_long() {
         rig.commit(tickets[0]);
         rig.pass(10);
         rig.commit(tickets[1]);
-        assert_eq!(rig.under_way(), [tickets[2], tickets[next]]);
+        assert_eq!(rig.in_flight(), [tickets[2], tickets[next]]);
     }
 }
 
@@ -199,7 +199,7 @@ fn only_wide_transactions_share_a_window_whatever_their_claims() {
     for (shards, sent) in [(&[0, 1][..], 10), (&[0, 1, 2], 2)] {
         let mut rig = Rig::warned_of(request("hot", Op::Delete, shards));
         rig.submit_many(request("hot", Op::Add(1), shards), 10);
-        assert_eq!(rig.under_way().len(), sent);
+        assert_eq!(rig.in_flight().len(), sent);
     }
 }
 
@@ -212,7 +212,7 @@ fn a_window_grows_although_its_answers_come_in_batches() {
         rig.attempts().into_iter().for_each(|(id, _)| drop(rig.delegate.finish(id, true, &rig.cx)));
         rig.delegate.advance(&mut rig.directory, &mut rig.cx);
     }
-    assert!(rig.under_way().len() > 10, "{}", rig.under_way().len());
+    assert!(rig.in_flight().len() > 10, "{}", rig.in_flight().len());
 }
 
 #[test]
@@ -223,7 +223,7 @@ fn a_key_that_has_long_been_in_doubt_is_not_waited_for() {
         rig.complain(ticket, Some(stalled_ms * MS));
         rig.send_back(ticket);
         rig.pass(2);
-        assert_eq!((rig.under_way().len(), rig.refusals().len()), (0, usize::from(is_refused)));
+        assert_eq!((rig.in_flight().len(), rig.refusals().len()), (0, usize::from(is_refused)));
     }
 }
 

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Map, ShardId};
 
-use super::hot_keys::Use;
+use super::hot_keys::KeyClass;
 use super::refusals::HOLD_US;
 use super::{Delegate, Job};
 use crate::Refusal;
@@ -39,8 +39,8 @@ pub(super) enum Wait {
     /// Fewer bytes of bulky requests to be under way.
     Bytes,
     /// Room in a [hot key's window](super::hot_keys).
-    Key(Use),
-    /// Room in a [shard's window](super::windows).
+    Key(KeyClass),
+    /// Room in a [shard's window](super::shard_windows).
     Shard(ShardId),
 }
 
@@ -65,7 +65,7 @@ impl Delegate {
         match self.next_step(&job, directory, cx) {
             Ok(_) if job.is_overdue(cx) => self.reply(job, Err(Refusal::Blocked), cx),
             Ok(hot_keys) => self.attempt(job, hot_keys, directory, cx),
-            Err(wait) if job.is_overdue(cx) || self.is_hopeless(&wait, directory, cx) => {
+            Err(wait) if job.is_overdue(cx) || self.should_fail_fast(&wait, directory, cx) => {
                 self.reply(job, Err(wait.refusal()), cx)
             }
             Err(wait @ (Wait::Key(_) | Wait::Shard(_))) => self.queues.push(wait, job, cx),
@@ -74,7 +74,12 @@ impl Delegate {
     }
 
     /// The hot keys in whose windows the request would count if it were sent now, or else what it must wait for.
-    fn next_step(&self, job: &Job, directory: &mut Directory, cx: &mut Context) -> Result<Vec<Use>, Wait> {
+    fn next_step(
+        &self,
+        job: &Job,
+        directory: &mut Directory,
+        cx: &mut Context,
+    ) -> Result<Vec<KeyClass>, Wait> {
         if self.incarnation.is_none() {
             return Err(Wait::Recovery);
         }
@@ -92,10 +97,12 @@ impl Delegate {
         // A shard's window may be full of requests that wait for other shards. So that it can open again, a few that need
         // no other shard always go.
         let full = job.shards().find(|&shard| !self.windows.has_room(shard));
-        let is_one_of_few = || job.parts.len() == 1 && self.room.requests_like(job.load) <= least_window;
+        let is_one_of_few =
+            || job.parts.len() == 1 && self.quotas.requests_like(job.footprint) <= least_window;
         let full = full.filter(|_| !is_one_of_few() || planted(Bug::WindowShutsOutItsOwnShard));
         // Before its keys are looked at, for it may have thousands, and comes by here at every sweep.
-        if full.is_none() && !job.shards().all(|shard| self.windows.has_room_for_bytes(shard, job.load)) {
+        if full.is_none() && !job.shards().all(|shard| self.windows.has_room_for_bytes(shard, job.footprint))
+        {
             return Err(Wait::Bytes);
         }
         let hot_keys = self.hot_keys.admit(job, &self.queues, cx).map_err(Wait::Key)?;
@@ -103,14 +110,14 @@ impl Delegate {
     }
 
     /// Whether a request should be refused at once, and not wait for its deadline.
-    fn is_hopeless(&self, wait: &Wait, directory: &Directory, cx: &Context) -> bool {
+    fn should_fail_fast(&self, wait: &Wait, directory: &Directory, cx: &Context) -> bool {
         let most = cx.settings.limits.held;
         match wait {
             Wait::Recovery => cx.now_us > cx.timing.refuse_us,
             Wait::Failover(shard) => directory.doubted_us(*shard, cx) > Some(cx.timing.failover_us()),
             Wait::Leaders | Wait::Backoff => false,
             Wait::Bytes => self.held.len() >= most,
-            Wait::Key(usage) => self.hot_keys.is_lost(usage, cx),
+            Wait::Key(key_class) => self.hot_keys.is_lost(key_class, cx),
             Wait::Shard(shard) => self.windows.is_narrowest(*shard, cx) && self.queues.len_of(wait) >= most,
         }
     }
@@ -131,7 +138,7 @@ impl Delegate {
 
     fn has_room_at(&self, wait: &Wait, cx: &Context) -> bool {
         match wait {
-            Wait::Key(usage) => self.hot_keys.has_room(usage, cx),
+            Wait::Key(key_class) => self.hot_keys.has_room(key_class, cx),
             Wait::Shard(shard) => self.windows.has_room(*shard),
             _ => unreachable!("only windows have queues"),
         }
@@ -149,14 +156,14 @@ impl Delegate {
         cx.count_steps(*len);
         by_wait.retain(|wait, queue| {
             let has_failed = match wait {
-                Wait::Key(usage) => self.hot_keys.is_lost(usage, cx),
+                Wait::Key(key_class) => self.hot_keys.is_lost(key_class, cx),
                 Wait::Shard(shard) => directory.doubted_us(*shard, cx).is_some(),
                 _ => false,
             };
             // Once clients are seen to hang up, those who came before that was known have probably gone too.
             let allowed_us = queue.allowed_us();
-            for job in queue.jobs.iter_mut().filter(|job| job.load.is_sparse) {
-                job.deadline_us = job.deadline_us.min(job.came_us + allowed_us);
+            for job in queue.jobs.iter_mut().filter(|job| job.footprint.is_sparse) {
+                job.deadline_us = job.deadline_us.min(job.arrived_us + allowed_us);
             }
             let must_leave = |job: &Job| has_failed || job.is_overdue(cx);
             if queue.jobs.iter().any(must_leave) {
@@ -194,13 +201,13 @@ struct Queue {
 
 impl Queues {
     /// The length of a key's queue, or 0 if its clients are impatient.
-    pub fn patient_len(&self, usage: &Use) -> usize {
-        let queue = self.by_wait.get(&Wait::Key(usage.clone()));
+    pub fn patient_len(&self, key_class: &KeyClass) -> usize {
+        let queue = self.by_wait.get(&Wait::Key(key_class.clone()));
         queue.filter(|queue| queue.allowed_us() > HOLD_US).map_or(0, |queue| queue.jobs.len())
     }
 
-    pub fn has_any_for(&self, usage: &Use) -> bool {
-        self.len_of(&Wait::Key(usage.clone())) > 0
+    pub fn has_any_for(&self, key_class: &KeyClass) -> bool {
+        self.len_of(&Wait::Key(key_class.clone())) > 0
     }
 
     pub fn len_of(&self, wait: &Wait) -> usize {
@@ -227,7 +234,7 @@ impl Queues {
         let new = || Queue { formed_us: cx.now_us, ..Queue::default() };
         let Queue { jobs, joined_us, .. } = self.by_wait.entry(wait).or_insert_with(new);
         *joined_us = cx.now_us;
-        jobs.insert(jobs.partition_point(|other| other.came_us <= job.came_us), job);
+        jobs.insert(jobs.partition_point(|other| other.arrived_us <= job.arrived_us), job);
         self.len += 1;
     }
 
@@ -241,7 +248,7 @@ impl Queues {
 impl Queue {
     /// The newest request's time from arrival to deadline.
     fn allowed_us(&self) -> u64 {
-        self.jobs.back().map_or(0, |newest| newest.deadline_us - newest.came_us)
+        self.jobs.back().map_or(0, |newest| newest.deadline_us - newest.arrived_us)
     }
 
     /// Whether, at the rate of late, the newest request would miss its deadline by far if it waited for all the others.

@@ -21,7 +21,7 @@ use crate::{Destinations, Mark, Message, NodeId, Outcome, Request, TxnId};
 const OVERDUE_PER_SWEEP: usize = 512;
 
 /// Messages are seldom lost. When many transactions are late a leader is slow, and chasing would only add to its work.
-const CHASES_PER_SWEEP: usize = 8;
+const QUERIES_PER_SWEEP: usize = 8;
 
 impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
@@ -42,14 +42,14 @@ impl Open {
 
 impl Scheduler {
     /// Tells the other destinations how a transaction stands here, and asks how it stands there.
-    pub(super) fn chase(&mut self, id: TxnId, env: &mut Env) {
+    pub(super) fn query_status(&mut self, id: TxnId, env: &mut Env) {
         // The learner drops evidence that has lain idle, this node's own included.
-        self.recount(id, env.cx.me, env);
+        self.send_status(id, env.cx.me, env);
         for shard in self.open[&id].others().collect::<Destinations>() {
             if env.directory.doubted_us(shard, env.cx).is_none() {
-                self.recount(id, env.directory.leader(shard), env);
-                env.directory.ask(shard, Request::Chase(id), env.cx);
-                env.cx.mark(Mark::Chased);
+                self.send_status(id, env.directory.leader(shard), env);
+                env.directory.ask(shard, Request::QueryStatus(id), env.cx);
+                env.cx.mark(Mark::StatusQueried);
             }
         }
     }
@@ -59,20 +59,20 @@ impl Scheduler {
         env.cx.count_steps(self.open.len());
         let waits = |open: &Open| open.outcome.is_none() && open.others().any(|other| other == shard);
         let ids: Vec<_> = self.open.iter().filter(|(_, open)| waits(open)).map(|(&id, _)| id).collect();
-        ids.into_iter().for_each(|id| self.chase(id, env));
+        ids.into_iter().for_each(|id| self.query_status(id, env));
     }
 
-    pub(super) fn on_chase(&mut self, from: NodeId, id: TxnId, env: &mut Env) {
+    pub(super) fn on_status_query(&mut self, from: NodeId, id: TxnId, env: &mut Env) {
         if self.has_record(id, env) {
-            self.recount(id, from, env);
-        } else if env.ledger.is_released(id) {
+            self.send_status(id, from, env);
+        } else if env.txn_table.is_released(id) {
             env.cx.send(from, Request::TooOld(id));
         } else if !self.throttle.holds(id) {
             // The delegate may have died before it sent this shard's part, and nothing must depend on it.
-            self.turn_away(id, from, &[], Mark::AbandonedUnknown, env);
+            self.reject(id, from, &[], Mark::AbandonedUnknown, env);
         }
-        if matches!(self.ending.get(&id), Some(Ending::IfHeld(_))) && !self.open.contains_key(&id) {
-            self.chasers.entry(id).or_default().insert(from);
+        if matches!(self.ending.get(&id), Some(Ending::OnCommit(_))) && !self.open.contains_key(&id) {
+            self.queriers.entry(id).or_default().insert(from);
         }
     }
 
@@ -89,7 +89,7 @@ impl Scheduler {
 
     /// Abandons a transaction that was never proposed here, if the log has room. If not, the asker is to act as
     /// if the shard had no leader: it holds or refuses new work, and asks again as soon as there is room.
-    pub(super) fn turn_away(
+    pub(super) fn reject(
         &mut self,
         id: TxnId,
         asker: NodeId,
@@ -102,19 +102,19 @@ impl Scheduler {
             env.cx.send(asker, Message::NotLeader(None));
         } else {
             // The other destinations have most likely proposed it, and it holds up their queues until they hear.
-            self.chasers.entry(id).or_default().extend(env.audience(id, destinations));
+            self.queriers.entry(id).or_default().extend(env.audience(id, destinations));
             self.abandon(id, why, env);
         }
     }
 
     pub(super) fn abandon(&mut self, id: TxnId, why: Mark, env: &mut Env) {
         env.cx.mark(why);
-        self.log_end(id, Entry::Abandon(id), Ending::IfHeld(Outcome::Refused), env);
+        self.log_end(id, Entry::Abandon(id), Ending::OnCommit(Outcome::Refused), env);
         env.group.hurry();
         if let Some(open) = self.open.get_mut(&id) {
             open.is_ending = true;
             if planted(Bug::AbandonFreesKeysEarly) {
-                self.conflicts.settle(open.place, skein_data::Stamp { counter: u64::MAX, shard: 0 });
+                self.conflicts.set_final(open.lock, skein_data::Stamp { counter: u64::MAX, shard: 0 });
             }
         }
         if planted(Bug::AbandonToldEarly) {
@@ -122,7 +122,7 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn chase_overdue(&mut self, env: &mut Env) {
+    pub(super) fn query_overdue(&mut self, env: &mut Env) {
         let (now_us, refuse_us) = (env.cx.now_us, env.cx.timing.refuse_us);
         let (mut due, mut to_abandon) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
@@ -131,19 +131,19 @@ impl Scheduler {
                 break;
             } else if open.may_be_abandoned() && now_us - open.opened_us > refuse_us {
                 to_abandon.push(id);
-            } else if open.is_final && self.conflicts.waits_for(open.place).is_some() {
+            } else if open.is_final && self.conflicts.waits_for(open.lock).is_some() {
                 // It needs nothing from the others until its turn comes.
             } else if open.outcome.is_none() && !open.is_ending {
                 // A shard in doubt is chased when its leader is found, or answers again.
                 let is_doubted = |shard| env.directory.doubted_us(shard, env.cx).is_some();
                 let can_ask = |_: &_| open.others().next().is_none() || !open.others().all(is_doubted);
-                due.extend(open.chase.urgency(now_us).filter(can_ask).map(|urgency| (urgency, id)));
+                due.extend(open.next_query.urgency(now_us).filter(can_ask).map(|urgency| (urgency, id)));
             }
         }
-        let ration = if planted(Bug::ChasesAreNotRationed) { usize::MAX } else { CHASES_PER_SWEEP };
+        let ration = if planted(Bug::StatusQueriesAreNotRationed) { usize::MAX } else { QUERIES_PER_SWEEP };
         for id in most_urgent(due, ration) {
-            self.open.get_mut(&id).expect("it was just seen").chase.fire(now_us);
-            self.chase(id, env);
+            self.open.get_mut(&id).expect("it was just seen").next_query.fire(now_us);
+            self.query_status(id, env);
         }
         to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, env));
     }

@@ -1,31 +1,31 @@
-//! Feeding the committed log to the ledger and the store, at the pace that the store can take.
+//! Feeding the committed log to the transaction table and the store, at the pace that the store can take.
 //!
 //! A short entry can make the store read and write megabytes. So both that pace and the checkpoints, which free the
 //! store's memory and bound the replay after a restart, go by what deliveries cost as well as by the size of the log.
 
 use std::collections::VecDeque;
 
-use super::{Entry, Env, Ledger};
+use super::{Entry, Env, TxnTable};
 use crate::context::Context;
 use crate::group::Group;
 use crate::{Checkpoint, Effect, Event, Index, Position, Reading};
 
-/// The entries that the present leader has logged, and that the ledger has yet to take in.
+/// The entries that the present leader has logged, and that the transaction table has yet to take in.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Written(VecDeque<(Position, Entry)>);
+pub(crate) struct LoggedEntries(VecDeque<(Position, Entry)>);
 
 impl Env<'_> {
     /// Appends an entry to the log, and returns its block.
     pub(super) fn log(&mut self, entry: Entry) -> Index {
         let index = self.group.append(&entry, self.cx);
-        self.written.0.push_back((Position { ballot: self.group.promised(), index }, entry));
+        self.logged.0.push_back((Position { ballot: self.group.promised(), index }, entry));
         index
     }
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Applying {
-    ledger: Ledger,
+pub(crate) struct ApplyQueue {
+    txn_table: TxnTable,
     /// The store reflects the log up to here.
     applied: Index,
     /// The end of the last `Apply` that the host was given.
@@ -40,12 +40,12 @@ pub(crate) struct Applying {
     time: Option<Reading>,
 }
 
-impl Applying {
+impl ApplyQueue {
     pub fn new(checkpoint: Option<&Checkpoint>) -> Self {
-        let ledger = checkpoint.map(Ledger::from_checkpoint).unwrap_or_default();
-        let index = ledger.position.index;
+        let txn_table = checkpoint.map(TxnTable::from_checkpoint).unwrap_or_default();
+        let index = txn_table.position.index;
         Self {
-            ledger,
+            txn_table,
             applied: index,
             handed: index,
             unapplied: VecDeque::new(),
@@ -56,13 +56,13 @@ impl Applying {
         }
     }
 
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+    pub fn txn_table(&self) -> &TxnTable {
+        &self.txn_table
     }
 
     /// How much of the log the store reflects. Blocks without deliveries count as soon as their turn comes.
     pub fn applied(&self) -> Index {
-        if self.applied >= self.handed { self.ledger.position.index } else { self.applied }
+        if self.applied >= self.handed { self.txn_table.position.index } else { self.applied }
     }
 
     pub fn on_applied(&mut self, index: Index) {
@@ -85,22 +85,22 @@ impl Applying {
         self.checkpoint_wanted = true;
     }
 
-    /// `written` is what this replica has logged as leader, which need not be decoded again.
-    pub fn advance(&mut self, group: &Group, written: &mut Written, cx: &mut Context) {
+    /// `logged` is what this replica has logged as leader, which need not be decoded again.
+    pub fn advance(&mut self, group: &Group, logged: &mut LoggedEntries, cx: &mut Context) {
         let (log, limits) = (group.log(), &cx.settings.limits);
         let applied = self.applied();
         let (mut deliveries, mut skipped, mut cost_bytes) = (Vec::new(), Vec::new(), 0);
-        while self.ledger.position.index < group.commit()
+        while self.txn_table.position.index < group.commit()
             && !group.awaits_snapshot()
             && (deliveries.is_empty() && self.applied >= self.handed
-                || log.bytes_between(applied, self.ledger.position.index) < 4 * limits.block_bytes
+                || log.bytes_between(applied, self.txn_table.position.index) < 4 * limits.block_bytes
                     && self.unapplied_bytes() + cost_bytes < limits.backlog_bytes / 2)
         {
             let first = deliveries.len();
-            let position = log.position(self.ledger.position.index + 1);
-            if written.0.front().is_some_and(|(first, _)| *first == position) {
-                let entries = std::iter::from_fn(|| written.0.pop_front_if(|(at, _)| *at == position));
-                self.ledger.absorb(
+            let position = log.position(self.txn_table.position.index + 1);
+            if logged.0.front().is_some_and(|(first, _)| *first == position) {
+                let entries = std::iter::from_fn(|| logged.0.pop_front_if(|(at, _)| *at == position));
+                self.txn_table.absorb(
                     position,
                     entries.map(|(_, entry)| entry),
                     cx.me.shard,
@@ -108,7 +108,7 @@ impl Applying {
                     &mut skipped,
                 );
             } else {
-                self.ledger.absorb(
+                self.txn_table.absorb(
                     position,
                     Entry::all_in(log.block(position.index)),
                     cx.me.shard,
@@ -121,18 +121,18 @@ impl Applying {
         // Not when it is logged: a deposed leader's data may contradict any decision, but its entries never commit.
         skipped.into_iter().for_each(|(id, shards)| cx.report(Event::Skipped(id, shards)));
         let limits = &cx.settings.limits;
-        if let Some(time) = self.ledger.time().filter(|&time| self.time.replace(time) != Some(time)) {
+        if let Some(time) = self.txn_table.time().filter(|&time| self.time.replace(time) != Some(time)) {
             cx.shard_clock.hear(Some(time), cx.monotonic_us);
             // The entry may have been logged long before it committed, so the sample gets the present time.
             let now = cx.shard_clock.read(cx.monotonic_us).unwrap_or(time);
-            let Ledger { token_history, window, position, .. } = &mut self.ledger;
+            let TxnTable { token_history, window, position, .. } = &mut self.txn_table;
             let now_ms = window.now_ms.max(now.time_us / 1_000);
             // After a power cut that time leaps on as the blocks of earlier leaders are replayed, which would age a sample.
             if position.ballot == group.promised() {
                 token_history.record(now_ms, window.token_clock_ms, cx.settings.keep_tokens_ms);
             }
         }
-        let index = self.ledger.position.index;
+        let index = self.txn_table.position.index;
         self.unsaved_bytes += cost_bytes;
         let due = self.checkpoint_wanted
             || self.unsaved_bytes >= 3 * limits.checkpoint_bytes
@@ -146,7 +146,7 @@ impl Applying {
         }
         if due && index > self.checkpoint && !group.awaits_snapshot() {
             (self.checkpoint, self.checkpoint_wanted, self.unsaved_bytes) = (index, false, 0);
-            cx.emit(Effect::Checkpoint(self.ledger.checkpoint()));
+            cx.emit(Effect::Checkpoint(self.txn_table.checkpoint()));
         }
     }
 }

@@ -15,7 +15,7 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Map, ShardId};
 
 use super::timekeeping::Timekeeper;
-use super::{Entry, Env, Ledger};
+use super::{Entry, Env, TxnTable};
 use crate::context::Context;
 use crate::{Destinations, Horizon, Message, NodeId, Request, TxnId};
 
@@ -51,8 +51,8 @@ impl Forgetting {
     }
 
     /// Whether the transaction's delegate is done with it, be that logged yet or not.
-    pub fn is_released(&self, id: TxnId, ledger: &Ledger) -> bool {
-        self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id)) || ledger.is_released(id)
+    pub fn is_released(&self, id: TxnId, txn_table: &TxnTable) -> bool {
+        self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id)) || txn_table.is_released(id)
     }
 
     pub fn on_release(&mut self, horizon: Horizon) {
@@ -78,11 +78,11 @@ impl Forgetting {
         }
         (self.due_us, self.ends) = (env.cx.now_us + env.cx.timing.forget_us, 0);
 
-        env.cx.count_steps(env.ledger.ended.len());
+        env.cx.count_steps(env.txn_table.ended.len());
         let mut confirmed = std::mem::take(&mut self.confirmed);
         let mut ended_everywhere = Vec::new();
         let mut questions = BTreeMap::<ShardId, Vec<TxnId>>::new();
-        for &(id, ref ended) in env.ledger.ended.iter().filter(|(_, ended)| !ended.others.is_empty()) {
+        for &(id, ref ended) in env.txn_table.ended.iter().filter(|(_, ended)| !ended.others.is_empty()) {
             let done = confirmed.remove(&id).unwrap_or_default();
             let missing: Destinations =
                 ended.others.iter().copied().filter(|shard| !done.contains(shard)).collect();
@@ -106,7 +106,7 @@ impl Forgetting {
         let is_watched = self.has_deadlines && !planted(Bug::IdleTimeIsNotLogged);
         // A replica drops log that its store has saved only with its next save, which a full disk cannot wait long for.
         let needs_save = env.cx.full_disks.stop_growth(env.group, env.cx);
-        let idle = is_watched || needs_save || window.now_ms >= env.ledger.window.now_ms + LOG_TIME_MS;
+        let idle = is_watched || needs_save || window.now_ms >= env.txn_table.window.now_ms + LOG_TIME_MS;
         if idle || !horizons.is_empty() || !ended_everywhere.is_empty() {
             env.log(Entry::Forget { horizons, ended_everywhere, window });
         }
@@ -115,13 +115,13 @@ impl Forgetting {
     /// A delegate's last word may have been lost, or it may have restarted, and have no more dealings here.
     fn remind_delegates(&self, env: &mut Env) {
         let mut settled = None;
-        for &(id, _) in env.ledger.ended.iter() {
+        for &(id, _) in env.txn_table.ended.iter() {
             if settled == Some(id.delegate) {
                 continue;
             }
             if self.unlogged.contains(&id.delegate) {
                 settled = Some(id.delegate);
-            } else if !self.is_released(id, env.ledger) {
+            } else if !self.is_released(id, env.txn_table) {
                 settled = Some(id.delegate);
                 env.cx.send(id.delegate, Message::AskRelease);
             }
@@ -133,9 +133,9 @@ impl Forgetting {
 /// that covers it; so if it is covered and not open, it has ended and been forgotten.
 pub(super) fn answer_ended(to: NodeId, mut ids: Vec<TxnId>, env: &mut Env) {
     env.cx.count_steps(ids.len());
-    let ledger = env.ledger;
+    let txn_table = env.txn_table;
     ids.retain(|id| {
-        ledger.ended.get(*id).is_some() || (ledger.is_released(*id) && !ledger.open.contains_key(id))
+        txn_table.ended.get(*id).is_some() || (txn_table.is_released(*id) && !txn_table.open.contains_key(id))
     });
     env.cx.send(to, Request::Ended(ids));
 }

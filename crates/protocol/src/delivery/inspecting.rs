@@ -1,6 +1,6 @@
 //! Saying what a leader's transactions are waiting for. Nothing is kept for this: it is worked out when asked.
 
-use super::{Holder, Open, Scheduler};
+use super::{Open, Owner, Scheduler};
 use crate::{Hindrance, Pending};
 
 impl Scheduler {
@@ -16,10 +16,10 @@ impl Scheduler {
     }
 
     fn hindrance(&self, open: &Open) -> Hindrance {
-        match self.conflicts.waits_for(open.place).map(|place| self.conflicts.holder(place)) {
+        match self.conflicts.waits_for(open.lock).map(|lock| self.conflicts.owner(lock)) {
             _ if open.is_ending => Hindrance::Acks,
-            Some(Holder::Transaction(other)) => Hindrance::Conflict(other),
-            Some(Holder::Reads) => Hindrance::Reads,
+            Some(Owner::Transaction(other)) => Hindrance::Conflict(other),
+            Some(Owner::Reads) => Hindrance::Reads,
             None if open.stamp.is_none() => Hindrance::Proposals,
             None if !open.is_final => Hindrance::Acks,
             None => Hindrance::Votes,

@@ -5,13 +5,13 @@
 //! 1. It **proposes** a stamp above its clock, to its followers and the other destinations at once
 //!    ([`proposing`]).
 //! 2. With a proposal from every destination, it waits for the conflicting transactions that may come first
-//!    ([`conflicts`], [`counters`]), certifies the part, and **votes** ([`voting`]).
+//!    ([`conflicts`], `conflicts::escrow`), certifies the part, and **votes** ([`voting`]).
 //! 3. With the outcome, it **delivers**: it logs the decision, and acts on it at once ([`overlay`]).
 //!
 //! A transaction of this shard alone, from the leader's own client and in nobody's way, takes all three at once.
 //! So does a script of this shard alone, from any client ([`scripts`]).
 //!
-//! Every replica then applies the deliveries in the order of the log ([`ledger`], [`applying`]). A transaction
+//! Every replica then applies the deliveries in the order of the log ([`txn_table`], [`applying`]). A transaction
 //! that makes no progress is chased or abandoned ([`abandoning`]), and no key's queue grows long ([`shedding`]); one that has ended is in time forgotten
 //! ([`forgetting`]). What time each sees is fixed as it is proposed ([`timekeeping`]).
 //! Reads of one shard bypass the log ([`reads`]), and so do [`walks`]. Expensive work is rate-limited ([`throttle`]).
@@ -24,38 +24,36 @@
 mod abandoning;
 mod applying;
 mod conflicts;
-mod counters;
-mod ends;
+mod dense_slab;
+mod ended;
 mod forgetting;
 mod inspecting;
-mod ledger;
-mod line;
 mod overlay;
 mod proposing;
 mod reads;
 mod scripts;
 mod shedding;
-mod shelf;
 mod throttle;
 mod timekeeping;
+mod txn_table;
 mod voting;
 mod walks;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-pub(crate) use applying::{Applying, Written};
-pub(crate) use ledger::Ledger;
-pub use ledger::{Delivery, Entry, Proposed, VerdictMismatch};
+pub(crate) use applying::{ApplyQueue, LoggedEntries};
 use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Map, Stamp, Transaction, Verdict, View};
+pub(crate) use txn_table::TxnTable;
+pub use txn_table::{Delivery, Entry, Proposed, VerdictMismatch};
 
-use self::conflicts::{Conflicts, Holder, PlaceId};
+use self::conflicts::{Conflicts, LockId, Owner};
 use self::forgetting::Forgetting;
 use self::overlay::Overlay;
 use self::reads::Reads;
-use self::shedding::Patience;
+use self::shedding::StallTimeout;
 use self::throttle::Throttle;
 use self::timekeeping::Timekeeper;
 use self::walks::WaitingLeg;
@@ -68,8 +66,8 @@ use crate::{Ballot, Event, Evidence, Index, NodeId, Outcome, Request, Share, Txn
 /// A scheduler's environment: the rest of its replica.
 pub(crate) struct Env<'a> {
     pub group: &'a mut Group,
-    pub written: &'a mut Written,
-    pub ledger: &'a Ledger,
+    pub logged: &'a mut LoggedEntries,
+    pub txn_table: &'a TxnTable,
     pub learner: &'a mut Learner,
     pub directory: &'a mut Directory,
     pub cx: &'a mut Context,
@@ -77,7 +75,7 @@ pub(crate) struct Env<'a> {
 
 /// Decides when each part votes and is delivered. A replica has one while it leads, from the time that a majority holds
 /// its start and its store has caught up with that. All of this is lost when it steps down; its successor rebuilds what
-/// matters from the ledger.
+/// matters from the transaction table.
 #[derive(Clone, Debug)]
 pub(crate) struct Scheduler {
     ballot: Ballot,
@@ -86,28 +84,28 @@ pub(crate) struct Scheduler {
     open: Map<TxnId, Open>,
     conflicts: Conflicts,
     overlay: Overlay,
-    /// Transactions whose end it has logged, until the ledger has that too.
+    /// Transactions whose end it has logged, until the transaction table has that too.
     ending: Map<TxnId, Ending>,
     ending_in_order: VecDeque<(Index, TxnId)>,
     /// How many at the front of that a majority holds.
     ending_held: usize,
     /// Who is to be told of those of them that were never proposed here.
-    chasers: Map<TxnId, BTreeSet<NodeId>>,
+    queriers: Map<TxnId, BTreeSet<NodeId>>,
     reads: Reads,
     legs: Vec<WaitingLeg>,
     forgetting: Forgetting,
     throttle: Throttle,
-    patience: Patience,
+    stall_timeout: StallTimeout,
     timekeeper: Timekeeper,
 }
 
-/// A logged end that the ledger does not have yet.
+/// A logged end that the transaction table does not have yet.
 #[derive(Clone, Debug)]
 enum Ending {
     /// The evidence proves it, whatever becomes of the entry, or else a majority holds that.
     Proven(Outcome),
     /// The entry itself makes it so. Nobody is told before a majority holds that.
-    IfHeld(Outcome),
+    OnCommit(Outcome),
 }
 
 /// A transaction that is proposed and has not ended.
@@ -123,7 +121,7 @@ struct Open {
     reserved: u64,
     /// The other leaders are not to be told that the majority holds it before their own proposals are in.
     withholds_summary: bool,
-    place: PlaceId,
+    lock: LockId,
     /// An earlier leader proposed it, and may have voted on it.
     inherited: bool,
     /// The largest proposal, once all are in.
@@ -138,31 +136,31 @@ struct Open {
     opened_us: u64,
     /// When it was last voted on, or else opened.
     progress_us: u64,
-    chase: Backoff,
+    next_query: Backoff,
 }
 
 impl Scheduler {
     pub fn new(start: Index, env: &mut Env) -> Self {
-        let logged_us = env.ledger.window.now_ms * 1_000;
+        let logged_us = env.txn_table.window.now_ms * 1_000;
         env.cx.shard_clock.lead(env.group.promised(), logged_us, env.cx.monotonic_us, env.cx.wall_us);
         let mut leader = Self {
             ballot: env.group.promised(),
-            clock: env.group.clock().max(env.ledger.highest),
+            clock: env.group.clock().max(env.txn_table.highest),
             open: Map::default(),
             conflicts: Conflicts::new(env.cx.settings.order),
             overlay: Overlay::new(start, env.cx.wall_us),
             ending: Map::default(),
             ending_in_order: VecDeque::new(),
             ending_held: 0,
-            chasers: Map::default(),
+            queriers: Map::default(),
             reads: Reads::default(),
             legs: Vec::new(),
             throttle: Throttle::default(),
-            patience: Patience::default(),
+            stall_timeout: StallTimeout::default(),
             forgetting: Forgetting::new(env.cx),
-            timekeeper: Timekeeper::new(env.ledger),
+            timekeeper: Timekeeper::new(env.txn_table),
         };
-        for (&id, proposed) in &env.ledger.open {
+        for (&id, proposed) in &env.txn_table.open {
             leader.inherit(id, proposed.clone(), start, env);
         }
         leader
@@ -210,7 +208,7 @@ impl Scheduler {
                 Some(walk) => self.on_walk(id, walk.clone(), env),
                 None => self.on_read(id, part, store, env),
             },
-            Request::Chase(id) => self.on_chase(from, id, env),
+            Request::QueryStatus(id) => self.on_status_query(from, id, env),
             Request::TooOld(id) => self.on_too_old(id, env),
             Request::Release(horizon) => self.forgetting.on_release(horizon),
             Request::AskEnded(ids) => forgetting::answer_ended(from, ids, env),
@@ -222,35 +220,35 @@ impl Scheduler {
     pub fn run(&mut self, store: &impl View, env: &mut Env) -> bool {
         let mut ran = false;
         while self.has_time(env.cx)
-            && let Some((place, holder)) = self.conflicts.poll_woken(&self.overlay, store, env.cx)
+            && let Some((lock, owner)) = self.conflicts.poll_woken(&self.overlay, store, env.cx)
         {
             self.throttle.charge(RECORD_COST_BYTES, env.cx);
             env.cx.count_steps(1);
-            match holder {
-                Holder::Transaction(id) => self.step(id, store, env),
-                Holder::Reads => self.step_reads(place, store, env),
+            match owner {
+                Owner::Transaction(id) => self.step(id, store, env),
+                Owner::Reads => self.step_reads(lock, store, env),
             }
             ran = true;
         }
         ran || self.serve_throttled(store, env)
     }
 
-    /// Acts on what the majority, the ledger and the store have taken in since the last call.
+    /// Acts on what the majority, the transaction table and the store have taken in since the last call.
     pub fn catch_up(&mut self, applied: Index, env: &mut Env) {
-        let absorbed = env.ledger.position.index;
+        let absorbed = env.txn_table.position.index;
         self.overlay.prune(if planted(Bug::OverlayPrunedEarly) { absorbed } else { applied });
         while let Some((_, id)) = self.ending_in_order.pop_front_if(|(index, _)| *index <= absorbed) {
             self.ending_held = self.ending_held.saturating_sub(1);
-            if let Some(Ending::IfHeld(outcome)) = self.ending.remove(&id) {
+            if let Some(Ending::OnCommit(outcome)) = self.ending.remove(&id) {
                 self.announce(id, outcome, env);
             }
         }
-        // The ledger goes at the pace of the store, and no client needs to wait for that.
+        // The transaction table goes at the pace of the store, and no client needs to wait for that.
         while let Some(&(_, id)) =
             self.ending_in_order.get(self.ending_held).filter(|(index, _)| *index <= env.group.commit())
         {
             self.ending_held += 1;
-            if let Some(Ending::IfHeld(outcome)) = self.ending.get(&id).cloned() {
+            if let Some(Ending::OnCommit(outcome)) = self.ending.get(&id).cloned() {
                 self.ending.insert(id, Ending::Proven(outcome.clone()));
                 self.announce(id, outcome, env);
             }
@@ -263,7 +261,7 @@ impl Scheduler {
 
     /// Acts on the timers.
     pub fn sweep(&mut self, store: &impl View, env: &mut Env) {
-        self.chase_overdue(env);
+        self.query_overdue(env);
         self.shed(store, env);
         self.sweep_reads(env);
         self.clear_way_for_flush(env);
@@ -287,14 +285,15 @@ impl Scheduler {
         }
         let destinations = self.close(id).map(|open| open.proposed.destinations).unwrap_or_default();
         let mut audience = env.audience(id, &destinations);
-        audience
-            .extend(self.chasers.remove(&id).into_iter().flatten().filter(|&chaser| chaser != id.delegate));
+        audience.extend(
+            self.queriers.remove(&id).into_iter().flatten().filter(|&querier| querier != id.delegate),
+        );
         env.publish(&audience, Evidence::Outcome(id, outcome));
     }
 
     fn close(&mut self, id: TxnId) -> Option<Open> {
         let open = self.open.remove(&id)?;
-        self.conflicts.leave(open.place, &mut self.overlay);
+        self.conflicts.leave(open.lock, &mut self.overlay);
         Some(open)
     }
 }

@@ -22,7 +22,7 @@ use hashbrown::hash_table::Entry;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Key, Record, Space, View, Write};
 
-use super::shelf::Shelf;
+use super::dense_slab::DenseSlab;
 use crate::fetched::Shortcut;
 use crate::{Index, Share};
 
@@ -31,7 +31,7 @@ pub(super) type RowId = usize;
 
 #[derive(Clone, Debug)]
 pub(super) struct Overlay {
-    rows: Shelf<Row>,
+    rows: DenseSlab<Row>,
     /// The rows' ids, in as few bytes as will do, so that the table stays in the processor's cache.
     by_key: HashTable<u32>,
     hasher: FixedState,
@@ -65,7 +65,7 @@ impl Overlay {
     /// For a leader whose log begins at `start`. Clients choose the keys, so they should not know the `seed`.
     pub fn new(start: Index, seed: u64) -> Self {
         Self {
-            rows: Shelf::new(),
+            rows: DenseSlab::new(),
             by_key: HashTable::new(),
             hasher: FixedState::with_seed(seed),
             written: VecDeque::new(),

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::overlay::RowId;
 use super::scripts::Refreshed;
-use super::{Ending, Entry, Env, Holder, Open, PlaceId, Proposed, Scheduler};
+use super::{Ending, Entry, Env, LockId, Open, Owner, Proposed, Scheduler};
 use crate::context::Context;
 use crate::time::Backoff;
 use crate::{
@@ -74,7 +74,7 @@ impl Env<'_> {
 }
 
 impl Open {
-    fn new(proposed: Proposed, part: Arc<Share>, index: Index, place: PlaceId, cx: &Context) -> Self {
+    fn new(proposed: Proposed, part: Arc<Share>, index: Index, lock: LockId, cx: &Context) -> Self {
         Self {
             proposed,
             part,
@@ -82,7 +82,7 @@ impl Open {
             index,
             reserved: 0,
             withholds_summary: false,
-            place,
+            lock,
             inherited: false,
             stamp: None,
             is_final: false,
@@ -92,7 +92,7 @@ impl Open {
             is_ending: false,
             opened_us: cx.now_us,
             progress_us: cx.now_us,
-            chase: Backoff::new(cx.now_us, cx.timing.retry_us),
+            next_query: Backoff::new(cx.now_us, cx.timing.retry_us),
         }
     }
 
@@ -122,7 +122,7 @@ impl Scheduler {
         }
         env.cx.send(id.delegate, Message::Origin(env.cx.origin()));
         if origin.is_some() {
-            self.turn_away(id, id.delegate, destinations, Mark::AbandonedWrongOrigin, env);
+            self.reject(id, id.delegate, destinations, Mark::AbandonedWrongOrigin, env);
         }
         origin.is_none()
     }
@@ -138,20 +138,20 @@ impl Scheduler {
     ) {
         if env.cx.full_disks.stop_growth(env.group, env.cx) && !part.is_allowed_when_full() {
             env.cx.send(id.delegate, Message::ShardFull);
-            return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
+            return self.reject(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
         }
         let (allowance, handling_bytes) = (self.allowance(env), part.handling_bytes());
         if self.is_overloaded(env) {
-            return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
+            return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
         }
         if handling_bytes > allowance || env.cx.full_disks.pause_log(env.group, env.cx) {
             return self.defer_part(id, destinations, part, env);
         }
         self.throttle.charge(handling_bytes, env.cx);
-        if let Some(obstacle) = self.obstacle(&part, store, env.cx) {
-            self.report(id, &part, obstacle, env.cx);
-            if obstacle.refuses {
-                return self.turn_away(id, id.delegate, &destinations, obstacle.mark(), env);
+        if let Some(backpressure) = self.backpressure(&part, store, env.cx) {
+            self.report(id, &part, backpressure, env.cx);
+            if backpressure.refuses {
+                return self.reject(id, id.delegate, &destinations, backpressure.mark(), env);
             }
         }
         let stamp = self.next_stamp(env);
@@ -173,23 +173,23 @@ impl Scheduler {
         let index = env.log(Entry::Propose(id, proposed.clone()));
         let is_script = program.is_some();
         if (is_script || (proposed.destinations.len() == 1 && id.delegate == env.cx.me))
-            && self.has_free_way(id, &part, stamp, is_script, store, env.cx)
+            && self.is_uncontended(id, &part, stamp, is_script, store, env.cx)
             && let Some(applied) = ran.or_else(|| self.run_alone(&part, window, stamp, allowance, store, env))
         {
             return self.deliver_alone(id, &part, stamp, applied, 0, env);
         }
-        let place = self.take_place(id, &part, &proposed);
+        let lock = self.request_lock(id, &part, &proposed);
         if is_script {
-            self.conflicts.note_script(place);
+            self.conflicts.note_script(lock);
         }
         self.overlay.keep_fetched(&part, store);
-        self.propose(id, Open { program, ..Open::new(proposed, part, index, place, env.cx) }, env);
+        self.propose(id, Open { program, ..Open::new(proposed, part, index, lock, env.cx) }, env);
     }
 
     /// Has a part wait for the throttle, if there is room.
     fn defer_part(&mut self, id: TxnId, destinations: Destinations, part: Arc<Share>, env: &mut Env) {
         if !self.throttle.has_room(env.cx) {
-            return self.turn_away(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
+            return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
         }
         // A flush holds up all the other shards meanwhile.
         let goes_first = part.flushes();
@@ -204,9 +204,9 @@ impl Scheduler {
     /// Whether a part that has come may still be proposed. If it has been, its delegate is told how it stands.
     pub(super) fn is_new(&mut self, id: TxnId, env: &mut Env) -> bool {
         if self.has_record(id, env) {
-            self.recount(id, id.delegate, env);
+            self.send_status(id, id.delegate, env);
             false
-        } else if self.forgetting.is_released(id, env.ledger) && !planted(Bug::ProposeBelowHorizon) {
+        } else if self.forgetting.is_released(id, env.txn_table) && !planted(Bug::ProposeBelowHorizon) {
             env.cx.mark(Mark::LatePartIgnored);
             false
         } else {
@@ -215,7 +215,7 @@ impl Scheduler {
     }
 
     /// Whether a part would wait for nobody at `stamp`. Most keys are claimed by nobody else, and need no more than a look.
-    fn has_free_way(
+    fn is_uncontended(
         &mut self,
         id: TxnId,
         part: &Share,
@@ -226,12 +226,12 @@ impl Scheduler {
     ) -> bool {
         let contested =
             part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_claimed(row)));
-        let place = self.enter(id, part, contested, stamp);
+        let lock = self.enter(id, part, contested, stamp);
         if is_script {
-            self.conflicts.note_script(place);
+            self.conflicts.note_script(lock);
         }
-        let passes = self.conflicts.may_pass(place, stamp, &self.overlay, store, cx);
-        self.conflicts.leave(place, &mut self.overlay);
+        let passes = self.conflicts.may_pass(lock, stamp, &self.overlay, store, cx);
+        self.conflicts.leave(lock, &mut self.overlay);
         passes
     }
 
@@ -241,31 +241,31 @@ impl Scheduler {
             env.cx.mark(Mark::Inherited);
         }
         let part = Arc::new(Share::from(&proposed.part));
-        let place = self.take_place(id, &part, &proposed);
+        let lock = self.request_lock(id, &part, &proposed);
         if !planted(Bug::ReadIgnoresInherited) {
-            self.conflicts.expose(place, self.clock);
+            self.conflicts.mark_voted(lock, self.clock);
         }
-        self.propose(id, Open { inherited: true, ..Open::new(proposed, part, start, place, env.cx) }, env);
+        self.propose(id, Open { inherited: true, ..Open::new(proposed, part, start, lock, env.cx) }, env);
         // The other destinations may have sent their proposals only to the old leader, or be done already.
-        self.chase(id, env);
+        self.query_status(id, env);
     }
 
-    fn take_place(&mut self, id: TxnId, part: &Share, proposed: &Proposed) -> PlaceId {
+    fn request_lock(&mut self, id: TxnId, part: &Share, proposed: &Proposed) -> LockId {
         let claims = part.claims_by(|key| Some(self.overlay.row(key)));
-        let place = self.enter(id, part, claims, proposed.stamp);
+        let lock = self.enter(id, part, claims, proposed.stamp);
         if proposed.destinations.len() > 1 {
-            self.conflicts.note_cross_shard(place);
+            self.conflicts.note_cross_shard(lock);
         }
-        place
+        lock
     }
 
-    fn enter(&mut self, id: TxnId, part: &Share, claims: Vec<(RowId, Claim)>, stamp: Stamp) -> PlaceId {
-        let place =
-            self.conflicts.enter(Holder::Transaction(id), claims, stamp, part.is_sparse(), &mut self.overlay);
+    fn enter(&mut self, id: TxnId, part: &Share, claims: Vec<(RowId, Claim)>, stamp: Stamp) -> LockId {
+        let lock =
+            self.conflicts.enter(Owner::Transaction(id), claims, stamp, part.is_sparse(), &mut self.overlay);
         if part.flushes() {
-            self.conflicts.claim_everything(place);
+            self.conflicts.claim_everything(lock);
         }
-        place
+        lock
     }
 
     fn propose(&mut self, id: TxnId, mut open: Open, env: &mut Env) {
@@ -297,17 +297,17 @@ impl Scheduler {
     }
 
     pub(super) fn has_record(&self, id: TxnId, env: &Env) -> bool {
-        self.open.contains_key(&id) || self.ending.contains_key(&id) || env.ledger.ended.get(id).is_some()
+        self.open.contains_key(&id) || self.ending.contains_key(&id) || env.txn_table.ended.get(id).is_some()
     }
 
     /// Tells `to` all that this shard can say about a transaction.
-    pub(super) fn recount(&mut self, id: TxnId, to: NodeId, env: &mut Env) {
+    pub(super) fn send_status(&mut self, id: TxnId, to: NodeId, env: &mut Env) {
         let open = self.open.get(&id);
         let mut may_send = |bytes, cx: &Context| to == cx.me || self.throttle.may_resend(bytes, cx);
         let (outcome, ended) = match self.ending.get(&id) {
             Some(Ending::Proven(outcome)) => (Some(outcome), None),
-            Some(Ending::IfHeld(_)) => (None, None),
-            None => (open.and_then(|open| open.outcome.as_ref()), env.ledger.ended.get(id)),
+            Some(Ending::OnCommit(_)) => (None, None),
+            None => (open.and_then(|open| open.outcome.as_ref()), env.txn_table.ended.get(id)),
         };
         if let Some(outcome) = outcome {
             if may_send(outcome.size_bytes(), env.cx) {
@@ -330,7 +330,7 @@ impl Scheduler {
                 env.group.reserve(open.reserved, &[to]);
                 // Nor need a majority's acks get through to it, if some of the replicas are out of its reach.
                 let needed = Held { ballot: self.ballot, index: open.index, clock: open.reserved };
-                if !env.learner.held(env.cx.me.shard).covers(needed) && !planted(Bug::ChaserGetsOnlyAcks) {
+                if !env.learner.held(env.cx.me.shard).covers(needed) && !planted(Bug::QuerierGetsOnlyAcks) {
                     env.group.owe_summary(needed, &[to]);
                 }
             }

@@ -19,16 +19,16 @@ use std::sync::Arc;
 use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Key, Map, ShardId, Stamp, TokenWindow, Verdict, View, run_within};
 
-use super::shedding::Obstacle;
-use super::{Env, Holder, PlaceId, Scheduler};
+use super::shedding::Backpressure;
+use super::{Env, LockId, Owner, Scheduler};
 use crate::{Index, Mark, Message, Request, Share, TxnId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
     /// Reads that wait for writers, by their sorted keys.
-    waiting: Map<Vec<Key>, Party>,
+    waiting: Map<Vec<Key>, ReadBatch>,
     /// The keys and the stamp of each party that has a place.
-    placed: Map<PlaceId, (Vec<Key>, Stamp)>,
+    locked: Map<LockId, (Vec<Key>, Stamp)>,
     waiting_count: usize,
     /// Evaluated reads, each with the poll that confirms it.
     evaluated: VecDeque<(u64, Evaluated)>,
@@ -48,7 +48,7 @@ struct Evaluated {
 
 /// The waiting reads of one set of keys.
 #[derive(Clone, Debug, Default)]
-struct Party {
+struct ReadBatch {
     /// Each with the time at which it came.
     reads: Vec<(TxnId, Arc<Share>, u64)>,
     /// It has no place for the writers' sake, and takes one at this time.
@@ -89,52 +89,52 @@ impl Scheduler {
             return self.defer_read(id, part, env);
         }
         part.steps.iter().for_each(|step| self.conflicts.note_read(&step.key, &self.overlay, env.cx));
-        if !part.steps.iter().any(|step| self.conflicts.has_exposed_writer(&step.key, &self.overlay)) {
+        if !part.steps.iter().any(|step| self.conflicts.has_voted_writer(&step.key, &self.overlay)) {
             return self.evaluate(id, part, store, env);
         }
         self.throttle.charge(handling_bytes, env.cx);
         let doubt = self.doubt_before_reads(&part.claims_by(|key| self.overlay.find(key)), store, env.cx);
-        if let Some(obstacle) = doubt.filter(|_| !planted(Bug::ReadsNeverYield)) {
-            return self.report(id, &part, obstacle, env.cx);
+        if let Some(backpressure) = doubt.filter(|_| !planted(Bug::ReadsNeverYield)) {
+            return self.report(id, &part, backpressure, env.cx);
         }
         let keys: Vec<_> = part.claims().into_iter().map(|(key, _)| key).collect();
         if !self.reads.waiting.contains_key(&keys) {
-            self.place_reads(keys.clone(), part.is_sparse(), env);
+            self.lock_reads(keys.clone(), part.is_sparse(), env);
         }
         self.reads.waiting.entry(keys).or_default().reads.push((id, part, env.cx.now_us));
         self.reads.waiting_count += 1;
     }
 
     /// The stamp lies just above every vote that is out on these keys, and no writer above it votes before the reads are done.
-    fn place_reads(&mut self, keys: Vec<Key>, is_sparse: bool, env: &mut Env) {
+    fn lock_reads(&mut self, keys: Vec<Key>, is_sparse: bool, env: &mut Env) {
         let mut claims: Vec<_> = keys.iter().map(|key| (self.overlay.row(key), Claim::Read)).collect();
         claims.sort_unstable_by_key(|(row, _)| *row);
-        let exposed = self.conflicts.highest_exposed(claims.iter().map(|(row, _)| *row));
+        let voted = self.conflicts.highest_voted(claims.iter().map(|(row, _)| *row));
         // No shard has that number, so no transaction has that stamp.
-        let stamp = Stamp { counter: exposed.unwrap_or(0), shard: ShardId::MAX };
-        let place = self.conflicts.enter(Holder::Reads, claims, stamp, is_sparse, &mut self.overlay);
-        self.conflicts.wake(place);
-        self.reads.placed.insert(place, (keys, stamp));
+        let stamp = Stamp { counter: voted.unwrap_or(0), shard: ShardId::MAX };
+        let lock = self.conflicts.enter(Owner::Reads, claims, stamp, is_sparse, &mut self.overlay);
+        self.conflicts.wake(lock);
+        self.reads.locked.insert(lock, (keys, stamp));
         env.cx.mark(Mark::ReadQueued);
     }
 
-    fn unplace_reads(&mut self, place: PlaceId) -> Vec<Key> {
-        self.conflicts.leave(place, &mut self.overlay);
-        self.reads.placed.remove(&place).expect("the place is held by reads").0
+    fn unlock_reads(&mut self, lock: LockId) -> Vec<Key> {
+        self.conflicts.leave(lock, &mut self.overlay);
+        self.reads.locked.remove(&lock).expect("the lock is held by reads").0
     }
 
-    pub(super) fn step_reads(&mut self, place: PlaceId, store: &impl View, env: &mut Env) {
-        let (keys, stamp) = &self.reads.placed[&place];
-        let clear = !keys.iter().any(|key| self.conflicts.has_exposed_writer(key, &self.overlay));
-        if clear || self.conflicts.may_pass(place, *stamp, &self.overlay, store, env.cx) {
-            let held_up_writers = self.conflicts.has_waiters(place);
-            let keys = self.unplace_reads(place);
+    pub(super) fn step_reads(&mut self, lock: LockId, store: &impl View, env: &mut Env) {
+        let (keys, stamp) = &self.reads.locked[&lock];
+        let clear = !keys.iter().any(|key| self.conflicts.has_voted_writer(key, &self.overlay));
+        if clear || self.conflicts.may_pass(lock, *stamp, &self.overlay, store, env.cx) {
+            let held_up_writers = self.conflicts.has_waiters(lock);
+            let keys = self.unlock_reads(lock);
             let reads = self.reads.waiting.remove(&keys).unwrap_or_default().reads;
             if held_up_writers {
                 let until_us = env.cx.now_us + env.cx.timing.patience_us / 2;
                 self.reads
                     .waiting
-                    .insert(keys, Party { reads: Vec::new(), yielded_until_us: Some(until_us) });
+                    .insert(keys, ReadBatch { reads: Vec::new(), yielded_until_us: Some(until_us) });
             }
             for (id, part, _) in reads {
                 self.reads.waiting_count -= 1;
@@ -144,16 +144,16 @@ impl Scheduler {
     }
 
     /// Sends reads that wait for a transaction in doubt back to their delegates, so that writers can pass.
-    pub(super) fn refuse_reads(&mut self, place: PlaceId, obstacle: Obstacle, env: &mut Env) {
+    pub(super) fn refuse_reads(&mut self, lock: LockId, backpressure: Backpressure, env: &mut Env) {
         if planted(Bug::ReadsNeverYield) {
             return;
         }
-        let keys = &self.reads.placed[&place].0;
+        let keys = &self.reads.locked[&lock].0;
         for (id, part, _) in self.reads.waiting.remove(keys).unwrap_or_default().reads {
             self.reads.waiting_count -= 1;
-            self.report(id, &part, obstacle, env.cx);
+            self.report(id, &part, backpressure, env.cx);
         }
-        self.unplace_reads(place);
+        self.unlock_reads(lock);
         env.cx.mark(Mark::ReadYielded);
     }
 
@@ -162,16 +162,16 @@ impl Scheduler {
         let mut returning = Vec::new();
         env.cx.count_steps(self.reads.waiting.len() + self.reads.waiting_count);
         self.reads.waiting_count = 0;
-        self.reads.waiting.retain(|keys, party| {
-            party.reads.retain(|(.., came_us)| now_us - came_us < refuse_us);
-            self.reads.waiting_count += party.reads.len();
-            let is_due = party.yielded_until_us.take_if(|until_us| now_us >= *until_us).is_some();
-            if is_due && !party.reads.is_empty() {
-                returning.push((keys.clone(), party.reads[0].1.is_sparse()));
+        self.reads.waiting.retain(|keys, batch| {
+            batch.reads.retain(|(.., arrived_us)| now_us - arrived_us < refuse_us);
+            self.reads.waiting_count += batch.reads.len();
+            let is_due = batch.yielded_until_us.take_if(|until_us| now_us >= *until_us).is_some();
+            if is_due && !batch.reads.is_empty() {
+                returning.push((keys.clone(), batch.reads[0].1.is_sparse()));
             }
-            !(is_due && party.reads.is_empty())
+            !(is_due && batch.reads.is_empty())
         });
-        returning.into_iter().for_each(|(keys, is_sparse)| self.place_reads(keys, is_sparse, env));
+        returning.into_iter().for_each(|(keys, is_sparse)| self.lock_reads(keys, is_sparse, env));
     }
 
     /// When its turn comes it starts over, for there may be new writers by then.

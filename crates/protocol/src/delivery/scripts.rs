@@ -23,7 +23,7 @@ use skein_data::{Transaction, Value, Verdict, Version, View};
 use smallvec::SmallVec;
 
 use super::overlay::{Layered, RowId};
-use super::{Entry, Env, Holder, Open, Scheduler};
+use super::{Entry, Env, Open, Owner, Scheduler};
 use crate::{Mark, Prepared, Share, TxnId};
 
 /// A longer part is not searched for a value that it will write.
@@ -190,7 +190,7 @@ impl Scheduler {
 
     /// What the last transaction in a key's queue will write there, if that is a plain `SET` or `MSET`.
     fn next_record(&self, key: &Key) -> Option<Record> {
-        let Holder::Transaction(id) = self.conflicts.last_writer(self.overlay.find(key)?)? else {
+        let Owner::Transaction(id) = self.conflicts.last_writer(self.overlay.find(key)?)? else {
             return None;
         };
         let open = self
@@ -214,7 +214,7 @@ impl Scheduler {
         if self.throttle.holds(id) {
             return;
         }
-        let &Open { ref proposed, ref part, ref program, place, .. } = &self.open[&id];
+        let &Open { ref proposed, ref part, ref program, lock, .. } = &self.open[&id];
         let (part, program) = (part.clone(), program.clone().expect("only a script is run in its turn"));
         let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
         let (stamp, token_delay_ms) =
@@ -222,7 +222,7 @@ impl Scheduler {
         let ran = match self.refresh(&part, &program, (window, stamp), store, env) {
             Refreshed::Fresh(fresh, applied) if Arc::ptr_eq(&fresh, &part) => {
                 // A vote is quicker, and lets go of its keys sooner. But it may pass no script that is delivered.
-                if self.conflicts.may_pass_as_plain(place, stamp, &self.overlay, store, env.cx) {
+                if self.conflicts.may_pass_as_plain(lock, stamp, &self.overlay, store, env.cx) {
                     self.open.get_mut(&id).expect("it was just seen").program = None;
                     return self.vote(id, stamp, store, env);
                 }
@@ -248,12 +248,12 @@ impl Scheduler {
         }
         let open = self.open.get_mut(&id).expect("it is open until a majority holds its delivery");
         open.is_ending = true;
-        open.place = self.conflicts.keep_for_delivered_script(open.place, &mut self.overlay);
+        open.lock = self.conflicts.keep_for_delivered_script(open.lock, &mut self.overlay);
     }
 
     /// Whether a transaction's place covers all that `part` does, so that it has waited for all whom that must wait for.
     fn has_claimed(&self, id: TxnId, part: &Share) -> bool {
-        let held = self.conflicts.claims(self.open[&id].place);
+        let held = self.conflicts.claims(self.open[&id].lock);
         let covers = |row: RowId, needed: &Claim| {
             let claim = held.binary_search_by_key(&row, |(row, _)| *row).map(|at| &held[at].1);
             claim.is_ok_and(|claim| *claim == Claim::Write || claim == needed)

@@ -18,11 +18,11 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Part, View};
 
 use super::overlay::RowId;
-use super::{Env, Holder, Open, Scheduler};
+use super::{Env, Open, Owner, Scheduler};
 use crate::context::Context;
 use crate::{Contention, Mark, Message, Share, TxnId};
 
-/// How long a key's queue may be before it is congested, in [`Patience`]s.
+/// How long a key's queue may be before it is congested, in [`StallTimeout`]s.
 const LONGEST_WAIT: u64 = 3;
 
 /// And before it takes no more.
@@ -31,12 +31,12 @@ const CLOSING_WAIT: u64 = 9;
 /// How long another shard may take before it counts as not answering. It follows the time that stamps have lately taken to
 /// become final, as TCP's timeout follows round trips, so that a cluster which is slow throughout blames nobody.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Patience {
+pub(super) struct StallTimeout {
     mean_us: f64,
     deviation_us: f64,
 }
 
-impl Patience {
+impl StallTimeout {
     /// Stamps become final a batch at a time, so one sample must count for little.
     const GAIN: f64 = 1.0 / 128.0;
 
@@ -60,7 +60,7 @@ impl Patience {
 
 /// Why a request should not wait at a key.
 #[derive(Clone, Copy)]
-pub(super) struct Obstacle {
+pub(super) struct Backpressure {
     row: RowId,
     /// Since when a transaction in doubt has stood still there. `None` if the key is only congested.
     stalled_since_us: Option<u64>,
@@ -86,8 +86,8 @@ impl Open {
 
 impl Scheduler {
     /// What a part that has just come would have to wait for too long, if anything.
-    pub(super) fn obstacle(&self, part: &Share, store: &impl View, cx: &Context) -> Option<Obstacle> {
-        if !self.conflicts.has_obstacles() {
+    pub(super) fn backpressure(&self, part: &Share, store: &impl View, cx: &Context) -> Option<Backpressure> {
+        if !self.conflicts.has_backpressure() {
             return None;
         }
         let claims =
@@ -96,19 +96,23 @@ impl Scheduler {
             let slow_us = self.conflicts.slow_us(row);
             let times = if part.is_urgent { 2 } else { 1 };
             let refuses = self.conflicts.is_full(row, times, &self.overlay, store, cx)
-                || slow_us > Some(u64::from(times) * CLOSING_WAIT * self.patience.us(cx));
+                || slow_us > Some(u64::from(times) * CLOSING_WAIT * self.stall_timeout.us(cx));
             let warns = slow_us.is_some() && !part.is_urgent;
-            (warns || refuses).then_some(Obstacle { row, stalled_since_us: None, refuses })
+            (warns || refuses).then_some(Backpressure { row, stalled_since_us: None, refuses })
         };
-        let worst = || claims.iter().filter_map(congestion).max_by_key(|obstacle| obstacle.refuses);
+        let worst = || claims.iter().filter_map(congestion).max_by_key(|backpressure| backpressure.refuses);
         self.doubt_in_the_way(&claims, store)
             .or_else(|| worst().filter(|_| !planted(Bug::QueuesGrowWithoutBound)))
     }
 
-    pub(super) fn doubt_in_the_way(&self, claims: &[(RowId, Claim)], store: &impl View) -> Option<Obstacle> {
+    pub(super) fn doubt_in_the_way(
+        &self,
+        claims: &[(RowId, Claim)],
+        store: &impl View,
+    ) -> Option<Backpressure> {
         claims.iter().filter(|_| !planted(Bug::WaitersStayInTheWay)).find_map(|&(row, ref claim)| {
             let since_us = self.conflicts.in_doubt_since_us(row, claim, &self.overlay, store)?;
-            Some(Obstacle { row, stalled_since_us: Some(since_us), refuses: true })
+            Some(Backpressure { row, stalled_since_us: Some(since_us), refuses: true })
         })
     }
 
@@ -119,21 +123,21 @@ impl Scheduler {
         claims: &[(RowId, Claim)],
         store: &impl View,
         cx: &Context,
-    ) -> Option<Obstacle> {
-        let is_old = |since_us| cx.now_us - since_us > self.patience.times_us(LONGEST_WAIT, cx);
+    ) -> Option<Backpressure> {
+        let is_old = |since_us| cx.now_us - since_us > self.stall_timeout.times_us(LONGEST_WAIT, cx);
         self.doubt_in_the_way(claims, store).filter(|doubt| doubt.stalled_since_us.is_some_and(is_old))
     }
 
     /// Tells a request's delegate which of its keys is the trouble.
-    pub(super) fn report(&self, id: TxnId, part: &Part, obstacle: Obstacle, cx: &mut Context) {
-        let key = self.overlay.key(obstacle.row);
+    pub(super) fn report(&self, id: TxnId, part: &Part, backpressure: Backpressure, cx: &mut Context) {
+        let key = self.overlay.key(backpressure.row);
         let at = part.steps.iter().position(|step| step.key == *key).unwrap_or(part.steps.len()) as u32;
-        let stalled_us = obstacle.stalled_since_us.map(|since_us| cx.now_us - since_us);
+        let stalled_us = backpressure.stalled_since_us.map(|since_us| cx.now_us - since_us);
         cx.send(id.delegate, Message::Contended(id, Contention { at, stalled_us }));
     }
 
     pub(super) fn shed(&mut self, store: &impl View, env: &mut Env) {
-        let patience_us = self.patience.us(env.cx);
+        let patience_us = self.stall_timeout.us(env.cx);
         self.let_go_of_stalled(patience_us, env);
         self.refuse_waiters(LONGEST_WAIT * patience_us, store, env);
     }
@@ -143,12 +147,12 @@ impl Scheduler {
         let mut in_the_way = Vec::new();
         for (&id, open) in self.open.iter().filter(|(_, open)| open.is_stalled(patience_us, env)) {
             if !open.may_be_abandoned() {
-                self.conflicts.doubt(open.place, open.progress_us);
-            } else if self.conflicts.is_in_the_way(open.place) && !planted(Bug::NeverLetsGo) {
+                self.conflicts.doubt(open.lock, open.progress_us);
+            } else if self.conflicts.is_in_the_way(open.lock) && !planted(Bug::NeverLetsGo) {
                 in_the_way.push(id);
                 // If the other shards answer it is only slow, and leaving it out would make them all seem quicker.
                 if !open.misses_a_shard(patience_us, env) {
-                    self.patience.on_final(2 * patience_us, env.cx);
+                    self.stall_timeout.on_final(2 * patience_us, env.cx);
                 }
             }
         }
@@ -158,22 +162,22 @@ impl Scheduler {
     fn refuse_waiters(&mut self, longest_us: u64, store: &impl View, env: &mut Env) {
         let mut slow = Vec::new();
         env.cx.count_steps(self.open.len());
-        for (place, row) in self.conflicts.waiters() {
-            let claims = self.conflicts.claims(place);
+        for (lock, row) in self.conflicts.waiters() {
+            let claims = self.conflicts.claims(lock);
             env.cx.count_steps(claims.len());
-            let Holder::Transaction(id) = self.conflicts.holder(place) else {
+            let Owner::Transaction(id) = self.conflicts.owner(lock) else {
                 let doubt = self.doubt_before_reads(claims, store, env.cx);
-                doubt.into_iter().for_each(|doubt| self.refuse_reads(place, doubt, env));
+                doubt.into_iter().for_each(|doubt| self.refuse_reads(lock, doubt, env));
                 continue;
             };
             let (open, doubt) = (&self.open[&id], self.doubt_in_the_way(claims, store));
-            if let Some(obstacle) = doubt.filter(|_| open.may_be_abandoned()) {
-                self.report(id, &open.part, obstacle, env.cx);
-                self.abandon(id, obstacle.mark(), env);
+            if let Some(backpressure) = doubt.filter(|_| open.may_be_abandoned()) {
+                self.report(id, &open.part, backpressure, env.cx);
+                self.abandon(id, backpressure.mark(), env);
             } else if self
                 .conflicts
-                .waits_for(place)
-                .is_some_and(|by| self.conflicts.holder(by) == Holder::Reads)
+                .waits_for(lock)
+                .is_some_and(|by| self.conflicts.owner(by) == Owner::Reads)
             {
                 // All that wait for reads go on together, however many they are.
             } else if !open.is_ending && env.cx.now_us - open.opened_us > longest_us {
@@ -184,7 +188,7 @@ impl Scheduler {
     }
 }
 
-impl Obstacle {
+impl Backpressure {
     pub fn mark(self) -> Mark {
         if self.stalled_since_us.is_some() { Mark::AbandonedBehindDoubt } else { Mark::AbandonedCongested }
     }

@@ -51,7 +51,7 @@ struct Queued {
     id: TxnId,
     /// `None` for an open transaction, which waits to be voted on or delivered.
     request: Option<Request>,
-    came_us: u64,
+    arrived_us: u64,
 }
 
 impl Share {
@@ -127,7 +127,7 @@ impl Throttle {
         };
         self.queued.insert(id, bytes);
         self.queued_bytes += bytes;
-        let queued = Queued { id, request, came_us: cx.now_us };
+        let queued = Queued { id, request, arrived_us: cx.now_us };
         if goes_first { self.queue.push_front(queued) } else { self.queue.push_back(queued) }
     }
 
@@ -248,8 +248,8 @@ impl Scheduler {
     pub(super) fn shed_throttled(&mut self, env: &mut Env) {
         let before_us = env.cx.now_us.saturating_sub(env.cx.timing.refuse_us / 2);
         let mut shed = Vec::new();
-        self.throttle.queue.retain_mut(|Queued { id, request, came_us }| {
-            let stays = *came_us >= before_us || (request.is_none() && self.open.contains_key(id));
+        self.throttle.queue.retain_mut(|Queued { id, request, arrived_us }| {
+            let stays = *arrived_us >= before_us || (request.is_none() && self.open.contains_key(id));
             shed.extend((!stays).then(|| (*id, request.take())));
             stays
         });
@@ -258,7 +258,7 @@ impl Scheduler {
             if let Some(Request::Part { destinations, .. }) = request
                 && self.is_new(id, env)
             {
-                self.turn_away(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
+                self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
             }
         }
     }

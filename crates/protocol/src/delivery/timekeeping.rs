@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use skein_data::TokenWindow;
 use skein_data::planted::{Bug, planted};
 
-use super::Ledger;
+use super::TxnTable;
 use crate::Index;
 use crate::context::Context;
 use crate::shard_clock::DRIFT;
@@ -62,9 +62,9 @@ pub(super) struct Timekeeper {
 }
 
 impl Timekeeper {
-    pub fn new(ledger: &Ledger) -> Self {
-        let window = TokenWindow { is_sent_in_future: false, offset_ms: 0, ..ledger.window };
-        Self { window, history: ledger.token_history.clone(), uncommitted: VecDeque::new() }
+    pub fn new(txn_table: &TxnTable) -> Self {
+        let window = TokenWindow { is_sent_in_future: false, offset_ms: 0, ..txn_table.window };
+        Self { window, history: txn_table.token_history.clone(), uncommitted: VecDeque::new() }
     }
 
     /// The times for the next entry.

@@ -34,7 +34,7 @@ impl Scheduler {
         else {
             return;
         };
-        self.conflicts.wake(open.place);
+        self.conflicts.wake(open.lock);
         if let Learned::Outcome(outcome) = learned {
             open.outcome = Some(outcome.clone());
         }
@@ -60,11 +60,11 @@ impl Scheduler {
             Learned::Tentative(_) | Learned::Outcome(Outcome::Refused) => return,
         };
         if is_final && !open.is_final && !open.inherited && open.proposed.destinations.len() > 1 {
-            self.patience.on_final(env.cx.now_us - open.opened_us, env.cx);
+            self.stall_timeout.on_final(env.cx.now_us - open.opened_us, env.cx);
         }
         (open.stamp, open.is_final) = (Some(stamp), is_final);
         if is_final || planted(Bug::TentativeStampIsKnown) {
-            self.conflicts.settle(open.place, stamp);
+            self.conflicts.set_final(open.lock, stamp);
         }
         // From now on this leader proposes nothing below the stamp. Nor will a later one, once a majority has
         // saved its clock.
@@ -93,13 +93,13 @@ impl Scheduler {
             return;
         }
         let Some(stamp) = open.stamp else { return };
-        if !open.is_final && self.conflicts.votes_late(open.place, env.cx.now_us) {
+        if !open.is_final && self.conflicts.votes_late(open.lock, env.cx.now_us) {
             return;
         }
         // Whoever has had its turn keeps it: nothing can come before it any more.
         let had_turn = open.vote.as_ref().is_some_and(|vote| vote.stamp == stamp)
             || (open.outcome.is_some() && planted(Bug::DeliverWithoutWait));
-        if !had_turn && !self.conflicts.may_pass(open.place, stamp, &self.overlay, store, env.cx) {
+        if !had_turn && !self.conflicts.may_pass(open.lock, stamp, &self.overlay, store, env.cx) {
             return;
         }
         match open.outcome.clone() {
@@ -152,9 +152,10 @@ impl Scheduler {
         if open.vote.replace(vote.clone()).is_some() {
             env.cx.mark(Mark::Revoted);
         }
-        (open.progress_us, open.chase) = (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
+        (open.progress_us, open.next_query) =
+            (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
         if !planted(Bug::ReadIgnoresVoted) {
-            self.conflicts.expose(open.place, stamp.counter);
+            self.conflicts.mark_voted(open.lock, stamp.counter);
         }
         env.publish_with_summary(&audience, Evidence::Vote(vote), open.index, |_| true);
     }
@@ -164,7 +165,7 @@ impl Scheduler {
         let Some(mut applied) = self.run_or_defer(id, decision.stamp, Some(&decision), store, env) else {
             return;
         };
-        let Open { ref proposed, ref part, place, .. } = self.open[&id];
+        let Open { ref proposed, ref part, lock, .. } = self.open[&id];
         // Any other contradiction means that data is wrong, and stops each replica that finds it as it applies the entry.
         let spans_origins = decision.spans_origins || proposed.origin != env.cx.origin();
         if spans_origins && applied.verdict != *proposed.own_verdict(&decision) {
@@ -184,7 +185,7 @@ impl Scheduler {
         self.throttle.charge(part.run_bytes(&applied) + LOGGING_FACTOR * decision.size_bytes(), env.cx);
         env.cx.trace(|| Event::Delivered(id, decision.stamp));
         self.log_delivery(id, decision, Ending::Proven, (applied.writes, applied.cost), token_delay_ms, env);
-        self.conflicts.note_delivered(place, env.cx);
+        self.conflicts.note_delivered(lock, env.cx);
         self.close(id);
     }
 
@@ -228,7 +229,7 @@ impl Scheduler {
         }
         env.cx.trace(|| Event::RanAhead(id, stamp));
         let token_delay_ms = part.token.as_ref().map(|_| token_delay_ms);
-        self.log_delivery(id, decision, Ending::IfHeld, (writes, cost), token_delay_ms, env);
+        self.log_delivery(id, decision, Ending::OnCommit, (writes, cost), token_delay_ms, env);
         env.reserve(stamp, &[]);
     }
 
@@ -243,7 +244,7 @@ impl Scheduler {
         env: &mut Env,
     ) {
         let ending = ending(Outcome::Decided(decision.clone()));
-        let is_tentative = matches!(ending, Ending::IfHeld(_));
+        let is_tentative = matches!(ending, Ending::OnCommit(_));
         self.forgetting.ends += decision.weight() - 1;
         let entry = Entry::Deliver {
             id,

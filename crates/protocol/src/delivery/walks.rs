@@ -18,7 +18,7 @@ const MAX_LEGS: usize = 64;
 pub(super) struct WaitingLeg {
     id: TxnId,
     walk: Walk,
-    came_us: u64,
+    arrived_us: u64,
     poll: u64,
     undelivered: Vec<TxnId>,
     /// The block that the store must have applied, once that is known.
@@ -32,10 +32,10 @@ impl Scheduler {
 
     pub(super) fn on_walk(&mut self, id: TxnId, walk: Walk, env: &mut Env) {
         if self.legs.len() < MAX_LEGS && self.legs.iter().all(|leg| leg.id != id) {
-            let exposed = self.open.iter().filter(|(_, open)| self.conflicts.is_exposed(open.place));
-            let undelivered = exposed.map(|(id, _)| *id).collect();
-            let (came_us, poll) = (env.cx.now_us, env.group.poll());
-            self.legs.push(WaitingLeg { id, walk, came_us, poll, undelivered, index: None });
+            let voted = self.open.iter().filter(|(_, open)| self.conflicts.has_voted(open.lock));
+            let undelivered = voted.map(|(id, _)| *id).collect();
+            let (arrived_us, poll) = (env.cx.now_us, env.group.poll());
+            self.legs.push(WaitingLeg { id, walk, arrived_us, poll, undelivered, index: None });
         }
     }
 
@@ -54,7 +54,7 @@ impl Scheduler {
                 let now_ms = self.timekeeper.window(cx).now_ms;
                 cx.emit(Effect::Walk(Leg { id: leg.id, walk: leg.walk.clone(), end, now_ms }));
             }
-            !is_ready && cx.now_us - leg.came_us < cx.timing.refuse_us
+            !is_ready && cx.now_us - leg.arrived_us < cx.timing.refuse_us
         });
     }
 }

@@ -96,7 +96,7 @@ impl Message {
             Self::Request(Request::Part { .. }) => "part",
             Self::Request(Request::Read(..)) | Self::ReadReply(..) => "read",
             Self::Contended(..) => "contention",
-            Self::Request(Request::Chase(_) | Request::TooOld(_)) => "chase",
+            Self::Request(Request::QueryStatus(_) | Request::TooOld(_)) => "status",
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
             | Self::AskRelease => "forget",
             Self::WhoLeads | Self::Leading(..) | Self::Origin(_) | Self::NotLeader(_) => "directory",

@@ -23,8 +23,8 @@ pub enum Request {
     /// From the delegate: evaluate a part that writes nothing.
     Read(TxnId, Arc<Share>),
     /// From another destination: say how far this transaction has got, or refuse it.
-    Chase(TxnId),
-    /// An answer to `Chase`: the sender has no record of the transaction, and will never propose it.
+    QueryStatus(TxnId),
+    /// An answer to `QueryStatus`: the sender has no record of the transaction, and will never propose it.
     TooOld(TxnId),
     /// From a delegate: it will not ask about these transactions again.
     Release(Horizon),

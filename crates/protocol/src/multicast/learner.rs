@@ -11,7 +11,7 @@ use super::quorum::Quorum;
 use crate::context::Context;
 use crate::{Ack, Decision, Event, Evidence, Held, NodeId, Outcome, Proposal, TxnId, Vote};
 
-/// Evidence that nothing has added to for this long is dropped. Whoever still cares chases, and gets it again.
+/// Evidence that nothing has added to for this long is dropped. Whoever still cares sends a status query, and gets it again.
 const KEEP_EVIDENCE_US: u64 = 4_000_000;
 
 /// A conclusion about one transaction.

@@ -8,7 +8,7 @@ use skein_data::{Due, Output, ShardId, Verdict, View, WalkResult};
 
 use crate::context::Context;
 use crate::delegate::Delegate;
-use crate::delivery::{Applying, Scheduler, Written};
+use crate::delivery::{ApplyQueue, LoggedEntries, Scheduler};
 use crate::full_disks::FullDisks;
 use crate::gossip::Gossip;
 use crate::group::Group;
@@ -31,8 +31,8 @@ pub struct Replica {
     stopwatch: Stopwatch,
     inbox: VecDeque<Input>,
     group: Group,
-    applying: Applying,
-    written: Written,
+    apply_queue: ApplyQueue,
+    logged: LoggedEntries,
     learner: Learner,
     directory: Directory,
     gossip: Gossip,
@@ -72,15 +72,15 @@ impl Replica {
         now: Now,
     ) -> Self {
         let shards = settings.slots.shards();
-        let applying = Applying::new(checkpoint);
+        let apply_queue = ApplyQueue::new(checkpoint);
         let mut cx = Context::new(me, settings, now);
         Self {
-            group: Group::new(stored, applying.ledger().position, nonce, &mut cx),
+            group: Group::new(stored, apply_queue.txn_table().position, nonce, &mut cx),
             cx,
             stopwatch: Stopwatch::new(now),
             inbox: VecDeque::new(),
-            applying,
-            written: Written::default(),
+            apply_queue,
+            logged: LoggedEntries::default(),
             learner: Learner::new(shards),
             directory: Directory::new(shards),
             gossip: Gossip::new(shards),
@@ -140,7 +140,7 @@ impl Replica {
 
     /// The store shows every [`Effect::Apply`] up to `index`.
     pub fn handle_applied(&mut self, index: Index) {
-        self.applying.on_applied(index);
+        self.apply_queue.on_applied(index);
     }
 
     /// The [`Effect::Checkpoint`] at `index` is durable.
@@ -152,7 +152,7 @@ impl Replica {
     pub fn handle_snapshot(&mut self, installed: Option<&Checkpoint>) {
         self.group.on_snapshot(installed.map(|checkpoint| checkpoint.position), &mut self.cx);
         if installed.is_some() {
-            self.applying = Applying::new(installed);
+            self.apply_queue = ApplyQueue::new(installed);
         }
     }
 
@@ -169,7 +169,7 @@ impl Replica {
 
     /// Asks for a checkpoint ahead of time, say because the store holds too much in memory.
     pub fn request_checkpoint(&mut self) {
-        self.applying.want_checkpoint();
+        self.apply_queue.want_checkpoint();
     }
 
     /// Says whether the disk is down to its reserve, which must be kept for deleting data.
@@ -223,9 +223,9 @@ impl Replica {
         self.cx.monotonic_us = self.cx.monotonic_us.max(now.monotonic_us);
         self.cx.stalls = self.stopwatch.stalls();
         self.scheduler.iter_mut().for_each(|scheduler| scheduler.begin_turn(&self.cx));
-        let unapplied_bytes = self.group.log().bytes_between(self.applying.applied(), self.group.commit());
+        let unapplied_bytes = self.group.log().bytes_between(self.apply_queue.applied(), self.group.commit());
         self.cx.store_lags = unapplied_bytes > self.cx.settings.limits.backlog_bytes / 32;
-        self.applying.report_progress(&mut self.group, &self.cx);
+        self.apply_queue.report_progress(&mut self.group, &self.cx);
         while let Some(input) = self.inbox.pop_front() {
             self.take_in(input, store);
         }
@@ -259,7 +259,7 @@ impl Replica {
         // With a leader, all of the log is about to be committed.
         let goal = if self.group.known_leader().is_some() { log.tail().index } else { self.group.commit() };
         !self.replayed
-            && log.bytes_between(self.applying.applied(), goal) > self.cx.settings.limits.block_bytes / 4
+            && log.bytes_between(self.apply_queue.applied(), goal) > self.cx.settings.limits.block_bytes / 4
     }
 
     /// Whether anything waits for [`Replica::handle_applied`]. Otherwise the host may report at its leisure.
@@ -268,7 +268,8 @@ impl Replica {
             self.scheduler.is_none() && self.group.start().is_some_and(|start| start <= self.group.commit());
         taking_over
             || self.scheduler.as_ref().is_some_and(Scheduler::has_waiting_legs)
-            || (self.applying.ledger().position.index < self.group.commit() && !self.group.awaits_snapshot())
+            || (self.apply_queue.txn_table().position.index < self.group.commit()
+                && !self.group.awaits_snapshot())
     }
 
     /// The next thing for the host to do.
@@ -327,9 +328,9 @@ impl Replica {
             log_base_index: self.group.log().base().index,
             log_bytes: self.group.log().bytes_after(0),
             commit_index: self.group.commit(),
-            applied_index: self.applying.applied(),
-            open_transactions: self.applying.ledger().open.len(),
-            remembered_transactions: self.applying.ledger().ended.len(),
+            applied_index: self.apply_queue.applied(),
+            open_transactions: self.apply_queue.txn_table().open.len(),
+            remembered_transactions: self.apply_queue.txn_table().ended.len(),
             requests: self.delegate.requests(),
             round_trip_us: self.cx.round_trip_us(),
             election_timeout_us: self.group.election_timeout_us(&self.cx),

@@ -15,10 +15,17 @@ impl Replica {
         match input {
             Input::Submit(ticket, mut transaction) => {
                 if let Self {
-                    scheduler: Some(scheduler), group, written, applying, learner, directory, ..
+                    scheduler: Some(scheduler),
+                    group,
+                    logged,
+                    apply_queue,
+                    learner,
+                    directory,
+                    ..
                 } = self
                 {
-                    let mut env = Env { group, written, ledger: applying.ledger(), learner, directory, cx };
+                    let mut env =
+                        Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
                     scheduler.refresh_request(&mut transaction, store, &mut env);
                 }
                 self.delegate.submit(ticket, transaction, &mut self.directory, cx)
@@ -151,20 +158,21 @@ impl Replica {
             while let Some(message) = self.cx.loopback.pop_front() {
                 self.receive(self.cx.me, message);
             }
-            self.applying.advance(&self.group, &mut self.written, &mut self.cx);
+            self.apply_queue.advance(&self.group, &mut self.logged, &mut self.cx);
             self.follow_group();
             self.group.relay(self.learner.held(self.cx.me.shard), &mut self.cx);
 
-            let Self { cx, group, written, applying, learner, directory, delegate, scheduler, lobby, .. } =
-                self;
-            let mut env = Env { group, written, ledger: applying.ledger(), learner, directory, cx };
+            let Self {
+                cx, group, logged, apply_queue, learner, directory, delegate, scheduler, lobby, ..
+            } = self;
+            let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
             while let Some(shard) = env.directory.poll_found() {
-                // Parts first: a chase that overtook its part would get the transaction refused.
+                // Parts first: a status query that overtook its part would get the transaction refused.
                 delegate.on_leader_found(shard, env.directory, env.cx);
                 scheduler.iter_mut().for_each(|scheduler| scheduler.on_leader_found(shard, &mut env));
             }
             if let Some(scheduler) = scheduler {
-                scheduler.catch_up(applying.applied(), &mut env);
+                scheduler.catch_up(apply_queue.applied(), &mut env);
                 while scheduler.takes_requests(env.cx)
                     && let Some((from, request)) = lobby.pop()
                 {
@@ -192,24 +200,25 @@ impl Replica {
 
     /// Starts and stops leading as the group does, and turns away what only a leader could serve.
     fn follow_group(&mut self) {
-        let Self { cx, group, written, applying, learner, directory, .. } = self;
+        let Self { cx, group, logged, apply_queue, learner, directory, .. } = self;
         self.delegate.set_incarnation(group.incarnation(), cx);
         let start = group.start();
         if let Some(old) =
             self.scheduler.take_if(|scheduler| start.is_none() || scheduler.ballot() != group.promised())
         {
-            *written = Default::default();
+            *logged = Default::default();
             cx.shard_clock.step_down(cx.monotonic_us);
             // After a fence it leads again at once, and need not wait to be sent anew what it had not yet logged.
             let parts = old.parts_after(group.log().tail().index).filter(|_| group.aspires());
             parts.for_each(|part| self.lobby.push(part, false));
         }
-        if let Some(start) = start.filter(|&start| self.scheduler.is_none() && applying.applied() >= start) {
+        if let Some(start) = start.filter(|&start| self.scheduler.is_none() && apply_queue.applied() >= start)
+        {
             directory.confirm(cx.me.shard, group.promised());
             self.seekers
                 .drain(..)
                 .for_each(|seeker| cx.send(seeker, Message::Leading(group.promised(), cx.origin())));
-            let mut env = Env { group, written, ledger: applying.ledger(), learner, directory, cx };
+            let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
             self.scheduler = Some(Scheduler::new(start, &mut env));
         }
         directory.set_own_leader(group.known_leader(), cx);
@@ -225,7 +234,7 @@ impl Replica {
     }
 
     pub(super) fn sweep(&mut self, store: &impl View) {
-        let Self { cx, group, written, applying, learner, directory, .. } = self;
+        let Self { cx, group, logged, apply_queue, learner, directory, .. } = self;
         self.sweep_us = cx.now_us + cx.timing.sweep_us;
         cx.send_overdue();
         directory.sweep(cx);
@@ -235,8 +244,10 @@ impl Replica {
             learner.tidy(cx);
         }
         if let Some(scheduler) = &mut self.scheduler {
-            scheduler
-                .sweep(store, &mut Env { group, written, ledger: applying.ledger(), learner, directory, cx });
+            scheduler.sweep(
+                store,
+                &mut Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx },
+            );
         }
     }
 }

@@ -27,7 +27,7 @@ pub fn position(index: u64) -> Position {
 pub fn checkpoint(index: u64) -> Checkpoint {
     Checkpoint {
         position: position(index),
-        ledger: Default::default(),
+        txn_table: Default::default(),
         token_floor_ms: index.saturating_sub(TOKEN_BLOCKS),
     }
 }

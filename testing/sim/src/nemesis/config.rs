@@ -11,7 +11,7 @@ use crate::rng::Rng;
 use crate::world::{Conditions, Cpu};
 
 const MESSAGE_KINDS: [&str; 10] =
-    ["append", "group", "ack", "proposal", "vote", "outcome", "part", "read", "chase", "forget"];
+    ["append", "group", "ack", "proposal", "vote", "outcome", "part", "read", "status", "forget"];
 
 /// Longer than any run, and shorter than a clock's jump.
 pub(super) const KEEP_TOKENS_LONG_MS: u64 = 50 * 60_000;

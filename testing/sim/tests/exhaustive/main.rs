@@ -84,7 +84,7 @@ fn id(number: usize) -> NodeId {
     NodeId { shard: number as u16 / 3, replica: number as u8 % 3 }
 }
 
-/// Whatever chases, probes or lets go does so at every tick. No leader is replaced but by the search.
+/// Whatever queries, probes or lets go does so at every tick. No leader is replaced but by the search.
 fn settings(reservation_us: u64) -> Settings {
     let (usual, soon_us, never_us) = (Settings::new(SlotMap::even(2), 3), TICK_US / 2, 1_000 * TICK_US);
     let timing = Timing {

@@ -201,7 +201,7 @@ fn a_deposed_leader_does_not_answer_a_read_with_the_values_that_it_withheld() ->
     ensure(!said.is_empty() && said.iter().all(|text| text.contains("Bulky")), said)
 }
 
-/// The ledger takes in the log only as fast as the store applies it.
+/// The transaction table takes in the log only as fast as the store applies it.
 #[test]
 fn a_leaders_own_clients_do_not_wait_for_its_store() -> TestResult {
     let mut settings = settings(1);

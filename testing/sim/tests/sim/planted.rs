@@ -72,7 +72,7 @@ fn play_for(bug: Bug) -> Option<fn() -> TestResult> {
         Bug::VotedReadsStayInDoubt | Bug::ReadConcludesFromVotes => {
             Some(backlogs::a_read_of_several_shards_gives_way_to_writers)
         }
-        Bug::ChasesAreNotRationed | Bug::ResendsAreNotRationed => {
+        Bug::StatusQueriesAreNotRationed | Bug::ResendsAreNotRationed => {
             Some(load::many_late_transactions_cause_few_questions)
         }
         Bug::WindowsNeverNarrow => Some(load::a_shard_that_has_slowed_is_sent_less),
@@ -84,7 +84,7 @@ fn play_for(bug: Bug) -> Option<fn() -> TestResult> {
         Bug::LenderHandsOver => Some(lagging_replicas::a_slow_leader_stays_while_its_snapshot_is_copied),
         Bug::SummaryStaysWithheld => Some(packets::two_busy_leaders_commit_with_three_packets),
         Bug::VoteWaitsForPastSummary => Some(packets::a_vote_that_comes_after_the_summary_goes_at_once),
-        Bug::ComplaintsGoUnheard | Bug::ChaserGetsOnlyAcks => {
+        Bug::ComplaintsGoUnheard | Bug::QuerierGetsOnlyAcks => {
             Some(complaints::a_leader_is_cut_off_from_other_shards)
         }
         Bug::ComplainerNeverBlamesItself => Some(complaints::a_delegate_is_cut_off_from_every_leader),

@@ -197,7 +197,7 @@ macro_rules! transcripts {
 transcripts!(
     expiry,
     flush,
-    chased,
+    status_query,
     commit,
     conflict,
     genuineness,

@@ -9,14 +9,15 @@ use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 const MS: u64 = 1_000;
 
 /// The marks of a replica that has lost patience with another.
-const IMPATIENCE: [&str; 6] = ["(Doubted", "(Resent", "(Chased", "(Abandoned", "(Retried", "(Campaigned"];
+const IMPATIENCE: [&str; 6] =
+    ["(Doubted", "(Resent", "(StatusQueried", "(Abandoned", "(Retried", "(Campaigned"];
 
 /// Three shards that have had `settling_ms` to measure a network and disks that are this slow.
 fn slowed(delay_us: u64, sync_us: u64, settling_ms: u64) -> TestResult<TestCluster> {
     let mut cluster = TestCluster::new(Settings::new(settings(3).slots, 3))?;
     cluster.world.set_conditions(Conditions::exact(delay_us));
     cluster.world.nodes().for_each(|node| cluster.world.slow_down(node, sync_us));
-    // Whoever first hears of a leader chases it.
+    // Whoever first hears of a leader sends it a status query.
     cluster.ask("s2b", "set y0 a, set y1 a")?;
     cluster.run(settling_ms * MS)?;
     Ok(cluster)

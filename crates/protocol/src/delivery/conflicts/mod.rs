@@ -8,43 +8,45 @@
 //! Each key keeps its claims sorted by floor, and one that must wait is woken only by the claim that it waits
 //! for, or by an add that lets it pass. So the work for a transaction does not depend on how many others are stuck.
 
-mod exposure;
-mod obstacles;
-mod queue;
+mod congestion;
+mod escrow;
+mod key_locks;
+mod lock_list;
+mod voted_writers;
 
 use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, EscrowBounds, Map, ShardId, Stamp, View};
 use slab::Slab;
 
-use self::queue::Queue;
-use super::counters::Escrow;
-use super::line::Line;
+use self::escrow::Escrow;
+use self::key_locks::KeyLocks;
+use self::lock_list::LockList;
 use super::overlay::{Overlay, RowId};
 use crate::context::Context;
 use crate::lanes::Lanes;
 use crate::{Mark, Order, TxnId};
 
 /// Names a place. It is used again once the place is given up.
-pub(super) type PlaceId = usize;
+pub(super) type LockId = usize;
 
 /// An add behind more counters than this does not look at each of them, for then a long line would cost its square.
 const MAX_SUMMED_COUNTERS: usize = 256;
 
 /// Whose place it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Holder {
+pub(super) enum Owner {
     Transaction(TxnId),
     Reads,
 }
 
 #[derive(Clone, Debug)]
-struct Place {
-    holder: Holder,
+struct Lock {
+    owner: Owner,
     /// Sorted by row.
     claims: Vec<(RowId, Claim)>,
     floor: Stamp,
     /// It may have committed already, for all that this leader knows, at a stamp up to this clock.
-    exposed_up_to: Option<u64>,
+    voted_up_to: Option<u64>,
     flushes: bool,
     is_cross_shard: bool,
     is_sparse: bool,
@@ -54,44 +56,44 @@ struct Place {
     /// Since when it has stood still, if it is [in doubt](super::shedding).
     in_doubt_since_us: Option<u64>,
     blocker: Option<Blocker>,
-    waiters: Vec<PlaceId>,
+    waiters: Vec<LockId>,
 }
 
 /// What a place waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Blocker {
-    place: PlaceId,
+    lock: LockId,
     /// `None` if they conflict whatever their keys.
     row: Option<RowId>,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Conflicts {
-    places: Slab<Place>,
+    locks: Slab<Lock>,
     /// One for each row of the overlay.
-    queues: Vec<Queue>,
+    queues: Vec<KeyLocks>,
     /// Under total order, the one line in which all transactions stand.
-    everyone: Option<Line>,
+    everyone: Option<LockList>,
     /// Those that conflict with all others.
-    flushes: Line,
+    flushes: LockList,
     /// Places to be looked at again.
-    woken: Lanes<PlaceId>,
+    woken: Lanes<LockId>,
     /// The counters at which an add has left or moved back, so that some of those that wait may now pass.
     changed_counters: Vec<RowId>,
     /// The places in doubt that claim each key.
-    in_doubt: Map<RowId, Vec<PlaceId>>,
+    in_doubt: Map<RowId, Vec<LockId>>,
     /// The keys that may be congested, and for each the longest wait there, if that is too long.
     congested: Map<RowId, u64>,
 }
 
 impl Conflicts {
     pub fn new(order: Order) -> Self {
-        let everyone = (order == Order::Total).then(Line::default);
+        let everyone = (order == Order::Total).then(LockList::default);
         Self {
-            places: Slab::new(),
+            locks: Slab::new(),
             queues: Vec::new(),
             everyone,
-            flushes: Line::default(),
+            flushes: LockList::default(),
             woken: Lanes::new(),
             changed_counters: Vec::new(),
             in_doubt: Map::default(),
@@ -101,36 +103,36 @@ impl Conflicts {
 
     pub fn enter(
         &mut self,
-        holder: Holder,
+        owner: Owner,
         claims: Vec<(RowId, Claim)>,
         floor: Stamp,
         is_sparse: bool,
         overlay: &mut Overlay,
-    ) -> PlaceId {
-        let id = self.places.vacant_key();
+    ) -> LockId {
+        let id = self.locks.vacant_key();
         for &(row, ref claim) in &claims {
             overlay.pin(row);
             if row >= self.queues.len() {
-                self.queues.resize_with(row + 1, Queue::default);
+                self.queues.resize_with(row + 1, KeyLocks::default);
             }
             let queue = &mut self.queues[row];
             if let Claim::Count(bounds) = claim {
-                if let (None, Some(first)) = (&queue.reach, queue.counters.places().next()) {
-                    queue.reach.insert(Box::default()).add(self.places[first].bounds(row));
+                if let (None, Some(first)) = (&queue.totals, queue.counters.locks().next()) {
+                    queue.totals.insert(Box::default()).add(self.locks[first].bounds(row));
                 }
-                queue.reach.iter_mut().for_each(|reach| reach.add(bounds));
+                queue.totals.iter_mut().for_each(|totals| totals.add(bounds));
             }
-            queue.line(claim).insert((floor, id));
-            queue.waiting_reads += u32::from(holder == Holder::Reads);
+            queue.list(claim).insert((floor, id));
+            queue.waiting_reads += u32::from(owner == Owner::Reads);
         }
-        if let (Some(everyone), Holder::Transaction(_)) = (&mut self.everyone, holder) {
+        if let (Some(everyone), Owner::Transaction(_)) = (&mut self.everyone, owner) {
             everyone.insert((floor, id));
         }
-        self.places.insert(Place {
-            holder,
+        self.locks.insert(Lock {
+            owner,
             claims,
             floor,
-            exposed_up_to: None,
+            voted_up_to: None,
             flushes: false,
             is_cross_shard: false,
             is_sparse,
@@ -143,99 +145,99 @@ impl Conflicts {
     }
 
     /// Makes a place that has just been entered conflict with every other.
-    pub fn claim_everything(&mut self, id: PlaceId) {
-        self.places[id].flushes = true;
-        self.flushes.insert((self.places[id].floor, id));
+    pub fn claim_everything(&mut self, id: LockId) {
+        self.locks[id].flushes = true;
+        self.flushes.insert((self.locks[id].floor, id));
     }
 
     /// Lets a place that has just been entered pass the scripts that are delivered.
-    pub fn note_script(&mut self, id: PlaceId) {
-        self.places[id].is_script = true;
+    pub fn note_script(&mut self, id: LockId) {
+        self.locks[id].is_script = true;
     }
 
     /// Makes a script's place one like any other, if that could go ahead too.
     pub fn may_pass_as_plain(
         &mut self,
-        id: PlaceId,
+        id: LockId,
         stamp: Stamp,
         overlay: &Overlay,
         store: &impl View,
         cx: &mut Context,
     ) -> bool {
-        self.places[id].is_script = false;
-        self.places[id].is_script = self.find_blocker(id, stamp, overlay, store, cx).is_some();
-        !self.places[id].is_script
+        self.locks[id].is_script = false;
+        self.locks[id].is_script = self.find_blocker(id, stamp, overlay, store, cx).is_some();
+        !self.locks[id].is_script
     }
 
     /// Swaps a script's place for one that only other scripts may pass. Not even an add may, for the counter that it would
     /// be judged by already shows the script's own.
-    pub fn keep_for_delivered_script(&mut self, id: PlaceId, overlay: &mut Overlay) -> PlaceId {
-        let Place { holder, ref claims, floor, is_sparse, .. } = self.places[id];
+    pub fn keep_for_delivered_script(&mut self, id: LockId, overlay: &mut Overlay) -> LockId {
+        let Lock { owner, ref claims, floor, is_sparse, .. } = self.locks[id];
         let exclusive = |claim: &Claim| match claim {
             Claim::Count(_) if !planted(Bug::AddPassesDeliveredScript) => Claim::Write,
             other => other.clone(),
         };
         let claims = claims.iter().map(|(row, claim)| (*row, exclusive(claim))).collect();
-        let kept = self.enter(holder, claims, floor, is_sparse, overlay);
-        self.places[kept].is_delivered = true;
+        let kept = self.enter(owner, claims, floor, is_sparse, overlay);
+        self.locks[kept].is_delivered = true;
         self.leave(id, overlay);
         kept
     }
 
-    pub fn leave(&mut self, id: PlaceId, overlay: &mut Overlay) {
+    pub fn leave(&mut self, id: LockId, overlay: &mut Overlay) {
         self.release_waiters(id);
-        self.end_exposure(id);
+        self.clear_voted(id);
         self.set_blocker(id, None);
-        let place = self.places.remove(id);
-        if place.flushes {
-            self.flushes.remove((place.floor, id));
+        let lock = self.locks.remove(id);
+        if lock.flushes {
+            self.flushes.remove((lock.floor, id));
         }
-        for (row, claim) in &place.claims {
+        for (row, claim) in &lock.claims {
             overlay.unpin(*row);
             let queue = &mut self.queues[*row];
-            queue.line(claim).remove((place.floor, id));
-            *queue.cross_shard.of(claim) -= u32::from(place.is_cross_shard);
-            queue.waiting_reads -= u32::from(place.holder == Holder::Reads);
-            if place.in_doubt_since_us.is_some() {
-                let places = self.in_doubt.get_mut(row).expect("a place in doubt is listed at its keys");
-                places.retain(|&other| other != id);
-                if places.is_empty() {
+            queue.list(claim).remove((lock.floor, id));
+            *queue.cross_shard.of(claim) -= u32::from(lock.is_cross_shard);
+            queue.waiting_reads -= u32::from(lock.owner == Owner::Reads);
+            if lock.in_doubt_since_us.is_some() {
+                let locks = self.in_doubt.get_mut(row).expect("a lock in doubt is listed at its keys");
+                locks.retain(|&other| other != id);
+                if locks.is_empty() {
                     self.in_doubt.remove(row);
                 }
             }
             if queue.counters.is_empty() {
-                queue.reach = None;
-            } else if let (Some(reach), Claim::Count(bounds)) = (&mut queue.reach, claim) {
-                reach.remove(bounds);
+                queue.totals = None;
+            } else if let (Some(totals), Claim::Count(bounds)) = (&mut queue.totals, claim) {
+                totals.remove(bounds);
             }
         }
-        if let (Some(everyone), Holder::Transaction(_)) = (&mut self.everyone, place.holder) {
-            everyone.remove((place.floor, id));
+        if let (Some(everyone), Owner::Transaction(_)) = (&mut self.everyone, lock.owner) {
+            everyone.remove((lock.floor, id));
         }
     }
 
     /// Moves a transaction to its final stamp, which may put it behind some that wait for it.
-    pub fn settle(&mut self, id: PlaceId, stamp: Stamp) {
-        let place = &mut self.places[id];
-        let old = std::mem::replace(&mut place.floor, stamp);
+    pub fn set_final(&mut self, id: LockId, stamp: Stamp) {
+        let lock = &mut self.locks[id];
+        let old = std::mem::replace(&mut lock.floor, stamp);
         if old == stamp {
             return;
         }
-        let reorder = |line: &mut Line| {
-            line.remove((old, id));
-            line.insert((stamp, id));
+        let reorder = |list: &mut LockList| {
+            list.remove((old, id));
+            list.insert((stamp, id));
         };
-        for (row, claim) in &place.claims {
-            reorder(self.queues[*row].line(claim));
+        for (row, claim) in &lock.claims {
+            reorder(self.queues[*row].list(claim));
         }
-        self.everyone.iter_mut().chain(place.flushes.then_some(&mut self.flushes)).for_each(reorder);
+        self.everyone.iter_mut().chain(lock.flushes.then_some(&mut self.flushes)).for_each(reorder);
         self.release_waiters(id);
     }
 
     /// Who stands last among those that write a key.
-    pub fn last_writer(&self, row: RowId) -> Option<Holder> {
+    pub fn last_writer(&self, row: RowId) -> Option<Owner> {
         let last = Stamp { counter: u64::MAX, shard: ShardId::MAX };
-        self.queues.get(row)?.writers.up_to(last).next().map(|id| self.holder(id))
+        self.queues.get(row)?.writers.up_to(last).next().map(|id| self.owner(id))
     }
 
     pub fn has_flush(&self) -> bool {
@@ -243,15 +245,15 @@ impl Conflicts {
     }
 
     pub fn is_claimed(&self, row: RowId) -> bool {
-        self.queues.get(row).is_some_and(|Queue { readers, counters, writers, .. }| {
-            [readers, counters, writers].iter().any(|line| !line.is_empty())
+        self.queues.get(row).is_some_and(|KeyLocks { readers, counters, writers, .. }| {
+            [readers, counters, writers].iter().any(|list| !list.is_empty())
         })
     }
 
     /// Whether the place's holder may go ahead at `stamp`. If not, it is woken when that may have changed.
     pub fn may_pass(
         &mut self,
-        id: PlaceId,
+        id: LockId,
         stamp: Stamp,
         overlay: &Overlay,
         store: &impl View,
@@ -261,7 +263,7 @@ impl Conflicts {
         if self.set_blocker(id, blocker) != blocker
             && let Some(blocker) = blocker
         {
-            self.places[blocker.place].waiters.push(id);
+            self.locks[blocker.lock].waiters.push(id);
             cx.mark(Mark::Waited);
         }
         blocker.is_none()
@@ -269,8 +271,8 @@ impl Conflicts {
 
     /// Returns the one that it had.
     #[inline]
-    fn set_blocker(&mut self, id: PlaceId, blocker: Option<Blocker>) -> Option<Blocker> {
-        let old = std::mem::replace(&mut self.places[id].blocker, blocker);
+    fn set_blocker(&mut self, id: LockId, blocker: Option<Blocker>) -> Option<Blocker> {
+        let old = std::mem::replace(&mut self.locks[id].blocker, blocker);
         old.and_then(|old| old.row).into_iter().for_each(|row| self.queues[row].waiting -= 1);
         blocker.and_then(|new| new.row).into_iter().for_each(|row| self.queues[row].waiting += 1);
         old
@@ -279,34 +281,34 @@ impl Conflicts {
     /// Waiting for the latest of those ahead makes a queue of n cost n wake-ups, not n².
     fn find_blocker(
         &self,
-        id: PlaceId,
+        id: LockId,
         stamp: Stamp,
         overlay: &Overlay,
         store: &impl View,
         cx: &mut Context,
     ) -> Option<Blocker> {
-        let place = &self.places[id];
-        cx.count_steps(place.claims.len());
-        let anywhere = |place| Blocker { place, row: None };
-        let counts = |other| !planted(Bug::WritersPassWaitingReads) || self.holder(other) != Holder::Reads;
-        let passes = |other: PlaceId| place.is_script && self.places[other].is_delivered;
+        let lock = &self.locks[id];
+        cx.count_steps(lock.claims.len());
+        let anywhere = |lock| Blocker { lock, row: None };
+        let counts = |other| !planted(Bug::WritersPassWaitingReads) || self.owner(other) != Owner::Reads;
+        let passes = |other: LockId| lock.is_script && self.locks[other].is_delivered;
         let ahead =
-            |line: &Line| line.up_to(stamp).find(|&other| other != id && counts(other) && !passes(other));
-        if let (Some(everyone), Holder::Transaction(_)) = (&self.everyone, place.holder)
+            |list: &LockList| list.up_to(stamp).find(|&other| other != id && counts(other) && !passes(other));
+        if let (Some(everyone), Owner::Transaction(_)) = (&self.everyone, lock.owner)
             && let Some(blocker) = ahead(everyone)
         {
             return Some(anywhere(blocker));
         }
-        if place.flushes && !planted(Bug::FlushDoesNotWait) {
-            let earlier = self.places.iter().filter(|&(other, rival)| other != id && rival.floor <= stamp);
+        if lock.flushes && !planted(Bug::FlushDoesNotWait) {
+            let earlier = self.locks.iter().filter(|&(other, rival)| other != id && rival.floor <= stamp);
             return earlier.max_by_key(|(_, rival)| rival.floor).map(|(other, _)| anywhere(other));
         }
         if let Some(flush) = ahead(&self.flushes).filter(|_| !planted(Bug::FlushIsNotWaitedFor)) {
             return Some(anywhere(flush));
         }
-        place.claims.iter().find_map(|&(row, ref claim)| {
+        lock.claims.iter().find_map(|&(row, ref claim)| {
             let queue = &self.queues[row];
-            let place = ahead(&queue.writers).or_else(|| match claim {
+            let lock = ahead(&queue.writers).or_else(|| match claim {
                 Claim::Read => ahead(&queue.counters),
                 Claim::Write => ahead(&queue.counters).or_else(|| ahead(&queue.readers)),
                 Claim::Count(_) => ahead(&queue.readers).or_else(|| {
@@ -318,24 +320,24 @@ impl Conflicts {
                             || (earlier().nth(MAX_SUMMED_COUNTERS).is_none()
                                 && earlier()
                                     .inspect(|_| cx.count_steps(1))
-                                    .all(|other| escrow.admit(self.places[other].bounds(row))))
+                                    .all(|other| escrow.admit(self.locks[other].bounds(row))))
                     });
                     cx.mark(if passes { Mark::CounterPassed } else { Mark::CounterWaited });
                     (!passes).then_some(blocker)
                 }),
             })?;
-            Some(Blocker { place, row: Some(row) })
+            Some(Blocker { lock, row: Some(row) })
         })
     }
 
-    fn release_waiters(&mut self, id: PlaceId) {
-        for waiter in std::mem::take(&mut self.places[id].waiters) {
+    fn release_waiters(&mut self, id: LockId) {
+        for waiter in std::mem::take(&mut self.locks[id].waiters) {
             if self.waits_for(waiter) == Some(id) {
                 self.set_blocker(waiter, None);
                 self.wake(waiter);
             }
         }
-        for (row, claim) in &self.places[id].claims {
+        for (row, claim) in &self.locks[id].claims {
             if matches!(claim, Claim::Count(_))
                 && self.queues[*row].waiting > 0
                 && !planted(Bug::AddsWakeInTurn)
@@ -355,23 +357,23 @@ impl Conflicts {
                 continue;
             }
             let Some(mut escrow) = overlay.record(row, store).map(Escrow::new) else { continue };
-            let others = [&queue.readers, &queue.writers].into_iter().filter_map(|line| line.places().next());
-            let barrier = others.map(|other| self.places[other].floor).min();
-            for id in queue.counters.places().take(MAX_SUMMED_COUNTERS) {
+            let others = [&queue.readers, &queue.writers].into_iter().filter_map(|list| list.locks().next());
+            let barrier = others.map(|other| self.locks[other].floor).min();
+            for id in queue.counters.locks().take(MAX_SUMMED_COUNTERS) {
                 cx.count_steps(1);
-                let place = &self.places[id];
-                if barrier.is_some_and(|floor| floor <= place.floor) || !escrow.admit(place.bounds(row)) {
+                let lock = &self.locks[id];
+                if barrier.is_some_and(|floor| floor <= lock.floor) || !escrow.admit(lock.bounds(row)) {
                     break;
                 }
-                if place.blocker.is_some_and(|blocker| blocker.row == Some(row)) {
-                    self.woken.push(id, place.is_sparse);
+                if lock.blocker.is_some_and(|blocker| blocker.row == Some(row)) {
+                    self.woken.push(id, lock.is_sparse);
                 }
             }
         }
     }
 
-    pub fn wake(&mut self, id: PlaceId) {
-        self.woken.push(id, self.places[id].is_sparse);
+    pub fn wake(&mut self, id: LockId) {
+        self.woken.push(id, self.locks[id].is_sparse);
     }
 
     /// The next place to be looked at again. Looking at one too often does no harm.
@@ -380,48 +382,48 @@ impl Conflicts {
         overlay: &Overlay,
         store: &impl View,
         cx: &mut Context,
-    ) -> Option<(PlaceId, Holder)> {
+    ) -> Option<(LockId, Owner)> {
         if self.woken.is_empty() && !self.changed_counters.is_empty() {
             self.wake_settled_adds(overlay, store, cx);
         }
-        std::iter::from_fn(|| self.woken.pop()).find_map(|id| Some((id, self.places.get(id)?.holder)))
+        std::iter::from_fn(|| self.woken.pop()).find_map(|id| Some((id, self.locks.get(id)?.owner)))
     }
 
-    pub fn holder(&self, id: PlaceId) -> Holder {
-        self.places[id].holder
+    pub fn owner(&self, id: LockId) -> Owner {
+        self.locks[id].owner
     }
 
-    pub fn waits_for(&self, id: PlaceId) -> Option<PlaceId> {
-        Some(self.places.get(id)?.blocker?.place)
+    pub fn waits_for(&self, id: LockId) -> Option<LockId> {
+        Some(self.locks.get(id)?.blocker?.lock)
     }
 
-    pub fn has_waiters(&self, id: PlaceId) -> bool {
-        !self.places[id].waiters.is_empty()
+    pub fn has_waiters(&self, id: LockId) -> bool {
+        !self.locks[id].waiters.is_empty()
     }
 
     /// Whether anybody waits for it, or at one of its keys.
-    pub fn is_in_the_way(&self, id: PlaceId) -> bool {
+    pub fn is_in_the_way(&self, id: LockId) -> bool {
         self.has_waiters(id) || self.claims(id).iter().any(|(row, _)| self.queues[*row].waiting > 0)
     }
 
-    pub fn claims(&self, id: PlaceId) -> &[(RowId, Claim)] {
-        &self.places[id].claims
+    pub fn claims(&self, id: LockId) -> &[(RowId, Claim)] {
+        &self.locks[id].claims
     }
 
     /// Every place that waits at a key, and that key.
-    pub fn waiters(&self) -> Vec<(PlaceId, RowId)> {
-        self.places.iter().filter_map(|(id, place)| Some((id, place.blocker?.row?))).collect()
+    pub fn waiters(&self) -> Vec<(LockId, RowId)> {
+        self.locks.iter().filter_map(|(id, lock)| Some((id, lock.blocker?.row?))).collect()
     }
 }
 
-impl Place {
+impl Lock {
     fn claim(&self, row: RowId) -> Option<&Claim> {
         self.claims.binary_search_by_key(&row, |(other, _)| *other).ok().map(|at| &self.claims[at].1)
     }
 
     fn bounds(&self, row: RowId) -> &EscrowBounds {
         let Some(Claim::Count(bounds)) = self.claim(row) else {
-            unreachable!("only counters stand in that line")
+            unreachable!("only counters stand in that list")
         };
         bounds
     }

@@ -107,7 +107,7 @@ impl Rig {
     fn checkpoint(&mut self, token_floor_ms: u64) {
         let index = self.history.len() as u64;
         let position = Position { index, ..Position::default() };
-        let checkpoint = Checkpoint { position, ledger: index.to_string().into(), token_floor_ms };
+        let checkpoint = Checkpoint { position, txn_table: index.to_string().into(), token_floor_ms };
         self.history.push((checkpoint.clone(), self.model.clone()));
         self.writer.checkpoint(checkpoint);
     }

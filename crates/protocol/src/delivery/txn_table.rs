@@ -1,4 +1,4 @@
-//! What the committed log says about transactions. Every replica keeps the same ledger, and hands the
+//! What the committed log says about transactions. Every replica keeps the same transaction table, and hands the
 //! deliveries in it to its store.
 
 use std::collections::BTreeMap;
@@ -8,14 +8,14 @@ use serde::{Deserialize, Serialize};
 use skein_data::planted::{Bug, planted};
 use skein_data::{Part, ShardId, Stamp, TokenWindow, Verdict, View, Write, replay};
 
-use super::ends::{Ended, Ends};
+use super::ended::{Ended, EndedTxns};
 use super::timekeeping::TokenHistory;
 use crate::{
     Ballot, Block, Checkpoint, Decision, Destinations, Horizon, NodeId, OriginTag, Outcome, Packed, Position,
     Reading, TxnId,
 };
 
-/// About what the ledger keeps of a transaction besides its part.
+/// About what the transaction table keeps of a transaction besides its part.
 const ENTRY_BYTES: usize = 64;
 
 /// One entry of a shard's log. This is a stored format: add variants only at the end.
@@ -133,11 +133,11 @@ impl Delivery {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Ledger {
-    /// The ledger reflects the log up to here.
+pub(crate) struct TxnTable {
+    /// The transaction table reflects the log up to here.
     pub position: Position,
     pub open: BTreeMap<TxnId, Proposed>,
-    pub ended: Ends,
+    pub ended: EndedTxns,
     horizons: BTreeMap<NodeId, Horizon>,
     /// The last times logged, and under which ballot.
     pub window: TokenWindow,
@@ -148,9 +148,9 @@ pub(crate) struct Ledger {
     pub highest: u64,
 }
 
-impl Ledger {
+impl TxnTable {
     pub fn from_checkpoint(checkpoint: &Checkpoint) -> Self {
-        postcard::from_bytes(&checkpoint.ledger).expect("a checksummed checkpoint holds a ledger")
+        postcard::from_bytes(&checkpoint.txn_table).expect("a checksummed checkpoint holds a txn_table")
     }
 
     pub fn checkpoint(&self) -> Checkpoint {
@@ -160,7 +160,7 @@ impl Ledger {
         let buffer = Vec::with_capacity(open_bytes + ENTRY_BYTES * self.ended.len());
         Checkpoint {
             position: self.position,
-            ledger: postcard::to_io(self, buffer).expect("a ledger can be encoded").into(),
+            txn_table: postcard::to_io(self, buffer).expect("a txn_table can be encoded").into(),
             token_floor_ms: floors.fold(self.window.floor_ms, u64::min),
         }
     }

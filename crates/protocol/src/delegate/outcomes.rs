@@ -3,7 +3,7 @@
 use skein_data::planted::{Bug, planted};
 use skein_data::{Answer, ShardId, Verdict};
 
-use super::windows::Sample;
+use super::shard_windows::Sample;
 use super::{Attempt, Delegate, Job};
 use crate::context::Context;
 use crate::time::Backoff;
@@ -21,8 +21,8 @@ impl Delegate {
         if !stranded {
             let met_hot_key = contended || !hot_keys.is_empty();
             let sample = answered.then_some(Sample { sent_us, is_logged: !job.is_read(), met_hot_key });
-            job.shards().for_each(|shard| self.windows.on_ended(shard, job.load, sample, cx));
-            self.resumed |= job.load.bulk_bytes() > 0 && !self.held.is_empty();
+            job.shards().for_each(|shard| self.windows.on_ended(shard, job.footprint, sample, cx));
+            self.resumed |= job.footprint.bulk_bytes() > 0 && !self.held.is_empty();
         }
         if !job.is_read() {
             self.to_release.extend(job.shards());
@@ -100,7 +100,7 @@ impl Delegate {
         (*contended, *resend) = (true, Backoff::new(cx.now_us, cx.timing.failover_us()));
         if !planted(Bug::DelegateIgnoresHotKeys) {
             let sequences = [id.sequence, self.next_sequence];
-            self.hot_keys.on_complaint(&part, width, contention, sequences, &self.queues, cx);
+            self.hot_keys.on_congestion(&part, width, contention, sequences, &self.queues, cx);
         }
         if is_read {
             self.on_outcome(id, &Outcome::Refused, cx);

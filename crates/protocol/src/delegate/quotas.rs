@@ -17,7 +17,7 @@ const BULKY_BYTES: usize = 4 << 10;
 
 /// What one request takes up.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Load {
+pub(super) struct Footprint {
     /// Exact for up to four shards. Longer routes that end alike count as one.
     route: u64,
     /// [Sparse](crate::Prepared::mark_sparse) requests count as a route of their own.
@@ -27,7 +27,7 @@ pub(super) struct Load {
     bytes: usize,
 }
 
-impl Load {
+impl Footprint {
     pub fn new(shards: impl ExactSizeIterator<Item = ShardId>, bytes: usize, is_sparse: bool) -> Self {
         let width = shards.len();
         let route = shards.fold(0, |route, shard| route << 16 | (u64::from(shard) + 1));
@@ -52,47 +52,47 @@ struct Used {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Room {
+pub(super) struct Quotas {
     all: Used,
     routes: BTreeMap<(u64, bool), Used>,
 }
 
-impl Room {
+impl Quotas {
     pub fn is_full(&self, limits: &Limits) -> bool {
         !self.has_more_free_than(Used::default(), limits)
     }
 
-    pub fn admits(&self, load: Load, limits: &Limits) -> bool {
-        let own = if planted(Bug::OneRouteTakesAllRoom) { Used::default() } else { self.used_by(load) };
+    pub fn admits(&self, footprint: Footprint, limits: &Limits) -> bool {
+        let own = if planted(Bug::OneRouteTakesAllRoom) { Used::default() } else { self.used_by(footprint) };
         // Bulky requests leave some of their route's room to the others.
-        let margin_bytes = if load.bulk_bytes() > 0 { limits.request_bytes / 2 } else { 0 };
+        let margin_bytes = if footprint.bulk_bytes() > 0 { limits.request_bytes / 2 } else { 0 };
         self.has_more_free_than(Used { bytes: own.bytes + margin_bytes, ..own }, limits)
     }
 
     /// How many requests have the same route.
-    pub fn requests_like(&self, load: Load) -> usize {
-        self.used_by(load).requests
+    pub fn requests_like(&self, footprint: Footprint) -> usize {
+        self.used_by(footprint).requests
     }
 
-    pub fn enter(&mut self, load: Load) {
-        for used in [&mut self.all, self.routes.entry((load.route, load.is_sparse)).or_default()] {
-            *used = Used { requests: used.requests + 1, bytes: used.bytes + load.bytes };
+    pub fn enter(&mut self, footprint: Footprint) {
+        for used in [&mut self.all, self.routes.entry((footprint.route, footprint.is_sparse)).or_default()] {
+            *used = Used { requests: used.requests + 1, bytes: used.bytes + footprint.bytes };
         }
     }
 
-    pub fn leave(&mut self, load: Load) {
-        let key = (load.route, load.is_sparse);
+    pub fn leave(&mut self, footprint: Footprint) {
+        let key = (footprint.route, footprint.is_sparse);
         let route = self.routes.get_mut(&key).expect("a request leaves the route that it entered");
         for used in [&mut self.all, &mut *route] {
-            *used = Used { requests: used.requests - 1, bytes: used.bytes - load.bytes };
+            *used = Used { requests: used.requests - 1, bytes: used.bytes - footprint.bytes };
         }
         if route.requests == 0 {
             self.routes.remove(&key);
         }
     }
 
-    fn used_by(&self, load: Load) -> Used {
-        self.routes.get(&(load.route, load.is_sparse)).copied().unwrap_or_default()
+    fn used_by(&self, footprint: Footprint) -> Used {
+        self.routes.get(&(footprint.route, footprint.is_sparse)).copied().unwrap_or_default()
     }
 
     fn has_more_free_than(&self, used: Used, limits: &Limits) -> bool {

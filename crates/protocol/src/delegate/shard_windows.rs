@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use skein_data::ShardId;
 use skein_data::planted::{Bug, planted};
 
-use super::room::Load;
+use super::quotas::Footprint;
 use crate::Mark;
 use crate::context::Context;
 use crate::multicast::Directory;
@@ -37,16 +37,16 @@ const SATURATED_BYTES: usize = 3 << 20;
 const HEADROOM: usize = 4;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Windows {
+pub(super) struct ShardWindows {
     /// Only the shards that have been used lately.
-    shards: BTreeMap<ShardId, Window>,
+    shards: BTreeMap<ShardId, ShardWindow>,
     review_us: u64,
 }
 
 #[derive(Clone, Debug, Default)]
-struct Window {
+struct ShardWindow {
     size: usize,
-    under_way: usize,
+    in_flight: usize,
     small_bytes: usize,
     bulk_bytes: usize,
     /// The most that has lately been under way.
@@ -73,13 +73,13 @@ pub(super) struct Sample {
     pub met_hot_key: bool,
 }
 
-impl Window {
+impl ShardWindow {
     fn new(cx: &Context) -> Self {
         Self { size: HEADROOM * cx.settings.limits.least_window, was_empty: true, ..Self::default() }
     }
 
     fn has_room(&self) -> bool {
-        self.under_way < self.size || planted(Bug::WindowsStartWideOpen)
+        self.in_flight < self.size || planted(Bug::WindowsStartWideOpen)
     }
 
     fn measure(&mut self, Sample { sent_us, is_logged, met_hot_key }: Sample, width: usize, cx: &Context) {
@@ -103,10 +103,10 @@ impl Window {
             && !self.was_empty
             && cx.now_us - self.sized_us > 2 * cx.timing.retry_us;
         if (self.late > self.prompt || stands_still)
-            && self.under_way > least
+            && self.in_flight > least
             && !planted(Bug::WindowsNeverNarrow)
         {
-            (self.size, self.sized_us) = (least.max(self.size.min(self.under_way) / 2), cx.now_us);
+            (self.size, self.sized_us) = (least.max(self.size.min(self.in_flight) / 2), cx.now_us);
             cx.mark(Mark::Narrowed);
         } else if !self.was_slow && (self.prompt > 0 || self.was_empty) && !has_queue {
             self.size = (self.size + least).min(HEADROOM * least.max(self.peak));
@@ -114,42 +114,43 @@ impl Window {
     }
 }
 
-impl Windows {
+impl ShardWindows {
     pub fn has_room(&self, shard: ShardId) -> bool {
-        self.shards.get(&shard).is_none_or(Window::has_room)
+        self.shards.get(&shard).is_none_or(ShardWindow::has_room)
     }
 
     pub fn is_saturated(&self, shard: ShardId, queued: usize) -> bool {
-        let is_full = |window: &Window| {
-            window.under_way + queued >= SATURATED_REQUESTS || window.small_bytes >= SATURATED_BYTES
+        let is_full = |window: &ShardWindow| {
+            window.in_flight + queued >= SATURATED_REQUESTS || window.small_bytes >= SATURATED_BYTES
         };
         self.shards.get(&shard).is_some_and(is_full)
     }
 
-    pub fn has_room_for_bytes(&self, shard: ShardId, load: Load) -> bool {
-        load.bulk_bytes() == 0 || self.shards.get(&shard).is_none_or(|window| window.bulk_bytes < BULK_BYTES)
+    pub fn has_room_for_bytes(&self, shard: ShardId, footprint: Footprint) -> bool {
+        footprint.bulk_bytes() == 0
+            || self.shards.get(&shard).is_none_or(|window| window.bulk_bytes < BULK_BYTES)
     }
 
     pub fn is_narrowest(&self, shard: ShardId, cx: &Context) -> bool {
         self.shards.get(&shard).is_some_and(|window| window.size <= cx.settings.limits.least_window)
     }
 
-    pub fn on_sent(&mut self, shard: ShardId, load: Load, cx: &Context) {
-        let window = self.shards.entry(shard).or_insert_with(|| Window::new(cx));
-        window.was_empty |= window.under_way == 0;
-        window.under_way += load.width;
-        window.peak = window.peak.max(window.under_way);
-        window.small_bytes += load.small_bytes();
-        window.bulk_bytes += load.bulk_bytes();
+    pub fn on_sent(&mut self, shard: ShardId, footprint: Footprint, cx: &Context) {
+        let window = self.shards.entry(shard).or_insert_with(|| ShardWindow::new(cx));
+        window.was_empty |= window.in_flight == 0;
+        window.in_flight += footprint.width;
+        window.peak = window.peak.max(window.in_flight);
+        window.small_bytes += footprint.small_bytes();
+        window.bulk_bytes += footprint.bulk_bytes();
     }
 
     /// An attempt that was refused, or given up, is no `sample`.
-    pub fn on_ended(&mut self, shard: ShardId, load: Load, sample: Option<Sample>, cx: &Context) {
+    pub fn on_ended(&mut self, shard: ShardId, footprint: Footprint, sample: Option<Sample>, cx: &Context) {
         let window = self.shards.get_mut(&shard).expect("an attempt under way keeps its windows");
-        window.under_way -= load.width;
-        window.small_bytes -= load.small_bytes();
-        window.bulk_bytes -= load.bulk_bytes();
-        sample.into_iter().for_each(|sample| window.measure(sample, load.width, cx));
+        window.in_flight -= footprint.width;
+        window.small_bytes -= footprint.small_bytes();
+        window.bulk_bytes -= footprint.bulk_bytes();
+        sample.into_iter().for_each(|sample| window.measure(sample, footprint.width, cx));
     }
 
     pub fn review(&mut self, has_queue: impl Fn(ShardId) -> bool, directory: &Directory, cx: &mut Context) {
@@ -164,9 +165,9 @@ impl Windows {
             } else {
                 window.resize(has_queue(shard), cx);
             }
-            (window.was_empty, window.was_slow) = (window.under_way == 0, false);
+            (window.was_empty, window.was_slow) = (window.in_flight == 0, false);
             (window.prompt, window.late) = (0, 0);
-            window.peak = window.under_way.max(window.peak - window.peak.div_ceil(16));
+            window.peak = window.in_flight.max(window.peak - window.peak.div_ceil(16));
             window.base_us =
                 window.base_us.map(|base_us| (base_us + base_us / 64).min(2 * cx.timing.retry_us));
             window.peak > 0 || has_queue(shard)

@@ -8,7 +8,7 @@ use std::ops::{Index, IndexMut};
 const GROUP: usize = u64::BITS as usize;
 
 #[derive(Clone, Debug)]
-pub(super) struct Shelf<T> {
+pub(super) struct DenseSlab<T> {
     slots: Vec<Option<T>>,
     /// A bit for each slot, in groups.
     taken: Vec<u64>,
@@ -16,7 +16,7 @@ pub(super) struct Shelf<T> {
     first_with_room: usize,
 }
 
-impl<T> Shelf<T> {
+impl<T> DenseSlab<T> {
     pub fn new() -> Self {
         Self { slots: Vec::new(), taken: Vec::new(), first_with_room: 0 }
     }
@@ -47,7 +47,7 @@ impl<T> Shelf<T> {
     }
 }
 
-impl<T> Index<usize> for Shelf<T> {
+impl<T> Index<usize> for DenseSlab<T> {
     type Output = T;
 
     fn index(&self, slot: usize) -> &T {
@@ -55,7 +55,7 @@ impl<T> Index<usize> for Shelf<T> {
     }
 }
 
-impl<T> IndexMut<usize> for Shelf<T> {
+impl<T> IndexMut<usize> for DenseSlab<T> {
     fn index_mut(&mut self, slot: usize) -> &mut T {
         self.slots[slot].as_mut().expect("the slot is taken")
     }
@@ -67,13 +67,13 @@ mod tests {
 
     #[test]
     fn the_lowest_vacant_slot_is_filled_first() {
-        let mut shelf = Shelf::new();
-        (0..3 * GROUP).for_each(|slot| assert_eq!(shelf.insert(slot), slot));
-        [GROUP, 3, 3 * GROUP - 1, GROUP - 1].into_iter().for_each(|slot| shelf.remove(slot));
-        assert_eq!(shelf.iter_mut().count(), 3 * GROUP - 4);
+        let mut dense_slab = DenseSlab::new();
+        (0..3 * GROUP).for_each(|slot| assert_eq!(dense_slab.insert(slot), slot));
+        [GROUP, 3, 3 * GROUP - 1, GROUP - 1].into_iter().for_each(|slot| dense_slab.remove(slot));
+        assert_eq!(dense_slab.iter_mut().count(), 3 * GROUP - 4);
         for slot in [3, GROUP - 1, GROUP, 3 * GROUP - 1, 3 * GROUP] {
-            assert_eq!(shelf.insert(slot), slot);
+            assert_eq!(dense_slab.insert(slot), slot);
         }
-        assert!((0..=3 * GROUP).all(|slot| shelf[slot] == slot));
+        assert!((0..=3 * GROUP).all(|slot| dense_slab[slot] == slot));
     }
 }

@@ -7,26 +7,26 @@ use std::collections::BTreeSet;
 use skein_data::Stamp;
 use smallvec::SmallVec;
 
-use super::conflicts::PlaceId;
+use super::LockId;
 
 /// A line that grows longer than this becomes a tree, until it is empty again.
 const MAX_FEW: usize = 64;
 
 /// One of the two is empty.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Line {
-    few: SmallVec<[(Stamp, PlaceId); 1]>,
+pub(super) struct LockList {
+    few: SmallVec<[(Stamp, LockId); 1]>,
     #[expect(clippy::box_collection, reason = "every key in the overlay has three lines")]
-    many: Option<Box<BTreeSet<(Stamp, PlaceId)>>>,
+    many: Option<Box<BTreeSet<(Stamp, LockId)>>>,
 }
 
-impl Line {
+impl LockList {
     pub fn is_empty(&self) -> bool {
         self.few.is_empty() && self.many.is_none()
     }
 
     #[inline]
-    pub fn insert(&mut self, entry: (Stamp, PlaceId)) {
+    pub fn insert(&mut self, entry: (Stamp, LockId)) {
         if self.few.len() == MAX_FEW {
             self.many = Some(Box::new(std::mem::take(&mut self.few).into_iter().collect()));
         }
@@ -37,14 +37,14 @@ impl Line {
     }
 
     #[inline]
-    pub fn remove(&mut self, entry: (Stamp, PlaceId)) {
+    pub fn remove(&mut self, entry: (Stamp, LockId)) {
         let is_spent = match &mut self.many {
             Some(many) => {
-                assert!(many.remove(&entry), "a place stands in its lines");
+                assert!(many.remove(&entry), "a lock stands in its lines");
                 many.is_empty()
             }
             None => {
-                self.few.remove(self.few.binary_search(&entry).expect("a place stands in its lines"));
+                self.few.remove(self.few.binary_search(&entry).expect("a lock stands in its lines"));
                 self.few.is_empty() && self.few.spilled()
             }
         };
@@ -54,15 +54,15 @@ impl Line {
     }
 
     /// All of them, the earliest first.
-    pub fn places(&self) -> impl Iterator<Item = PlaceId> {
-        self.few.iter().chain(self.many.iter().flat_map(|many| many.iter())).map(|(_, place)| *place)
+    pub fn locks(&self) -> impl Iterator<Item = LockId> {
+        self.few.iter().chain(self.many.iter().flat_map(|many| many.iter())).map(|(_, lock)| *lock)
     }
 
     /// Those not known to come after `stamp`, the latest first.
-    pub fn up_to(&self, stamp: Stamp) -> impl Iterator<Item = PlaceId> {
+    pub fn up_to(&self, stamp: Stamp) -> impl Iterator<Item = LockId> {
         let few = self.few[..self.few.partition_point(|(floor, _)| *floor <= stamp)].iter().rev();
-        let many = self.many.iter().flat_map(move |many| many.range(..=(stamp, PlaceId::MAX)).rev());
-        few.chain(many).map(|(_, place)| *place)
+        let many = self.many.iter().flat_map(move |many| many.range(..=(stamp, LockId::MAX)).rev());
+        few.chain(many).map(|(_, lock)| *lock)
     }
 }
 
@@ -72,14 +72,14 @@ mod tests {
 
     #[test]
     fn a_line_keeps_its_order_at_any_length() {
-        let entry = |place: PlaceId| (Stamp { counter: place as u64 / 2, shard: 0 }, place);
+        let entry = |lock: LockId| (Stamp { counter: lock as u64 / 2, shard: 0 }, lock);
         for length in [3, MAX_FEW, MAX_FEW + 1, 3 * MAX_FEW] {
-            let mut line = Line::default();
+            let mut list = LockList::default();
             let shuffled = || (0..length).map(|at| at * 7 % length);
-            shuffled().for_each(|place| line.insert(entry(place)));
-            assert!(line.places().eq(0..length) && line.up_to(entry(0).0).eq([1, 0]));
-            shuffled().for_each(|place| line.remove(entry(place)));
-            assert!(line.is_empty());
+            shuffled().for_each(|lock| list.insert(entry(lock)));
+            assert!(list.locks().eq(0..length) && list.up_to(entry(0).0).eq([1, 0]));
+            shuffled().for_each(|lock| list.remove(entry(lock)));
+            assert!(list.is_empty());
         }
     }
 }

@@ -3,9 +3,9 @@
 
 use skein_data::{Claim, View};
 
-use super::{Conflicts, MAX_SUMMED_COUNTERS, Place, PlaceId};
+use super::escrow::{Escrow, EscrowTotals};
+use super::{Conflicts, Lock, LockId, MAX_SUMMED_COUNTERS};
 use crate::context::Context;
-use crate::delivery::counters::{Escrow, Reach};
 use crate::delivery::overlay::{Overlay, RowId};
 
 /// A key may queue as many writers as it has delivered in this many `patience_us`.
@@ -13,9 +13,9 @@ const DELIVERY_PERIOD: u64 = 2;
 
 impl Conflicts {
     /// Counts a transaction's delivery at the keys that it writes, if others are queued there.
-    pub fn note_delivered(&mut self, id: PlaceId, cx: &Context) {
-        let place = &self.places[id];
-        for (row, claim) in place.claims.iter().filter(|_| place.is_cross_shard) {
+    pub fn note_delivered(&mut self, id: LockId, cx: &Context) {
+        let lock = &self.locks[id];
+        for (row, claim) in lock.claims.iter().filter(|_| lock.is_cross_shard) {
             let queue = &mut self.queues[*row];
             if *claim == Claim::Write && *queue.cross_shard.of(claim) > 1 {
                 queue.delivered.add(cx.now_us, DELIVERY_PERIOD * cx.timing.patience_us);
@@ -24,22 +24,22 @@ impl Conflicts {
     }
 
     /// Notes that a place which has just been entered is held by a transaction of several shards.
-    pub fn note_cross_shard(&mut self, id: PlaceId) {
-        self.places[id].is_cross_shard = true;
-        for (row, claim) in &self.places[id].claims {
+    pub fn note_cross_shard(&mut self, id: LockId) {
+        self.locks[id].is_cross_shard = true;
+        for (row, claim) in &self.locks[id].claims {
             let queue = &mut self.queues[*row];
             *queue.cross_shard.of(claim) += 1;
-            if queue.is_too_long(1, 0, Reach::has_thresholds) {
+            if queue.is_too_long(1, 0, EscrowTotals::has_thresholds) {
                 self.congested.entry(*row).or_default();
             }
         }
     }
 
     /// Notes that a transaction has stood still since `since_us`, and cannot be got out of the way.
-    pub fn doubt(&mut self, id: PlaceId, since_us: u64) {
-        let place = &mut self.places[id];
-        if place.in_doubt_since_us.replace(since_us).is_none() {
-            place.claims.iter().for_each(|(row, _)| self.in_doubt.entry(*row).or_default().push(id));
+    pub fn doubt(&mut self, id: LockId, since_us: u64) {
+        let lock = &mut self.locks[id];
+        if lock.in_doubt_since_us.replace(since_us).is_none() {
+            lock.claims.iter().for_each(|(row, _)| self.in_doubt.entry(*row).or_default().push(id));
         }
     }
 
@@ -56,21 +56,21 @@ impl Conflicts {
             let mut escrow = Escrow::new(overlay.record(row, store)?);
             escrow.admit(own).then_some(escrow)
         };
-        let (places, mut escrow) = (self.in_doubt.get(&row)?, escrow());
-        let mut places = places.iter().take(MAX_SUMMED_COUNTERS).map(|&id| &self.places[id]);
-        let blocks = |place: &&Place| match (place.claim(row), &mut escrow) {
+        let (locks, mut escrow) = (self.in_doubt.get(&row)?, escrow());
+        let mut locks = locks.iter().take(MAX_SUMMED_COUNTERS).map(|&id| &self.locks[id]);
+        let blocks = |lock: &&Lock| match (lock.claim(row), &mut escrow) {
             (Some(Claim::Read), _) => *claim != Claim::Read,
             (Some(Claim::Count(bounds)), Some(escrow)) => !escrow.admit(bounds),
             _ => true,
         };
-        places.find(blocks)?.in_doubt_since_us
+        locks.find(blocks)?.in_doubt_since_us
     }
 
     /// Takes the waits that are now too long, each with its key.
     pub fn set_slow(&mut self, waits: Vec<(RowId, u64)>) {
         self.congested.retain(|&row, longest_us| {
             *longest_us = 0;
-            self.queues[row].is_too_long(1, 0, Reach::has_thresholds)
+            self.queues[row].is_too_long(1, 0, EscrowTotals::has_thresholds)
         });
         for (row, waited_us) in waits {
             let longest_us = self.congested.entry(row).or_default();
@@ -93,13 +93,13 @@ impl Conflicts {
         cx: &Context,
     ) -> bool {
         let near_a_bound =
-            |reach: &Reach| !overlay.record(row, store).is_some_and(|record| reach.is_clear(record));
+            |totals: &EscrowTotals| !overlay.record(row, store).is_some_and(|record| totals.is_clear(record));
         let delivered = || self.queues[row].delivered.get(cx.now_us, DELIVERY_PERIOD * cx.timing.patience_us);
         self.congested.contains_key(&row) && self.queues[row].is_too_long(times, delivered(), near_a_bound)
     }
 
     /// Whether any key is congested, or is claimed by a transaction in doubt.
-    pub fn has_obstacles(&self) -> bool {
+    pub fn has_backpressure(&self) -> bool {
         !self.in_doubt.is_empty() || !self.congested.is_empty()
     }
 

@@ -14,7 +14,7 @@ use crate::{Effect, Event, Mark, Prepared, Refusal, Ticket, TxnId};
 
 /// Who waits for a job.
 #[derive(Clone, Debug)]
-pub(super) enum Asker {
+pub(super) enum Requester {
     Client(Ticket),
     Walker(Box<Walker>),
     /// The job expires keys, so that this other one can run.
@@ -34,10 +34,10 @@ pub(super) struct Walker {
 
 impl Job {
     pub(super) fn sent_as(&self, id: TxnId) -> Event {
-        match self.asker {
-            Asker::Client(ticket) => Event::Multicast(id, ticket),
-            Asker::Walker(ref walker) => Event::Multicast(id, walker.ticket),
-            Asker::Postponed(_) | Asker::Reaper => {
+        match self.requester {
+            Requester::Client(ticket) => Event::Multicast(id, ticket),
+            Requester::Walker(ref walker) => Event::Multicast(id, walker.ticket),
+            Requester::Postponed(_) | Requester::Reaper => {
                 let steps = self.parts.iter().flat_map(|(_, part)| &part.steps);
                 Event::Expiring(id, Transaction { steps: steps.cloned().collect(), token: None })
             }
@@ -46,7 +46,7 @@ impl Job {
 
     /// Whether it does not matter what becomes of an attempt: nobody can tell when exactly a due key is deleted.
     pub(super) fn is_harmless(&self) -> bool {
-        !self.writes || matches!(self.asker, Asker::Postponed(_) | Asker::Reaper)
+        !self.writes || matches!(self.requester, Requester::Postponed(_) | Requester::Reaper)
     }
 }
 
@@ -59,12 +59,12 @@ impl Delegate {
     /// Expires keys on nobody's behalf.
     pub fn reap(&mut self, due: impl IntoIterator<Item = Due>, cx: &Context) {
         self.reaping = true;
-        self.expire(due, Asker::Reaper, cx);
+        self.expire(due, Requester::Reaper, cx);
     }
 
-    fn expire(&mut self, due: impl IntoIterator<Item = Due>, asker: Asker, cx: &Context) {
-        let job = Job::new(asker, Prepared::new(Due::expire(due), &cx.settings.slots), cx);
-        self.room.enter(job.load);
+    fn expire(&mut self, due: impl IntoIterator<Item = Due>, requester: Requester, cx: &Context) {
+        let job = Job::new(requester, Prepared::new(Due::expire(due), &cx.settings.slots), cx);
+        self.quotas.enter(job.footprint);
         self.resume(job);
     }
 
@@ -76,13 +76,13 @@ impl Delegate {
     /// Acts on what an attempt has come to.
     #[inline]
     pub(super) fn conclude(&mut self, job: Job, answer: Answer, cx: &mut Context) {
-        match (answer, &job.asker) {
+        match (answer, &job.requester) {
             (Answer::Postponed(retry_reason), _) => self.prepare_retry(job, *retry_reason, cx),
-            (Answer::Committed(outputs), Asker::Walker(_)) => self.walk_on(job, outputs, cx),
+            (Answer::Committed(outputs), Requester::Walker(_)) => self.walk_on(job, outputs, cx),
             // So many of the due keys have been renewed that reading them is too expensive.
-            (_, Asker::Walker(_)) => self.reply(job, Err(Refusal::Blocked), cx),
-            (answer, &Asker::Client(ticket)) => {
-                self.room.leave(job.load);
+            (_, Requester::Walker(_)) => self.reply(job, Err(Refusal::Blocked), cx),
+            (answer, &Requester::Client(ticket)) => {
+                self.quotas.leave(job.footprint);
                 cx.emit(Effect::Reply(ticket, Ok(answer)));
             }
             (answer, _) => self.reply(job, Ok(answer), cx),
@@ -94,7 +94,7 @@ impl Delegate {
         match retry_reason {
             RetryReason::Due(due) => {
                 cx.mark(Mark::PostponedForExpiry);
-                self.expire(due, Asker::Postponed(Box::new(job)), cx);
+                self.expire(due, Requester::Postponed(Box::new(job)), cx);
             }
             RetryReason::Guesses(guesses) => {
                 cx.mark(Mark::GuessedAgain);
@@ -118,7 +118,7 @@ impl Delegate {
 
     #[cold]
     fn walk_on(&mut self, job: Job, mut outputs: Vec<(u32, Output)>, cx: &mut Context) {
-        let Asker::Walker(mut walker) = job.asker else { unreachable!("only a walker walks on") };
+        let Requester::Walker(mut walker) = job.requester else { unreachable!("only a walker walks on") };
         match outputs.pop_if(|(_, output)| matches!(output, Output::Walked(_))) {
             Some((_, Output::Walked(leg))) => walker.walked.extend(*leg),
             _ => walker.walked.settle_due(&walker.walk, outputs),
@@ -129,11 +129,11 @@ impl Delegate {
         let rest = || walker.walk.after(&walker.walked).map(Walk::request);
         match walker.walked.read_due().or_else(rest) {
             Some(rest) => {
-                let next = Job::new(Asker::Walker(walker), Prepared::new(rest, &cx.settings.slots), cx);
-                self.resume(Job { load: job.load, ..next });
+                let next = Job::new(Requester::Walker(walker), Prepared::new(rest, &cx.settings.slots), cx);
+                self.resume(Job { footprint: job.footprint, ..next });
             }
             None => {
-                self.room.leave(job.load);
+                self.quotas.leave(job.footprint);
                 let Walker { ticket, walked, .. } = *walker;
                 cx.emit(Effect::Reply(
                     ticket,
@@ -151,13 +151,13 @@ impl Delegate {
     }
 
     pub(super) fn answer(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
-        self.room.leave(job.load);
-        match job.asker {
-            Asker::Client(ticket) => cx.emit(Effect::Reply(ticket, result)),
-            Asker::Walker(walker) => cx.emit(Effect::Reply(walker.ticket, result)),
-            Asker::Postponed(job) if result.is_ok() => self.resume(*job),
-            Asker::Postponed(job) => self.reply(*job, result, cx),
-            Asker::Reaper => self.reaping = false,
+        self.quotas.leave(job.footprint);
+        match job.requester {
+            Requester::Client(ticket) => cx.emit(Effect::Reply(ticket, result)),
+            Requester::Walker(walker) => cx.emit(Effect::Reply(walker.ticket, result)),
+            Requester::Postponed(job) if result.is_ok() => self.resume(*job),
+            Requester::Postponed(job) => self.reply(*job, result, cx),
+            Requester::Reaper => self.reaping = false,
         }
     }
 }

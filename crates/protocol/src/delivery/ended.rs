@@ -41,7 +41,7 @@ impl Ended {
 /// Stored as one list. No chunk is empty.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(from = "Vec<(TxnId, Ended)>")]
-pub(crate) struct Ends(BTreeMap<TxnId, Vec<(TxnId, Ended)>>);
+pub(crate) struct EndedTxns(BTreeMap<TxnId, Vec<(TxnId, Ended)>>);
 
 /// The first id that the chunk for `id` could hold.
 fn chunk_of(id: TxnId) -> TxnId {
@@ -56,7 +56,7 @@ fn search(list: &[(TxnId, Ended)], id: TxnId) -> Result<usize, usize> {
     }
 }
 
-impl Ends {
+impl EndedTxns {
     pub fn len(&self) -> usize {
         self.0.values().map(Vec::len).sum()
     }
@@ -89,7 +89,7 @@ impl Ends {
     }
 }
 
-impl From<Vec<(TxnId, Ended)>> for Ends {
+impl From<Vec<(TxnId, Ended)>> for EndedTxns {
     fn from(all: Vec<(TxnId, Ended)>) -> Self {
         let mut ends = Self::default();
         all.into_iter().for_each(|(id, ended)| ends.insert(id, ended));
@@ -97,7 +97,7 @@ impl From<Vec<(TxnId, Ended)>> for Ends {
     }
 }
 
-impl Serialize for Ends {
+impl Serialize for EndedTxns {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut list = serializer.serialize_seq(Some(self.len()))?;
         self.iter().try_for_each(|end| list.serialize_element(end))?;

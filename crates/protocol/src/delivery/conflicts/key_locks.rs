@@ -2,8 +2,8 @@
 
 use skein_data::{Claim, Record};
 
-use crate::delivery::counters::Reach;
-use crate::delivery::line::Line;
+use super::escrow::EscrowTotals;
+use super::lock_list::LockList;
 use crate::time::RecentCount;
 
 /// A key's queue is full if its transactions of several shards may have to go one after another this many times. Each turn
@@ -13,33 +13,33 @@ const LONGEST_CHAIN: u32 = 64;
 
 /// All claims on one key.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Queue {
-    pub readers: Line,
-    pub counters: Line,
-    pub writers: Line,
+pub(super) struct KeyLocks {
+    pub readers: LockList,
+    pub counters: LockList,
+    pub writers: LockList,
     /// Of all the counters together, once there have been two at a time.
-    pub reach: Option<Box<Reach>>,
-    pub exposed_writers: u32,
+    pub totals: Option<Box<EscrowTotals>>,
+    pub voted_writers: u32,
     /// How many of the readers are reads of this shard alone.
     pub waiting_reads: u32,
     /// Its writers vote late until then, because such reads have had to wait for them.
     pub late_votes_until_us: u64,
     /// How many places wait at this key.
     pub waiting: u32,
-    pub cross_shard: Tally,
+    pub cross_shard: ClaimCounts,
     /// The writers of several shards that it has delivered.
     pub delivered: RecentCount,
 }
 
 /// How many claims there are of each kind.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Tally {
+pub(super) struct ClaimCounts {
     readers: u32,
     counters: u32,
     writers: u32,
 }
 
-impl Tally {
+impl ClaimCounts {
     pub fn of(&mut self, claim: &Claim) -> &mut u32 {
         match claim {
             Claim::Read => &mut self.readers,
@@ -49,22 +49,27 @@ impl Tally {
     }
 }
 
-impl Queue {
+impl KeyLocks {
     /// Reads and adds go in batches, unless the adds are `near_a_bound`.
-    pub fn is_too_long(&self, times: u32, delivered: u64, near_a_bound: impl FnOnce(&Reach) -> bool) -> bool {
-        let Tally { readers, counters, writers } = self.cross_shard;
+    pub fn is_too_long(
+        &self,
+        times: u32,
+        delivered: u64,
+        near_a_bound: impl FnOnce(&EscrowTotals) -> bool,
+    ) -> bool {
+        let ClaimCounts { readers, counters, writers } = self.cross_shard;
         u64::from(writers + readers.min(counters)) > u64::from(times) * delivered.max(LONGEST_CHAIN.into())
             || (counters > 0
                 && writers + counters > times * LONGEST_CHAIN
-                && self.reach.as_deref().is_some_and(near_a_bound))
+                && self.totals.as_deref().is_some_and(near_a_bound))
     }
 
     /// Whether its adds are so far from any bound that they all pass each other.
     pub fn is_clear(&self, record: Option<&Record>) -> bool {
-        self.reach.as_ref().is_some_and(|reach| reach.is_clear(record))
+        self.totals.as_ref().is_some_and(|totals| totals.is_clear(record))
     }
 
-    pub fn line(&mut self, claim: &Claim) -> &mut Line {
+    pub fn list(&mut self, claim: &Claim) -> &mut LockList {
         match claim {
             Claim::Read => &mut self.readers,
             Claim::Count(_) => &mut self.counters,

@@ -55,14 +55,14 @@ impl Escrow {
 /// The sum of all the adds that wait at a counter. Far from any bound it shows that they are settled, without a look at
 /// each one.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Reach {
+pub(super) struct EscrowTotals {
     down: i128,
     up: i128,
     /// Each with the number of escrow bounds that have it.
     thresholds: BTreeMap<i128, u32>,
 }
 
-impl Reach {
+impl EscrowTotals {
     pub fn add(&mut self, bounds: &EscrowBounds) {
         self.down += bounds.down;
         self.up += bounds.up;

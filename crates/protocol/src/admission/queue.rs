@@ -1,6 +1,6 @@
-//! One shard's line of requests.
+//! One shard's queue of requests.
 //!
-//! A long line is no reason to refuse: it may be a burst, such as all that gathered during a failover, and those
+//! A long queue is no reason to refuse: it may be a burst, such as all that gathered during a failover, and those
 //! clients would rather wait. It is full only when its first request has missed its deadline, or for want of memory.
 
 use std::collections::VecDeque;
@@ -12,13 +12,13 @@ use crate::{Prepared, Ticket};
 const MAX_REQUESTS: usize = 32 << 10;
 
 #[derive(Default)]
-pub(super) struct Line {
+pub(super) struct Queue {
     /// Each with the time of its arrival.
     waiting: VecDeque<(Ticket, Prepared, u64)>,
     pub bytes: usize,
 }
 
-impl Line {
+impl Queue {
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
@@ -28,7 +28,7 @@ impl Line {
     }
 
     pub fn is_overdue(&self, now_us: u64) -> bool {
-        self.waiting.front().is_some_and(|&(.., came_us)| now_us.saturating_sub(came_us) > DEADLINE_US)
+        self.waiting.front().is_some_and(|&(.., arrived_us)| now_us.saturating_sub(arrived_us) > DEADLINE_US)
     }
 
     pub fn is_full(&self, now_us: u64) -> bool {
@@ -41,8 +41,8 @@ impl Line {
     }
 
     pub fn pop(&mut self, now_us: u64) -> Option<(Ticket, Prepared)> {
-        let (ticket, request, came_us) = self.waiting.pop_front()?;
+        let (ticket, request, arrived_us) = self.waiting.pop_front()?;
         self.bytes -= request.size_bytes();
-        Some((ticket, Prepared { waited_us: now_us.saturating_sub(came_us), ..request }))
+        Some((ticket, Prepared { waited_us: now_us.saturating_sub(arrived_us), ..request }))
     }
 }

@@ -1,0 +1,70 @@
+//! Which writers the [reads](crate::delivery::reads) of one shard must wait for.
+//!
+//! A transaction is **exposed** from this shard's vote until its delivery: it may commit without another word from this leader.
+
+use skein_data::planted::{Bug, planted};
+use skein_data::{Claim, Key};
+
+use super::{Conflicts, Lock, LockId, Owner};
+use crate::context::Context;
+use crate::delivery::overlay::{Overlay, RowId};
+
+impl Lock {
+    fn written_rows(&self) -> impl Iterator<Item = RowId> {
+        self.claims.iter().filter(|(_, claim)| *claim != Claim::Read).map(|(row, _)| *row)
+    }
+}
+
+impl Conflicts {
+    /// Notes that a vote may be out for a stamp up to `clock`.
+    pub fn mark_voted(&mut self, id: LockId, clock: u64) {
+        let lock = &mut self.locks[id];
+        if lock.voted_up_to.is_none() {
+            lock.written_rows().for_each(|row| self.queues[row].voted_writers += 1);
+        }
+        lock.voted_up_to = lock.voted_up_to.max(Some(clock));
+    }
+
+    /// Reads go ahead of everybody else when a key's last exposed writer leaves, for the next may be about to vote.
+    pub(super) fn clear_voted(&mut self, id: LockId) {
+        let lock = &self.locks[id];
+        for row in lock.written_rows().filter(|_| lock.voted_up_to.is_some()) {
+            let queue = &mut self.queues[row];
+            queue.voted_writers -= 1;
+            if queue.voted_writers == 0 {
+                let reads = queue.readers.locks().filter(|&other| self.locks[other].owner == Owner::Reads);
+                reads.take(queue.waiting_reads as usize).for_each(|reads| self.woken.push_front(reads));
+            }
+        }
+    }
+
+    pub fn has_voted(&self, id: LockId) -> bool {
+        self.locks[id].voted_up_to.is_some()
+    }
+
+    pub fn has_voted_writer(&self, key: &Key, overlay: &Overlay) -> bool {
+        overlay.find(key).and_then(|row| self.queues.get(row)).is_some_and(|queue| queue.voted_writers > 0)
+            || (self.flushes.locks().any(|flush| self.has_voted(flush)) && !planted(Bug::ReadIgnoresFlush))
+    }
+
+    /// The highest clock at which an exposed writer of these keys has voted or stands.
+    pub fn highest_voted(&self, rows: impl Iterator<Item = RowId>) -> Option<u64> {
+        let queues = rows.filter_map(|row| self.queues.get(row));
+        let writers = queues.flat_map(|queue| queue.counters.locks().chain(queue.writers.locks()));
+        let locks = writers.chain(self.flushes.locks()).map(|id| &self.locks[id]);
+        locks.filter_map(|lock| Some(lock.voted_up_to?.max(lock.floor.counter))).max()
+    }
+
+    /// Notes a read of `key`. If it must wait, the key's writers vote late for as long as reads keep coming.
+    pub fn note_read(&mut self, key: &Key, overlay: &Overlay, cx: &Context) {
+        if let Some(queue) = overlay.find(key).and_then(|row| self.queues.get_mut(row))
+            && (queue.voted_writers > 0 || cx.now_us < queue.late_votes_until_us)
+        {
+            queue.late_votes_until_us = cx.now_us + cx.timing.failover_us();
+        }
+    }
+
+    pub fn votes_late(&self, id: LockId, now_us: u64) -> bool {
+        self.locks[id].written_rows().any(|row| now_us < self.queues[row].late_votes_until_us)
+    }
+}
