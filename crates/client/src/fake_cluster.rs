@@ -12,7 +12,8 @@ use std::sync::{Arc, Mutex};
 use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, Session};
 use skein_data::{
-    Answer, Key, MapStore, Part, Record, ShardId, SlotMap, Stamp, TokenWindow, Transaction, apply, certify,
+    Answer, Key, MapStore, Part, Record, ShardId, SlotMap, Timestamp, TokenWindow, Transaction, apply,
+    certify,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -34,8 +35,8 @@ impl Store {
         let part = Part::from(transaction.clone());
         let verdicts = [certify(&part, TokenWindow::default(), &self.records)];
         self.clock += 1;
-        let stamp = Stamp { counter: self.clock, shard: 0 };
-        self.records.write(apply(&part, TokenWindow::default(), stamp, &verdicts, &self.records).writes);
+        let timestamp = Timestamp { counter: self.clock, shard: 0 };
+        self.records.write(apply(&part, TokenWindow::default(), timestamp, &verdicts, &self.records).writes);
         Answer::of(&verdicts)
     }
 }

@@ -66,7 +66,7 @@ impl<'a> UnsafeRecoveryPlan<'a> {
         };
         let (mut kept, left_out): (Vec<_>, Vec<_>) =
             shard.nodes.iter().partition(|node| said(node).is_ok_and(fits));
-        if !kept.iter().filter_map(|node| node.status.as_ref()).any(|status| status.whole) {
+        if !kept.iter().filter_map(|node| node.status.as_ref()).any(|status| status.complete) {
             return Err(Error::NoCopy(named.id.clone()));
         } else if kept.len() <= shard.nodes.len() / 2 {
             return Err(Error::NoMajority(shard.id));
@@ -125,7 +125,7 @@ impl RemoteCluster {
     /// which turns up later is not overwritten.
     pub fn initialize_again(&self, shard: &ShardStatus) -> Result<bool, Error> {
         let statuses = shard.nodes.iter().map(said).collect::<Result<Vec<_>, _>>()?;
-        if statuses.iter().any(|status| status.log_index > 0 || status.whole) {
+        if statuses.iter().any(|status| status.log_index > 0 || status.complete) {
             return Ok(false);
         }
         let origin = Origin::random().to_string();

@@ -4,7 +4,7 @@ use crate::executor::{Executor, look};
 use crate::planted::{Bug, planted};
 use crate::script::{Cause, ScriptFailure, Snapshot};
 use crate::{
-    Answer, Budget, Cost, Key, Op, Output, Part, Record, Rejection, Stamp, Step, TokenWindow, Verdict,
+    Answer, Budget, Cost, Key, Op, Output, Part, Record, Rejection, Step, Timestamp, TokenWindow, Verdict,
 };
 
 /// A shard's data at one point in its history.
@@ -45,26 +45,26 @@ pub struct Applied {
 
 /// Judges a part against `view`, and changes nothing.
 pub fn certify(part: &Part, window: TokenWindow, view: &impl View) -> Verdict {
-    run(part, window, Stamp::default(), view).verdict
+    run(part, window, Timestamp::default(), view).verdict
 }
 
-/// Works out what a part changes, given its transaction's final stamp and the verdicts of all its shards. It certifies the
+/// Works out what a part changes, given its transaction's final timestamp and the verdicts of all its shards. It certifies the
 /// part again, so it is for a model whose data has not changed since the vote. Replicas use [`replay`].
 pub fn apply(
     part: &Part,
     window: TokenWindow,
-    stamp: Stamp,
+    timestamp: Timestamp,
     verdicts: &[Verdict],
     view: &impl View,
 ) -> Applied {
-    let mut applied = run(part, window, stamp, view);
+    let mut applied = run(part, window, timestamp, view);
     applied.settle(part, window, verdicts);
     applied
 }
 
 /// Certifies and applies a part that is a whole transaction, so that its own verdict is the only one.
-pub fn apply_alone(part: &Part, window: TokenWindow, stamp: Stamp, view: &impl View) -> Applied {
-    let mut applied = run(part, window, stamp, view);
+pub fn apply_alone(part: &Part, window: TokenWindow, timestamp: Timestamp, view: &impl View) -> Applied {
+    let mut applied = run(part, window, timestamp, view);
     applied.settle_alone(part, window);
     applied
 }
@@ -110,8 +110,9 @@ fn settle(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &
     cost
 }
 
-fn run(part: &Part, window: TokenWindow, stamp: Stamp, view: &impl View) -> Applied {
-    run_within(Budget::FULL, part, window, stamp, view).expect("a part with the full allowance has a verdict")
+fn run(part: &Part, window: TokenWindow, timestamp: Timestamp, view: &impl View) -> Applied {
+    run_within(Budget::FULL, part, window, timestamp, view)
+        .expect("a part with the full allowance has a verdict")
 }
 
 /// Runs a part, whose writes must then be [settled](Applied::settle). With an allowance below the limit it gives up as
@@ -120,10 +121,10 @@ pub fn run_within(
     budget: Budget,
     part: &Part,
     window: TokenWindow,
-    stamp: Stamp,
+    timestamp: Timestamp,
     view: &impl View,
 ) -> Option<Applied> {
-    execute(budget, None, part, window, stamp, view)
+    execute(budget, None, part, window, timestamp, view)
 }
 
 /// Works out the writes of a part on which its shard has `voted`; they must then be [settled](Applied::settle). No cost limit
@@ -137,7 +138,7 @@ pub fn replay(
     voted: &Verdict,
     part: &Part,
     window: TokenWindow,
-    stamp: Stamp,
+    timestamp: Timestamp,
     view: &impl View,
 ) -> Option<Applied> {
     let Verdict::Yes(outputs) = voted else {
@@ -149,10 +150,10 @@ pub fn replay(
         });
     };
     let budget = Budget { limit_bytes: u64::MAX, allowance_bytes };
-    let mut applied = execute(budget, Some(outputs), part, window, stamp, view)?;
+    let mut applied = execute(budget, Some(outputs), part, window, timestamp, view)?;
     if applied.verdict != *voted {
         let mut executor =
-            Executor::new(view, stamp, window.time(), Budget { allowance_bytes: u64::MAX, ..budget });
+            Executor::new(view, timestamp, window.time(), Budget { allowance_bytes: u64::MAX, ..budget });
         executor.voted = Some(outputs);
         applied.writes = executor.run(part).map(|_| executor.written.writes).unwrap_or_default();
     }
@@ -165,7 +166,7 @@ fn execute(
     voted: Option<&[(u32, Output)]>,
     part: &Part,
     window: TokenWindow,
-    stamp: Stamp,
+    timestamp: Timestamp,
     view: &impl View,
 ) -> Option<Applied> {
     let Budget { limit_bytes, allowance_bytes } = budget;
@@ -181,7 +182,7 @@ fn execute(
             return Some(Applied { verdict, writes: Vec::new(), cost: token_cost, output_bytes: 0 });
         }
     }
-    let mut executor = Executor::new(view, stamp, window.time(), budget);
+    let mut executor = Executor::new(view, timestamp, window.time(), budget);
     executor.voted = voted;
     let ran = match part.steps.iter().filter_map(|step| unmet_condition(step, &mut executor)).min() {
         Some(failure @ Rejection::Failed { .. }) if !executor.is_exhausted => {

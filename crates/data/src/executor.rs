@@ -7,7 +7,7 @@ use crate::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, MAX_OUTPUT_BYTES, MAX_VALU
 use crate::planted::{Bug, planted};
 use crate::record::{counter, string};
 use crate::{
-    Blob, Budget, Cost, Due, ExpiryOp, Key, Op, Output, Part, Record, Rejection, Stamp, Step, StepError,
+    Blob, Budget, Cost, Due, ExpiryOp, Key, Op, Output, Part, Record, Rejection, Step, StepError, Timestamp,
 };
 use crate::{ShardTime, Value, Version, View, Write};
 
@@ -19,7 +19,7 @@ const SEEN_FACTOR: u64 = MAX_COST_BYTES / 2 / MAX_OUTPUT_BYTES as u64;
 
 pub(crate) struct Executor<'a, V> {
     view: &'a V,
-    pub stamp: Stamp,
+    pub timestamp: Timestamp,
     pub time: ShardTime,
     pub written: WriteSet,
     /// The costlier keys that were looked up, found or not. Clients choose the keys, so this is no hash table.
@@ -92,10 +92,10 @@ pub(crate) fn look(view: &impl View, key: &Key, allowance_bytes: u64) -> Option<
 }
 
 impl<'a, V: View> Executor<'a, V> {
-    pub fn new(view: &'a V, stamp: Stamp, time: ShardTime, budget: Budget) -> Self {
+    pub fn new(view: &'a V, timestamp: Timestamp, time: ShardTime, budget: Budget) -> Self {
         Self {
             view,
-            stamp,
+            timestamp,
             time,
             written: WriteSet::default(),
             read: BTreeMap::new(),
@@ -297,7 +297,7 @@ impl<'a, V: View> Executor<'a, V> {
 
     #[inline]
     pub fn overwrite(&mut self, key: &Key, value: Value, deadline_ms: Option<u64>) {
-        let version = Version { overwritten: self.stamp, ..Version::default() };
+        let version = Version { overwritten: self.timestamp, ..Version::default() };
         self.written.insert(key, Some(Record { value, version, deadline_ms }));
     }
 
@@ -326,7 +326,7 @@ impl<'a, V: View> Executor<'a, V> {
         let sum = counter(old.as_ref())?.checked_add(n).ok_or(StepError::Overflow)?;
         let (before, deadline_ms) = old.map(|old| (old.version, old.deadline_ms)).unwrap_or_default();
         let version = if planted(Bug::VersionIsLastWriter) {
-            Version { overwritten: self.stamp, ..Version::default() }
+            Version { overwritten: self.timestamp, ..Version::default() }
         } else {
             Version { adds: before.adds + 1, added: before.added.wrapping_add(n), ..before }
         };

@@ -43,7 +43,7 @@ pub use key::{Key, SLOTS, ShardId, SlotMap, Space, slot_of};
 pub use map::{MapStore, Records};
 pub use msetnx::MsetnxOp;
 pub use op::{Condition, Op};
-pub use record::{Record, Stamp, Value, ValueType, Version, parse_integer};
+pub use record::{Record, Timestamp, Value, ValueType, Version, parse_integer};
 pub use rights::Rights;
 pub use token::{Token, TokenRecord, TokenUse, TokenWindow};
 pub use transaction::{Part, Step, Transaction};

@@ -19,7 +19,7 @@ macro_rules! bugs {
 bugs! {
     /// A replica acks before its disk has the entry.
     AckBeforeSave,
-    /// A stamp counts as final whatever clocks were acked.
+    /// A timestamp counts as final whatever clocks were acked.
     AckClockUnchecked,
     /// A new leader starts from its own clock alone.
     IgnorePromisedClocks,
@@ -29,12 +29,12 @@ bugs! {
     RestartTrustsDisk,
     /// A restarted replica goes on after one peer's answer.
     RestartAsksOnePeer,
-    /// A vote counts whatever stamp it was cast for.
-    VoteCountsForAnyStamp,
-    /// A leader does not vote again when the stamp changes.
+    /// A vote counts whatever timestamp it was cast for.
+    VoteCountsForAnyTimestamp,
+    /// A leader does not vote again when the timestamp changes.
     NoRevote,
-    /// A transaction is taken to come later because its stamp so far is larger.
-    TentativeStampIsKnown,
+    /// A transaction is taken to come later because its timestamp so far is larger.
+    TentativeTimestampIsKnown,
     /// A leader abandons a transaction that it has voted on.
     AbandonAfterVote,
     /// A leader abandons a transaction that it inherited.
@@ -64,7 +64,7 @@ bugs! {
     /// An excluded replica acks.
     ExcludedReplicaAcks,
     /// A follower tells a deposed leader that it still leads.
-    PollIgnoresPromise,
+    ReadIndexIgnoresPromise,
     /// Adds pass each other if the voter's own conditions are settled, whatever the others' are.
     CounterOwnConditionsOnly,
     /// An add names its transaction in the key's version.
@@ -98,7 +98,7 @@ bugs! {
     /// A process goes on taking part after a later one has started as the same replica.
     TwinIsHeeded,
     /// A follower that misses its leader campaigns without asking whether the others do.
-    CampaignWithoutCanvass,
+    CampaignWithoutPreVote,
     /// A follower that stands by does not step in when the other one goes.
     StandbyAwaitsItsBatch,
     /// A follower ignores those who cannot reach its leader.
@@ -112,16 +112,16 @@ bugs! {
     /// A leader gives way to a complaint that it has heard only once.
     FirstComplaintOusts,
     /// A leader that has given way to a complaint offers itself to the next complainer.
-    OustedLeaderIsNotShunned,
+    OustedLeaderHasNoCooldown,
     /// A replica that gave up the lead for being slow claims to be quick as soon as it has less to do.
     ForgetsBeingStarved,
     /// A leader passes on the lead at its leisure while a follower copies its snapshot.
-    LenderHandsOver,
+    SnapshotSourceHandsOver,
     /// The lead goes back to a first replica whose machine is slow.
-    HomesToStarved,
+    ReturnsLeadToStarved,
     /// A vote counts whatever ballot it was cast under.
     VoteCountsForAnyBallot,
-    /// A leader goes on proposing below a stamp that it has voted for.
+    /// A leader goes on proposing below a timestamp that it has voted for.
     ProposeBelowVote,
     /// A leader that is told an outcome delivers at once.
     DeliverWithoutWait,

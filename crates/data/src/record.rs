@@ -8,16 +8,16 @@ use serde::{Deserialize, Serialize};
 use crate::cost::MAX_INTEGER_BYTES;
 use crate::{Blob, Hash, Page, ShardId, StepError, TokenRecord};
 
-/// A place in the one agreed order. The shard makes stamps from different shards distinct.
+/// A place in the one agreed order. The shard makes timestamps from different shards distinct.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct Timestamp {
     /// The proposing shard's clock.
     pub counter: u64,
     /// The proposing shard.
     pub shard: ShardId,
 }
 
-impl fmt::Debug for Stamp {
+impl fmt::Debug for Timestamp {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.counter, self.shard)
     }
@@ -29,8 +29,8 @@ impl fmt::Debug for Stamp {
 /// must still arrive at the same version. Overwrites are named, so that they need not read the old record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Version {
-    /// The final stamp of the last transaction that did anything but add to the key.
-    pub overwritten: Stamp,
+    /// The final timestamp of the last transaction that did anything but add to the key.
+    pub overwritten: Timestamp,
     /// The adds since then.
     pub adds: u64,
     /// Their sum, wrapping. A key that is deleted and then made anew by adds has no overwrite to name it, and

@@ -23,8 +23,8 @@ use crate::snapshot::{self, Request};
 
 /// Whether the replica that made `request` has a store that it may discard.
 pub(super) fn is_obsolete(node: &Arc<dyn Host>, reader: &Reader, request: Request) -> bool {
-    let Request { origin, tail, is_whole, .. } = request;
-    let needed = if is_whole { usize::from(node.replicas() / 2) + 1 } else { 1 };
+    let Request { origin, tail, is_complete, .. } = request;
+    let needed = if is_complete { usize::from(node.replicas() / 2) + 1 } else { 1 };
     let is_ahead = |&peer: &NodeId| {
         let offered =
             snapshot::ask(node, peer, origin, Default::default()).and_then(|head| reader.peek(head));

@@ -14,7 +14,7 @@ use skein_data::{Cost, Key, Op, Record, Step};
 use skein_env::mpsc;
 use skein_env::sync::Mutex;
 use skein_env::thread;
-use skein_protocol::{Message, NodeId, Prepared, Refusal, Request, Share, Ticket};
+use skein_protocol::{Message, NodeId, Prepared, PreparedPart, Refusal, Request, Ticket};
 use skein_storage::Skipped;
 
 use super::{PREFETCHED_PARTS, Store};
@@ -85,7 +85,7 @@ impl Prefetcher {
             let mut read_bytes = 0;
             let mut skipped = Vec::with_capacity(requests.len());
             for some in requests.chunks(PREFETCHED_PARTS) {
-                let shares = || some.iter().map(|(_, request)| request.share(shard));
+                let shares = || some.iter().map(|(_, request)| request.part(shard));
                 let keys = shares().flatten().flat_map(|share| share.lookups()).map(|(_, key)| key);
                 self.store.reader.prefetch(keys, std::iter::empty());
                 skipped.extend(shares().map(|share| self.fetch_cached(share?, &mut read_bytes).err()));
@@ -110,7 +110,7 @@ impl Prefetcher {
     fn fetch_and_admit(&self, requests: Vec<(Ticket, Prepared)>) {
         let (shard, mut fetched) = (self.store.node.me().shard, Vec::new());
         for (ticket, request) in requests {
-            match request.share(shard).map(|share| self.fetch_uncached(share)) {
+            match request.part(shard).map(|share| self.fetch_uncached(share)) {
                 Some(Err(reason)) => self.divert(Bulk::Client(ticket, request), reason),
                 _ => fetched.push((ticket, request)),
             }
@@ -155,7 +155,7 @@ impl Prefetcher {
         }));
     }
 
-    fn fetch_cached(&self, share: &Share, read_bytes: &mut u64) -> Result<(), Skipped> {
+    fn fetch_cached(&self, share: &PreparedPart, read_bytes: &mut u64) -> Result<(), Skipped> {
         if *read_bytes > if share.is_sparse() { 2 * TURN_BYTES } else { TURN_BYTES } {
             return Err(Skipped::Large);
         }
@@ -166,14 +166,14 @@ impl Prefetcher {
         })
     }
 
-    fn fetch_uncached(&self, share: &Share) -> Result<(), Skipped> {
+    fn fetch_uncached(&self, share: &PreparedPart) -> Result<(), Skipped> {
         self.fetch_cheap(share, |key| self.store.get_if_intact(key))
     }
 
     /// Fetches what the share needs, unless that is expensive or `get` skips some of it.
     fn fetch_cheap(
         &self,
-        share: &Share,
+        share: &PreparedPart,
         mut get: impl FnMut(&Key) -> Result<Option<Record>, Skipped>,
     ) -> Result<(), Skipped> {
         if share.steps.len() > MAX_CHEAP_STEPS {
@@ -207,7 +207,7 @@ fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>, wait_us: 
     let node = &store.node;
     for (came_us, request) in std::iter::from_fn(|| queue.lock().recv().ok()) {
         let share = match &request {
-            Bulk::Client(_, request) => request.share(node.me().shard),
+            Bulk::Client(_, request) => request.part(node.me().shard),
             Bulk::Peer(_, message) => share_in(message),
         };
         let share = share.filter(|_| node.now_us() < came_us.saturating_add(wait_us));
@@ -223,7 +223,7 @@ fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>, wait_us: 
 
 /// Has the system cache what the share will read, as far as the cost limit lets it get. Returns false if some of that is
 /// still damaged at `until_us`.
-fn fetch_expensive(store: &Store, share: &Share, until_us: u64) -> bool {
+fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
     let (mut cost, mut seen, mut is_intact) = (Cost::default(), BTreeMap::<Key, Option<Record>>::new(), true);
     let mut look = |key: &Key| {
         cost.records += 1;
@@ -245,7 +245,7 @@ fn fetch_expensive(store: &Store, share: &Share, until_us: u64) -> bool {
     is_intact
 }
 
-fn share_in(message: &Message) -> Option<&Share> {
+fn share_in(message: &Message) -> Option<&PreparedPart> {
     match message {
         Message::Request(Request::Part { part, .. } | Request::Read(_, part)) => Some(part),
         _ => None,

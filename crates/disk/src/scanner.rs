@@ -2,7 +2,7 @@
 
 use skein_data::{Key, View};
 use skein_env::mpsc;
-use skein_protocol::Leg;
+use skein_protocol::ScanChunk;
 
 use super::{Store, retry_on_damage};
 use crate::Event;
@@ -12,7 +12,7 @@ pub(super) const MAX_SCANS: usize = 16;
 
 pub(super) enum Scan {
     FindDue { now_ms: u64, most: usize },
-    Walk(Leg),
+    Walk(ScanChunk),
 }
 
 pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
@@ -25,7 +25,7 @@ pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
                 due.iter().for_each(|due| drop(store.get(&Key::data(due.name.clone()))));
                 Event::Due { due, has_deadlines: reader.has_deadlines() }
             }
-            Scan::Walk(Leg { id, walk, end, now_ms }) => {
+            Scan::Walk(ScanChunk { id, walk, end, now_ms }) => {
                 Event::Walked(id, retry_on_damage(node, || reader.walk(&walk, end, now_ms)))
             }
         });

@@ -34,7 +34,7 @@ pub(super) struct Request {
     pub origin: Option<Origin>,
     pub beyond: Index,
     pub tail: Position,
-    pub is_whole: bool,
+    pub is_complete: bool,
 }
 
 /// When the last transfer ended, and how many have failed in a row.

@@ -8,7 +8,7 @@ use crate::full_disks::FullDisks;
 use crate::measurements::Measurements;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
-use crate::time::Stalls;
+use crate::time::ProcessStalls;
 use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Settings, Timing};
 
 /// Nothing large is taken to be lost or late before a link this slow would have carried it.
@@ -31,7 +31,7 @@ pub(crate) struct Context {
     pub wall_us: u64,
     pub shard_clock: ShardClock,
     pub full_disks: FullDisks,
-    pub stalls: Stalls,
+    pub stalls: ProcessStalls,
     /// A copy of the epochs and the origin in the hard state, for the messages that go out.
     pub header: GroupHeader,
     /// The node is about to stop, and should not lead.
@@ -39,7 +39,7 @@ pub(crate) struct Context {
     /// Its store is well behind its log, and its shard would stand still while that caught up for it to lead.
     pub store_lags: bool,
     /// Until then it should not be offered the lead, because other shards could not reach it when it led.
-    pub shunned_until_us: u64,
+    pub cooldown_until_us: u64,
     /// Until then its leader may be silent because it is moving a large request, and is not missed.
     pub bulk_until_us: u64,
     pub effects: VecDeque<Effect>,
@@ -65,11 +65,11 @@ impl Context {
             wall_us: now.wall_us,
             shard_clock: ShardClock::default(),
             full_disks: FullDisks::default(),
-            stalls: Stalls::default(),
+            stalls: ProcessStalls::default(),
             header,
             leaving,
             store_lags: false,
-            shunned_until_us: 0,
+            cooldown_until_us: 0,
             bulk_until_us: 0,
             effects,
             loopback,
@@ -79,8 +79,8 @@ impl Context {
         }
     }
 
-    pub fn is_shunned(&self) -> bool {
-        self.now_us < self.shunned_until_us
+    pub fn is_in_cooldown(&self) -> bool {
+        self.now_us < self.cooldown_until_us
     }
 
     /// Notes a request or a block that its leader has to move. One of megabytes takes a long turn, and fresh memory.

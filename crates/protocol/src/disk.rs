@@ -10,10 +10,10 @@ use crate::{Ballot, Epochs, Membership, Message, NodeId, Origin, Position};
 pub struct HardState {
     /// It will take part in no lower ballot.
     pub promised: Ballot,
-    /// No later leader that counts its promise will propose a stamp at or below this.
+    /// No later leader that counts its promise will propose a timestamp at or below this.
     pub clock: u64,
     /// False from the moment the disk is found empty until the replica has caught up with its peers.
-    pub whole: bool,
+    pub complete: bool,
     /// It will heed no earlier process of any replica.
     pub epochs: Epochs,
     /// The history of the shard that this disk belongs to. `None` until it is initialized, or starts to copy a peer.

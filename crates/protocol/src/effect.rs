@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use skein_data::{Answer, ShardId, Stamp, Transaction, Walk};
+use skein_data::{Answer, ShardId, Timestamp, Transaction, Walk};
 
 use crate::{
     Ballot, Checkpoint, Delivery, Destinations, Index, Message, NodeId, Origin, Outcome, Position, Save,
@@ -49,8 +49,8 @@ pub enum Effect {
         beyond: Index,
         /// The end of its log, which does not change until the host is done.
         tail: Position,
-        /// Whether its disk is [whole](crate::HardState::whole). If not, no quorum counts on what it holds.
-        is_whole: bool,
+        /// Whether its disk is [complete](crate::HardState::complete). If not, no quorum counts on what it holds.
+        is_complete: bool,
     },
     /// Read the store's expiry index from its beginning, then call [`handle_due`](crate::Replica::handle_due).
     FindDue {
@@ -61,7 +61,7 @@ pub enum Effect {
     },
     /// Walk some way over the store's keys, then call [`handle_walked`](crate::Replica::handle_walked). A host
     /// that has too many legs under way may drop it.
-    Walk(Leg),
+    Walk(ScanChunk),
     /// Answer a client.
     Reply(Ticket, Result<Answer, Refusal>),
     /// Something to log or to check.
@@ -70,7 +70,7 @@ pub enum Effect {
 
 /// A leg of a walk, on this replica's store.
 #[derive(Clone, Debug)]
-pub struct Leg {
+pub struct ScanChunk {
     /// Whom to answer.
     pub id: TxnId,
     /// Where to begin, and what to find.
@@ -130,12 +130,12 @@ pub enum Event {
     Multicast(TxnId, Ticket),
     /// As delegate, it has sent out this expiry of keys, which no client has asked for.
     Expiring(TxnId, Transaction),
-    /// It has learned a final stamp.
-    Final(TxnId, Stamp),
+    /// It has learned a final timestamp.
+    Final(TxnId, Timestamp),
     /// It has learned an outcome.
     Learned(TxnId, Outcome),
     /// As leader, it has run a transaction at once. That counts only if a majority comes to hold it.
-    RanAhead(TxnId, Stamp),
+    RanAhead(TxnId, Timestamp),
     /// As leader, it has delivered a transaction.
-    Delivered(TxnId, Stamp),
+    Delivered(TxnId, Timestamp),
 }

@@ -28,7 +28,7 @@ fn letter(replica: u8) -> char {
 pub type Generation = u64;
 
 /// Tells apart the processes that have been one replica. Each start draws one at random.
-pub type Life = u64;
+pub type BootId = u64;
 
 /// Orders the processes that have been one replica. Its peers heed only the highest that they know of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

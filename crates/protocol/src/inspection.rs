@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use skein_data::{Key, ShardId};
 
-use crate::{Destinations, Index, NodeId, Share, TxnId};
+use crate::{Destinations, Index, NodeId, PreparedPart, TxnId};
 
 /// A closer look than [`Status`](crate::Status), which takes time in proportion to the work under way.
 #[derive(Clone, Debug, Default)]
@@ -47,7 +47,7 @@ pub struct Stuck {
     /// One of its keys.
     pub key: Option<Key>,
     /// What it waits for.
-    pub hindrance: Hindrance,
+    pub wait_reason: WaitReason,
 }
 
 /// A [`Stuck`] before it has been picked for showing.
@@ -55,13 +55,13 @@ pub(crate) struct Pending {
     pub id: TxnId,
     pub since_us: u64,
     pub shards: Destinations,
-    pub part: Arc<Share>,
-    pub hindrance: Hindrance,
+    pub part: Arc<PreparedPart>,
+    pub wait_reason: WaitReason,
 }
 
 /// What a transaction waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Hindrance {
+pub enum WaitReason {
     /// At a leader: the other shards' proposals.
     Proposals,
     /// At a leader: a majority of each shard.
@@ -76,7 +76,7 @@ pub enum Hindrance {
     Outcome,
 }
 
-impl fmt::Display for Hindrance {
+impl fmt::Display for WaitReason {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Proposals => f.write_str("another shard's proposal"),

@@ -4,9 +4,9 @@
 //! ```text
 //!        delegate     each destination's leader                    its followers
 //! 0 δ    parts ─────▶
-//! 1 δ                 propose a stamp to the others, append it ───▶
-//! 2 δ                 certify, vote                                save it with a clock past the stamp, ack
-//! 3 δ    the delegate and the leaders hold all acks and votes: final stamp and outcome
+//! 1 δ                 propose a timestamp to the others, append it ───▶
+//! 2 δ                 certify, vote                                save it with a clock past the timestamp, ack
+//! 3 δ    the delegate and the leaders hold all acks and votes: final timestamp and outcome
 //! ```
 //!
 //! A [`Replica`] is a state machine with no sockets, files, threads, clocks or randomness, so the simulator
@@ -17,24 +17,24 @@
 //! Read in this order:
 //!
 //! - `group` keeps one shard's log and clock the same on its replicas, and knows nothing of transactions.
-//! - `multicast` draws final stamps and outcomes from proposals, acks and votes, and finds leaders.
+//! - `multicast` draws final timestamps and outcomes from proposals, acks and votes, and finds leaders.
 //! - `delivery` is what a leader does with a part, and what every replica does with the log.
 //! - `delegate` sends out the parts that `prepared` has cut a client's transaction into, and waits for its outcome.
 //! - `measurements` derives the timers from round trips and sync times.
 //! - `shard_clock` keeps the time by which keys expire, through failovers and restarts.
 //! - `full_disks` says when a shard must take no more data.
-//! - `reaper` has the delegate expire keys that nobody touches.
+//! - `active_expiry` has the delegate expire keys that nobody touches.
 //! - `gossip` spreads who leads each shard while clients ask for the slot map.
 //! - `replica` wires them together.
 //! - `admission` is where a host keeps its clients' requests until the replica has time for them.
 
+mod active_expiry;
 mod admission;
 mod context;
 mod delegate;
 mod delivery;
 mod disk;
 mod effect;
-mod fetched;
 mod full_disks;
 mod gossip;
 mod group;
@@ -46,8 +46,8 @@ mod measurements;
 mod message;
 mod multicast;
 mod outbox;
+mod prefetched;
 mod prepared;
-mod reaper;
 mod replica;
 mod settings;
 mod shard_clock;
@@ -57,22 +57,22 @@ mod time;
 pub use admission::{Admission, TURN_REQUESTS};
 pub use delivery::{Delivery, Entry, Proposed, VerdictMismatch};
 pub use disk::{Block, Checkpoint, HardState, Receipt, Save, Stored};
-pub use effect::{Effect, Event, Leg, Refusal, Ticket};
+pub use effect::{Effect, Event, Refusal, ScanChunk, Ticket};
 pub use gossip::LeaderMap;
 pub use group::Membership;
 pub use ids::{
-    Ballot, Epochs, Generation, Index, Life, NodeId, Origin, OriginTag, Position, Replicas, TxnId,
+    Ballot, BootId, Epochs, Generation, Index, NodeId, Origin, OriginTag, Position, Replicas, TxnId,
 };
 use inspection::Pending;
-pub use inspection::{Hindrance, Inspection, Lag, Stuck};
+pub use inspection::{Inspection, Lag, Stuck, WaitReason};
 pub use mark::Mark;
 pub use message::{
     Ack, Append, Complaint, Contention, Decision, Destinations, Evidence, Fitness, GroupHeader, GroupMessage,
-    Held, Horizon, Message, Outcome, Promise, Proposal, Request, Standing, Vote,
+    Horizon, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Request, Vote,
 };
-pub use prepared::{Packed, Prepared, Share};
+pub use prepared::{Packed, Prepared, PreparedPart};
 pub use replica::Replica;
 pub use settings::{Limits, MAX_REPLICAS, Order, Settings, Timing};
-pub use shard_clock::Reading;
+pub use shard_clock::TimeReading;
 pub use status::{Role, Stall, Status, Waiting};
 pub use time::Now;

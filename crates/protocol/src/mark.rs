@@ -25,7 +25,7 @@ marks! {
     /// A leader gave up because no majority answered.
     QuorumLost,
     /// A leader asked a follower to succeed it.
-    HandedOver,
+    LeadershipTransferred,
     /// A leader gave way to a follower whose machine is far quicker.
     Starved,
     /// A leader gave the lead back to its shard's first replica.
@@ -60,7 +60,7 @@ marks! {
     SnapshotInstalled,
     /// A new leader inherited a transaction of several shards.
     Inherited,
-    /// A leader voted again, because a transaction's stamp had changed.
+    /// A leader voted again, because a transaction's timestamp had changed.
     Revoted,
     /// A proposal or a vote was sent without the summary that it had waited for.
     Lingered,
@@ -95,7 +95,7 @@ marks! {
     /// A leader abandoned a transaction on arrival, because it could add data and the shard's disks were full.
     AbandonedDiskFull,
     /// A leader ignored a transaction, because its log had no room even for a refusal.
-    Swamped,
+    LogFull,
     /// A leader made an expensive request wait, so that cheap ones could pass.
     Throttled,
     /// A leader voted on a read of several shards without the values that it found, and kept those for the delegate.
@@ -113,11 +113,11 @@ marks! {
     /// A delegate had guessed wrong whether keys exist, and tried again.
     GuessedAgain,
     /// A leader expired keys that it found in its expiry index.
-    Reaped,
+    ActivelyExpired,
     /// A delegate narrowed its window at a slow shard.
     Narrowed,
     /// A delegate narrowed its window for a key of which a leader had complained.
     KeyWindowNarrowed,
     /// A replica began to doubt a shard's leader.
-    Doubted,
+    Suspected,
 }

@@ -10,12 +10,12 @@ use skein_data::{Blob, Key, Part, Record, ShardId, SlotMap, Transaction};
 use smallvec::SmallVec;
 
 use crate::Index;
-use crate::fetched::Fetched;
+use crate::prefetched::Prefetched;
 
 /// A transaction, cut into a share for each shard that it touches.
 #[derive(Clone, Debug)]
 pub struct Prepared {
-    pub(crate) shares: SmallVec<[(ShardId, Arc<Share>); 2]>,
+    pub(crate) parts: SmallVec<[(ShardId, Arc<PreparedPart>); 2]>,
     /// The request, if it is a script of several shards. That of one shard is in its share.
     pub(crate) program: Option<Arc<Transaction>>,
     pub(crate) writes: bool,
@@ -32,9 +32,9 @@ impl Prepared {
     /// Prepares `transaction` for a cluster with these slots.
     pub fn new(transaction: Transaction, slots: &SlotMap) -> Self {
         let (writes, bytes) = (transaction.writes(), transaction.size_bytes());
-        let shares = transaction.split(slots).into_iter().map(|(shard, part)| (shard, Arc::new(part.into())));
+        let parts = transaction.split(slots).into_iter().map(|(shard, part)| (shard, Arc::new(part.into())));
         Self {
-            shares: shares.collect(),
+            parts: parts.collect(),
             program: None,
             writes,
             bytes,
@@ -49,16 +49,16 @@ impl Prepared {
     /// later run, so it counts as a write.
     pub fn attach_program(&mut self, program: Arc<Transaction>) {
         (self.writes, self.bytes) = (true, self.bytes + program.size_bytes());
-        match &mut self.shares[..] {
+        match &mut self.parts[..] {
             [(_, share)] => Arc::make_mut(share).program = Some(program),
             _ => self.program = Some(program),
         }
     }
 
     /// Takes the parts that a later run of its scripts has left, if they are for the same shards and write too.
-    pub(crate) fn replace_parts(&mut self, parts: SmallVec<[(ShardId, Part); 2]>) {
-        if parts.iter().map(|(shard, _)| *shard).eq(self.shards()) && !parts[0].1.is_cross_shard_read {
-            for ((_, share), (_, part)) in self.shares.iter_mut().zip(parts) {
+    pub(crate) fn replace_parts(&mut self, new: SmallVec<[(ShardId, Part); 2]>) {
+        if new.iter().map(|(shard, _)| *shard).eq(self.shards()) && !new[0].1.is_cross_shard_read {
+            for ((_, share), (_, part)) in self.parts.iter_mut().zip(new) {
                 *share = Arc::new(share.with_steps_of(part));
             }
         }
@@ -67,7 +67,7 @@ impl Prepared {
     /// Encodes its shares, which is otherwise left to whoever first needs that. A command of kilobytes that repeats a long
     /// key can come to megabytes, so a host does this only for requests that it has not refused.
     pub fn encode(&self) {
-        self.shares.iter().for_each(|(_, share)| _ = share.packed());
+        self.parts.iter().for_each(|(_, share)| _ = share.packed());
     }
 
     /// Marks it as **sparse**: the only request of a client that has no more to send. Such requests are queued and counted
@@ -75,7 +75,7 @@ impl Prepared {
     /// behind it, unless it `is_last`.
     pub fn mark_sparse(&mut self, is_last: bool) {
         (self.is_sparse, self.is_last) = (true, is_last);
-        self.shares.iter_mut().for_each(|(_, share)| Arc::make_mut(share).is_sparse = true);
+        self.parts.iter_mut().for_each(|(_, share)| Arc::make_mut(share).is_sparse = true);
     }
 
     /// Says that clients have lately hung up before they were answered, so this one had better be refused than kept waiting.
@@ -89,13 +89,13 @@ impl Prepared {
     }
 
     /// What `shard` is to do, if anything.
-    pub fn share(&self, shard: ShardId) -> Option<&Share> {
-        self.shares.iter().find(|(other, _)| *other == shard).map(|(_, share)| &**share)
+    pub fn part(&self, shard: ShardId) -> Option<&PreparedPart> {
+        self.parts.iter().find(|(other, _)| *other == shard).map(|(_, share)| &**share)
     }
 
     /// The shards that it touches, in order.
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
-        self.shares.iter().map(|(shard, _)| *shard)
+        self.parts.iter().map(|(shard, _)| *shard)
     }
 
     /// Whether it can change anything.
@@ -111,7 +111,7 @@ impl Prepared {
 
 /// A part together with its encoding, which is made once, and then serves for messages and for the log.
 #[derive(Clone, Debug)]
-pub struct Share {
+pub struct PreparedPart {
     part: Part,
     packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
@@ -122,7 +122,7 @@ pub struct Share {
     pub(crate) is_urgent: bool,
     program: Option<Arc<Transaction>>,
     /// It means something only on this node, and is not sent.
-    fetched: OnceLock<Fetched>,
+    fetched: OnceLock<Prefetched>,
 }
 
 /// A part as the log holds it. Only whoever runs it unpacks it, which on a follower is not the thread that acks.
@@ -140,11 +140,11 @@ impl Packed {
     }
 }
 
-impl Share {
+impl PreparedPart {
     /// Looks up the part's keys for this node's replica, which then need not. `look` reads the store, which must have
     /// applied the log up to `applied` already. If it gives up on a key, so does this, and returns false.
     pub fn fetch(&self, applied: Index, look: impl FnMut(&Key) -> Option<Option<Record>>) -> bool {
-        Fetched::new(&self.part, applied, look).map(|fetched| self.fetched.set(fetched)).is_some()
+        Prefetched::new(&self.part, applied, look).map(|fetched| self.fetched.set(fetched)).is_some()
     }
 
     /// The share as another node would decode it.
@@ -152,7 +152,7 @@ impl Share {
         Self { fetched: OnceLock::new(), ..self.clone() }
     }
 
-    pub(crate) fn fetched(&self) -> Option<&Fetched> {
+    pub(crate) fn fetched(&self) -> Option<&Prefetched> {
         self.fetched.get()
     }
 
@@ -198,33 +198,33 @@ impl Share {
     }
 }
 
-impl From<Part> for Share {
+impl From<Part> for PreparedPart {
     fn from(part: Part) -> Self {
         Self::new(part, OnceLock::new())
     }
 }
 
-impl From<&Packed> for Share {
+impl From<&Packed> for PreparedPart {
     fn from(packed: &Packed) -> Self {
         Self::new(packed.unpack(), packed.clone().into())
     }
 }
 
-impl PartialEq for Share {
+impl PartialEq for PreparedPart {
     fn eq(&self, other: &Self) -> bool {
         self.packed() == other.packed()
     }
 }
 
-impl Eq for Share {}
+impl Eq for PreparedPart {}
 
-impl Hash for Share {
+impl Hash for PreparedPart {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.packed().hash(state);
     }
 }
 
-impl Deref for Share {
+impl Deref for PreparedPart {
     type Target = Part;
 
     fn deref(&self) -> &Part {
@@ -232,13 +232,13 @@ impl Deref for Share {
     }
 }
 
-impl Serialize for Share {
+impl Serialize for PreparedPart {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (self.is_sparse, self.is_urgent, &self.program, self.packed()).serialize(serializer)
     }
 }
 
-impl<'de> Deserialize<'de> for Share {
+impl<'de> Deserialize<'de> for PreparedPart {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (is_sparse, is_urgent, program, packed) = <(bool, bool, _, Packed)>::deserialize(deserializer)?;
         let part = postcard::from_bytes(&packed.0).map_err(de::Error::custom)?;
@@ -259,7 +259,7 @@ mod tests {
             [Key::data(first.clone()), Key::token(first), Key::data(second), Key::data("short".to_owned())];
         let keys = keys.iter().flat_map(|key| std::iter::repeat_n(key.clone(), 100));
         let steps = (0..).zip(keys).map(|(position, key)| Step { position, key, op: Op::Get }).collect();
-        let share = Share::from(Part { steps, ..Part::default() });
+        let share = PreparedPart::from(Part { steps, ..Part::default() });
         assert!(share.packed().len() < 4 * 4_000, "{} bytes", share.packed().len());
         assert_eq!(share.packed().unpack(), share.part);
     }

@@ -118,9 +118,9 @@ pub struct Timing {
     /// How often ended transactions are forgotten, if they do not gather sooner.
     pub forget_us: u64,
     /// How often a leader looks for keys that are past their deadlines.
-    pub reap_us: u64,
+    pub active_expiry_us: u64,
     /// How long a shard's first replica must have kept up before it is given back the lead.
-    pub homing_us: u64,
+    pub preferred_leader_us: u64,
     /// A leader gives way to a follower if its saves take twice as long as that one's, and at least this much longer.
     /// `None` where nodes share cores, for there every node is slow at times and none is to blame.
     pub starved_us: Option<u64>,
@@ -145,8 +145,8 @@ impl Default for Timing {
             refuse_us: DEADLINE_US,
             sweep_us: 3 * MS,
             forget_us: 1_000 * MS,
-            reap_us: 500 * MS,
-            homing_us: 30_000 * MS,
+            active_expiry_us: 500 * MS,
+            preferred_leader_us: 30_000 * MS,
             starved_us: None,
         }
     }

@@ -3,7 +3,7 @@
 //! It counts elapsed time on the monotonic clocks of the shard's replicas, so no wall clock can move it. The leader's
 //! count is the one that goes into the log. The others keep an estimate of it, from which one of them will go on:
 //!
-//! - Every message between replicas carries its sender's [`Reading`], and so does every logged time. A reading takes time
+//! - Every message between replicas carries its sender's [`TimeReading`], and so does every logged time. A reading takes time
 //!   to arrive, so it is never ahead, and a replica keeps the latest that it can infer.
 //! - A reading under a higher ballot replaces one under a lower, even if it is earlier. That leader may have started
 //!   from an estimate that lagged, and the deadlines that it has set count from there.
@@ -21,7 +21,7 @@ pub(crate) const DRIFT: u64 = 1_024;
 
 /// What the shard's time was at least, when somebody looked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Reading {
+pub struct TimeReading {
     /// The ballot of the leader whose count this is.
     pub ballot: Ballot,
     /// The time.
@@ -32,23 +32,23 @@ pub struct Reading {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ShardClock {
     /// A reading, and when it was taken.
-    base: Option<(Reading, u64)>,
+    base: Option<(TimeReading, u64)>,
     leads: bool,
 }
 
 impl ShardClock {
     /// `None` if the shard has never had a leader, as far as this replica knows.
-    pub fn read(&self, now_us: u64) -> Option<Reading> {
+    pub fn read(&self, now_us: u64) -> Option<TimeReading> {
         let (reading, at_us) = self.base?;
         let elapsed_us = now_us - at_us;
         let drift_us = if self.leads { 0 } else { elapsed_us / DRIFT };
-        Some(Reading { time_us: reading.time_us + elapsed_us - drift_us, ..reading })
+        Some(TimeReading { time_us: reading.time_us + elapsed_us - drift_us, ..reading })
     }
 
-    pub fn hear(&mut self, reading: Option<Reading>, now_us: u64) {
+    pub fn hear(&mut self, reading: Option<TimeReading>, now_us: u64) {
         let mut own = self.read(now_us);
         if planted(Bug::TimeIgnoresBallots) {
-            own = own.map(|own| Reading { ballot: reading.map_or(own.ballot, |new| new.ballot), ..own });
+            own = own.map(|own| TimeReading { ballot: reading.map_or(own.ballot, |new| new.ballot), ..own });
         }
         if !self.leads && reading > own {
             self.base = reading.map(|reading| (reading, now_us));
@@ -59,7 +59,7 @@ impl ShardClock {
     /// Unix time, which makes the numbers easier to read and is otherwise of no consequence.
     pub fn lead(&mut self, ballot: Ballot, logged_us: u64, now_us: u64, wall_us: u64) {
         let time_us = self.read(now_us).map_or(wall_us, |reading| reading.time_us).max(logged_us);
-        *self = Self { base: Some((Reading { ballot, time_us }, now_us)), leads: true };
+        *self = Self { base: Some((TimeReading { ballot, time_us }, now_us)), leads: true };
     }
 
     pub fn step_down(&mut self, now_us: u64) {

@@ -22,7 +22,7 @@ pub struct Status {
     /// The one that it had before an unsafe recovery, if its log has not changed since.
     pub former_origin: Option<Origin>,
     /// Whether its disk has caught up with its peers since it was last empty.
-    pub whole: bool,
+    pub complete: bool,
     /// The replicas that its disk says are excluded, and that it could restart without.
     pub excluded: Replicas,
     /// The ballot of the last block in its log.

@@ -17,22 +17,22 @@ const HARMFUL_STALL_US: u64 = 50_000;
 
 /// A replica is sluggish once it has been stalled this much longer than a tenth of the time. One stall counts for a
 /// third of it at most, for it takes several to make a habit.
-const SLUGGISH_US: u64 = 300_000;
+const CHRONIC_STALLS_US: u64 = 300_000;
 
 /// How much a replica's process has been stalled lately.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Stalls {
+pub(crate) struct ProcessStalls {
     /// The time stalled, less a tenth of the time awake since.
     pub debt_us: u64,
 }
 
-impl Stalls {
-    pub fn is_brisk(self) -> bool {
-        self.debt_us < SLUGGISH_US / 8
+impl ProcessStalls {
+    pub fn is_rare(self) -> bool {
+        self.debt_us < CHRONIC_STALLS_US / 8
     }
 
-    pub fn is_sluggish(self) -> bool {
-        self.debt_us >= SLUGGISH_US
+    pub fn is_chronic(self) -> bool {
+        self.debt_us >= CHRONIC_STALLS_US
     }
 }
 
@@ -61,15 +61,15 @@ impl Stopwatch {
         let counted_us = elapsed_us.min(self.wake_us.saturating_sub(self.awake_us) + STALL_US);
         let late_us = (elapsed_us - counted_us + STALL_US).saturating_sub(std::mem::take(&mut self.busy_us));
         let stalled_us = if late_us > HARMFUL_STALL_US { late_us } else { 0 };
-        self.debt_us = (self.debt_us + stalled_us.min(SLUGGISH_US / 3))
+        self.debt_us = (self.debt_us + stalled_us.min(CHRONIC_STALLS_US / 3))
             .saturating_sub(counted_us / 10)
-            .min(2 * SLUGGISH_US);
+            .min(2 * CHRONIC_STALLS_US);
         self.awake_us += counted_us;
         self.awake_us
     }
 
-    pub fn stalls(&self) -> Stalls {
-        Stalls { debt_us: self.debt_us }
+    pub fn stalls(&self) -> ProcessStalls {
+        ProcessStalls { debt_us: self.debt_us }
     }
 
     /// Notes time since the last reading that went into work, and so was no stall.
@@ -156,15 +156,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn long_turns_make_a_replica_sluggish_unless_it_was_working() {
-        for (busy_us, is_sluggish) in [(0, true), (70_000, false)] {
+    fn long_turns_count_as_stalls_unless_the_replica_was_working() {
+        for (busy_us, is_chronic) in [(0, true), (70_000, false)] {
             let mut stopwatch = Stopwatch::new(Now::default());
             for turn in 1..20 {
                 stopwatch.excuse(busy_us);
                 let awake_us = stopwatch.read(Now { monotonic_us: turn * 80_000, wall_us: 0 });
                 stopwatch.set_alarm(awake_us);
             }
-            assert_eq!(stopwatch.stalls().is_sluggish(), is_sluggish);
+            assert_eq!(stopwatch.stalls().is_chronic(), is_chronic);
         }
     }
 }

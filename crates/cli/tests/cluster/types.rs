@@ -38,7 +38,7 @@ fn holds_that_nobody_touches_are_expired_by_whoever_leads_after_a_restart() {
     let marks = |mark| -> u64 {
         cluster.ids().iter().map(|id| cluster.metric(id, "skein_", |labels| labels.contains(mark))).sum()
     };
-    eventually("the leader to expire them", || marks("Reaped") >= 4);
+    eventually("the leader to expire them", || marks("ActivelyExpired") >= 4);
     eventually("the last to end", || cluster.ask("s0b", &["DBSIZE"]) == Reply::Integer(1));
     assert_eq!(cluster.ask("s0b", &["MGET hold:7 hold:8"]), Reply::Array(vec![text("ann"), Reply::Null]));
 }

@@ -218,7 +218,7 @@ impl NodeReport {
 
     /// Whether it answered that its disk was found empty or damaged, and that it has not caught up since.
     pub fn has_lost_disk(&self) -> bool {
-        self.status.as_ref().is_some_and(|status| !status.whole)
+        self.status.as_ref().is_some_and(|status| !status.complete)
     }
 
     /// Whether it answered, and has finished recovering.

@@ -10,7 +10,7 @@ use skein_commands::{Member, NodeInfo, Request, RequestId, Session};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
     Answer, Due, Key, MapStore, Output, Part, Record, Records, RetryReason, Rights, SLOTS, ShardId, SlotMap,
-    Stamp, TokenWindow, Transaction, Value, apply, certify, cursor_at,
+    Timestamp, TokenWindow, Transaction, Value, apply, certify, cursor_at,
 };
 
 #[derive(Default)]
@@ -47,12 +47,12 @@ impl Memory {
         for ((_, part), &output_quota_bytes) in parts.iter_mut().zip(quotas) {
             part.output_quota_bytes = Some(output_quota_bytes);
         }
-        let stamp = Stamp { counter: self.transactions, shard: 0 };
+        let timestamp = Timestamp { counter: self.transactions, shard: 0 };
         let verdicts: Vec<_> =
             parts.iter().map(|(_, part)| certify(part, self.window, &self.records)).collect();
         let writes = parts
             .iter()
-            .flat_map(|(_, part)| apply(part, self.window, stamp, &verdicts, &self.records).writes);
+            .flat_map(|(_, part)| apply(part, self.window, timestamp, &verdicts, &self.records).writes);
         let (flushes, rest): (Vec<_>, _) = writes.partition(|(key, _)| *key == Key::all());
         self.records.write([flushes, rest].concat());
         match Answer::of(&verdicts) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Expected;
 use crate::executor::Executor;
 use crate::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
-use crate::{Budget, ExpiryOp, Key, Op, Output, Record, ShardTime, Stamp, Step, StepError, View};
+use crate::{Budget, ExpiryOp, Key, Op, Output, Record, ShardTime, Step, StepError, Timestamp, View};
 
 /// What a node knows or guesses of the data. It may be out of date in any way, but the pages of a hash must be from the same
 /// instant as its key.
@@ -64,7 +64,7 @@ impl<'a> Recorder<'a> {
     pub fn new(source: &'a &'a dyn Source, unix_ms: u64, limit_bytes: u64) -> Self {
         const USUAL_STEPS: usize = 12;
         let budget = Budget { limit_bytes, allowance_bytes: u64::MAX };
-        let mut executor = Executor::new(source, Stamp::default(), ShardTime::default(), budget);
+        let mut executor = Executor::new(source, Timestamp::default(), ShardTime::default(), budget);
         executor.guess_check.is_whole = true;
         Self {
             source: *source,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Expected, Recorder, Snapshot};
 use crate::executor::Executor;
 use crate::limits::MAX_OUTPUT_BYTES;
-use crate::{Budget, Cost, ExpiryOp, Key, Op, Output, Part, Record, Rejection, Space, Stamp, StepError};
+use crate::{Budget, Cost, ExpiryOp, Key, Op, Output, Part, Record, Rejection, Space, StepError, Timestamp};
 use crate::{ShardTime, Step, View};
 
 impl Part {
@@ -21,7 +21,7 @@ impl Part {
     pub fn is_stale(&self, time: ShardTime, budget: Budget, view: &impl View) -> bool {
         let checked =
             self.steps.iter().rposition(|step| matches!(step.op, Op::Expect(_))).map_or(0, |last| last + 1);
-        let mut executor = Executor::new(view, Stamp::default(), time, budget);
+        let mut executor = Executor::new(view, Timestamp::default(), time, budget);
         _ = executor.validate(&self.steps[..checked]);
         !executor.is_exhausted && !executor.stale.is_empty()
     }
@@ -38,7 +38,7 @@ impl Part {
         // A script could not get any further with them.
         let budget = Budget { limit_bytes: budget.limit_bytes.min(Recorder::MAX_COST_BYTES), ..budget };
         let view = RecordingView { view, seen: RefCell::default() };
-        let mut executor = Executor::new(&view, Stamp::default(), time, budget);
+        let mut executor = Executor::new(&view, Timestamp::default(), time, budget);
         let mut last_ops = BTreeMap::new();
         for Step { key, op, .. } in self.steps.iter().filter(|step| step.op.uses_key()) {
             if executor.is_exhausted {

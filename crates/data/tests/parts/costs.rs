@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use skein_data::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_VALUE_BYTES};
 use skein_data::{
     Answer, Blob, Budget, Condition, Cost, Deadline, Due, ExpiryOp, HashOp, Key, MapStore, Op, Part, Record,
-    Records, Rejection, Stamp, Step, StepError, Transaction, Verdict, View, apply_alone, certify, replay,
+    Records, Rejection, Step, StepError, Timestamp, Transaction, Verdict, View, apply_alone, certify, replay,
     run_within,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -37,7 +37,7 @@ impl Database {
     /// The bytes that a transaction would read from the store, and those that it would write.
     fn traffic(&self, transaction: Transaction) -> (usize, u64) {
         let view = Counting(&self.records, Cell::new(0));
-        let writes = apply_alone(&transaction.into(), self.window, Stamp::default(), &view).writes;
+        let writes = apply_alone(&transaction.into(), self.window, Timestamp::default(), &view).writes;
         (view.1.get(), writes.iter().map(|(key, record)| Cost::of(key, record.as_ref()).bytes).sum())
     }
 
@@ -56,7 +56,7 @@ fn a_small_allowance_does_not_cover_a_small_record_that_is_output_many_times() {
     let run = |count, allowance_bytes| {
         let (part, budget) =
             (transaction(vec![("k0", Op::Get); count]).into(), Budget { allowance_bytes, ..Budget::FULL });
-        run_within(budget, &part, database.window, Stamp::default(), &database.records)
+        run_within(budget, &part, database.window, Timestamp::default(), &database.records)
     };
     assert!(run(3, 16_000).is_some() && run(4, 16_000).is_none());
     assert_eq!(run(60, u64::MAX).unwrap().output_bytes, 300_000);
@@ -131,11 +131,11 @@ fn expiring_more_than_the_limit_allows_still_makes_progress() {
 fn adds_that_pass_each_other_do_not_change_each_others_cost() {
     let (mut database, part) = (Database::default(), Part::from(transaction([("a", Op::Add(1))])));
     let costs = [0, 1, i64::MIN].map(|n| {
-        let cost = apply_alone(&part, database.window, Stamp::default(), &database.records).cost;
+        let cost = apply_alone(&part, database.window, Timestamp::default(), &database.records).cost;
         database.run(transaction([("a", Op::Add(n))]));
         cost
     });
-    let last = apply_alone(&part, database.window, Stamp::default(), &database.records).cost;
+    let last = apply_alone(&part, database.window, Timestamp::default(), &database.records).cost;
     assert_eq!(costs, [last; 3]);
 }
 
@@ -145,7 +145,7 @@ fn a_replay_keeps_to_the_vote_whatever_the_part_costs_now() {
     let value = large(MAX_VALUE_BYTES);
     let set = ExpiryOp::Set { value, condition: None, deadline: Some(Deadline::In(1)) };
     let Database { records, window, .. } = Database::with_large_keys(40, &set.into());
-    let (stamp, later) = (Stamp::default(), skein_data::TokenWindow { now_ms: 1, ..window });
+    let (timestamp, later) = (Timestamp::default(), skein_data::TokenWindow { now_ms: 1, ..window });
     let deletes = |count| on_keys(count, &Op::Delete);
     // The last two are cut short by the limit, and yet are not too expensive.
     let parts = [
@@ -159,10 +159,10 @@ fn a_replay_keeps_to_the_vote_whatever_the_part_costs_now() {
     {
         let part = Part::from(transaction);
         let voted =
-            run_within(Budget { limit_bytes, ..Budget::FULL }, &part, window, stamp, &records).unwrap();
+            run_within(Budget { limit_bytes, ..Budget::FULL }, &part, window, timestamp, &records).unwrap();
         assert!(voted.verdict != certify(&part, window, &records));
         let view = Counting(&records, Cell::new(0));
-        let replayed = replay(u64::MAX, &voted.verdict, &part, window, stamp, &view).unwrap();
+        let replayed = replay(u64::MAX, &voted.verdict, &part, window, timestamp, &view).unwrap();
         assert!(replayed.verdict == voted.verdict && replayed.writes == voted.writes);
         assert!(matches!(voted.verdict, Verdict::Yes(_)) || view.1.get() == 0);
     }
@@ -176,7 +176,7 @@ fn a_replay_on_other_data_says_so_and_ignores_conditions_but_not_failures() {
         database.run(transaction([("a", Op::Set(found.into()))]));
         let Database { records, window, .. } = database;
         let replayed =
-            replay(u64::MAX, &voted, &sale.clone().into(), window, Stamp::default(), &records).unwrap();
+            replay(u64::MAX, &voted, &sale.clone().into(), window, Timestamp::default(), &records).unwrap();
         assert_eq!(replayed.verdict, Verdict::No(Rejection::Declined { position: 0 }));
         assert_eq!(replayed.writes.len(), keys_written);
     }
@@ -198,7 +198,7 @@ proptest! {
         after.run(on_counter(vec![Op::Add(added)]));
         for limit_bytes in (0..25_000).step_by(250) {
             let [first, second] = [&before, &after].map(|Database { records, window, .. }| {
-                run_within(Budget { limit_bytes, ..Budget::FULL }, &part, *window, Stamp::default(), records).unwrap()
+                run_within(Budget { limit_bytes, ..Budget::FULL }, &part, *window, Timestamp::default(), records).unwrap()
             });
             prop_assert_eq!((first.verdict, first.cost), (second.verdict, second.cost));
         }
@@ -209,7 +209,7 @@ proptest! {
         database in any_database(), transaction in any_transaction(), allowance_bytes in 0..3_000_u64,
     ) {
         let part = Part::from(transaction);
-        let run = |bytes| run_within(Budget { allowance_bytes: bytes, ..Budget::FULL }, &part, database.window, Stamp::default(), &database.records);
+        let run = |bytes| run_within(Budget { allowance_bytes: bytes, ..Budget::FULL }, &part, database.window, Timestamp::default(), &database.records);
         let full = run(MAX_COST_BYTES).unwrap();
         match run(allowance_bytes) {
             Some(applied) => prop_assert_eq!((applied.verdict, applied.writes), (full.verdict, full.writes)),

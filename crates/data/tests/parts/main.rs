@@ -13,7 +13,7 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use skein_data::{
     Answer, Blob, Condition, Deadline, ExpiryOp, HashOp, Key, MapStore, Op, Part, Record, ShardId, SlotMap,
-    Stamp, Step, TokenWindow, Transaction, apply, certify,
+    Step, Timestamp, TokenWindow, Transaction, apply, certify,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -35,11 +35,11 @@ impl Database {
 
     fn run_parts(&mut self, parts: &[(ShardId, Part)]) -> Answer {
         self.clock += 1;
-        let stamp = Stamp { counter: self.clock, shard: 0 };
+        let timestamp = Timestamp { counter: self.clock, shard: 0 };
         let verdicts: Vec<_> =
             parts.iter().map(|(_, part)| certify(part, self.window, &self.records)).collect();
         for ((_, part), voted) in parts.iter().zip(&verdicts) {
-            let applied = apply(part, self.window, stamp, &verdicts, &self.records);
+            let applied = apply(part, self.window, timestamp, &verdicts, &self.records);
             assert_eq!(applied.verdict, *voted, "a replica would stop here");
             let whole = Transaction { steps: part.steps.clone(), token: part.token.clone() };
             assert!(whole.writes() || applied.writes.is_empty());

@@ -50,7 +50,7 @@ impl Admission {
     }
 
     fn queue_of(own: ShardId, request: &Prepared) -> QueueId {
-        let shard = request.shards().next().filter(|_| request.share(own).is_none()).unwrap_or(own);
+        let shard = request.shards().next().filter(|_| request.part(own).is_none()).unwrap_or(own);
         (shard, request.is_sparse())
     }
 

@@ -20,7 +20,7 @@ pub(super) enum Requester {
     /// The job expires keys, so that this other one can run.
     Postponed(Box<Job>),
     /// The job expires keys that nobody has touched.
-    Reaper,
+    ActiveExpiry,
 }
 
 /// A client's walk.
@@ -37,7 +37,7 @@ impl Job {
         match self.requester {
             Requester::Client(ticket) => Event::Multicast(id, ticket),
             Requester::Walker(ref walker) => Event::Multicast(id, walker.ticket),
-            Requester::Postponed(_) | Requester::Reaper => {
+            Requester::Postponed(_) | Requester::ActiveExpiry => {
                 let steps = self.parts.iter().flat_map(|(_, part)| &part.steps);
                 Event::Expiring(id, Transaction { steps: steps.cloned().collect(), token: None })
             }
@@ -46,7 +46,7 @@ impl Job {
 
     /// Whether it does not matter what becomes of an attempt: nobody can tell when exactly a due key is deleted.
     pub(super) fn is_harmless(&self) -> bool {
-        !self.writes || matches!(self.requester, Requester::Postponed(_) | Requester::Reaper)
+        !self.writes || matches!(self.requester, Requester::Postponed(_) | Requester::ActiveExpiry)
     }
 }
 
@@ -59,7 +59,7 @@ impl Delegate {
     /// Expires keys on nobody's behalf.
     pub fn reap(&mut self, due: impl IntoIterator<Item = Due>, cx: &Context) {
         self.reaping = true;
-        self.expire(due, Requester::Reaper, cx);
+        self.expire(due, Requester::ActiveExpiry, cx);
     }
 
     fn expire(&mut self, due: impl IntoIterator<Item = Due>, requester: Requester, cx: &Context) {
@@ -157,7 +157,7 @@ impl Delegate {
             Requester::Walker(walker) => cx.emit(Effect::Reply(walker.ticket, result)),
             Requester::Postponed(job) if result.is_ok() => self.resume(*job),
             Requester::Postponed(job) => self.reply(*job, result, cx),
-            Requester::Reaper => self.reaping = false,
+            Requester::ActiveExpiry => self.reaping = false,
         }
     }
 }

@@ -13,7 +13,7 @@ use skein_data::{Claim, Key, Map};
 use super::Job;
 use super::waiting::Queues;
 use crate::context::Context;
-use crate::{Contention, Mark, Share};
+use crate::{Contention, Mark, PreparedPart};
 
 /// A window grows by one request for this many answers, or more.
 const ANSWERS_PER_STEP: u32 = 4;
@@ -73,7 +73,7 @@ impl KeyWindow {
 }
 
 /// Those of a part of a transaction with `width` shards.
-fn key_classes(part: &Share, width: usize) -> impl Iterator<Item = KeyClass> {
+fn key_classes(part: &PreparedPart, width: usize) -> impl Iterator<Item = KeyClass> {
     let class = move |claim: &Claim| match width {
         1 => Class::OneShard(discriminant(claim)),
         2 => Class::TwoShards(discriminant(claim)),
@@ -133,7 +133,7 @@ impl HotKeys {
     /// A leader has refused `part` in the attempt `sequence`. The next attempt of any request will be `next_sequence`.
     pub fn on_congestion(
         &mut self,
-        part: &Share,
+        part: &PreparedPart,
         width: usize,
         Contention { at, stalled_us }: Contention,
         [sequence, next_sequence]: [u64; 2],

@@ -34,7 +34,8 @@ use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::multicast::Directory;
 use crate::time::{Backoff, most_urgent};
 use crate::{
-    Effect, Hindrance, Horizon, Mark, OriginTag, Pending, Prepared, Refusal, Request, Share, Ticket, TxnId,
+    Effect, Horizon, Mark, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket, TxnId,
+    WaitReason,
 };
 
 /// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
@@ -70,7 +71,7 @@ pub(crate) struct Delegate {
 #[derive(Clone, Debug)]
 struct Job {
     requester: Requester,
-    parts: SmallVec<[(ShardId, Arc<Share>); 2]>,
+    parts: SmallVec<[(ShardId, Arc<PreparedPart>); 2]>,
     writes: bool,
     footprint: Footprint,
     /// Its client waits for nothing else.
@@ -108,7 +109,7 @@ struct Attempt {
 impl Job {
     #[inline]
     fn new(requester: Requester, request: Prepared, cx: &Context) -> Self {
-        let Prepared { shares: parts, writes, bytes, is_sparse, is_last, is_impatient, .. } = request;
+        let Prepared { parts, writes, bytes, is_sparse, is_last, is_impatient, .. } = request;
         let footprint = Footprint::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
         let arrived_us = cx.now_us.saturating_sub(request.waited_us);
         // A timeout costs a client with one request its connection, which is worse for everybody than a refusal.
@@ -169,7 +170,7 @@ impl Job {
     /// The shard that has been in doubt for longest.
     fn doubted(&self, directory: &Directory, cx: &Context) -> Option<ShardId> {
         self.shards()
-            .filter_map(|shard| Some((directory.doubted_us(shard, cx)?, shard)))
+            .filter_map(|shard| Some((directory.suspected_us(shard, cx)?, shard)))
             .max()
             .map(|(_, shard)| shard)
     }
@@ -187,7 +188,7 @@ impl Attempt {
         for (((shard, part), copies), origin) in
             self.job.parts.iter().zip(&mut self.copies).zip(&self.origins)
         {
-            if wanted(*shard) && directory.doubted_us(*shard, cx).is_none() {
+            if wanted(*shard) && directory.suspected_us(*shard, cx).is_none() {
                 let request = match self.job.is_read() {
                     true => Request::Read(id, part.clone()),
                     false => {
@@ -221,7 +222,7 @@ impl Delegate {
             since_us: job.arrived_us,
             shards: job.shards().collect(),
             part: job.parts[0].1.clone(),
-            hindrance: Hindrance::Outcome,
+            wait_reason: WaitReason::Outcome,
         })
     }
 
@@ -341,7 +342,7 @@ impl Delegate {
                 given_up.push(id);
             } else if let Some(urgency) = attempt.resend.urgency(cx.now_us)
                 // Otherwise it is sent when a leader is found.
-                && attempt.job.shards().any(|shard| directory.doubted_us(shard, cx).is_none())
+                && attempt.job.shards().any(|shard| directory.suspected_us(shard, cx).is_none())
             {
                 due.push((urgency, id));
             }
@@ -382,7 +383,7 @@ impl Delegate {
     /// Tells each shard what it may forget.
     fn release(&mut self, directory: &Directory, cx: &mut Context) {
         let next = self.id(self.next_sequence, cx);
-        let reachable = self.to_release.extract_if(.., |&shard| directory.doubted_us(shard, cx).is_none());
+        let reachable = self.to_release.extract_if(.., |&shard| directory.suspected_us(shard, cx).is_none());
         let mut awaited: BTreeMap<_, _> = reachable.map(|shard| (shard, Vec::new())).collect();
         for (&sequence, attempt) in self.sent.iter().filter(|(_, attempt)| !attempt.job.is_read()) {
             attempt

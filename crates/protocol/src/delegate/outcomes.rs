@@ -52,7 +52,7 @@ impl Delegate {
                 return;
             }
             let decision = Decision {
-                stamp: Default::default(),
+                timestamp: Default::default(),
                 verdicts: replies.drain(..).flatten().collect(),
                 spans_origins: false,
             };

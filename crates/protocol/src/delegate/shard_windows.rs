@@ -159,7 +159,7 @@ impl ShardWindows {
         }
         self.review_us = cx.now_us + cx.timing.retry_us;
         self.shards.retain(|&shard, window| {
-            if directory.doubted_us(shard, cx).is_some() {
+            if directory.suspected_us(shard, cx).is_some() {
                 // A failover is no overload, and the answers that come after it are late for another reason.
                 window.sized_us = cx.now_us;
             } else {

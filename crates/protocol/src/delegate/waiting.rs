@@ -114,7 +114,7 @@ impl Delegate {
         let most = cx.settings.limits.held;
         match wait {
             Wait::Recovery => cx.now_us > cx.timing.refuse_us,
-            Wait::Failover(shard) => directory.doubted_us(*shard, cx) > Some(cx.timing.failover_us()),
+            Wait::Failover(shard) => directory.suspected_us(*shard, cx) > Some(cx.timing.failover_us()),
             Wait::Leaders | Wait::Backoff => false,
             Wait::Bytes => self.held.len() >= most,
             Wait::Key(key_class) => self.hot_keys.is_lost(key_class, cx),
@@ -157,7 +157,7 @@ impl Delegate {
         by_wait.retain(|wait, queue| {
             let has_failed = match wait {
                 Wait::Key(key_class) => self.hot_keys.is_lost(key_class, cx),
-                Wait::Shard(shard) => directory.doubted_us(*shard, cx).is_some(),
+                Wait::Shard(shard) => directory.suspected_us(*shard, cx).is_some(),
                 _ => false,
             };
             // Once clients are seen to hang up, those who came before that was known have probably gone too.

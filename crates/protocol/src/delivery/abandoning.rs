@@ -36,7 +36,7 @@ impl Open {
     }
 
     pub(super) fn others(&self) -> impl Iterator<Item = ShardId> {
-        self.proposed.destinations.iter().copied().filter(|&shard| shard != self.proposed.stamp.shard)
+        self.proposed.destinations.iter().copied().filter(|&shard| shard != self.proposed.timestamp.shard)
     }
 }
 
@@ -46,7 +46,7 @@ impl Scheduler {
         // The learner drops evidence that has lain idle, this node's own included.
         self.send_status(id, env.cx.me, env);
         for shard in self.open[&id].others().collect::<Destinations>() {
-            if env.directory.doubted_us(shard, env.cx).is_none() {
+            if env.directory.suspected_us(shard, env.cx).is_none() {
                 self.send_status(id, env.directory.leader(shard), env);
                 env.directory.ask(shard, Request::QueryStatus(id), env.cx);
                 env.cx.mark(Mark::StatusQueried);
@@ -97,8 +97,8 @@ impl Scheduler {
         why: Mark,
         env: &mut Env,
     ) {
-        if env.group.is_swamped(env.cx) && !planted(Bug::RefusalsOverfillLog) {
-            env.cx.mark(Mark::Swamped);
+        if env.group.is_log_full(env.cx) && !planted(Bug::RefusalsOverfillLog) {
+            env.cx.mark(Mark::LogFull);
             env.cx.send(asker, Message::NotLeader(None));
         } else {
             // The other destinations have most likely proposed it, and it holds up their queues until they hear.
@@ -114,7 +114,7 @@ impl Scheduler {
         if let Some(open) = self.open.get_mut(&id) {
             open.is_ending = true;
             if planted(Bug::AbandonFreesKeysEarly) {
-                self.conflicts.set_final(open.lock, skein_data::Stamp { counter: u64::MAX, shard: 0 });
+                self.conflicts.set_final(open.lock, skein_data::Timestamp { counter: u64::MAX, shard: 0 });
             }
         }
         if planted(Bug::AbandonToldEarly) {
@@ -135,7 +135,7 @@ impl Scheduler {
                 // It needs nothing from the others until its turn comes.
             } else if open.outcome.is_none() && !open.is_ending {
                 // A shard in doubt is chased when its leader is found, or answers again.
-                let is_doubted = |shard| env.directory.doubted_us(shard, env.cx).is_some();
+                let is_doubted = |shard| env.directory.suspected_us(shard, env.cx).is_some();
                 let can_ask = |_: &_| open.others().next().is_none() || !open.others().all(is_doubted);
                 due.extend(open.next_query.urgency(now_us).filter(can_ask).map(|urgency| (urgency, id)));
             }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use super::{Entry, Env, TxnTable};
 use crate::context::Context;
 use crate::group::Group;
-use crate::{Checkpoint, Effect, Event, Index, Position, Reading};
+use crate::{Checkpoint, Effect, Event, Index, Position, TimeReading};
 
 /// The entries that the present leader has logged, and that the transaction table has yet to take in.
 #[derive(Clone, Debug, Default)]
@@ -37,7 +37,7 @@ pub(crate) struct ApplyQueue {
     unsaved_bytes: u64,
     checkpoint_wanted: bool,
     /// The last logged time that the shard's clock has been given.
-    time: Option<Reading>,
+    time: Option<TimeReading>,
 }
 
 impl ApplyQueue {

@@ -73,7 +73,7 @@ impl Forgetting {
 
     pub fn sweep(&mut self, timekeeper: &mut Timekeeper, env: &mut Env) {
         let due = env.cx.now_us >= self.due_us || self.ends >= env.cx.settings.limits.forget_batch;
-        if !due || env.group.is_swamped(env.cx) {
+        if !due || env.group.is_log_full(env.cx) {
             return;
         }
         (self.due_us, self.ends) = (env.cx.now_us + env.cx.timing.forget_us, 0);
@@ -94,7 +94,7 @@ impl Forgetting {
             }
         }
         for (shard, ids) in questions {
-            if env.directory.doubted_us(shard, env.cx).is_none() {
+            if env.directory.suspected_us(shard, env.cx).is_none() {
                 env.directory.ask(shard, Request::AskEnded(ids), env.cx);
             }
         }

@@ -1,7 +1,7 @@
 //! Saying what a leader's transactions are waiting for. Nothing is kept for this: it is worked out when asked.
 
 use super::{Open, Owner, Scheduler};
-use crate::{Hindrance, Pending};
+use crate::{Pending, WaitReason};
 
 impl Scheduler {
     /// Its open transactions that were proposed, or inherited, before `before_us`.
@@ -11,18 +11,18 @@ impl Scheduler {
             since_us: open.opened_us,
             shards: open.proposed.destinations.clone(),
             part: open.part.clone(),
-            hindrance: self.hindrance(open),
+            wait_reason: self.wait_reason(open),
         })
     }
 
-    fn hindrance(&self, open: &Open) -> Hindrance {
+    fn wait_reason(&self, open: &Open) -> WaitReason {
         match self.conflicts.waits_for(open.lock).map(|lock| self.conflicts.owner(lock)) {
-            _ if open.is_ending => Hindrance::Acks,
-            Some(Owner::Transaction(other)) => Hindrance::Conflict(other),
-            Some(Owner::Reads) => Hindrance::Reads,
-            None if open.stamp.is_none() => Hindrance::Proposals,
-            None if !open.is_final => Hindrance::Acks,
-            None => Hindrance::Votes,
+            _ if open.is_ending => WaitReason::Acks,
+            Some(Owner::Transaction(other)) => WaitReason::Conflict(other),
+            Some(Owner::Reads) => WaitReason::Reads,
+            None if open.timestamp.is_none() => WaitReason::Proposals,
+            None if !open.is_final => WaitReason::Acks,
+            None => WaitReason::Votes,
         }
     }
 }

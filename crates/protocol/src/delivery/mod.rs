@@ -2,7 +2,7 @@
 //!
 //! The leader's [`Scheduler`] takes a part through three steps:
 //!
-//! 1. It **proposes** a stamp above its clock, to its followers and the other destinations at once
+//! 1. It **proposes** a timestamp above its clock, to its followers and the other destinations at once
 //!    ([`proposing`]).
 //! 2. With a proposal from every destination, it waits for the conflicting transactions that may come first
 //!    ([`conflicts`], `conflicts::escrow`), certifies the part, and **votes** ([`voting`]).
@@ -18,7 +18,7 @@
 //!
 //! This is strictly serializable for the reason that two-phase locking is. A vote keeps conflicting
 //! transactions from voting until it is delivered, so at the moment of a transaction's last vote it holds all
-//! its keys, and that moment lies between the client's request and the answer. The stamps only see to it that
+//! its keys, and that moment lies between the client's request and the answer. The timestamps only see to it that
 //! all shards grant their votes in one order, so there is no deadlock to detect.
 
 mod abandoning;
@@ -45,7 +45,7 @@ use std::sync::Arc;
 pub(crate) use applying::{ApplyQueue, LoggedEntries};
 use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::planted::{Bug, planted};
-use skein_data::{Map, Stamp, Transaction, Verdict, View};
+use skein_data::{Map, Timestamp, Transaction, Verdict, View};
 pub(crate) use txn_table::TxnTable;
 pub use txn_table::{Delivery, Entry, Proposed, VerdictMismatch};
 
@@ -61,7 +61,7 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::multicast::{Directory, Learner};
 use crate::time::Backoff;
-use crate::{Ballot, Event, Evidence, Index, NodeId, Outcome, Request, Share, TxnId, Vote};
+use crate::{Ballot, Event, Evidence, Index, NodeId, Outcome, PreparedPart, Request, TxnId, Vote};
 
 /// A scheduler's environment: the rest of its replica.
 pub(crate) struct Env<'a> {
@@ -79,7 +79,7 @@ pub(crate) struct Env<'a> {
 #[derive(Clone, Debug)]
 pub(crate) struct Scheduler {
     ballot: Ballot,
-    /// Its next proposal lies above this, and so above every stamp that it has voted for.
+    /// Its next proposal lies above this, and so above every timestamp that it has voted for.
     clock: u64,
     open: Map<TxnId, Open>,
     conflicts: Conflicts,
@@ -112,7 +112,7 @@ enum Ending {
 #[derive(Clone, Debug)]
 struct Open {
     proposed: Proposed,
-    part: Arc<Share>,
+    part: Arc<PreparedPart>,
     /// The request, if it is a script that this leader may run again.
     program: Option<Arc<Transaction>>,
     /// A prefix of the log that contains the proposal.
@@ -125,7 +125,7 @@ struct Open {
     /// An earlier leader proposed it, and may have voted on it.
     inherited: bool,
     /// The largest proposal, once all are in.
-    stamp: Option<Stamp>,
+    timestamp: Option<Timestamp>,
     is_final: bool,
     vote: Option<Vote>,
     /// The verdict with its outputs, if the vote has only their sizes.
@@ -281,7 +281,7 @@ impl Scheduler {
     /// Tells of an outcome that this shard's log has settled alone.
     fn announce(&mut self, id: TxnId, outcome: Outcome, env: &mut Env) {
         if let Outcome::Decided(decision) = &outcome {
-            env.cx.trace(|| Event::Delivered(id, decision.stamp));
+            env.cx.trace(|| Event::Delivered(id, decision.timestamp));
         }
         let destinations = self.close(id).map(|open| open.proposed.destinations).unwrap_or_default();
         let mut audience = env.audience(id, &destinations);

@@ -8,7 +8,7 @@
 //! live, so stepping down undoes them. They also let the store apply on another thread: any key that the store is
 //! about to change is still shadowed here.
 //!
-//! For the same reason, records that were [fetched](crate::fetched) earlier are as good as the store, unless a write
+//! For the same reason, records that were [fetched](crate::prefetched) earlier are as good as the store, unless a write
 //! that they may have missed has since left the rows. So that this is rare, writes stay for as long as requests that
 //! were fetched before them keep coming. Otherwise a leader with a backlog would lose the short cut just when it needs it.
 
@@ -23,8 +23,8 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Key, Record, Space, View, Write};
 
 use super::dense_slab::DenseSlab;
-use crate::fetched::Shortcut;
-use crate::{Index, Share};
+use crate::prefetched::PrefetchedView;
+use crate::{Index, PreparedPart};
 
 /// Names a row. It is used again once the row is gone.
 pub(super) type RowId = usize;
@@ -193,15 +193,15 @@ impl Overlay {
     }
 
     /// The quickest way to what lies under the rows, for this share's keys.
-    pub fn shortcut<'a, V>(&mut self, share: &'a Share, store: &'a V) -> Shortcut<'a, V> {
+    pub fn shortcut<'a, V>(&mut self, share: &'a PreparedPart, store: &'a V) -> PrefetchedView<'a, V> {
         let is_fresh = |applied| applied >= self.complete_after || planted(Bug::StaleFetchTrusted);
         let fetched = share.fetched().filter(|fetched| is_fresh(fetched.applied));
         self.oldest_fetch = fetched.map_or(Index::MAX, |fetched| fetched.applied).min(self.oldest_fetch);
-        Shortcut { part: share, fetched, store }
+        PrefetchedView { part: share, fetched, store }
     }
 
     /// Keeps what was fetched for a share that has claimed its rows, since it will not stay fresh.
-    pub fn keep_fetched(&mut self, share: &Share, store: &impl View) {
+    pub fn keep_fetched(&mut self, share: &PreparedPart, store: &impl View) {
         let shortcut = self.shortcut(share, store);
         for key in shortcut.fetched.iter().flat_map(|fetched| fetched.keys(share)) {
             self.record(self.find(key).expect("a claimed key has a row"), &shortcut);

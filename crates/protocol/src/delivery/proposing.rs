@@ -1,4 +1,4 @@
-//! Proposing a stamp, and telling everybody who needs to know how a transaction stands.
+//! Proposing a timestamp, and telling everybody who needs to know how a transaction stands.
 //!
 //! A busy leader has three things to tell each of them: its proposal, its vote, and a summary of its replicas' acks.
 //! None can conclude without all three, so they share packets wherever the client would not wait longer for it. Only the
@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, ShardId, Stamp, View};
+use skein_data::{Claim, ShardId, Timestamp, View};
 use smallvec::SmallVec;
 
 use super::overlay::RowId;
@@ -16,8 +16,8 @@ use super::{Ending, Entry, Env, LockId, Open, Owner, Proposed, Scheduler};
 use crate::context::Context;
 use crate::time::Backoff;
 use crate::{
-    Ballot, Destinations, Evidence, Held, Index, Mark, Message, NodeId, OriginTag, Proposal, Request, Share,
-    TxnId,
+    Ballot, Destinations, Evidence, Index, Mark, Message, NodeId, OriginTag, PreparedPart, Proposal,
+    QuorumAck, Request, TxnId,
 };
 
 impl Env<'_> {
@@ -34,9 +34,9 @@ impl Env<'_> {
         audience
     }
 
-    /// Has the replicas save a clock of at least `stamp` and ack it to the audience. Returns that clock.
-    pub(super) fn reserve(&mut self, stamp: Stamp, audience: &[NodeId]) -> u64 {
-        let clock = stamp.counter + self.cx.settings.reservation_us;
+    /// Has the replicas save a clock of at least `timestamp` and ack it to the audience. Returns that clock.
+    pub(super) fn reserve(&mut self, timestamp: Timestamp, audience: &[NodeId]) -> u64 {
+        let clock = timestamp.counter + self.cx.settings.reservation_us;
         self.group.reserve(clock, audience);
         clock
     }
@@ -67,14 +67,14 @@ impl Env<'_> {
     }
 
     /// Sends the summary that was withheld from `audience`, or has it sent when there is one.
-    pub(super) fn release_summary(&mut self, needed: Held, audience: &[NodeId]) {
+    pub(super) fn release_summary(&mut self, needed: QuorumAck, audience: &[NodeId]) {
         self.group.promise_summary(needed, audience);
         self.group.relay(self.learner.held(self.cx.me.shard), self.cx);
     }
 }
 
 impl Open {
-    fn new(proposed: Proposed, part: Arc<Share>, index: Index, lock: LockId, cx: &Context) -> Self {
+    fn new(proposed: Proposed, part: Arc<PreparedPart>, index: Index, lock: LockId, cx: &Context) -> Self {
         Self {
             proposed,
             part,
@@ -84,7 +84,7 @@ impl Open {
             withholds_summary: false,
             lock,
             inherited: false,
-            stamp: None,
+            timestamp: None,
             is_final: false,
             vote: None,
             withheld: None,
@@ -97,13 +97,13 @@ impl Open {
     }
 
     pub(super) fn proposal(&self, id: TxnId, ballot: Ballot) -> Evidence {
-        let Proposed { stamp, destinations, .. } = &self.proposed;
+        let Proposed { timestamp, destinations, .. } = &self.proposed;
         Evidence::Proposal(Proposal {
             id,
             destinations: destinations.clone(),
             ballot,
             index: self.index,
-            stamp: *stamp,
+            timestamp: *timestamp,
         })
     }
 }
@@ -132,7 +132,7 @@ impl Scheduler {
         &mut self,
         id: TxnId,
         destinations: Destinations,
-        part: Arc<Share>,
+        part: Arc<PreparedPart>,
         store: &impl View,
         env: &mut Env,
     ) {
@@ -154,13 +154,13 @@ impl Scheduler {
                 return self.reject(id, id.delegate, &destinations, backpressure.mark(), env);
             }
         }
-        let stamp = self.next_stamp(env);
+        let timestamp = self.next_timestamp(env);
         let window = self.timekeeper.window_for(part.token.as_ref().and_then(|token| token.sent_ms), env.cx);
         let (mut part, mut ran) = (part, None);
         let mut program = part.program().filter(|_| destinations.len() == 1).cloned();
         match program
             .as_ref()
-            .map(|program| self.refresh_arrival(&part, program, (window, stamp), store, env))
+            .map(|program| self.refresh_arrival(&part, program, (window, timestamp), store, env))
         {
             None => {}
             Some(Refreshed::Fresh(fresh, applied)) => (part, ran) = (fresh, Some(applied)),
@@ -168,15 +168,21 @@ impl Scheduler {
             Some(Refreshed::Stale(applied)) => (program, ran) = (None, Some(applied)),
             Some(Refreshed::Throttled) => return self.defer_part(id, destinations, part, env),
         }
-        let proposed =
-            Proposed { stamp, destinations, part: part.packed().clone(), window, origin: env.cx.origin() };
+        let proposed = Proposed {
+            timestamp,
+            destinations,
+            part: part.packed().clone(),
+            window,
+            origin: env.cx.origin(),
+        };
         let index = env.log(Entry::Propose(id, proposed.clone()));
         let is_script = program.is_some();
         if (is_script || (proposed.destinations.len() == 1 && id.delegate == env.cx.me))
-            && self.is_uncontended(id, &part, stamp, is_script, store, env.cx)
-            && let Some(applied) = ran.or_else(|| self.run_alone(&part, window, stamp, allowance, store, env))
+            && self.is_uncontended(id, &part, timestamp, is_script, store, env.cx)
+            && let Some(applied) =
+                ran.or_else(|| self.run_alone(&part, window, timestamp, allowance, store, env))
         {
-            return self.deliver_alone(id, &part, stamp, applied, 0, env);
+            return self.deliver_alone(id, &part, timestamp, applied, 0, env);
         }
         let lock = self.request_lock(id, &part, &proposed);
         if is_script {
@@ -187,7 +193,7 @@ impl Scheduler {
     }
 
     /// Has a part wait for the throttle, if there is room.
-    fn defer_part(&mut self, id: TxnId, destinations: Destinations, part: Arc<Share>, env: &mut Env) {
+    fn defer_part(&mut self, id: TxnId, destinations: Destinations, part: Arc<PreparedPart>, env: &mut Env) {
         if !self.throttle.has_room(env.cx) {
             return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
         }
@@ -214,33 +220,33 @@ impl Scheduler {
         }
     }
 
-    /// Whether a part would wait for nobody at `stamp`. Most keys are claimed by nobody else, and need no more than a look.
+    /// Whether a part would wait for nobody at `timestamp`. Most keys are claimed by nobody else, and need no more than a look.
     fn is_uncontended(
         &mut self,
         id: TxnId,
-        part: &Share,
-        stamp: Stamp,
+        part: &PreparedPart,
+        timestamp: Timestamp,
         is_script: bool,
         store: &impl View,
         cx: &mut Context,
     ) -> bool {
         let contested =
             part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_claimed(row)));
-        let lock = self.enter(id, part, contested, stamp);
+        let lock = self.enter(id, part, contested, timestamp);
         if is_script {
             self.conflicts.note_script(lock);
         }
-        let passes = self.conflicts.may_pass(lock, stamp, &self.overlay, store, cx);
+        let passes = self.conflicts.may_pass(lock, timestamp, &self.overlay, store, cx);
         self.conflicts.leave(lock, &mut self.overlay);
         passes
     }
 
-    /// Stands by an earlier leader's proposal: the same stamp, under this ballot.
+    /// Stands by an earlier leader's proposal: the same timestamp, under this ballot.
     pub(super) fn inherit(&mut self, id: TxnId, proposed: Proposed, start: Index, env: &mut Env) {
         if proposed.destinations.len() > 1 {
             env.cx.mark(Mark::Inherited);
         }
-        let part = Arc::new(Share::from(&proposed.part));
+        let part = Arc::new(PreparedPart::from(&proposed.part));
         let lock = self.request_lock(id, &part, &proposed);
         if !planted(Bug::ReadIgnoresInherited) {
             self.conflicts.mark_voted(lock, self.clock);
@@ -250,18 +256,29 @@ impl Scheduler {
         self.query_status(id, env);
     }
 
-    fn request_lock(&mut self, id: TxnId, part: &Share, proposed: &Proposed) -> LockId {
+    fn request_lock(&mut self, id: TxnId, part: &PreparedPart, proposed: &Proposed) -> LockId {
         let claims = part.claims_by(|key| Some(self.overlay.row(key)));
-        let lock = self.enter(id, part, claims, proposed.stamp);
+        let lock = self.enter(id, part, claims, proposed.timestamp);
         if proposed.destinations.len() > 1 {
             self.conflicts.note_cross_shard(lock);
         }
         lock
     }
 
-    fn enter(&mut self, id: TxnId, part: &Share, claims: Vec<(RowId, Claim)>, stamp: Stamp) -> LockId {
-        let lock =
-            self.conflicts.enter(Owner::Transaction(id), claims, stamp, part.is_sparse(), &mut self.overlay);
+    fn enter(
+        &mut self,
+        id: TxnId,
+        part: &PreparedPart,
+        claims: Vec<(RowId, Claim)>,
+        timestamp: Timestamp,
+    ) -> LockId {
+        let lock = self.conflicts.enter(
+            Owner::Transaction(id),
+            claims,
+            timestamp,
+            part.is_sparse(),
+            &mut self.overlay,
+        );
         if part.flushes() {
             self.conflicts.claim_everything(lock);
         }
@@ -273,8 +290,8 @@ impl Scheduler {
         let audience = env.audience(id, &proposed.destinations);
         // The others' proposals come to a delegate with their summaries, and so usually after its own is ready.
         open.withholds_summary = env.group.is_busy() && id.delegate == env.cx.me && !audience.is_empty();
-        open.reserved = env.reserve(proposed.stamp, if open.withholds_summary { &[] } else { &audience });
-        for &shard in proposed.destinations.iter().filter(|&&shard| shard != proposed.stamp.shard) {
+        open.reserved = env.reserve(proposed.timestamp, if open.withholds_summary { &[] } else { &audience });
+        for &shard in proposed.destinations.iter().filter(|&&shard| shard != proposed.timestamp.shard) {
             env.directory.expect(shard, env.cx);
         }
         env.publish_with_summary(&audience, open.proposal(id, self.ballot), open.index, |to| {
@@ -283,11 +300,11 @@ impl Scheduler {
         self.open.insert(id, open);
     }
 
-    /// A stamp above all that this shard has proposed or voted for. Following the wall clock keeps the shards'
+    /// A timestamp above all that this shard has proposed or voted for. Following the wall clock keeps the shards'
     /// proposals close together; nothing breaks if it is wrong.
-    pub(super) fn next_stamp(&mut self, env: &Env) -> Stamp {
+    pub(super) fn next_timestamp(&mut self, env: &Env) -> Timestamp {
         self.clock = (self.clock + 1).max(env.cx.wall_us);
-        Stamp { counter: self.clock, shard: env.cx.me.shard }
+        Timestamp { counter: self.clock, shard: env.cx.me.shard }
     }
 
     pub fn is_overloaded(&self, env: &Env) -> bool {
@@ -319,7 +336,7 @@ impl Scheduler {
             }
         } else if let Some(open) = open {
             env.cx.send(to, open.proposal(id, self.ballot));
-            env.cx.send(to, Evidence::Held(env.learner.held(env.cx.me.shard)));
+            env.cx.send(to, Evidence::QuorumAck(env.learner.held(env.cx.me.shard)));
             if let Some(vote) =
                 open.vote.as_ref().filter(|vote| may_send(vote.verdict.size_bytes() as u64, env.cx))
             {
@@ -329,7 +346,7 @@ impl Scheduler {
                 // The acks that are still to come may be addressed to somebody else.
                 env.group.reserve(open.reserved, &[to]);
                 // Nor need a majority's acks get through to it, if some of the replicas are out of its reach.
-                let needed = Held { ballot: self.ballot, index: open.index, clock: open.reserved };
+                let needed = QuorumAck { ballot: self.ballot, index: open.index, clock: open.reserved };
                 if !env.learner.held(env.cx.me.shard).covers(needed) && !planted(Bug::QuerierGetsOnlyAcks) {
                     env.group.owe_summary(needed, &[to]);
                 }

@@ -7,7 +7,7 @@
 //! once. And if any were, the next reads rest a little before they take a place, so that the writers can catch up.
 //!
 //! A vote usually goes out before the disks have synced, so a hot counter has hundreds out, and one of those is always slow.
-//! Where reads have had to wait, writers therefore **vote late**, when their stamp is final. That costs them a message delay,
+//! Where reads have had to wait, writers therefore **vote late**, when their timestamp is final. That costs them a message delay,
 //! and leaves a read only a few votes to wait for, none of which waits for a disk.
 //!
 //! Only *after* that does a majority confirm that the leader still leads. The other way round would not do: a
@@ -17,18 +17,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, Key, Map, ShardId, Stamp, TokenWindow, Verdict, View, run_within};
+use skein_data::{Claim, Key, Map, ShardId, Timestamp, TokenWindow, Verdict, View, run_within};
 
 use super::shedding::Backpressure;
 use super::{Env, LockId, Owner, Scheduler};
-use crate::{Index, Mark, Message, Request, Share, TxnId};
+use crate::{Index, Mark, Message, PreparedPart, Request, TxnId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
     /// Reads that wait for writers, by their sorted keys.
     waiting: Map<Vec<Key>, ReadBatch>,
-    /// The keys and the stamp of each party that has a place.
-    locked: Map<LockId, (Vec<Key>, Stamp)>,
+    /// The keys and the timestamp of each party that has a place.
+    locked: Map<LockId, (Vec<Key>, Timestamp)>,
     waiting_count: usize,
     /// Evaluated reads, each with the poll that confirms it.
     evaluated: VecDeque<(u64, Evaluated)>,
@@ -50,7 +50,7 @@ struct Evaluated {
 #[derive(Clone, Debug, Default)]
 struct ReadBatch {
     /// Each with the time at which it came.
-    reads: Vec<(TxnId, Arc<Share>, u64)>,
+    reads: Vec<(TxnId, Arc<PreparedPart>, u64)>,
     /// It has no place for the writers' sake, and takes one at this time.
     yielded_until_us: Option<u64>,
 }
@@ -75,7 +75,7 @@ impl Reads {
 }
 
 impl Scheduler {
-    pub(super) fn on_read(&mut self, id: TxnId, part: Arc<Share>, store: &impl View, env: &mut Env) {
+    pub(super) fn on_read(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
         // The delegate asks again, or refuses.
         if self.reads.waiting_count.max(self.reads.evaluated.len() + self.reads.confirmed.len())
             >= env.cx.settings.limits.open
@@ -105,16 +105,16 @@ impl Scheduler {
         self.reads.waiting_count += 1;
     }
 
-    /// The stamp lies just above every vote that is out on these keys, and no writer above it votes before the reads are done.
+    /// The timestamp lies just above every vote that is out on these keys, and no writer above it votes before the reads are done.
     fn lock_reads(&mut self, keys: Vec<Key>, is_sparse: bool, env: &mut Env) {
         let mut claims: Vec<_> = keys.iter().map(|key| (self.overlay.row(key), Claim::Read)).collect();
         claims.sort_unstable_by_key(|(row, _)| *row);
         let voted = self.conflicts.highest_voted(claims.iter().map(|(row, _)| *row));
-        // No shard has that number, so no transaction has that stamp.
-        let stamp = Stamp { counter: voted.unwrap_or(0), shard: ShardId::MAX };
-        let lock = self.conflicts.enter(Owner::Reads, claims, stamp, is_sparse, &mut self.overlay);
+        // No shard has that number, so no transaction has that timestamp.
+        let timestamp = Timestamp { counter: voted.unwrap_or(0), shard: ShardId::MAX };
+        let lock = self.conflicts.enter(Owner::Reads, claims, timestamp, is_sparse, &mut self.overlay);
         self.conflicts.wake(lock);
-        self.reads.locked.insert(lock, (keys, stamp));
+        self.reads.locked.insert(lock, (keys, timestamp));
         env.cx.mark(Mark::ReadQueued);
     }
 
@@ -124,9 +124,9 @@ impl Scheduler {
     }
 
     pub(super) fn step_reads(&mut self, lock: LockId, store: &impl View, env: &mut Env) {
-        let (keys, stamp) = &self.reads.locked[&lock];
+        let (keys, timestamp) = &self.reads.locked[&lock];
         let clear = !keys.iter().any(|key| self.conflicts.has_voted_writer(key, &self.overlay));
-        if clear || self.conflicts.may_pass(lock, *stamp, &self.overlay, store, env.cx) {
+        if clear || self.conflicts.may_pass(lock, *timestamp, &self.overlay, store, env.cx) {
             let held_up_writers = self.conflicts.has_waiters(lock);
             let keys = self.unlock_reads(lock);
             let reads = self.reads.waiting.remove(&keys).unwrap_or_default().reads;
@@ -175,13 +175,13 @@ impl Scheduler {
     }
 
     /// When its turn comes it starts over, for there may be new writers by then.
-    fn defer_read(&mut self, id: TxnId, part: Arc<Share>, env: &mut Env) {
+    fn defer_read(&mut self, id: TxnId, part: Arc<PreparedPart>, env: &mut Env) {
         if self.throttle.has_room(env.cx) {
             self.throttle.defer(id, Some(Request::Read(id, part)), false, env.cx);
         }
     }
 
-    pub(super) fn evaluate(&mut self, id: TxnId, part: Arc<Share>, store: &impl View, env: &mut Env) {
+    pub(super) fn evaluate(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
         let window = if planted(Bug::ReadIgnoresDeadlines) {
             TokenWindow::default()
         } else {
@@ -190,22 +190,22 @@ impl Scheduler {
         let budget = env.cx.settings.limits.budget(self.allowance(env));
         let store = self.overlay.shortcut(&part, store);
         let view = self.overlay.over(&store);
-        let Some(run) = run_within(budget, &part, window, Stamp::default(), &view) else {
+        let Some(run) = run_within(budget, &part, window, Timestamp::default(), &view) else {
             self.throttle.charge_attempt(env.cx);
             return self.defer_read(id, part, env);
         };
         self.throttle.charge(part.run_bytes(&run).max(part.handling_bytes()), env.cx);
         let verdict = run.verdict;
         self.reads.answer_bytes += verdict.size_bytes() as u64;
-        let poll = if planted(Bug::ReadUnconfirmed) { 0 } else { env.group.poll() };
+        let read_round = if planted(Bug::ReadUnconfirmed) { 0 } else { env.group.request_read_round() };
         let needs = if planted(Bug::ReadSeesUnheldWrite) { 0 } else { view.rests_on() };
-        self.reads.evaluated.push_back((poll, Evaluated { id, verdict, needs }));
+        self.reads.evaluated.push_back((read_round, Evaluated { id, verdict, needs }));
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {
         let Reads { evaluated, confirmed, answer_bytes, .. } = &mut self.reads;
-        let (poll, commit) = (env.group.confirmed_poll(), env.group.commit());
-        while let Some((_, read)) = evaluated.pop_front_if(|(needed, _)| *needed <= poll) {
+        let (read_round, commit) = (env.group.confirmed_read_round(), env.group.commit());
+        while let Some((_, read)) = evaluated.pop_front_if(|(needed, _)| *needed <= read_round) {
             confirmed.push(read);
         }
         for Evaluated { id, verdict, .. } in confirmed.extract_if(.., |read| read.needs <= commit) {

@@ -18,13 +18,15 @@ use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
 use skein_data::script::{Rerun, Source};
-use skein_data::{Applied, Claim, Key, Op, Part, Record, ShardId, ShardTime, SlotMap, Stamp, TokenWindow};
+use skein_data::{
+    Applied, Claim, Key, Op, Part, Record, ShardId, ShardTime, SlotMap, Timestamp, TokenWindow,
+};
 use skein_data::{Transaction, Value, Verdict, Version, View};
 use smallvec::SmallVec;
 
 use super::overlay::{Layered, RowId};
 use super::{Entry, Env, Open, Owner, Scheduler};
-use crate::{Mark, Prepared, Share, TxnId};
+use crate::{Mark, Prepared, PreparedPart, TxnId};
 
 /// A longer part is not searched for a value that it will write.
 const MAX_PREDICTED_STEPS: usize = 16;
@@ -32,9 +34,9 @@ const MAX_PREDICTED_STEPS: usize = 16;
 /// What came of making sure that a script's part is not stale.
 pub(super) enum Refreshed {
     /// This part is, and this is what it does.
-    Fresh(Arc<Share>, Applied),
+    Fresh(Arc<PreparedPart>, Applied),
     /// This part will be, once the writes that it must wait for are delivered.
-    Predicted(Arc<Share>),
+    Predicted(Arc<PreparedPart>),
     /// The script needs another shard, the disk, or more time than a leader has. Its delegate must run it again.
     Stale(Applied),
     /// It needs more than the throttle allows just now.
@@ -76,7 +78,7 @@ impl Scheduler {
     /// Gives a request of several shards, from this node's own client, new steps if they are bound to be stale here.
     pub fn refresh_request(&mut self, request: &mut Prepared, store: &impl View, env: &mut Env) {
         let Some(program) = request.program.take() else { return };
-        let Some(part) = request.share(env.cx.me.shard) else { return };
+        let Some(part) = request.part(env.cx.me.shard) else { return };
         let (time, predicts) = (self.timekeeper.window(env.cx).time(), self.awaits_write(part));
         let (shortcut, limits) = (self.overlay.shortcut(part, store), &env.cx.settings.limits);
         if self.takes_requests(env.cx)
@@ -91,9 +93,9 @@ impl Scheduler {
     /// Makes sure that a script of this shard alone, which has just arrived, will not be stale.
     pub(super) fn refresh_arrival(
         &mut self,
-        part: &Arc<Share>,
+        part: &Arc<PreparedPart>,
         program: &Transaction,
-        (window, stamp): (TokenWindow, Stamp),
+        (window, timestamp): (TokenWindow, Timestamp),
         store: &impl View,
         env: &mut Env,
     ) -> Refreshed {
@@ -102,20 +104,20 @@ impl Scheduler {
         {
             return Refreshed::Predicted(fresh);
         }
-        self.refresh(part, program, (window, stamp), store, env)
+        self.refresh(part, program, (window, timestamp), store, env)
     }
 
     /// Runs a script's part, and if that is stale, the script.
     fn refresh(
         &mut self,
-        part: &Arc<Share>,
+        part: &Arc<PreparedPart>,
         program: &Transaction,
-        (window, stamp): (TokenWindow, Stamp),
+        (window, timestamp): (TokenWindow, Timestamp),
         store: &impl View,
         env: &mut Env,
     ) -> Refreshed {
         let allowance = self.allowance(env);
-        let Some(old) = self.run_alone(part, window, stamp, allowance, store, env) else {
+        let Some(old) = self.run_alone(part, window, timestamp, allowance, store, env) else {
             return Refreshed::Throttled;
         };
         if !matches!(old.verdict, Verdict::Stale(_)) {
@@ -126,7 +128,7 @@ impl Scheduler {
             Err(NoRerun::Throttled) => Refreshed::Throttled,
             Err(NoRerun::Impossible) => Refreshed::Stale(old),
             Ok(fresh) => {
-                let applied = self.run_alone(&fresh, window, stamp, allowance, store, env);
+                let applied = self.run_alone(&fresh, window, timestamp, allowance, store, env);
                 applied.map_or(Refreshed::Throttled, |applied| Refreshed::Fresh(fresh, applied))
             }
         }
@@ -134,13 +136,13 @@ impl Scheduler {
 
     fn rerun_alone(
         &mut self,
-        part: &Share,
+        part: &PreparedPart,
         program: &Transaction,
         time: ShardTime,
         predicts: bool,
         store: &impl View,
         env: &mut Env,
-    ) -> Result<Arc<Share>, NoRerun> {
+    ) -> Result<Arc<PreparedPart>, NoRerun> {
         let mut parts = self.rerun(program, time, predicts, store, env)?;
         match parts.pop() {
             Some((shard, fresh)) if shard == env.cx.me.shard && parts.is_empty() => {
@@ -217,14 +219,14 @@ impl Scheduler {
         let &Open { ref proposed, ref part, ref program, lock, .. } = &self.open[&id];
         let (part, program) = (part.clone(), program.clone().expect("only a script is run in its turn"));
         let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
-        let (stamp, token_delay_ms) =
-            (proposed.stamp, window.token_clock_ms - proposed.window.token_clock_ms);
-        let ran = match self.refresh(&part, &program, (window, stamp), store, env) {
+        let (timestamp, token_delay_ms) =
+            (proposed.timestamp, window.token_clock_ms - proposed.window.token_clock_ms);
+        let ran = match self.refresh(&part, &program, (window, timestamp), store, env) {
             Refreshed::Fresh(fresh, applied) if Arc::ptr_eq(&fresh, &part) => {
                 // A vote is quicker, and lets go of its keys sooner. But it may pass no script that is delivered.
-                if self.conflicts.may_pass_as_plain(lock, stamp, &self.overlay, store, env.cx) {
+                if self.conflicts.may_pass_as_plain(lock, timestamp, &self.overlay, store, env.cx) {
                     self.open.get_mut(&id).expect("it was just seen").program = None;
-                    return self.vote(id, stamp, store, env);
+                    return self.vote(id, timestamp, store, env);
                 }
                 Some(applied)
             }
@@ -236,13 +238,13 @@ impl Scheduler {
                 Some(applied)
             }
             Refreshed::Fresh(..) | Refreshed::Predicted(_) => {
-                self.run_alone(&part, window, stamp, self.allowance(env), store, env)
+                self.run_alone(&part, window, timestamp, self.allowance(env), store, env)
             }
             Refreshed::Stale(applied) => Some(applied),
             Refreshed::Throttled => None,
         };
         let Some(applied) = ran else { return self.throttle.defer(id, None, false, env.cx) };
-        self.deliver_alone(id, &part, stamp, applied, token_delay_ms, env);
+        self.deliver_alone(id, &part, timestamp, applied, token_delay_ms, env);
         if planted(Bug::DeliveredScriptFreesKeys) {
             return drop(self.close(id));
         }
@@ -252,7 +254,7 @@ impl Scheduler {
     }
 
     /// Whether a transaction's place covers all that `part` does, so that it has waited for all whom that must wait for.
-    fn has_claimed(&self, id: TxnId, part: &Share) -> bool {
+    fn has_claimed(&self, id: TxnId, part: &PreparedPart) -> bool {
         let held = self.conflicts.claims(self.open[&id].lock);
         let covers = |row: RowId, needed: &Claim| {
             let claim = held.binary_search_by_key(&row, |(row, _)| *row).map(|at| &held[at].1);

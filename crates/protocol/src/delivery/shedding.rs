@@ -20,7 +20,7 @@ use skein_data::{Claim, Part, View};
 use super::overlay::RowId;
 use super::{Env, Open, Owner, Scheduler};
 use crate::context::Context;
-use crate::{Contention, Mark, Message, Share, TxnId};
+use crate::{Contention, Mark, Message, PreparedPart, TxnId};
 
 /// How long a key's queue may be before it is congested, in [`StallTimeout`]s.
 const LONGEST_WAIT: u64 = 3;
@@ -28,7 +28,7 @@ const LONGEST_WAIT: u64 = 3;
 /// And before it takes no more.
 const CLOSING_WAIT: u64 = 9;
 
-/// How long another shard may take before it counts as not answering. It follows the time that stamps have lately taken to
+/// How long another shard may take before it counts as not answering. It follows the time that timestamps have lately taken to
 /// become final, as TCP's timeout follows round trips, so that a cluster which is slow throughout blames nobody.
 #[derive(Clone, Debug, Default)]
 pub(super) struct StallTimeout {
@@ -37,7 +37,7 @@ pub(super) struct StallTimeout {
 }
 
 impl StallTimeout {
-    /// Stamps become final a batch at a time, so one sample must count for little.
+    /// Timestamps become final a batch at a time, so one sample must count for little.
     const GAIN: f64 = 1.0 / 128.0;
 
     pub fn us(&self, cx: &Context) -> u64 {
@@ -86,7 +86,12 @@ impl Open {
 
 impl Scheduler {
     /// What a part that has just come would have to wait for too long, if anything.
-    pub(super) fn backpressure(&self, part: &Share, store: &impl View, cx: &Context) -> Option<Backpressure> {
+    pub(super) fn backpressure(
+        &self,
+        part: &PreparedPart,
+        store: &impl View,
+        cx: &Context,
+    ) -> Option<Backpressure> {
         if !self.conflicts.has_backpressure() {
             return None;
         }

@@ -19,7 +19,7 @@ use skein_data::{Applied, Cost, Map, Verdict, View};
 
 use super::{Env, Scheduler};
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
-use crate::{Index, Mark, Request, Share, TxnId};
+use crate::{Index, Mark, PreparedPart, Request, TxnId};
 
 /// What a flush is taken to cost. It goes through all rows in memory, and sets off a checkpoint.
 const FLUSH_BYTES: u64 = 256 << 10;
@@ -54,7 +54,7 @@ struct Queued {
     arrived_us: u64,
 }
 
-impl Share {
+impl PreparedPart {
     /// The least that it costs a leader to take the part in, before anything is read.
     #[inline]
     pub(crate) fn handling_bytes(&self) -> u64 {

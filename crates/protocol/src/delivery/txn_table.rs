@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skein_data::planted::{Bug, planted};
-use skein_data::{Part, ShardId, Stamp, TokenWindow, Verdict, View, Write, replay};
+use skein_data::{Part, ShardId, Timestamp, TokenWindow, Verdict, View, Write, replay};
 
 use super::ended::{Ended, EndedTxns};
 use super::timekeeping::TokenHistory;
 use crate::{
     Ballot, Block, Checkpoint, Decision, Destinations, Horizon, NodeId, OriginTag, Outcome, Packed, Position,
-    Reading, TxnId,
+    TimeReading, TxnId,
 };
 
 /// About what the transaction table keeps of a transaction besides its part.
@@ -21,7 +21,7 @@ const ENTRY_BYTES: usize = 64;
 /// One entry of a shard's log. This is a stored format: add variants only at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
-    /// The shard bids a stamp for a transaction.
+    /// The shard bids a timestamp for a transaction.
     Propose(TxnId, Proposed),
     /// The transaction takes effect here, after all that were delivered before it.
     Deliver {
@@ -71,7 +71,7 @@ impl Entry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposed {
     /// The shard's bid.
-    pub stamp: Stamp,
+    pub timestamp: Timestamp,
     /// All the transaction's shards.
     pub destinations: Destinations,
     /// This shard's share.
@@ -85,7 +85,7 @@ pub struct Proposed {
 impl Proposed {
     /// What this shard voted.
     pub fn own_verdict<'a>(&self, decision: &'a Decision) -> &'a Verdict {
-        let own = self.destinations.iter().position(|&shard| shard == self.stamp.shard);
+        let own = self.destinations.iter().position(|&shard| shard == self.timestamp.shard);
         &decision.verdicts[own.expect("only a destination proposes")]
     }
 }
@@ -122,7 +122,7 @@ impl Delivery {
     pub fn apply_unpacked(&self, part: &Part, store: &impl View) -> Result<Vec<Write>, VerdictMismatch> {
         let Self { proposed, decision, .. } = self;
         let voted = proposed.own_verdict(decision);
-        let mut applied = replay(u64::MAX, voted, part, proposed.window, decision.stamp, store)
+        let mut applied = replay(u64::MAX, voted, part, proposed.window, decision.timestamp, store)
             .expect("a part with the full allowance has a verdict");
         applied.settle(part, proposed.window, &decision.verdicts);
         if applied.verdict != *voted {
@@ -144,7 +144,7 @@ pub(crate) struct TxnTable {
     window_ballot: Option<Ballot>,
     /// Only advice for the next leader, so replicas need not have the same.
     pub token_history: TokenHistory,
-    /// The largest counter of any stamp in the log.
+    /// The largest counter of any timestamp in the log.
     pub highest: u64,
 }
 
@@ -166,8 +166,8 @@ impl TxnTable {
     }
 
     /// The last time logged.
-    pub fn time(&self) -> Option<Reading> {
-        self.window_ballot.map(|ballot| Reading { ballot, time_us: self.window.now_ms * 1_000 })
+    pub fn time(&self) -> Option<TimeReading> {
+        self.window_ballot.map(|ballot| TimeReading { ballot, time_us: self.window.now_ms * 1_000 })
     }
 
     /// Whether the transaction's delegate is done with it. If so, it will never be proposed from now on.
@@ -194,7 +194,7 @@ impl TxnTable {
             self.open.extend(latest.take());
             match entry {
                 Entry::Propose(id, proposed) => {
-                    self.highest = self.highest.max(proposed.stamp.counter);
+                    self.highest = self.highest.max(proposed.timestamp.counter);
                     (self.window, self.window_ballot) = (proposed.window, Some(position.ballot));
                     assert!(!self.open.contains_key(&id), "{id:?} was proposed twice");
                     latest = Some((id, proposed));
@@ -230,7 +230,7 @@ impl TxnTable {
     }
 
     fn end_decided(&mut self, id: TxnId, proposed: &Proposed, decision: Arc<Decision>, shard: ShardId) {
-        self.highest = self.highest.max(decision.stamp.counter);
+        self.highest = self.highest.max(decision.timestamp.counter);
         let others = proposed.destinations.iter().copied().filter(|&other| other != shard).collect();
         self.end(id, &Outcome::Decided(decision), others);
     }

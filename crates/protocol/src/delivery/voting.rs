@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Applied, Cost, Stamp, TokenWindow, Verdict, View, Write, replay, run_within};
+use skein_data::{Applied, Cost, Timestamp, TokenWindow, Verdict, View, Write, replay, run_within};
 use smallvec::smallvec;
 
 use super::throttle::LOGGING_FACTOR;
@@ -11,11 +11,11 @@ use super::{Ending, Entry, Env, Open, Scheduler};
 use crate::context::Context;
 use crate::multicast::Learned;
 use crate::time::Backoff;
-use crate::{Decision, Event, Evidence, Held, Mark, Outcome, Share, TxnId, Vote};
+use crate::{Decision, Event, Evidence, Mark, Outcome, PreparedPart, QuorumAck, TxnId, Vote};
 
 /// The verdict to vote, and the full one if that differs. Only the delegate needs the values that a read of several shards
 /// finds, and it gets them from each leader. So unless they are tiny, votes and logs carry only their sizes.
-fn withhold(part: &Share, verdict: Verdict, cx: &mut Context) -> (Verdict, Option<Verdict>) {
+fn withhold(part: &PreparedPart, verdict: Verdict, cx: &mut Context) -> (Verdict, Option<Verdict>) {
     match &verdict {
         Verdict::Yes(outputs)
             if part.is_cross_shard_read
@@ -45,39 +45,40 @@ impl Scheduler {
             // A successor inherits a committed proposal, and so never takes back its vote on it.
             let needs = if planted(Bug::DeposedLeaderAnswersRead) { 0 } else { open.index };
             // If this leader's vote could not count, the decision rests on a successor's, which may have seen later writes.
-            let needed = Held { ballot: self.ballot, index: open.index, clock: decision.stamp.counter };
-            let vote_counts = open.vote.as_ref().is_some_and(|vote| vote.stamp == decision.stamp)
+            let needed =
+                QuorumAck { ballot: self.ballot, index: open.index, clock: decision.timestamp.counter };
+            let vote_counts = open.vote.as_ref().is_some_and(|vote| vote.timestamp == decision.timestamp)
                 && env.learner.held(env.cx.me.shard).covers(needed);
             // Told only the sizes, the delegate tries again.
             let verdict = open.withheld.take().filter(|_| vote_counts);
             let verdict = verdict.unwrap_or_else(|| decision.verdicts[own].clone());
             self.reads.answer_once_committed(id, verdict, needs, env);
         }
-        let (stamp, is_final) = match learned {
-            Learned::Tentative(stamp) if !open.is_final => (*stamp, false),
-            Learned::Final(stamp) => (*stamp, true),
-            Learned::Outcome(Outcome::Decided(decision)) => (decision.stamp, true),
+        let (timestamp, is_final) = match learned {
+            Learned::Tentative(timestamp) if !open.is_final => (*timestamp, false),
+            Learned::Final(timestamp) => (*timestamp, true),
+            Learned::Outcome(Outcome::Decided(decision)) => (decision.timestamp, true),
             Learned::Tentative(_) | Learned::Outcome(Outcome::Refused) => return,
         };
         if is_final && !open.is_final && !open.inherited && open.proposed.destinations.len() > 1 {
             self.stall_timeout.on_final(env.cx.now_us - open.opened_us, env.cx);
         }
-        (open.stamp, open.is_final) = (Some(stamp), is_final);
-        if is_final || planted(Bug::TentativeStampIsKnown) {
-            self.conflicts.set_final(open.lock, stamp);
+        (open.timestamp, open.is_final) = (Some(timestamp), is_final);
+        if is_final || planted(Bug::TentativeTimestampIsKnown) {
+            self.conflicts.set_final(open.lock, timestamp);
         }
-        // From now on this leader proposes nothing below the stamp. Nor will a later one, once a majority has
+        // From now on this leader proposes nothing below the timestamp. Nor will a later one, once a majority has
         // saved its clock.
         if !planted(Bug::ProposeBelowVote) {
-            self.clock = self.clock.max(stamp.counter);
+            self.clock = self.clock.max(timestamp.counter);
         }
         if std::mem::take(&mut open.withholds_summary) && !planted(Bug::SummaryStaysWithheld) {
-            let needed = Held { ballot: self.ballot, index: open.index, clock: open.reserved };
+            let needed = QuorumAck { ballot: self.ballot, index: open.index, clock: open.reserved };
             env.release_summary(needed, &env.audience(id, &open.proposed.destinations));
         }
-        if !is_final && stamp.counter > open.reserved {
+        if !is_final && timestamp.counter > open.reserved {
             let audience = env.audience(id, &open.proposed.destinations);
-            open.reserved = env.reserve(stamp, &audience);
+            open.reserved = env.reserve(timestamp, &audience);
         }
     }
 
@@ -92,21 +93,21 @@ impl Scheduler {
             self.log_end(id, Entry::Abandon(id), Ending::Proven(Outcome::Refused), env);
             return;
         }
-        let Some(stamp) = open.stamp else { return };
+        let Some(timestamp) = open.timestamp else { return };
         if !open.is_final && self.conflicts.votes_late(open.lock, env.cx.now_us) {
             return;
         }
         // Whoever has had its turn keeps it: nothing can come before it any more.
-        let had_turn = open.vote.as_ref().is_some_and(|vote| vote.stamp == stamp)
+        let had_turn = open.vote.as_ref().is_some_and(|vote| vote.timestamp == timestamp)
             || (open.outcome.is_some() && planted(Bug::DeliverWithoutWait));
-        if !had_turn && !self.conflicts.may_pass(open.lock, stamp, &self.overlay, store, env.cx) {
+        if !had_turn && !self.conflicts.may_pass(open.lock, timestamp, &self.overlay, store, env.cx) {
             return;
         }
         match open.outcome.clone() {
             Some(Outcome::Decided(decision)) => self.deliver(id, decision, store, env),
             _ if had_turn || (open.vote.is_some() && planted(Bug::NoRevote)) => {}
             _ if open.program.is_some() => self.run_in_turn(id, store, env),
-            _ => self.vote(id, stamp, store, env),
+            _ => self.vote(id, timestamp, store, env),
         }
     }
 
@@ -114,7 +115,7 @@ impl Scheduler {
     fn run_or_defer(
         &mut self,
         id: TxnId,
-        stamp: Stamp,
+        timestamp: Timestamp,
         decision: Option<&Decision>,
         store: &impl View,
         env: &mut Env,
@@ -127,8 +128,10 @@ impl Scheduler {
             part.handling_bytes().max(LOGGING_FACTOR * decision.map_or(0, Decision::size_bytes));
         let (window, view) = (proposed.window, self.overlay.over(store));
         let run = || match decision {
-            Some(decision) => replay(allowance, proposed.own_verdict(decision), part, window, stamp, &view),
-            None => run_within(env.cx.settings.limits.budget(allowance), part, window, stamp, &view),
+            Some(decision) => {
+                replay(allowance, proposed.own_verdict(decision), part, window, timestamp, &view)
+            }
+            None => run_within(env.cx.settings.limits.budget(allowance), part, window, timestamp, &view),
         };
         let applied = (known_bytes <= allowance).then(run).flatten();
         let applied = applied.filter(|run| part.logging_bytes(&run.verdict) <= allowance);
@@ -139,8 +142,8 @@ impl Scheduler {
         applied
     }
 
-    pub(super) fn vote(&mut self, id: TxnId, stamp: Stamp, store: &impl View, env: &mut Env) {
-        let Some(run) = self.run_or_defer(id, stamp, None, store, env) else { return };
+    pub(super) fn vote(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
+        let Some(run) = self.run_or_defer(id, timestamp, None, store, env) else { return };
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
         self.throttle.charge(open.part.run_bytes(&run), env.cx);
         let verdict;
@@ -148,21 +151,21 @@ impl Scheduler {
         let audience = env.audience(id, &open.proposed.destinations);
         self.throttle.charge((verdict.size_bytes() * audience.len()) as u64, env.cx);
         let spans_origins = open.proposed.origin != env.cx.origin();
-        let vote = Vote { id, ballot: self.ballot, stamp, verdict, spans_origins };
+        let vote = Vote { id, ballot: self.ballot, timestamp, verdict, spans_origins };
         if open.vote.replace(vote.clone()).is_some() {
             env.cx.mark(Mark::Revoted);
         }
         (open.progress_us, open.next_query) =
             (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
         if !planted(Bug::ReadIgnoresVoted) {
-            self.conflicts.mark_voted(open.lock, stamp.counter);
+            self.conflicts.mark_voted(open.lock, timestamp.counter);
         }
         env.publish_with_summary(&audience, Evidence::Vote(vote), open.index, |_| true);
     }
 
     /// Nobody waits for this entry: the proposals that a majority holds already determine the outcome.
     fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, env: &mut Env) {
-        let Some(mut applied) = self.run_or_defer(id, decision.stamp, Some(&decision), store, env) else {
+        let Some(mut applied) = self.run_or_defer(id, decision.timestamp, Some(&decision), store, env) else {
             return;
         };
         let Open { ref proposed, ref part, lock, .. } = self.open[&id];
@@ -183,7 +186,7 @@ impl Scheduler {
             part.token.as_ref().map(|_| window.token_clock_ms - proposed.window.token_clock_ms);
         applied.settle(part, window, &decision.verdicts);
         self.throttle.charge(part.run_bytes(&applied) + LOGGING_FACTOR * decision.size_bytes(), env.cx);
-        env.cx.trace(|| Event::Delivered(id, decision.stamp));
+        env.cx.trace(|| Event::Delivered(id, decision.timestamp));
         self.log_delivery(id, decision, Ending::Proven, (applied.writes, applied.cost), token_delay_ms, env);
         self.conflicts.note_delivered(lock, env.cx);
         self.close(id);
@@ -192,16 +195,16 @@ impl Scheduler {
     /// Certifies a part that is a whole transaction, and works out its writes, unless that would cost more than `allowance`.
     pub(super) fn run_alone(
         &mut self,
-        part: &Share,
+        part: &PreparedPart,
         window: TokenWindow,
-        stamp: Stamp,
+        timestamp: Timestamp,
         allowance: u64,
         store: &impl View,
         env: &Env,
     ) -> Option<Applied> {
         let store = self.overlay.shortcut(part, store);
         let budget = env.cx.settings.limits.budget(allowance);
-        let mut applied = run_within(budget, part, window, stamp, &self.overlay.over(&store))?;
+        let mut applied = run_within(budget, part, window, timestamp, &self.overlay.over(&store))?;
         if part.logging_bytes(&applied.verdict) > allowance {
             return None;
         }
@@ -210,27 +213,27 @@ impl Scheduler {
     }
 
     /// Delivers a transaction without a vote, mostly in the same breath as it is proposed, while all that it touches is
-    /// still in the processor's cache. No other shard can move its stamp, and it waits for nobody, so nothing can come
+    /// still in the processor's cache. No other shard can move its timestamp, and it waits for nobody, so nothing can come
     /// before it unless this leader is deposed. Whatever is proposed after it lies behind it in the log, and falls with it.
     pub(super) fn deliver_alone(
         &mut self,
         id: TxnId,
-        part: &Share,
-        stamp: Stamp,
+        part: &PreparedPart,
+        timestamp: Timestamp,
         applied: Applied,
         token_delay_ms: u64,
         env: &mut Env,
     ) {
         self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
         let Applied { verdict, writes, cost, .. } = applied;
-        let decision = Arc::new(Decision { stamp, verdicts: smallvec![verdict], spans_origins: false });
+        let decision = Arc::new(Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false });
         if planted(Bug::SolitaryToldEarly) {
             self.announce(id, Outcome::Decided(decision.clone()), env);
         }
-        env.cx.trace(|| Event::RanAhead(id, stamp));
+        env.cx.trace(|| Event::RanAhead(id, timestamp));
         let token_delay_ms = part.token.as_ref().map(|_| token_delay_ms);
         self.log_delivery(id, decision, Ending::OnCommit, (writes, cost), token_delay_ms, env);
-        env.reserve(stamp, &[]);
+        env.reserve(timestamp, &[]);
     }
 
     /// `token_delay_ms` is `None` for a part without a token.

@@ -9,7 +9,7 @@ use skein_data::planted::{Bug, planted};
 use skein_data::{Walk, cursor_at};
 
 use super::{Env, Scheduler};
-use crate::{Effect, Index, Leg, TxnId};
+use crate::{Effect, Index, ScanChunk, TxnId};
 
 /// Beyond this many waiting legs, the delegate asks again or refuses.
 const MAX_LEGS: usize = 64;
@@ -19,7 +19,7 @@ pub(super) struct WaitingLeg {
     id: TxnId,
     walk: Walk,
     arrived_us: u64,
-    poll: u64,
+    read_round: u64,
     undelivered: Vec<TxnId>,
     /// The block that the store must have applied, once that is known.
     index: Option<Index>,
@@ -34,8 +34,8 @@ impl Scheduler {
         if self.legs.len() < MAX_LEGS && self.legs.iter().all(|leg| leg.id != id) {
             let voted = self.open.iter().filter(|(_, open)| self.conflicts.has_voted(open.lock));
             let undelivered = voted.map(|(id, _)| *id).collect();
-            let (arrived_us, poll) = (env.cx.now_us, env.group.poll());
-            self.legs.push(WaitingLeg { id, walk, arrived_us, poll, undelivered, index: None });
+            let (arrived_us, read_round) = (env.cx.now_us, env.group.request_read_round());
+            self.legs.push(WaitingLeg { id, walk, arrived_us, read_round, undelivered, index: None });
         }
     }
 
@@ -43,16 +43,16 @@ impl Scheduler {
         if self.legs.is_empty() {
             return;
         }
-        let (confirmed, cx) = (env.group.confirmed_poll(), &mut *env.cx);
+        let (confirmed, cx) = (env.group.confirmed_read_round(), &mut *env.cx);
         let end = cursor_at(cx.settings.slots.slots(cx.me.shard).end() + 1);
         self.legs.retain_mut(|leg| {
             leg.undelivered.retain(|id| self.open.contains_key(id));
             let is_applied = leg.undelivered.is_empty()
                 && *leg.index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
-            let is_ready = (is_applied || planted(Bug::WalkOvertakesWrites)) && leg.poll <= confirmed;
+            let is_ready = (is_applied || planted(Bug::WalkOvertakesWrites)) && leg.read_round <= confirmed;
             if is_ready {
                 let now_ms = self.timekeeper.window(cx).now_ms;
-                cx.emit(Effect::Walk(Leg { id: leg.id, walk: leg.walk.clone(), end, now_ms }));
+                cx.emit(Effect::Walk(ScanChunk { id: leg.id, walk: leg.walk.clone(), end, now_ms }));
             }
             !is_ready && cx.now_us - leg.arrived_us < cx.timing.refuse_us
         });

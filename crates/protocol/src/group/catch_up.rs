@@ -34,8 +34,8 @@ impl Group {
         };
         // The loan lasts until the peer has caught up. The log that gathers during a long copy takes a while to fetch,
         // and were it dropped meanwhile, the peer would need another snapshot, and then another.
-        if self.is_lending(cx) || matches!(answer, GroupMessage::TooFarBehind { .. }) {
-            self.lending_until_us = cx.now_us + 4 * cx.timing.quorum_us;
+        if self.is_serving_snapshot(cx) || matches!(answer, GroupMessage::TooFarBehind { .. }) {
+            self.serving_snapshot_until_us = cx.now_us + 4 * cx.timing.quorum_us;
         }
         cx.send(from, answer);
     }
@@ -57,7 +57,7 @@ impl Group {
 
     /// The log of `from` begins after `base`.
     pub(super) fn on_too_far_behind(&mut self, from: NodeId, base: Position, cx: &mut Context) {
-        if self.awaiting_snapshot || self.aspires() {
+        if self.awaiting_snapshot || self.leads_or_campaigns() {
             return;
         }
         if self.log.holds(base) {
@@ -73,7 +73,13 @@ impl Group {
                 cx.send(source, GroupMessage::NeedCheckpoint(base.index));
             }
             let (origin, beyond, tail) = (self.hard.origin, self.commit, self.log.tail());
-            cx.emit(Effect::FetchSnapshot { from: source, origin, beyond, tail, is_whole: self.hard.whole });
+            cx.emit(Effect::FetchSnapshot {
+                from: source,
+                origin,
+                beyond,
+                tail,
+                is_complete: self.hard.complete,
+            });
         }
     }
 
@@ -120,15 +126,15 @@ impl Group {
         }
     }
 
-    pub(super) fn is_lending(&self, cx: &Context) -> bool {
-        cx.now_us < self.lending_until_us
+    pub(super) fn is_serving_snapshot(&self, cx: &Context) -> bool {
+        cx.now_us < self.serving_snapshot_until_us
     }
 
     /// Drops the blocks that the store has saved, unless a peer needs them and there is room to keep them.
     pub(super) fn trim(&mut self, cx: &Context) {
-        let (limits, lending) = (&cx.settings.limits, self.is_lending(cx));
-        let stretch = if lending { 4 } else { 1 };
-        let mut unneeded = if lending { 0 } else { self.everyone_holds.min(self.checkpointed) };
+        let (limits, serving_snapshot) = (&cx.settings.limits, self.is_serving_snapshot(cx));
+        let stretch = if serving_snapshot { 4 } else { 1 };
+        let mut unneeded = if serving_snapshot { 0 } else { self.everyone_holds.min(self.checkpointed) };
         // Room is made a checkpoint at a time.
         for (&index, spanned) in self.checkpoints.iter().zip((1..=self.checkpoints.len() as u64).rev()) {
             if self.log.bytes_after(unneeded) > stretch * limits.retained_bytes

@@ -16,21 +16,21 @@ use crate::context::Context;
 use crate::{Complaint, GroupMessage, Mark, Message, NodeId, Position};
 
 /// How long a replica is shunned the first time, in `quorum_us`.
-const SHUNNED_QUORUMS: u64 = 60;
+const COOLDOWN_QUORUMS: u64 = 60;
 const MAX_DOUBLINGS: u32 = 6;
 
 /// One that has gone this many times as long without giving way starts afresh.
-const SPELLS_TO_FORGIVE: u64 = 20;
+const COOLDOWNS_TO_RESET: u64 = 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Complaints {
     /// The one that the leader is hearing. Any one will do, however many nodes complain.
-    hearing: Option<Hearing>,
+    open: Option<OpenComplaint>,
     doublings: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Hearing {
+struct OpenComplaint {
     complaint: Complaint,
     first_us: u64,
     last_us: u64,
@@ -40,23 +40,23 @@ impl Complaints {
     /// Whether the complaint has been coming for long enough.
     fn is_upheld(&mut self, complaint: Complaint, cx: &Context) -> bool {
         let election_us = cx.timing.election_us;
-        self.hearing.take_if(|old| old.complaint != complaint && cx.now_us - old.last_us > 2 * election_us);
-        let hearing = self.hearing.get_or_insert(Hearing { complaint, first_us: cx.now_us, last_us: 0 });
-        if hearing.complaint != complaint {
+        self.open.take_if(|old| old.complaint != complaint && cx.now_us - old.last_us > 2 * election_us);
+        let open = self.open.get_or_insert(OpenComplaint { complaint, first_us: cx.now_us, last_us: 0 });
+        if open.complaint != complaint {
             return false;
         }
-        hearing.last_us = cx.now_us;
-        cx.now_us - hearing.first_us >= election_us || planted(Bug::FirstComplaintOusts)
+        open.last_us = cx.now_us;
+        cx.now_us - open.first_us >= election_us || planted(Bug::FirstComplaintOusts)
     }
 
-    fn shun(&mut self, cx: &mut Context) {
-        let spell_us = |doublings| (SHUNNED_QUORUMS * cx.timing.quorum_us) << doublings;
-        if cx.now_us > cx.shunned_until_us + SPELLS_TO_FORGIVE * spell_us(self.doublings) {
+    fn start_cooldown(&mut self, cx: &mut Context) {
+        let cooldown_us = |doublings| (COOLDOWN_QUORUMS * cx.timing.quorum_us) << doublings;
+        if cx.now_us > cx.cooldown_until_us + COOLDOWNS_TO_RESET * cooldown_us(self.doublings) {
             self.doublings = 0;
         }
-        let until_us = cx.now_us + spell_us(self.doublings);
-        *self = Self { hearing: None, doublings: MAX_DOUBLINGS.min(self.doublings + 1) };
-        cx.shunned_until_us = if planted(Bug::OustedLeaderIsNotShunned) { 0 } else { until_us };
+        let until_us = cx.now_us + cooldown_us(self.doublings);
+        *self = Self { open: None, doublings: MAX_DOUBLINGS.min(self.doublings + 1) };
+        cx.cooldown_until_us = if planted(Bug::OustedLeaderHasNoCooldown) { 0 } else { until_us };
     }
 }
 
@@ -64,7 +64,7 @@ impl Group {
     /// A node misses the leader that this replica follows. It answers only if it would make a good successor.
     pub fn on_missing(&self, from: NodeId, complaint: Option<Complaint>, cx: &mut Context) {
         let (ballot, tail) = (self.hard.promised, self.log.tail());
-        let is_willing = tail.ballot == ballot && self.is_fit_to_lead(cx) && !cx.is_shunned();
+        let is_willing = tail.ballot == ballot && self.is_fit_to_lead(cx) && !cx.is_in_cooldown();
         let Some(replica) = ballot.owner.filter(|_| is_willing && !planted(Bug::ComplaintsGoUnheard)) else {
             return;
         };
@@ -80,10 +80,10 @@ impl Group {
         let is_answering = self.start().is_some() && !self.is_backlogged(cx);
         if is_answering && complaint.ballot == self.hard.promised && self.complaints.is_upheld(complaint, cx)
         {
-            self.complaints.shun(cx);
-            // The heir needs all that any follower has been sent, or it cannot be elected.
+            self.complaints.start_cooldown(cx);
+            // The transferee needs all that any follower has been sent, or it cannot be elected.
             self.on_fetch(from, [tail; 2], None, cx);
-            cx.send(from, GroupMessage::TakeOver(self.hard.promised));
+            cx.send(from, GroupMessage::TimeoutNow(self.hard.promised));
             cx.mark(Mark::GaveWayToComplaint);
             self.step_down(cx);
         }

@@ -5,7 +5,7 @@
 //! another thread and another connection, and one that is dead, paused or cut off does not. So there are two steps:
 //!
 //! 1. After `suspicion_us` of silence, the follower has its host [check](Effect::CheckAlive) the leader's process.
-//! 2. If that answers, the leader gets twice `election_us` in all. If it does not answer in time, the follower canvasses.
+//! 2. If that answers, the leader gets twice `election_us` in all. If it does not answer in time, the follower holds a pre-vote.
 //!
 //! A host that withholds its processors stops the whole process, which then answers late. So the time for an answer grows
 //! with the lateness of those that came lately, until the whole wait is `election_us`. A noisy machine gets a slower
@@ -28,21 +28,21 @@ const START_UP_PARTS: u64 = 12;
 
 /// How late the answers to checks have been.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Noise {
+pub(super) struct CheckLateness {
     lateness_us: u64,
     since_us: u64,
 }
 
 /// A follower's watch on its leader, since it last heard from that.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Watch {
+pub(super) struct LeaderWatch {
     leader: NodeId,
     heard_us: u64,
     /// When it checked the leader's process, on the host's monotonic clock.
     checked_us: Option<u64>,
 }
 
-impl Noise {
+impl CheckLateness {
     fn lateness_us(&self, cx: &Context) -> u64 {
         self.lateness_us >> ((cx.now_us - self.since_us) / cx.timing.noise_half_life_us).min(63)
     }
@@ -68,7 +68,7 @@ impl Noise {
     }
 }
 
-impl Watch {
+impl LeaderWatch {
     pub fn new(leader: NodeId, cx: &Context) -> Self {
         Self { leader, heard_us: cx.now_us, checked_us: None }
     }

@@ -1,9 +1,9 @@
 //! Choosing a leader.
 //!
-//! A follower that misses its leader first *canvasses*: it asks whether its peers miss the leader too, which
+//! A follower that misses its leader first holds a *pre-vote*: it asks whether its peers miss the leader too, which
 //! changes nothing. Only with a majority's support does it *campaign*, under a new ballot. It wins with the
 //! promises of a majority whose logs are no more recent than its own, so its log has every block that a
-//! majority ever held; and it starts from the largest of their clocks, so it proposes above every stamp that
+//! majority ever held; and it starts from the largest of their clocks, so it proposes above every timestamp that
 //! ever became final.
 //!
 //! No randomness is needed. If two campaign at once their ballots differ, and the lower promises the higher.
@@ -41,7 +41,7 @@ impl Group {
         let Phase::Follower(follower) = &mut self.phase else { return };
         match self.hard.promised.owner {
             Some(leader) if leader == peer.replica => {
-                (follower.canvass_us, follower.loyal_until_us, follower.watch) = (cx.now_us, 0, None)
+                (follower.pre_vote_us, follower.sticky_until_us, follower.watch) = (cx.now_us, 0, None)
             }
             // A busy leader may have left this replica standing by, and would wait for the other until the next batch.
             Some(replica) if follower.has_leader() && !planted(Bug::StandbyAwaitsItsBatch) => {
@@ -69,48 +69,48 @@ impl Group {
         self.check_silent_leader(cx);
         let stands = self.should_stand(cx);
         let Phase::Follower(follower) = &mut self.phase else { return };
-        if cx.now_us < follower.canvass_us {
+        if cx.now_us < follower.pre_vote_us {
             return;
         }
-        follower.canvass_us = cx.now_us + cx.timing.probe_us;
-        follower.supporters = Some(0);
+        follower.pre_vote_us = cx.now_us + cx.timing.probe_us;
+        follower.pre_votes = Some(0);
         follower.leaderless_since_us.get_or_insert(cx.now_us);
-        if stands && (is_majority(0, cx) || planted(Bug::CampaignWithoutCanvass)) {
+        if stands && (is_majority(0, cx) || planted(Bug::CampaignWithoutPreVote)) {
             self.campaign(cx);
         } else if stands {
-            cx.peers().for_each(|peer| cx.send(peer, GroupMessage::Canvass { tail: self.log.tail() }));
+            cx.peers().for_each(|peer| cx.send(peer, GroupMessage::PreVote { tail: self.log.tail() }));
         }
     }
 
-    pub(super) fn on_canvass(&mut self, from: NodeId, tail: Position, cx: &mut Context) {
+    pub(super) fn on_pre_vote(&mut self, from: NodeId, tail: Position, cx: &mut Context) {
         let supports = match &self.phase {
             Phase::Follower(follower) => {
                 let free =
-                    cx.now_us >= follower.loyal_until_us || self.hard.promised.owner == Some(from.replica);
+                    cx.now_us >= follower.sticky_until_us || self.hard.promised.owner == Some(from.replica);
                 free && tail >= self.log.tail()
             }
             Phase::Candidate(_) => tail > self.log.tail(),
             Phase::Leader(_) | Phase::Recovering(_) => false,
         };
         if supports {
-            cx.send(from, GroupMessage::Support { promised: self.hard.promised });
+            cx.send(from, GroupMessage::PreVoteGranted { promised: self.hard.promised });
         }
     }
 
-    pub(super) fn on_support(&mut self, from: NodeId, promised: Ballot, cx: &mut Context) {
+    pub(super) fn on_pre_vote_granted(&mut self, from: NodeId, promised: Ballot, cx: &mut Context) {
         if self.non_voters().contains(from.replica) {
             return;
         }
         let Phase::Follower(follower) = &mut self.phase else { return };
-        let Some(supporters) = &mut follower.supporters else { return };
-        *supporters |= 1 << from.replica;
-        if is_majority(*supporters, cx) && self.should_stand(cx) {
+        let Some(pre_votes) = &mut follower.pre_votes else { return };
+        *pre_votes |= 1 << from.replica;
+        if is_majority(*pre_votes, cx) && self.should_stand(cx) {
             self.hard.promised = self.hard.promised.max(promised);
             self.campaign(cx);
         }
     }
 
-    pub(super) fn on_take_over(&mut self, ballot: Ballot, cx: &mut Context) {
+    pub(super) fn on_timeout_now(&mut self, ballot: Ballot, cx: &mut Context) {
         if ballot == self.hard.promised && self.can_campaign(cx) {
             self.took_over_us = Some(cx.now_us);
             self.campaign(cx);
@@ -125,7 +125,7 @@ impl Group {
         cx.mark(Mark::Campaigned);
         self.hard.promised = self.hard.promised.next_for(cx.me.replica, excluded);
         self.hard.membership.on_promised(self.hard.promised);
-        let promises = Promises::new(self.life);
+        let promises = Promises::new(self.boot_id);
         self.phase =
             Phase::Candidate(Candidate { since_us: cx.now_us, prepare_us: 0, is_answered: false, promises });
         self.tick_candidate(cx);
@@ -165,21 +165,21 @@ impl Group {
         self.observe(ballot, cx);
         self.hard.membership.on_promised(ballot);
         let promise =
-            Promise { ballot, clock: self.hard.clock, tail: self.log.tail(), call, life: self.life };
+            Promise { ballot, clock: self.hard.clock, tail: self.log.tail(), call, boot_id: self.boot_id };
         self.saving.send_after(from, GroupMessage::Promise(promise));
         let Phase::Follower(follower) = &mut self.phase else {
             unreachable!("two candidates share a ballot")
         };
         if tail >= self.log.tail() {
-            follower.stay_loyal(cx);
+            follower.reset_election_timer(cx);
         } else if !follower.has_leader() {
             // This promise is of no use to the candidate, and this replica would make a better one.
-            follower.canvass_us = follower.canvass_us.min(cx.now_us + cx.timing.probe_us);
+            follower.pre_vote_us = follower.pre_vote_us.min(cx.now_us + cx.timing.probe_us);
         }
     }
 
     pub(super) fn on_promise(&mut self, from: NodeId, promise: Promise, cx: &mut Context) {
-        let Promise { ballot, clock, tail, call, life } = promise;
+        let Promise { ballot, clock, tail, call, boot_id } = promise;
         let is_voter = !self.non_voters().contains(from.replica);
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         candidate.is_answered |= ballot == self.hard.promised;
@@ -187,7 +187,7 @@ impl Group {
             && ballot == self.hard.promised
             && (tail <= self.log.tail() || planted(Bug::IgnorePromisedLogs))
         {
-            if candidate.promises.note(from, life, call, cx) {
+            if candidate.promises.note(from, boot_id, call, cx) {
                 candidate.prepare_us = 0;
             }
             if !planted(Bug::IgnorePromisedClocks) {

@@ -2,7 +2,7 @@
 
 use skein_data::planted::{Bug, planted};
 
-use super::detector::Watch;
+use super::detector::LeaderWatch;
 use super::lead::add_listeners;
 use super::{Group, Log, Phase};
 use crate::context::Context;
@@ -19,29 +19,29 @@ pub(super) struct Follower {
     ack_due: Option<Vec<NodeId>>,
     /// No blocks are asked for again before then.
     fetch_us: u64,
-    /// When it next canvasses, unless it hears from a leader or a worthy candidate first.
-    pub canvass_us: u64,
+    /// When it next holds a pre-vote, unless it hears from a leader or a worthy candidate first.
+    pub pre_vote_us: u64,
     /// Until then it stands by that leader or candidate, and supports no other.
-    pub loyal_until_us: u64,
-    /// The peers that support its canvass, one bit each, while it canvasses.
-    pub supporters: Option<u8>,
+    pub sticky_until_us: u64,
+    /// The peers that support its pre-vote, one bit each, while it holds a pre-vote.
+    pub pre_votes: Option<u8>,
     /// Since when it has missed a leader.
     pub leaderless_since_us: Option<u64>,
     /// From the leader's last word until it is known whether its process lives.
-    pub watch: Option<Watch>,
+    pub watch: Option<LeaderWatch>,
 }
 
 impl Follower {
     pub fn new(cx: &Context) -> Self {
-        let canvass_us = cx.now_us + cx.timing.election_us;
+        let pre_vote_us = cx.now_us + cx.timing.election_us;
         Self {
             matched: 0,
             round: 0,
             ack_due: None,
             fetch_us: 0,
-            canvass_us,
-            loyal_until_us: 0,
-            supporters: None,
+            pre_vote_us,
+            sticky_until_us: 0,
+            pre_votes: None,
             leaderless_since_us: None,
             watch: None,
         }
@@ -49,28 +49,29 @@ impl Follower {
 
     /// Forgets the leader, but not how long it has been silent.
     pub fn start_over(&mut self, cx: &Context) {
-        *self = Self { canvass_us: self.canvass_us, loyal_until_us: self.loyal_until_us, ..Self::new(cx) };
+        *self =
+            Self { pre_vote_us: self.pre_vote_us, sticky_until_us: self.sticky_until_us, ..Self::new(cx) };
     }
 
     pub fn has_leader(&self) -> bool {
-        self.round > 0 && self.supporters.is_none()
+        self.round > 0 && self.pre_votes.is_none()
     }
 
     pub fn wake_us(&self, cx: &Context) -> u64 {
-        self.watch.map_or(u64::MAX, |watch| watch.check_due_us(cx)).min(self.canvass_us)
+        self.watch.map_or(u64::MAX, |watch| watch.check_due_us(cx)).min(self.pre_vote_us)
     }
 
     /// Puts off any thought of an election.
-    pub fn stay_loyal(&mut self, cx: &Context) {
+    pub fn reset_election_timer(&mut self, cx: &Context) {
         self.wait_for_leader(cx.timing.election_us, cx);
     }
 
     pub fn wait_for_leader(&mut self, wait_us: u64, cx: &Context) {
         // If this replica keeps stalling the leader probably does too, and an election would only add to the load.
-        self.canvass_us = cx.now_us.max(cx.bulk_until_us) + wait_us + 2 * cx.stalls.debt_us;
-        // A little sooner, so that the first follower to canvass does not find the others still loyal.
-        self.loyal_until_us = self.canvass_us - wait_us / 8;
-        (self.supporters, self.leaderless_since_us) = (None, None);
+        self.pre_vote_us = cx.now_us.max(cx.bulk_until_us) + wait_us + 2 * cx.stalls.debt_us;
+        // A little sooner, so that the first follower to hold a pre-vote does not find the others still loyal.
+        self.sticky_until_us = self.pre_vote_us - wait_us / 8;
+        (self.pre_votes, self.leaderless_since_us) = (None, None);
     }
 
     fn may_ack(&self, ballot: Ballot, log: &Log, cx: &Context) -> bool {
@@ -109,7 +110,7 @@ impl Follower {
 impl Group {
     pub(super) fn on_append(&mut self, from: NodeId, append: Append, cx: &mut Context) {
         if matches!(self.phase, Phase::Recovering(_)) {
-            return self.saving.send_after(from, GroupMessage::Present(append.ballot));
+            return self.saving.send_after(from, GroupMessage::CannotAck(append.ballot));
         }
         if append.ballot < self.hard.promised {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
@@ -128,8 +129,8 @@ impl Group {
         self.hard.clock = self.hard.clock.max(append.clock);
 
         let Phase::Follower(follower) = &mut self.phase else { unreachable!("two leaders share a ballot") };
-        follower.stay_loyal(cx);
-        follower.watch = Some(Watch::new(from, cx));
+        follower.reset_election_timer(cx);
+        follower.watch = Some(LeaderWatch::new(from, cx));
         add_listeners(follower.ack_due.get_or_insert_default(), append.listeners);
         follower.round = follower.round.max(append.round);
         if let Some(matched) = matched.filter(|&matched| matched > follower.matched) {
@@ -139,7 +140,7 @@ impl Group {
         self.everyone_holds = append.everyone_holds;
         self.silences.adopt(from, append.silent_ms, cx);
         if !follower.may_ack(append.ballot, &self.log, cx) {
-            self.saving.send_after(from, GroupMessage::Present(append.ballot));
+            self.saving.send_after(from, GroupMessage::CannotAck(append.ballot));
         }
 
         if follower.matched < append.tail && cx.now_us >= follower.fetch_us && !congested {

@@ -97,7 +97,7 @@ impl Group {
             Fitness::Unfit
         } else if cx.store_lags || self.is_congested(cx) {
             Fitness::Behind
-        } else if !cx.stalls.is_brisk() || cx.full_disks.own || cx.is_shunned() {
+        } else if !cx.stalls.is_rare() || cx.full_disks.own || cx.is_in_cooldown() {
             Fitness::Able
         } else {
             Fitness::Ready

@@ -118,7 +118,7 @@ impl Group {
     }
 
     /// Counts the last leader's silence while this replica waits for its heartbeat, or has a majority's support to succeed
-    /// it. One that canvasses may itself be cut off, and one that has promised another candidate has no reason to hear it.
+    /// it. One that holds a pre-vote may itself be cut off, and one that has promised another candidate has no reason to hear it.
     pub(super) fn count_leaders_silence(&mut self, cx: &Context) {
         let counts = self.follows() || matches!(self.phase, Phase::Candidate(_));
         let Some(leader) = self.silences.last_leader else { return };
@@ -151,7 +151,7 @@ impl Group {
     }
 
     /// A peer that cannot ack has answered an append.
-    pub(super) fn on_present(&mut self, from: NodeId, ballot: Ballot, cx: &mut Context) {
+    pub(super) fn on_cannot_ack(&mut self, from: NodeId, ballot: Ballot, cx: &mut Context) {
         self.silences.end(from);
         if matches!(self.phase, Phase::Leader(_))
             && ballot == self.hard.promised

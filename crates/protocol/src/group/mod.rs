@@ -12,44 +12,44 @@
 //!
 //! Each phase has its file: [`lead`], [`follow`], [`election`], [`recovery`], [`catch_up`] and [`saving`].
 //! The [`detector`] says when a leader has failed, and [`health`] when a replica's own disk has.
-//! [`origin`] starts a shard, [`membership`] does without a dead replica, and [`succession`] shuts out its former processes.
-//! [`homing`] keeps leaders where the config wants them, [`complaints`] where
+//! [`origin`] starts a shard, [`membership`] does without a dead replica, and [`epochs`] shuts out its former processes.
+//! [`preferred_leader`] keeps leaders where the config wants them, [`complaints`] where
 //! other shards can reach them, and [`save_time`] off machines that are slow.
 
 mod catch_up;
 mod complaints;
 mod detector;
 mod election;
+mod epochs;
 mod follow;
 mod health;
-mod homing;
 mod lead;
 mod log;
 mod membership;
 mod origin;
+mod preferred_leader;
 mod promises;
 mod recovery;
 mod save_time;
 mod saving;
-mod succession;
 
 use std::collections::VecDeque;
 
 use self::complaints::Complaints;
-use self::detector::Noise;
+use self::detector::CheckLateness;
 use self::election::Candidate;
 use self::follow::Follower;
 use self::health::StoreProgress;
-use self::homing::Homing;
 use self::lead::Leader;
 pub(crate) use self::log::Log;
 pub use self::membership::Membership;
 use self::membership::Silences;
+use self::preferred_leader::PreferredLeader;
 use self::recovery::Recovery;
 use self::save_time::SaveTime;
 use self::saving::Saving;
 use crate::context::Context;
-use crate::{Ballot, Event, GroupMessage, HardState, Index, Life, NodeId, Position, Replicas, Stored};
+use crate::{Ballot, BootId, Event, GroupMessage, HardState, Index, NodeId, Position, Replicas, Stored};
 
 /// One replica's share in its shard's agreement.
 #[derive(Clone, Debug)]
@@ -75,8 +75,8 @@ pub(crate) struct Group {
     /// The peer to ask for the next snapshot. Each failure passes the turn on, until the log fits a peer's again.
     snapshot_source: Option<NodeId>,
     /// Until then a peer is thought to be copying a snapshot, and will need the log that follows it.
-    lending_until_us: u64,
-    life: Life,
+    serving_snapshot_until_us: u64,
+    boot_id: BootId,
     /// The round of the fence with which this replica recovered.
     incarnation: Option<u32>,
     /// When a leader last asked it to take over.
@@ -84,10 +84,10 @@ pub(crate) struct Group {
     silences: Silences,
     /// From an unsafe recovery until the shard has a leader: the replicas to go on without.
     unsafe_recovery: Option<Replicas>,
-    homing: Homing,
+    preferred_leader: PreferredLeader,
     complaints: Complaints,
     save_time: SaveTime,
-    noise: Noise,
+    noise: CheckLateness,
 }
 
 /// Where a replica stands in the agreement, with what it needs to keep only there.
@@ -119,16 +119,16 @@ impl Group {
             checkpoint_needed: 0,
             awaiting_snapshot: false,
             snapshot_source: None,
-            lending_until_us: 0,
-            life: nonce,
+            serving_snapshot_until_us: 0,
+            boot_id: nonce,
             incarnation: None,
             took_over_us: None,
             silences: Silences::default(),
             unsafe_recovery: None,
-            homing: Homing::default(),
+            preferred_leader: PreferredLeader::default(),
             complaints: Complaints::default(),
             save_time: SaveTime::default(),
-            noise: Noise::default(),
+            noise: CheckLateness::default(),
         };
         group.take_epoch_above(stored.hard.epochs.of(cx.me), cx);
         group.adopt_checkpoint(checkpoint);
@@ -181,7 +181,7 @@ impl Group {
     }
 
     /// Whether it leads, or may be about to.
-    pub fn aspires(&self) -> bool {
+    pub fn leads_or_campaigns(&self) -> bool {
         matches!(self.phase, Phase::Leader(_) | Phase::Candidate(_))
     }
 
@@ -189,7 +189,7 @@ impl Group {
         self.silences.on_message(from);
         match message {
             GroupMessage::Recover { nonce, fence } => self.on_recover(from, nonce, fence, cx),
-            GroupMessage::Standing { nonce, standing } => self.on_standing(from, nonce, *standing, cx),
+            GroupMessage::RecoverReply { nonce, state } => self.on_recover_reply(from, nonce, *state, cx),
             GroupMessage::Fetch { after, nonce } => self.on_fetch(from, after, nonce, cx),
             GroupMessage::Blocks { nonce, after, blocks, tail, commit } => {
                 self.on_blocks((from, nonce), after, blocks, tail, commit, cx);
@@ -199,15 +199,15 @@ impl Group {
             GroupMessage::Append(append) => self.on_append(from, append, cx),
             GroupMessage::Superseded => {}
             _ if matches!(self.phase, Phase::Recovering(_)) => {}
-            GroupMessage::Present(ballot) => self.on_present(from, ballot, cx),
-            GroupMessage::Canvass { tail } => self.on_canvass(from, tail, cx),
-            GroupMessage::Support { promised } => self.on_support(from, promised, cx),
+            GroupMessage::CannotAck(ballot) => self.on_cannot_ack(from, ballot, cx),
+            GroupMessage::PreVote { tail } => self.on_pre_vote(from, tail, cx),
+            GroupMessage::PreVoteGranted { promised } => self.on_pre_vote_granted(from, promised, cx),
             GroupMessage::Prepare { ballot, tail, call } => self.on_prepare(from, ballot, tail, call, cx),
             GroupMessage::Promise(promise) => self.on_promise(from, promise, cx),
-            GroupMessage::Poll { ballot, number } => self.on_poll(from, ballot, number, cx),
-            GroupMessage::Loyal { ballot, number } => self.on_loyal(from, ballot, number, cx),
+            GroupMessage::ReadIndex { ballot, number } => self.on_read_index(from, ballot, number, cx),
+            GroupMessage::ReadIndexAck { ballot, number } => self.on_read_index_ack(from, ballot, number, cx),
             GroupMessage::Stale(ballot) => self.observe(ballot, cx),
-            GroupMessage::TakeOver(ballot) => self.on_take_over(ballot, cx),
+            GroupMessage::TimeoutNow(ballot) => self.on_timeout_now(ballot, cx),
         }
     }
 
@@ -247,7 +247,7 @@ impl Group {
             return;
         }
         // A fence is no rival: it only says that a peer restarted. Whoever meant to lead still does.
-        let resumes = self.aspires() && ballot.owner.is_none() && !self.log_hangs(cx);
+        let resumes = self.leads_or_campaigns() && ballot.owner.is_none() && !self.log_hangs(cx);
         match &mut self.phase {
             Phase::Recovering(_) => {}
             Phase::Follower(follower) if ballot.owner.is_none() => follower.start_over(cx),

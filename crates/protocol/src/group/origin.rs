@@ -11,7 +11,7 @@
 //! Other shards see both histories, so two rules keep them from mixing in one transaction:
 //!
 //! - Only one history ever proposes it. Every copy of a part names the origin that its delegate knew when it first sent it,
-//!   and a leader of another origin refuses it. Otherwise a transaction could get two final stamps, and a shard could be
+//!   and a leader of another origin refuses it. Otherwise a transaction could get two final timestamps, and a shard could be
 //!   told to deliver it on a vote that its own data never gave.
 //! - An unsafe recovery keeps the log, so a transaction that is open then is open in both histories, and either may vote. A leader
 //!   that learns of such a decision delivers it if its data gives the same verdict, and otherwise skips its part.
@@ -28,11 +28,11 @@ impl Group {
     /// One that was about to copy another history is empty too, and one in the midst of copying has no answer. Neither
     /// may pass on that history's origin.
     pub fn initialize(&mut self, origin: Origin, cx: &mut Context) -> Option<Origin> {
-        if !self.hard.whole && self.log.tail().index == 0 && !self.awaiting_snapshot {
-            (self.hard.whole, self.hard.membership) = (true, Default::default());
+        if !self.hard.complete && self.log.tail().index == 0 && !self.awaiting_snapshot {
+            (self.hard.complete, self.hard.membership) = (true, Default::default());
             self.join(origin, cx);
         }
-        self.hard.origin.filter(|_| self.hard.whole)
+        self.hard.origin.filter(|_| self.hard.complete)
     }
 
     /// Joins a new history that goes on from the best log of all replicas but those `left_out`.
@@ -62,7 +62,7 @@ impl Group {
     ) -> Option<GroupMessage> {
         match message {
             _ if origin == self.hard.origin || planted(Bug::OriginsMix) => Some(message),
-            GroupMessage::Standing { .. } => Some(message),
+            GroupMessage::RecoverReply { .. } => Some(message),
             // An empty disk may be about to join the sender's history, so it promises the fence like any other.
             GroupMessage::Recover { .. } if self.hard.origin.is_none() => Some(message),
             GroupMessage::Recover { nonce, .. } => Some(GroupMessage::Recover { nonce, fence: None }),

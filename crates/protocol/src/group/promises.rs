@@ -9,7 +9,7 @@
 use skein_data::planted::{Bug, planted};
 
 use crate::context::Context;
-use crate::{Life, MAX_REPLICAS, NodeId};
+use crate::{BootId, MAX_REPLICAS, NodeId};
 
 #[derive(Clone, Debug)]
 pub(super) struct Promises {
@@ -21,14 +21,14 @@ pub(super) struct Promises {
 
 #[derive(Clone, Copy, Debug)]
 struct Promiser {
-    life: Life,
+    boot_id: BootId,
     /// It held the ballot when each call after `heard` was made, up to `answered`.
     heard: u64,
     answered: u64,
 }
 
 impl Promises {
-    pub fn new(own: Life) -> Self {
+    pub fn new(own: BootId) -> Self {
         Self { origin: own, calls: 0, promisers: [None; MAX_REPLICAS] }
     }
 
@@ -39,12 +39,12 @@ impl Promises {
     }
 
     /// Takes note of a promise, and returns whether it is the one that makes it worth calling again.
-    pub fn note(&mut self, from: NodeId, life: Life, call: u64, cx: &Context) -> bool {
+    pub fn note(&mut self, from: NodeId, boot_id: BootId, call: u64, cx: &Context) -> bool {
         let (answered, was_enough) = (call.wrapping_sub(self.origin), self.is_majority(|_| true, cx));
         match &mut self.promisers[usize::from(from.replica)] {
             _ if answered > self.calls => {}
-            Some(known) if known.life == life => known.answered = known.answered.max(answered),
-            place => *place = Some(Promiser { life, heard: self.calls, answered }),
+            Some(known) if known.boot_id == boot_id => known.answered = known.answered.max(answered),
+            place => *place = Some(Promiser { boot_id, heard: self.calls, answered }),
         }
         !was_enough && self.is_majority(|_| true, cx)
     }

@@ -18,7 +18,7 @@
 //! - A majority of the shard who are not recovering themselves, which only five replicas can offer.
 //!
 //! A peer that restarts may in turn do without this replica's answer, and so forget what it has just been told.
-//! So every round must be answered in the same [lives](crate::Life), and the fence is asked for twice: as in an
+//! So every round must be answered in the same [lives](crate::BootId), and the fence is asked for twice: as in an
 //! election's [second call](super::promises), that shows that those who answer have held it all at once.
 //!
 //! A peer whose log is slow, hangs or has no room also answers from memory, which has all that its disk has. Should it crash,
@@ -30,8 +30,8 @@ use skein_data::planted::{Bug, planted};
 use super::{Follower, Group, Phase};
 use crate::context::Context;
 use crate::{
-    Ballot, Block, Event, GroupMessage, HardState, Index, Life, MAX_REPLICAS, Mark, Membership, NodeId,
-    Origin, Position, Replicas, Standing, Waiting,
+    Ballot, Block, BootId, Event, GroupMessage, HardState, Index, MAX_REPLICAS, Mark, Membership, NodeId,
+    Origin, PeerState, Position, Replicas, Waiting,
 };
 
 /// However wrong a wall clock is, it leaves rounds for years of elections.
@@ -43,9 +43,9 @@ pub(super) struct Recovery {
     pub(super) nonce: u64,
     /// `None` in the first round.
     fence: Option<Ballot>,
-    answers: [Option<Standing>; MAX_REPLICAS],
+    answers: [Option<PeerState>; MAX_REPLICAS],
     /// Those that answered the first round. Nobody else's later answers count.
-    witnesses: Option<[Option<Life>; MAX_REPLICAS]>,
+    respondents: Option<[Option<BootId>; MAX_REPLICAS]>,
     /// An earlier round has had the fence promised.
     confirming: bool,
     /// When the next question or fetch is due.
@@ -58,9 +58,9 @@ pub(super) struct Recovery {
     matched: Index,
     /// The peer whose snapshot was installed. Only it is sure to have kept the log from there on, so it is followed to
     /// its present tail, and not just to the one that it had before the copy.
-    lender: Option<u8>,
+    snapshot_peer: Option<u8>,
     /// Why the last answers would not do. An operator is told this while the peers are asked again.
-    impasse: Option<Waiting>,
+    blocker: Option<Waiting>,
 }
 
 impl Recovery {
@@ -69,26 +69,26 @@ impl Recovery {
             nonce,
             fence: None,
             answers: [None; MAX_REPLICAS],
-            witnesses: None,
+            respondents: None,
             confirming: false,
             ask_us: 0,
             began_us: 0,
             progress_us: 0,
             matched: 0,
-            lender: None,
-            impasse: None,
+            snapshot_peer: None,
+            blocker: None,
         }
     }
 
     pub fn next_round(&mut self, fence: Option<Ballot>, cx: &Context) {
         let fresh = Self::new(self.nonce.wrapping_add(1));
-        let answerers = self.answers.map(|answer| answer.map(|standing| standing.life));
-        let witnesses = self.witnesses.unwrap_or(answerers);
+        let answerers = self.answers.map(|answer| answer.map(|state| state.boot_id));
+        let respondents = self.respondents.unwrap_or(answerers);
         *self = Self {
             fence,
             began_us: cx.now_us,
             progress_us: cx.now_us,
-            witnesses: fence.map(|_| witnesses),
+            respondents: fence.map(|_| respondents),
             confirming: self.confirming && fence.is_some(),
             ..fresh
         };
@@ -96,7 +96,7 @@ impl Recovery {
 
     /// A snapshot is progress, however long it took. `tail` is that of the log that it replaces.
     pub fn on_snapshot(&mut self, own: &HardState, tail: Position, cx: &Context) {
-        (self.lender, self.progress_us) = (self.source(own, tail), cx.now_us);
+        (self.snapshot_peer, self.progress_us) = (self.source(own, tail), cx.now_us);
     }
 
     /// Whether it has raised a fence, and not started over since.
@@ -110,52 +110,52 @@ impl Recovery {
 
     /// One that was recovering when it answered may have finished since, and then stands in for a silent one.
     fn peers_to_ask(&self, cx: &Context) -> Vec<NodeId> {
-        let will_do = |standing: Standing| standing.recovered || !cx.settings.can_overlook_a_peer();
+        let will_do = |state: PeerState| state.recovered || !cx.settings.can_overlook_a_peer();
         cx.peers().filter(|peer| !self.answers[usize::from(peer.replica)].is_some_and(will_do)).collect()
     }
 
     /// Whether those who would answer have had their chance.
     fn has_waited(&self, cx: &Context) -> bool {
-        match self.witnesses {
-            Some(witnesses) => {
-                witnesses.iter().zip(self.answers).all(|(was, is)| was.is_none() || is.is_some())
+        match self.respondents {
+            Some(respondents) => {
+                respondents.iter().zip(self.answers).all(|(was, is)| was.is_none() || is.is_some())
             }
             None => cx.now_us - self.began_us > cx.timing.quorum_us,
         }
     }
 
-    fn states(&self) -> impl Iterator<Item = Standing> {
+    fn states(&self) -> impl Iterator<Item = PeerState> {
         self.answers.iter().flatten().copied()
     }
 
     /// The history that this replica belongs to, or with an empty disk would join: that of the most whole disks.
     fn origin(&self, own: &HardState) -> Option<Origin> {
         let backing = |&origin: &Origin| {
-            self.states().filter(|peer| peer.hard.whole && peer.hard.origin == Some(origin)).count()
+            self.states().filter(|peer| peer.hard.complete && peer.hard.origin == Some(origin)).count()
         };
         own.origin.or_else(|| self.states().filter_map(|peer| peer.hard.origin).max_by_key(backing))
     }
 
     /// The answers of the peers whose disks belong to that history.
-    fn kin(&self, own: &HardState) -> impl Iterator<Item = (u8, Standing)> {
+    fn same_origin(&self, own: &HardState) -> impl Iterator<Item = (u8, PeerState)> {
         let origin = self.origin(own);
         let answers = (0..).zip(self.answers).filter_map(|(replica, answer)| Some((replica, answer?)));
         answers.filter(move |(_, peer)| peer.hard.origin == origin || planted(Bug::OriginsMix))
     }
 
     fn membership(&self, own: &HardState) -> Membership {
-        self.kin(own).map(|(_, peer)| peer.hard.membership).fold(own.membership, Membership::merged)
+        self.same_origin(own).map(|(_, peer)| peer.hard.membership).fold(own.membership, Membership::merged)
     }
 
     /// The peers that have answered, and are not recovering themselves.
     fn running(&self, own: &HardState) -> Replicas {
-        let runs = |peer: &Standing| peer.recovered || planted(Bug::RestartTrustsRecoveringPeers);
-        self.kin(own).filter(|(_, peer)| runs(peer)).map(|(replica, _)| replica).collect()
+        let runs = |peer: &PeerState| peer.recovered || planted(Bug::RestartTrustsRecoveringPeers);
+        self.same_origin(own).filter(|(_, peer)| runs(peer)).map(|(replica, _)| replica).collect()
     }
 
     /// The replica whose log must be copied, if any is more recent than `tail`.
     fn source(&self, own: &HardState, tail: Position) -> Option<u8> {
-        let best = self.kin(own).max_by_key(|(_, peer)| peer.tail);
+        let best = self.same_origin(own).max_by_key(|(_, peer)| peer.tail);
         best.filter(|(_, peer)| peer.tail > tail).map(|(replica, _)| replica)
     }
 
@@ -181,7 +181,7 @@ impl Group {
             _ if !self.has_heard_enough(recovery, cx) => {
                 let is_recent = cx.now_us - recovery.began_us <= 2 * cx.timing.quorum_us;
                 recovery
-                    .impasse
+                    .blocker
                     .clone()
                     .filter(|_| is_recent)
                     .unwrap_or(Waiting::Peers(recovery.silent_peers(cx)))
@@ -226,18 +226,19 @@ impl Group {
     /// Whether the disks that answered must, between them, have every block that a quorum ever held.
     fn is_trustworthy(&self, recovery: &Recovery, cx: &Context) -> bool {
         let own = &self.hard;
-        let whole = recovery.kin(own).filter(|(_, peer)| peer.hard.whole).count() + usize::from(own.whole);
+        let complete = recovery.same_origin(own).filter(|(_, peer)| peer.hard.complete).count()
+            + usize::from(own.complete);
         let (excluded, running) = (recovery.membership(own).excluded(), recovery.running(own));
         let members_in_doubt = (0..cx.settings.replicas)
             .filter(|&replica| !excluded.contains(replica) && !running.contains(replica));
         let all_have_joined = |left_out: Replicas| {
-            let kin: Replicas = recovery.kin(own).map(|(replica, _)| replica).collect();
-            cx.peers().all(|peer| left_out.contains(peer.replica) || kin.contains(peer.replica))
+            let same_origin: Replicas = recovery.same_origin(own).map(|(replica, _)| replica).collect();
+            cx.peers().all(|peer| left_out.contains(peer.replica) || same_origin.contains(peer.replica))
         };
-        whole >= cx.settings.majority()
+        complete >= cx.settings.majority()
             || members_in_doubt.count() < cx.settings.majority()
-            || (whole > 0 && self.unsafe_recovery.is_some_and(all_have_joined))
-            || (whole > 0 && planted(Bug::RestartTrustsEmptyDisks))
+            || (complete > 0 && self.unsafe_recovery.is_some_and(all_have_joined))
+            || (complete > 0 && planted(Bug::RestartTrustsEmptyDisks))
             || (recovery.origin(own).is_none() && planted(Bug::EmptyDisksStartShard))
     }
 
@@ -245,17 +246,17 @@ impl Group {
         let Phase::Recovering(recovery) = &self.phase else { return };
         if planted(Bug::RestartTrustsDisk) && self.hard.origin.is_some() {
             let round = self.hard.promised.round + (recovery.nonce % 1_000) as u32;
-            self.become_whole();
+            self.become_complete();
             return self.finish_recovery(round, cx);
         }
         let (has_heard_enough, trustworthy) =
             (self.has_heard_enough(recovery, cx), self.is_trustworthy(recovery, cx));
-        let impasse = (has_heard_enough && !trustworthy).then(|| self.waiting(cx)).flatten();
+        let blocker = (has_heard_enough && !trustworthy).then(|| self.waiting(cx)).flatten();
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let timing = cx.timing.clone();
 
         if !has_heard_enough {
-            if recovery.witnesses.is_some() && cx.now_us - recovery.progress_us > timing.quorum_us {
+            if recovery.respondents.is_some() && cx.now_us - recovery.progress_us > timing.quorum_us {
                 // A witness has gone, and the peer that was overlooked may be back.
                 recovery.next_round(None, cx);
             }
@@ -267,10 +268,10 @@ impl Group {
             // A peer may have been initialized since it answered, or have got its disk back.
             if cx.now_us - recovery.progress_us > timing.retry_us {
                 recovery.next_round(None, cx);
-                recovery.impasse = impasse;
+                recovery.blocker = blocker;
                 self.tick_recovery(cx);
             }
-        } else if recovery.witnesses.is_some() && !recovery.confirming && !planted(Bug::FenceUnconfirmed) {
+        } else if recovery.respondents.is_some() && !recovery.confirming && !planted(Bug::FenceUnconfirmed) {
             recovery.confirming = true;
             recovery.next_round(recovery.fence, cx);
             self.tick_recovery(cx);
@@ -305,9 +306,9 @@ impl Group {
             // only this disk keeps the next incarnation above this one.
             _ if self.saving.saved().promised < fence => {}
             None if !self.awaiting_snapshot => {
-                self.become_whole();
+                self.become_complete();
                 // It takes no part before a crash would leave it whole, or an election would prove nothing.
-                if self.saving.saved().whole {
+                if self.saving.saved().complete {
                     self.finish_recovery(fence.round, cx);
                 }
             }
@@ -324,18 +325,18 @@ impl Group {
     }
 
     /// Takes the largest ballot and clock among the answers, and what they know of the members, now that it has the log.
-    fn become_whole(&mut self) {
+    fn become_complete(&mut self) {
         let Phase::Recovering(recovery) = &self.phase else { return };
         let own = self.hard;
         self.hard.membership = recovery.membership(&own);
-        for (_, Standing { hard, .. }) in recovery.kin(&own) {
+        for (_, PeerState { hard, .. }) in recovery.same_origin(&own) {
             self.hard.promised = self.hard.promised.max(hard.promised);
             if !planted(Bug::RestartIgnoresClocks) {
                 self.hard.clock = self.hard.clock.max(hard.clock);
             }
         }
         self.hard.promised = self.hard.promised.max(self.log.tail().ballot);
-        self.hard.whole = true;
+        self.hard.complete = true;
     }
 
     fn finish_recovery(&mut self, incarnation: u32, cx: &mut Context) {
@@ -348,7 +349,7 @@ impl Group {
         let mut follower = Follower::new(cx);
         // With a head start the first replica leads a new shard, so the config decides where leaders begin.
         if cx.me.replica == 0 {
-            follower.canvass_us = cx.now_us;
+            follower.pre_vote_us = cx.now_us;
         }
         self.phase = Phase::Follower(follower);
         cx.report(Event::Recovered);
@@ -357,36 +358,41 @@ impl Group {
     pub(super) fn on_recover(&mut self, from: NodeId, nonce: u64, fence: Option<Ballot>, cx: &mut Context) {
         self.observe(fence.filter(|_| !planted(Bug::RestartWithoutFence)).unwrap_or_default(), cx);
         let recovered = !matches!(self.phase, Phase::Recovering(_));
-        let standing =
-            Standing { hard: self.hard, tail: self.log.tail(), life: self.life, recovered, saved: true };
-        let answer = |standing| GroupMessage::Standing { nonce, standing: Box::new(standing) };
-        self.saving.send_after(from, answer(standing));
+        let state = PeerState {
+            hard: self.hard,
+            tail: self.log.tail(),
+            boot_id: self.boot_id,
+            recovered,
+            saved: true,
+        };
+        let answer = |state| GroupMessage::RecoverReply { nonce, state: Box::new(state) };
+        self.saving.send_after(from, answer(state));
         // That answer waits for this save and the next, and the asker starts over after `quorum_us`.
         if self.saving.wait_us(cx) > cx.timing.quorum_us / 4 {
             let on_disk = self.saving.saved();
-            let whole = self.hard.whole && on_disk.whole && on_disk.origin == self.hard.origin;
+            let complete = self.hard.complete && on_disk.complete && on_disk.origin == self.hard.origin;
             cx.send(
                 from,
-                answer(Standing { hard: HardState { whole, ..self.hard }, saved: false, ..standing }),
+                answer(PeerState { hard: HardState { complete, ..self.hard }, saved: false, ..state }),
             );
         }
     }
 
-    pub(super) fn on_standing(&mut self, from: NodeId, nonce: u64, standing: Standing, cx: &Context) {
+    pub(super) fn on_recover_reply(&mut self, from: NodeId, nonce: u64, state: PeerState, cx: &Context) {
         let Phase::Recovering(recovery) = &mut self.phase else { return };
         let at = usize::from(from.replica);
         // This replica saves the fence too, before it finishes.
-        let savers = 1 + recovery.kin(&self.hard).filter(|(_, peer)| peer.saved).count();
+        let savers = 1 + recovery.same_origin(&self.hard).filter(|(_, peer)| peer.saved).count();
         if recovery.nonce != nonce
-            || (!standing.saved && savers < cx.settings.majority())
-            || recovery.answers[at].is_some_and(|first| first.recovered >= standing.recovered)
+            || (!state.saved && savers < cx.settings.majority())
+            || recovery.answers[at].is_some_and(|first| first.recovered >= state.recovered)
         {
             return;
         }
-        match recovery.witnesses.map(|witnesses| witnesses[at]) {
+        match recovery.respondents.map(|respondents| respondents[at]) {
             Some(None) => return,
-            Some(Some(life)) if life != standing.life => return recovery.next_round(None, cx),
-            _ => recovery.answers[at] = Some(standing),
+            Some(Some(boot_id)) if boot_id != state.boot_id => return recovery.next_round(None, cx),
+            _ => recovery.answers[at] = Some(state),
         }
         if matches!(&self.phase, Phase::Recovering(recovery) if self.has_heard_enough(recovery, cx))
             && let Phase::Recovering(recovery) = &mut self.phase
@@ -412,8 +418,8 @@ impl Group {
         let Some(matched) = self.splice(after, blocks, cx) else { return };
         self.commit = self.commit.max(commit.min(matched));
         if let Phase::Recovering(recovery) = &mut self.phase
-            && recovery.lender == Some(from.replica)
-            && let Some(Standing { tail: goal, .. }) = &mut recovery.answers[usize::from(from.replica)]
+            && recovery.snapshot_peer == Some(from.replica)
+            && let Some(PeerState { tail: goal, .. }) = &mut recovery.answers[usize::from(from.replica)]
         {
             *goal = tail.max(*goal);
         }

@@ -7,7 +7,7 @@
 //!
 //! A leader has more to do than a follower, so it may be the leading that makes a replica slow. One that has given up the
 //! lead therefore adds to its reports, for a while, what leading cost it: by how much its best as leader was slower than
-//! it had been as follower. If that is much, its heir gives way to it only by doing far worse at the same work, and the
+//! it had been as follower. If that is much, its transferee gives way to it only by doing far worse at the same work, and the
 //! lead does not go round and round. If it is little, the machine was to blame, and the replica may lead again as soon as
 //! that has passed.
 
@@ -67,10 +67,10 @@ impl SaveTime {
     pub fn is_matched_by(&self, other_us: u64, cx: &Context) -> bool {
         let own_us = self.average_us();
         cx.timing.starved_us.is_none_or(|starved_us| other_us <= own_us + own_us / 2 + starved_us / 4)
-            || planted(Bug::HomesToStarved)
+            || planted(Bug::ReturnsLeadToStarved)
     }
 
     pub fn give_up_lead(&mut self, cx: &Context) {
-        self.remembered_until_us = cx.now_us + cx.timing.homing_us;
+        self.remembered_until_us = cx.now_us + cx.timing.preferred_leader_us;
     }
 }

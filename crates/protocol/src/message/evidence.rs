@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{ShardId, Stamp, Verdict};
+use skein_data::{ShardId, Timestamp, Verdict};
 use smallvec::SmallVec;
 
 use crate::{Ballot, Index, TxnId};
@@ -12,7 +12,7 @@ use crate::{Ballot, Index, TxnId};
 /// The shards that a transaction touches, in ascending order.
 pub type Destinations = SmallVec<[ShardId; 4]>;
 
-/// The facts from which a final stamp and an outcome follow.
+/// The facts from which a final timestamp and an outcome follow.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Evidence {
     /// A leader's proposal.
@@ -20,7 +20,7 @@ pub enum Evidence {
     /// A leader's vote.
     Vote(Vote),
     /// A leader's summary of the acks that it has.
-    Held(Held),
+    QuorumAck(QuorumAck),
     /// The end of the matter, from anybody who knows it.
     Outcome(TxnId, Outcome),
 }
@@ -30,7 +30,7 @@ impl Evidence {
     pub(crate) fn ballot(&self) -> Option<Ballot> {
         match self {
             Self::Proposal(Proposal { ballot, .. }) | Self::Vote(Vote { ballot, .. }) => Some(*ballot),
-            Self::Held(Held { ballot, .. }) => Some(*ballot),
+            Self::QuorumAck(QuorumAck { ballot, .. }) => Some(*ballot),
             Self::Outcome(..) => None,
         }
     }
@@ -48,10 +48,10 @@ pub struct Proposal {
     /// A prefix of that leader's log that contains the bid.
     pub index: Index,
     /// The bid, which names the shard.
-    pub stamp: Stamp,
+    pub timestamp: Timestamp,
 }
 
-/// One shard's verdict on a transaction, supposing that `stamp` turns out final.
+/// One shard's verdict on a transaction, supposing that `timestamp` turns out final.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Vote {
     /// The transaction.
@@ -59,7 +59,7 @@ pub struct Vote {
     /// The voter's ballot.
     pub ballot: Ballot,
     /// The largest of the proposals that the voter held.
-    pub stamp: Stamp,
+    pub timestamp: Timestamp,
     /// The verdict.
     pub verdict: Verdict,
     /// The voter's shard has been through an unsafe recovery since it proposed the transaction.
@@ -68,7 +68,7 @@ pub struct Vote {
 
 /// What a majority of a shard has acked under one ballot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Held {
+pub struct QuorumAck {
     /// The ballot.
     pub ballot: Ballot,
     /// A majority holds the log up to here.
@@ -89,8 +89,8 @@ pub enum Outcome {
 /// A transaction's place in the order, and what its shards made of it there.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Decision {
-    /// The final stamp.
-    pub stamp: Stamp,
+    /// The final timestamp.
+    pub timestamp: Timestamp,
     /// One verdict for each destination, in their order.
     pub verdicts: SmallVec<[Verdict; 2]>,
     /// One of the votes [says so](Vote::spans_origins). This is no part of the outcome: another node may have reached the
@@ -100,7 +100,7 @@ pub struct Decision {
 
 impl PartialEq for Decision {
     fn eq(&self, other: &Self) -> bool {
-        (self.stamp, &self.verdicts) == (other.stamp, &other.verdicts)
+        (self.timestamp, &self.verdicts) == (other.timestamp, &other.verdicts)
     }
 }
 
@@ -108,7 +108,7 @@ impl Eq for Decision {}
 
 impl Hash for Decision {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.stamp, &self.verdicts).hash(state);
+        (self.timestamp, &self.verdicts).hash(state);
     }
 }
 

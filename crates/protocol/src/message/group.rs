@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Block, HardState, Index, Life, MAX_REPLICAS, NodeId, Position};
+use crate::{Ballot, Block, BootId, HardState, Index, MAX_REPLICAS, NodeId, Position};
 
 /// A node gets answers from a follower, and none from its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub enum GroupMessage {
     Append(Append),
     /// The answer to an `Append` of this ballot from a replica that works but cannot ack: it is recovering, is catching
     /// up with the leader's start, or is excluded.
-    Present(Ballot),
+    CannotAck(Ballot),
     /// Asks for the blocks after the first of these positions that the receiver's log holds.
     Fetch {
         /// The end of the sender's log, and a position that it expects the receiver to share.
@@ -51,12 +51,12 @@ pub enum GroupMessage {
     /// The sender is about to ask for a snapshot, which must reach this index.
     NeedCheckpoint(Index),
     /// "Would you elect me?" It changes nothing, so a replica that was cut off unseats nobody.
-    Canvass {
+    PreVote {
         /// The end of the sender's log.
         tail: Position,
     },
     /// "I would."
-    Support {
+    PreVoteGranted {
         /// What the sender has promised.
         promised: Ballot,
     },
@@ -72,14 +72,14 @@ pub enum GroupMessage {
     /// The answer to `Prepare`.
     Promise(Promise),
     /// The leader of this ballot asks whether it still leads, for the sake of reads.
-    Poll {
+    ReadIndex {
         /// Its ballot.
         ballot: Ballot,
         /// Counts its polls.
         number: u64,
     },
-    /// The answer to `Poll`: the sender has promised no higher ballot.
-    Loyal {
+    /// The answer to `ReadIndex`: the sender has promised no higher ballot.
+    ReadIndexAck {
         /// That of the poll.
         ballot: Ballot,
         /// That of the poll.
@@ -90,7 +90,7 @@ pub enum GroupMessage {
     /// The answer to any message from a process whose epoch is not its replica's highest. The header has that one.
     Superseded,
     /// The leader of this ballot asks the receiver to succeed it.
-    TakeOver(Ballot),
+    TimeoutNow(Ballot),
     /// A recovering replica asks how the receiver stands, once it has promised at least `fence`.
     Recover {
         /// Ties the answer to this question.
@@ -99,11 +99,11 @@ pub enum GroupMessage {
         fence: Option<Ballot>,
     },
     /// The answer to `Recover`.
-    Standing {
+    RecoverReply {
         /// That of the question.
         nonce: u64,
         /// How the sender stands.
-        standing: Box<Standing>,
+        state: Box<PeerState>,
     },
 }
 
@@ -119,18 +119,18 @@ pub struct Promise {
     /// That of the `Prepare`.
     pub call: u64,
     /// The sender's process.
-    pub life: Life,
+    pub boot_id: BootId,
 }
 
 /// What a replica tells a peer that is recovering.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Standing {
+pub struct PeerState {
     /// Its hard state.
     pub hard: HardState,
     /// The end of its log.
     pub tail: Position,
     /// Its process.
-    pub life: Life,
+    pub boot_id: BootId,
     /// It is not recovering itself, so it has forgotten nothing that counts, whatever disk it started from.
     pub recovered: bool,
     /// All this is on its disk. One whose log is slow or hangs answers from memory first.

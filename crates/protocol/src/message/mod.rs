@@ -9,10 +9,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
-pub use self::evidence::{Decision, Destinations, Evidence, Held, Outcome, Proposal, Vote};
-pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, Promise, Standing};
+pub use self::evidence::{Decision, Destinations, Evidence, Outcome, Proposal, QuorumAck, Vote};
+pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, PeerState, Promise};
 pub use self::request::{Contention, Horizon, Request};
-use crate::{Ballot, Epochs, LeaderMap, Origin, OriginTag, Position, Reading, TxnId};
+use crate::{Ballot, Epochs, LeaderMap, Origin, OriginTag, Position, TimeReading, TxnId};
 
 /// A message, sorted by who acts on it. Any message may be lost, delayed, reordered or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,7 +65,7 @@ pub struct GroupHeader {
     /// That of the sender's disk.
     pub origin: Option<Origin>,
     /// The shard's time, as the sender knows it.
-    pub time: Option<Reading>,
+    pub time: Option<TimeReading>,
 }
 
 impl Message {
@@ -86,12 +86,14 @@ impl Message {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Group(_, GroupMessage::Append(_)) => "append",
-            Self::Group(_, GroupMessage::Poll { .. } | GroupMessage::Loyal { .. }) => "poll",
+            Self::Group(_, GroupMessage::ReadIndex { .. } | GroupMessage::ReadIndexAck { .. }) => {
+                "read_index"
+            }
             Self::Group(..) => "group",
             Self::Ack(_) => "ack",
             Self::Evidence(Evidence::Proposal(_)) => "proposal",
             Self::Evidence(Evidence::Vote(_)) => "vote",
-            Self::Evidence(Evidence::Held(_)) => "held",
+            Self::Evidence(Evidence::QuorumAck(_)) => "held",
             Self::Evidence(Evidence::Outcome(..)) => "outcome",
             Self::Request(Request::Part { .. }) => "part",
             Self::Request(Request::Read(..)) | Self::ReadReply(..) => "read",

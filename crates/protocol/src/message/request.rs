@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Destinations, OriginTag, Share, TxnId};
+use crate::{Destinations, OriginTag, PreparedPart, TxnId};
 
 /// What a shard's leader is asked to do.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,12 +16,12 @@ pub enum Request {
         /// All its shards.
         destinations: Destinations,
         /// The receiver's share.
-        part: Arc<Share>,
+        part: Arc<PreparedPart>,
         /// The history of the receiver's shard that may propose it; see `group/origin.rs`. `None` allows any.
         origin: Option<OriginTag>,
     },
     /// From the delegate: evaluate a part that writes nothing.
-    Read(TxnId, Arc<Share>),
+    Read(TxnId, Arc<PreparedPart>),
     /// From another destination: say how far this transaction has got, or refuse it.
     QueryStatus(TxnId),
     /// An answer to `QueryStatus`: the sender has no record of the transaction, and will never propose it.

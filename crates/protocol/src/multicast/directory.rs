@@ -23,7 +23,7 @@ const VERIFIED_QUORUMS: u64 = 2;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Directory {
-    shards: Vec<Listing>,
+    shards: Vec<LeaderEntry>,
     /// The shards that are awaited or doubted, so that a sweep need not look at the others.
     watched: BTreeSet<ShardId>,
     /// The shards to which messages should be sent again, for they may have gone to the wrong replica.
@@ -32,7 +32,7 @@ pub(crate) struct Directory {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Listing {
+struct LeaderEntry {
     /// The highest ballot known to have had a leader.
     ballot: Ballot,
     state: State,
@@ -51,19 +51,19 @@ enum State {
     /// Something was sent, and the leader has said nothing since.
     Awaited { since_us: u64 },
     /// `lost` says that messages are known not to have reached a leader.
-    Doubted { since_us: u64, probe_us: u64, lost: bool },
+    Suspected { since_us: u64, probe_us: u64, lost: bool },
 }
 
-impl Listing {
-    fn doubted_since_us(&self) -> Option<u64> {
-        if let State::Doubted { since_us, .. } = self.state { Some(since_us) } else { None }
+impl LeaderEntry {
+    fn suspected_since_us(&self) -> Option<u64> {
+        if let State::Suspected { since_us, .. } = self.state { Some(since_us) } else { None }
     }
 }
 
 impl Directory {
     pub fn new(shards: u16) -> Self {
         let (watched, found, missing) = Default::default();
-        Self { shards: vec![Listing::default(); shards.into()], watched, found, missing }
+        Self { shards: vec![LeaderEntry::default(); shards.into()], watched, found, missing }
     }
 
     /// The best guess at a shard's leader.
@@ -94,16 +94,16 @@ impl Directory {
 
     /// Notes that word from a shard's leader is expected.
     pub fn expect(&mut self, shard: ShardId, cx: &Context) {
-        let listing = &mut self.shards[usize::from(shard)];
-        if matches!(listing.state, State::Trusted) {
-            listing.state = State::Awaited { since_us: cx.now_us };
+        let entry = &mut self.shards[usize::from(shard)];
+        if matches!(entry.state, State::Trusted) {
+            entry.state = State::Awaited { since_us: cx.now_us };
             self.watched.insert(shard);
         }
     }
 
     /// Whether the shard's leader has been heard lately. If not, the shard is asked who leads it.
     pub fn verify(&mut self, shard: ShardId, cx: &mut Context) -> bool {
-        let Listing { state, verified_us, .. } = self.shards[usize::from(shard)];
+        let LeaderEntry { state, verified_us, .. } = self.shards[usize::from(shard)];
         let valid_us = VERIFIED_QUORUMS * cx.timing.quorum_us;
         let is_verified = verified_us.is_some_and(|at_us| cx.monotonic_us - at_us < valid_us)
             || planted(Bug::WritesToUnverifiedLeader);
@@ -137,8 +137,8 @@ impl Directory {
     }
 
     /// For how long the shard has been without a leader that answers, if it is.
-    pub fn doubted_us(&self, shard: ShardId, cx: &Context) -> Option<u64> {
-        self.shards[usize::from(shard)].doubted_since_us().map(|since_us| cx.now_us - since_us)
+    pub fn suspected_us(&self, shard: ShardId, cx: &Context) -> Option<u64> {
+        self.shards[usize::from(shard)].suspected_since_us().map(|since_us| cx.now_us - since_us)
     }
 
     /// For how long the shard's leader has left this node without an expected word. If it is known to be gone, for ever.
@@ -146,14 +146,14 @@ impl Directory {
         match self.shards[usize::from(shard)].state {
             State::Trusted => 0,
             State::Awaited { since_us } => cx.now_us - since_us,
-            State::Doubted { lost: true, .. } => u64::MAX,
-            State::Doubted { since_us, .. } => cx.now_us - since_us + cx.timing.retry_us,
+            State::Suspected { lost: true, .. } => u64::MAX,
+            State::Suspected { since_us, .. } => cx.now_us - since_us + cx.timing.retry_us,
         }
     }
 
     /// Whether the shard's leader is known to be gone, and no new one has been found.
     fn is_lost(&self, shard: ShardId) -> bool {
-        matches!(self.shards[usize::from(shard)].state, State::Doubted { lost: true, .. })
+        matches!(self.shards[usize::from(shard)].state, State::Suspected { lost: true, .. })
     }
 
     /// Takes note of a sign of life from the leader of `ballot`. That does not show that messages reach it: were
@@ -168,9 +168,9 @@ impl Directory {
     /// Takes note that the leader of `ballot` has answered this node.
     pub fn confirm(&mut self, shard: ShardId, ballot: Ballot) {
         self.learn(shard, ballot);
-        let listing = &mut self.shards[usize::from(shard)];
-        if ballot == listing.ballot
-            && let State::Doubted { lost: true, .. } = std::mem::take(&mut listing.state)
+        let entry = &mut self.shards[usize::from(shard)];
+        if ballot == entry.ballot
+            && let State::Suspected { lost: true, .. } = std::mem::take(&mut entry.state)
         {
             self.found.push(shard);
         }
@@ -179,9 +179,9 @@ impl Directory {
     /// Takes note of a sign of life that names no ballot.
     pub fn hear(&mut self, from: NodeId) {
         let is_leader = from == self.leader(from.shard);
-        let listing = &mut self.shards[usize::from(from.shard)];
-        if is_leader && matches!(listing.state, State::Awaited { .. }) {
-            listing.state = State::Trusted;
+        let entry = &mut self.shards[usize::from(from.shard)];
+        if is_leader && matches!(entry.state, State::Awaited { .. }) {
+            entry.state = State::Trusted;
         }
     }
 
@@ -189,7 +189,7 @@ impl Directory {
     pub fn hear_follower(&mut self, from: NodeId, ballot: Ballot, cx: &Context) {
         let is_same_leader = ballot.owner == Some(self.leader(from.shard).replica);
         // A new ballot of the replica that is in doubt is no reason to trust it. It may have dropped what it was sent.
-        if let Listing { ballot: known, state: State::Doubted { lost, .. }, .. } =
+        if let LeaderEntry { ballot: known, state: State::Suspected { lost, .. }, .. } =
             &mut self.shards[usize::from(from.shard)]
             && is_same_leader
             && ballot > *known
@@ -197,17 +197,17 @@ impl Directory {
             (*known, *lost) = (ballot, true);
         }
         self.learn(from.shard, ballot);
-        let listing = self.shards[usize::from(from.shard)];
-        if let Some(since_us) = listing.doubted_since_us().filter(|_| ballot == listing.ballot) {
+        let entry = self.shards[usize::from(from.shard)];
+        if let Some(since_us) = entry.suspected_since_us().filter(|_| ballot == entry.ballot) {
             self.missing.hear(from, since_us, cx);
         }
     }
 
     /// Takes note that `ballot` has, or had, a leader.
     pub fn learn(&mut self, shard: ShardId, ballot: Ballot) {
-        let listing = &mut self.shards[usize::from(shard)];
-        if ballot > listing.ballot {
-            *listing = Listing { ballot, state: State::Trusted, ..*listing };
+        let entry = &mut self.shards[usize::from(shard)];
+        if ballot > entry.ballot {
+            *entry = LeaderEntry { ballot, state: State::Trusted, ..*entry };
             self.found.push(shard);
         }
     }
@@ -215,17 +215,17 @@ impl Directory {
     /// Takes note that messages to `node` have not reached a leader.
     pub fn lose(&mut self, node: NodeId, cx: &mut Context) {
         if node == self.leader(node.shard) {
-            self.doubt(node.shard, true, cx);
+            self.suspect(node.shard, true, cx);
         }
     }
 
-    fn doubt(&mut self, shard: ShardId, is_lost: bool, cx: &mut Context) {
+    fn suspect(&mut self, shard: ShardId, is_lost: bool, cx: &mut Context) {
         match &mut self.shards[usize::from(shard)].state {
-            State::Doubted { lost, .. } => *lost |= is_lost,
+            State::Suspected { lost, .. } => *lost |= is_lost,
             state => {
-                *state = State::Doubted { since_us: cx.now_us, probe_us: cx.now_us, lost: is_lost };
+                *state = State::Suspected { since_us: cx.now_us, probe_us: cx.now_us, lost: is_lost };
                 self.watched.insert(shard);
-                cx.mark(Mark::Doubted);
+                cx.mark(Mark::Suspected);
             }
         }
     }
@@ -240,21 +240,21 @@ impl Directory {
     }
 
     pub fn sweep(&mut self, cx: &mut Context) {
-        self.missing.retain(|shard| self.shards[usize::from(shard)].doubted_since_us());
+        self.missing.retain(|shard| self.shards[usize::from(shard)].suspected_since_us());
         // When many shards fall silent at once the cause is most likely overload, which probes would only add to.
-        let doubted =
-            self.watched.iter().filter(|&&shard| self.doubted_us(shard, cx).is_some()).count() as u64;
-        let least_interval_us = cx.timing.probe_us * doubted.div_ceil(SHARDS_PER_PROBE).max(1);
+        let suspected =
+            self.watched.iter().filter(|&&shard| self.suspected_us(shard, cx).is_some()).count() as u64;
+        let least_interval_us = cx.timing.probe_us * suspected.div_ceil(SHARDS_PER_PROBE).max(1);
         for shard in std::mem::take(&mut self.watched) {
             if let State::Awaited { since_us } = self.shards[usize::from(shard)].state
                 && cx.now_us - since_us > cx.timing.retry_us
             {
-                self.doubt(shard, false, cx);
+                self.suspect(shard, false, cx);
             }
-            let Listing { ballot, state, .. } = &mut self.shards[usize::from(shard)];
+            let LeaderEntry { ballot, state, .. } = &mut self.shards[usize::from(shard)];
             match state {
                 State::Trusted => continue,
-                State::Doubted { since_us, probe_us, .. } if cx.now_us >= *probe_us => {
+                State::Suspected { since_us, probe_us, .. } if cx.now_us >= *probe_us => {
                     // Often while a failover is to be expected, then ever more rarely.
                     let interval_us =
                         ((cx.now_us - *since_us) / 16).min(cx.timing.election_us).max(least_interval_us);
@@ -263,7 +263,7 @@ impl Directory {
                         cx.send(node, self.missing.probe(node, *ballot, *since_us, cx));
                     }
                 }
-                State::Awaited { .. } | State::Doubted { .. } => {}
+                State::Awaited { .. } | State::Suspected { .. } => {}
             }
             self.watched.insert(shard);
         }

@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Map, ShardId, Stamp};
+use skein_data::{Map, ShardId, Timestamp};
 use smallvec::SmallVec;
 
 use super::quorum::Quorum;
 use crate::context::Context;
-use crate::{Ack, Decision, Event, Evidence, Held, NodeId, Outcome, Proposal, TxnId, Vote};
+use crate::{Ack, Decision, Event, Evidence, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote};
 
 /// Evidence that nothing has added to for this long is dropped. Whoever still cares sends a status query, and gets it again.
 const KEEP_EVIDENCE_US: u64 = 4_000_000;
@@ -17,33 +17,33 @@ const KEEP_EVIDENCE_US: u64 = 4_000_000;
 /// A conclusion about one transaction.
 #[derive(Clone, Debug)]
 pub(crate) enum Learned {
-    /// Every destination has proposed, and this is the largest stamp. A new leader may yet change it.
-    Tentative(Stamp),
-    /// The stamp can no longer change.
-    Final(Stamp),
+    /// Every destination has proposed, and this is the largest timestamp. A new leader may yet change it.
+    Tentative(Timestamp),
+    /// The timestamp can no longer change.
+    Final(Timestamp),
     Outcome(Outcome),
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Learner {
-    cases: Map<TxnId, Case>,
-    shards: Vec<Shard>,
+    transactions: Map<TxnId, TxnEvidence>,
+    shards: Vec<ShardAcks>,
     learned: VecDeque<(TxnId, Learned)>,
 }
 
 #[derive(Clone, Debug, Default)]
-struct Shard {
+struct ShardAcks {
     quorum: Quorum,
     /// The transactions that wait for this shard's majority, and what it must hold. So an ack costs nothing
     /// for transactions that are stuck on another shard.
-    waiting: Vec<(TxnId, Held)>,
+    waiting: Vec<(TxnId, QuorumAck)>,
 }
 
 /// What has been heard about one transaction.
 #[derive(Clone, Debug, Default)]
-struct Case {
+struct TxnEvidence {
     /// One for each destination heard from, in shard order.
-    sides: SmallVec<[Side; 2]>,
+    sides: SmallVec<[ShardEvidence; 2]>,
     /// The number of destinations, once any proposal has said it.
     destinations: usize,
     is_final: bool,
@@ -52,40 +52,40 @@ struct Case {
 }
 
 #[derive(Clone, Debug)]
-struct Side {
+struct ShardEvidence {
     shard: ShardId,
-    /// The stamp proposed under the highest ballot, and what the majority must hold for it, but for the clock.
-    proposal: Option<(Stamp, Held)>,
+    /// The timestamp proposed under the highest ballot, and what the majority must hold for it, but for the clock.
+    proposal: Option<(Timestamp, QuorumAck)>,
     vote: Option<Vote>,
 }
 
-impl Case {
-    fn side(&mut self, shard: ShardId) -> &mut Side {
+impl TxnEvidence {
+    fn side(&mut self, shard: ShardId) -> &mut ShardEvidence {
         let at = self.sides.binary_search_by_key(&shard, |side| side.shard).unwrap_or_else(|at| {
-            self.sides.insert(at, Side { shard, proposal: None, vote: None });
+            self.sides.insert(at, ShardEvidence { shard, proposal: None, vote: None });
             at
         });
         &mut self.sides[at]
     }
 
     /// The largest proposal, if every destination has made one.
-    fn stamp(&self) -> Option<Stamp> {
-        let stamps = || self.sides.iter().filter_map(|side| Some(side.proposal?.0));
-        stamps().max().filter(|_| stamps().count() == self.destinations)
+    fn timestamp(&self) -> Option<Timestamp> {
+        let timestamps = || self.sides.iter().filter_map(|side| Some(side.proposal?.0));
+        timestamps().max().filter(|_| timestamps().count() == self.destinations)
     }
 
-    fn all_votes_count(&self, stamp: Stamp) -> bool {
+    fn all_votes_count(&self, timestamp: Timestamp) -> bool {
         self.sides.iter().all(|side| match (&side.vote, side.proposal) {
             (Some(vote), Some((_, needed))) => {
                 (vote.ballot == needed.ballot || planted(Bug::VoteCountsForAnyBallot))
-                    && (vote.stamp == stamp || planted(Bug::VoteCountsForAnyStamp))
+                    && (vote.timestamp == timestamp || planted(Bug::VoteCountsForAnyTimestamp))
             }
             _ => false,
         })
     }
 }
 
-impl Held {
+impl QuorumAck {
     /// Whether a majority that holds this holds `needed` too.
     pub(crate) fn covers(self, needed: Self) -> bool {
         self.ballot == needed.ballot
@@ -97,8 +97,8 @@ impl Held {
 impl Learner {
     pub fn new(shards: u16) -> Self {
         Self {
-            cases: Map::default(),
-            shards: vec![Shard::default(); shards.into()],
+            transactions: Map::default(),
+            shards: vec![ShardAcks::default(); shards.into()],
             learned: VecDeque::new(),
         }
     }
@@ -107,7 +107,7 @@ impl Learner {
         self.learned.pop_front()
     }
 
-    pub fn held(&self, shard: ShardId) -> Held {
+    pub fn held(&self, shard: ShardId) -> QuorumAck {
         self.shards[usize::from(shard)].quorum.held()
     }
 
@@ -116,7 +116,7 @@ impl Learner {
             Evidence::Proposal(proposal) => self.hear_proposal(&proposal, cx),
             Evidence::Vote(vote) => self.hear_vote(from, vote, cx),
             Evidence::Outcome(id, outcome) => self.close(id, outcome, cx),
-            Evidence::Held(held) => {
+            Evidence::QuorumAck(held) => {
                 if self.shards[usize::from(from)].quorum.add_held(held) {
                     self.wake(from, cx);
                 }
@@ -131,29 +131,29 @@ impl Learner {
     }
 
     fn hear_proposal(&mut self, proposal: &Proposal, cx: &mut Context) {
-        let &Proposal { id, ballot, index, stamp, .. } = proposal;
-        let case = self.cases.entry(id).or_default();
-        (case.destinations, case.touched_us) = (proposal.destinations.len(), cx.now_us);
-        let side = case.side(stamp.shard);
+        let &Proposal { id, ballot, index, timestamp, .. } = proposal;
+        let txn = self.transactions.entry(id).or_default();
+        (txn.destinations, txn.touched_us) = (proposal.destinations.len(), cx.now_us);
+        let side = txn.side(timestamp.shard);
         if side.proposal.is_some_and(|(_, needed)| needed.ballot >= ballot) {
             return;
         }
-        side.proposal = Some((stamp, Held { ballot, index, clock: 0 }));
-        (case.is_final, case.is_waiting) = (false, false);
-        if let Some(stamp) = case.stamp() {
-            self.learned.push_back((id, Learned::Tentative(stamp)));
+        side.proposal = Some((timestamp, QuorumAck { ballot, index, clock: 0 }));
+        (txn.is_final, txn.is_waiting) = (false, false);
+        if let Some(timestamp) = txn.timestamp() {
+            self.learned.push_back((id, Learned::Tentative(timestamp)));
             self.conclude(id, cx);
         }
     }
 
     fn hear_vote(&mut self, from: ShardId, vote: Vote, cx: &mut Context) {
         let id = vote.id;
-        let case = self.cases.entry(id).or_default();
-        case.touched_us = cx.now_us;
-        let stamp = case.stamp();
-        let side = case.side(from);
+        let txn = self.transactions.entry(id).or_default();
+        txn.touched_us = cx.now_us;
+        let timestamp = txn.timestamp();
+        let side = txn.side(from);
         // Of two votes under one ballot, keep the one that can count.
-        let rank = |vote: &Vote| (vote.ballot, Some(vote.stamp) == stamp);
+        let rank = |vote: &Vote| (vote.ballot, Some(vote.timestamp) == timestamp);
         if side.vote.as_ref().is_none_or(|old| rank(&vote) >= rank(old)) {
             side.vote = Some(vote);
             self.conclude(id, cx);
@@ -162,55 +162,55 @@ impl Learner {
 
     /// Looks again at the transactions that waited for what `shard`'s majority now holds.
     fn wake(&mut self, shard: ShardId, cx: &mut Context) {
-        let Shard { quorum, waiting } = &mut self.shards[usize::from(shard)];
+        let ShardAcks { quorum, waiting } = &mut self.shards[usize::from(shard)];
         cx.count_steps(waiting.len());
         cx.count_steps(waiting.len());
         let held = quorum.held();
-        let over = |(_, needed): &mut (TxnId, Held)| held.covers(*needed) || needed.ballot < held.ballot;
+        let over = |(_, needed): &mut (TxnId, QuorumAck)| held.covers(*needed) || needed.ballot < held.ballot;
         for (id, _) in waiting.extract_if(.., over).collect::<Vec<_>>() {
-            if let Some(case) = self.cases.get_mut(&id) {
-                case.is_waiting = false;
+            if let Some(txn) = self.transactions.get_mut(&id) {
+                txn.is_waiting = false;
                 self.conclude(id, cx);
             }
         }
     }
 
     fn conclude(&mut self, id: TxnId, cx: &mut Context) {
-        let Some(case) = self.cases.get_mut(&id).filter(|case| !case.is_waiting) else { return };
-        let Some(stamp) = case.stamp() else { return };
-        if !case.is_final {
-            for side in &case.sides {
+        let Some(txn) = self.transactions.get_mut(&id).filter(|txn| !txn.is_waiting) else { return };
+        let Some(timestamp) = txn.timestamp() else { return };
+        if !txn.is_final {
+            for side in &txn.sides {
                 let Some((_, needed)) = side.proposal else { return };
-                let needed = Held { clock: stamp.counter, ..needed };
+                let needed = QuorumAck { clock: timestamp.counter, ..needed };
                 let shard = &mut self.shards[usize::from(side.shard)];
                 if !shard.quorum.held().covers(needed) {
-                    case.is_waiting = true;
+                    txn.is_waiting = true;
                     return shard.waiting.push((id, needed));
                 }
             }
-            case.is_final = true;
-            cx.trace(|| Event::Final(id, stamp));
-            self.learned.push_back((id, Learned::Final(stamp)));
+            txn.is_final = true;
+            cx.trace(|| Event::Final(id, timestamp));
+            self.learned.push_back((id, Learned::Final(timestamp)));
         }
-        if case.all_votes_count(stamp) {
-            let spans_origins = case.sides.iter().flat_map(|side| &side.vote).any(|vote| vote.spans_origins);
+        if txn.all_votes_count(timestamp) {
+            let spans_origins = txn.sides.iter().flat_map(|side| &side.vote).any(|vote| vote.spans_origins);
             let verdicts =
-                case.sides.drain(..).filter_map(|side| side.vote).map(|vote| vote.verdict).collect();
-            self.close(id, Outcome::Decided(Arc::new(Decision { stamp, verdicts, spans_origins })), cx);
+                txn.sides.drain(..).filter_map(|side| side.vote).map(|vote| vote.verdict).collect();
+            self.close(id, Outcome::Decided(Arc::new(Decision { timestamp, verdicts, spans_origins })), cx);
         }
     }
 
     fn close(&mut self, id: TxnId, outcome: Outcome, cx: &mut Context) {
-        self.cases.remove(&id);
+        self.transactions.remove(&id);
         cx.trace(|| Event::Learned(id, outcome.clone()));
         self.learned.push_back((id, Learned::Outcome(outcome)));
     }
 
     /// Drops what came late, or concerns a transaction that ended without this node hearing of it.
     pub fn tidy(&mut self, cx: &Context) {
-        self.cases.retain(|_, case| cx.now_us - case.touched_us < KEEP_EVIDENCE_US);
+        self.transactions.retain(|_, txn| cx.now_us - txn.touched_us < KEEP_EVIDENCE_US);
         for shard in &mut self.shards {
-            shard.waiting.retain(|(id, _)| self.cases.contains_key(id));
+            shard.waiting.retain(|(id, _)| self.transactions.contains_key(id));
         }
     }
 }

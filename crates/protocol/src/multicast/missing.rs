@@ -50,9 +50,10 @@ impl MissingLeaders {
     }
 
     /// Drops those whose doubt has ended, or whose followers have fallen silent too.
-    pub fn retain(&mut self, doubted_since_us: impl Fn(ShardId) -> Option<u64>) {
+    pub fn retain(&mut self, suspected_since_us: impl Fn(ShardId) -> Option<u64>) {
         self.0.retain(|&shard, missing| {
-            doubted_since_us(shard) == Some(missing.since_us) && missing.followers.iter().any(Option::is_some)
+            suspected_since_us(shard) == Some(missing.since_us)
+                && missing.followers.iter().any(Option::is_some)
         });
     }
 

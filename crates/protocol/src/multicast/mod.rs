@@ -1,7 +1,7 @@
 //! Skeen's half of the protocol: what follows from the proposals, acks and votes that a node has heard, and
 //! where to send its own.
 //!
-//! Each destination proposes a stamp, and the largest, S, is the transaction's place in the order. The danger
+//! Each destination proposes a timestamp, and the largest, S, is the transaction's place in the order. The danger
 //! is a leader that dies: its successor might propose again, differently, or slip another transaction in below
 //! S. So S is **final** only when, for every destination, a majority has acked, under the proposal's ballot,
 //! both the proposal's block and a clock of at least S. Every later leader then inherits the proposal and
@@ -9,7 +9,7 @@
 //!
 //! A leader votes as soon as it has all proposals, before S is final. The vote **counts** once its S turns out
 //! final with the voter's own ballot among the evidence. So votes and acks travel side by side, and the
-//! outcome is known at the same moment as the final stamp.
+//! outcome is known at the same moment as the final timestamp.
 
 mod directory;
 mod learner;

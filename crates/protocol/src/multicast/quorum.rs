@@ -1,19 +1,19 @@
 //! Turning one shard's acks into what a majority of it holds.
 
 use crate::context::Context;
-use crate::{Ack, Ballot, Held, MAX_REPLICAS};
+use crate::{Ack, Ballot, MAX_REPLICAS, QuorumAck};
 
 /// The acks of the highest ballot heard of. Older ones would still be true, but that ballot's leader repeats
 /// whatever is unfinished, so they are not needed.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Quorum {
-    held: Held,
+    held: QuorumAck,
     indexes: [u64; MAX_REPLICAS],
     clocks: [u64; MAX_REPLICAS],
 }
 
 impl Quorum {
-    pub fn held(&self) -> Held {
+    pub fn held(&self) -> QuorumAck {
         self.held
     }
 
@@ -27,11 +27,11 @@ impl Quorum {
         self.clocks[at] = self.clocks[at].max(ack.clock);
         // The two majorities may differ. Each alone meets the majority that elects any later leader.
         let (index, clock) = (cx.majority_of(self.indexes), cx.majority_of(self.clocks));
-        self.add_held(Held { ballot: ack.ballot, index, clock })
+        self.add_held(QuorumAck { ballot: ack.ballot, index, clock })
     }
 
     /// Returns whether a majority is now known to hold more.
-    pub fn add_held(&mut self, held: Held) -> bool {
+    pub fn add_held(&mut self, held: QuorumAck) -> bool {
         let grew = self.enter(held.ballot) && (held.index > self.held.index || held.clock > self.held.clock);
         if grew {
             self.held.index = self.held.index.max(held.index);
@@ -42,7 +42,7 @@ impl Quorum {
 
     fn enter(&mut self, ballot: Ballot) -> bool {
         if ballot > self.held.ballot {
-            *self = Self { held: Held { ballot, ..Held::default() }, ..Self::default() };
+            *self = Self { held: QuorumAck { ballot, ..QuorumAck::default() }, ..Self::default() };
         }
         ballot == self.held.ballot
     }

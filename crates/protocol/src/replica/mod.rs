@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use skein_data::{Due, Output, ShardId, Verdict, View, WalkResult};
 
+use crate::active_expiry::ActiveExpiry;
 use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::delivery::{ApplyQueue, LoggedEntries, Scheduler};
@@ -14,7 +15,6 @@ use crate::gossip::Gossip;
 use crate::group::Group;
 use crate::lanes::Lanes;
 use crate::multicast::{Directory, Learner};
-use crate::reaper::Reaper;
 use crate::time::Stopwatch;
 use crate::{
     Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Prepared, Receipt, Request, Role, Settings,
@@ -37,13 +37,13 @@ pub struct Replica {
     directory: Directory,
     gossip: Gossip,
     delegate: Delegate,
-    reaper: Reaper,
+    active_expiry: ActiveExpiry,
     /// Only while it leads, and serves.
     scheduler: Option<Scheduler>,
     /// Requests for the leader that this replica is, or may be about to become.
-    lobby: Lanes<(NodeId, Request)>,
+    leader_queue: Lanes<(NodeId, Request)>,
     /// Those who asked who leads while nobody did. They are told the moment that this replica does.
-    seekers: Vec<NodeId>,
+    leader_queries: Vec<NodeId>,
     /// Its store has caught up since the start.
     replayed: bool,
     sweep_us: u64,
@@ -85,10 +85,10 @@ impl Replica {
             directory: Directory::new(shards),
             gossip: Gossip::new(shards),
             delegate: Delegate::default(),
-            reaper: Reaper::default(),
+            active_expiry: ActiveExpiry::default(),
             scheduler: None,
-            lobby: Lanes::new(),
-            seekers: Vec::new(),
+            leader_queue: Lanes::new(),
+            leader_queries: Vec::new(),
             replayed: false,
             sweep_us: 0,
             tidy_us: 0,
@@ -158,7 +158,7 @@ impl Replica {
 
     /// An [`Effect::FindDue`] has found these. `has_deadlines` is false only if the expiry index is empty.
     pub fn handle_due(&mut self, due: Vec<Due>, has_deadlines: bool) {
-        self.reaper.on_found(due, has_deadlines);
+        self.active_expiry.on_found(due, has_deadlines);
     }
 
     /// An [`Effect::Walk`] has found this.
@@ -188,8 +188,8 @@ impl Replica {
     }
 
     /// Passes the lead to a follower. False if it does not lead, or no follower can take over.
-    pub fn hand_over(&mut self) -> bool {
-        self.group.hand_over(&mut self.cx)
+    pub fn transfer_leadership(&mut self) -> bool {
+        self.group.transfer_leadership(&mut self.cx)
     }
 
     /// The node is about to stop. It passes on the lead as soon as it can and never takes it again, but otherwise
@@ -321,7 +321,7 @@ impl Replica {
             ballot: self.group.promised(),
             origin: self.group.saved().origin,
             former_origin: self.group.saved().former_origin,
-            whole: self.group.saved().whole,
+            complete: self.group.saved().complete,
             excluded: self.group.saved().membership.excluded(),
             log_ballot: self.group.log().tail().ballot,
             log_index: self.group.log().tail().index,
@@ -346,17 +346,17 @@ impl Replica {
         let led: BTreeSet<_> = pending.iter().map(|pending| pending.id).collect();
         pending.extend(self.delegate.pending(before_us, cx).filter(|pending| !led.contains(&pending.id)));
         pending.sort_unstable_by_key(|pending| pending.since_us);
-        let stuck = |Pending { id, since_us, shards, part, hindrance }| Stuck {
+        let stuck = |Pending { id, since_us, shards, part, wait_reason }| Stuck {
             id,
             age_us: cx.now_us - since_us,
             silent: shards
                 .iter()
                 .copied()
-                .filter(|&shard| directory.doubted_us(shard, cx).is_some())
+                .filter(|&shard| directory.suspected_us(shard, cx).is_some())
                 .collect(),
             key: part.steps.first().map(|step| step.key.clone()),
             shards,
-            hindrance,
+            wait_reason,
         };
         Inspection {
             has_leader: group.known_leader().is_some(),

@@ -88,9 +88,9 @@ impl Replica {
                 // A leader that serves empties the lobby before it next sleeps, and delegates' windows bound the writes in it.
                 // They do not bound reads, for a delegate gives those up and sends others.
                 let is_bounded = self.scheduler.is_some() && !matches!(request, Request::Read(..));
-                if is_bounded || self.lobby.len() < 2 * cx.settings.limits.open {
+                if is_bounded || self.leader_queue.len() < 2 * cx.settings.limits.open {
                     let is_sparse = request.is_sparse();
-                    self.lobby.push((from, request), is_sparse);
+                    self.leader_queue.push((from, request), is_sparse);
                 }
             }
             Message::ReadReply(id, verdict) => {
@@ -131,10 +131,12 @@ impl Replica {
 
     fn on_who_leads(&mut self, from: NodeId) {
         match &self.scheduler {
-            Some(scheduler) if !self.group.is_swamped(&self.cx) => {
+            Some(scheduler) if !self.group.is_log_full(&self.cx) => {
                 self.cx.send(from, Message::Leading(scheduler.ballot(), self.cx.origin()))
             }
-            None if !self.group.follows() && !self.seekers.contains(&from) => self.seekers.push(from),
+            None if !self.group.follows() && !self.leader_queries.contains(&from) => {
+                self.leader_queries.push(from)
+            }
             _ => {}
         }
     }
@@ -163,7 +165,16 @@ impl Replica {
             self.group.relay(self.learner.held(self.cx.me.shard), &mut self.cx);
 
             let Self {
-                cx, group, logged, apply_queue, learner, directory, delegate, scheduler, lobby, ..
+                cx,
+                group,
+                logged,
+                apply_queue,
+                learner,
+                directory,
+                delegate,
+                scheduler,
+                leader_queue,
+                ..
             } = self;
             let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
             while let Some(shard) = env.directory.poll_found() {
@@ -174,7 +185,7 @@ impl Replica {
             if let Some(scheduler) = scheduler {
                 scheduler.catch_up(apply_queue.applied(), &mut env);
                 while scheduler.takes_requests(env.cx)
-                    && let Some((from, request)) = lobby.pop()
+                    && let Some((from, request)) = leader_queue.pop()
                 {
                     scheduler.receive(from, request, store, &mut env);
                 }
@@ -190,7 +201,7 @@ impl Replica {
                     break;
                 }
             }
-            self.reaper.advance(scheduler.as_mut(), delegate, cx);
+            self.active_expiry.advance(scheduler.as_mut(), delegate, cx);
             delegate.advance(directory, cx);
             if self.cx.loopback.is_empty() {
                 return;
@@ -209,25 +220,26 @@ impl Replica {
             *logged = Default::default();
             cx.shard_clock.step_down(cx.monotonic_us);
             // After a fence it leads again at once, and need not wait to be sent anew what it had not yet logged.
-            let parts = old.parts_after(group.log().tail().index).filter(|_| group.aspires());
-            parts.for_each(|part| self.lobby.push(part, false));
+            let parts = old.parts_after(group.log().tail().index).filter(|_| group.leads_or_campaigns());
+            parts.for_each(|part| self.leader_queue.push(part, false));
         }
         if let Some(start) = start.filter(|&start| self.scheduler.is_none() && apply_queue.applied() >= start)
         {
             directory.confirm(cx.me.shard, group.promised());
-            self.seekers
+            self.leader_queries
                 .drain(..)
-                .for_each(|seeker| cx.send(seeker, Message::Leading(group.promised(), cx.origin())));
+                .for_each(|asker| cx.send(asker, Message::Leading(group.promised(), cx.origin())));
             let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
             self.scheduler = Some(Scheduler::new(start, &mut env));
         }
         directory.set_own_leader(group.known_leader(), cx);
         self.gossip.set_own_leader(group.known_leader(), cx);
         if group.follows() {
-            self.seekers.clear();
+            self.leader_queries.clear();
         }
-        if !group.aspires() {
-            let mut askers: Vec<_> = std::iter::from_fn(|| self.lobby.pop()).map(|(from, _)| from).collect();
+        if !group.leads_or_campaigns() {
+            let mut askers: Vec<_> =
+                std::iter::from_fn(|| self.leader_queue.pop()).map(|(from, _)| from).collect();
             askers.dedup();
             askers.into_iter().for_each(|asker| cx.send(asker, Message::NotLeader(group.known_leader())));
         }

@@ -38,7 +38,7 @@ pub struct NodeStatus {
     /// Whether it has an origin, or had one before it lost its log.
     pub was_initialized: bool,
     /// Whether its disk has caught up with its peers since it was last empty.
-    pub whole: bool,
+    pub complete: bool,
     /// The replicas that have long been silent, and that it could restart without.
     pub excluded: Vec<String>,
     /// The ballot of the last entry in its log.
@@ -153,7 +153,7 @@ pub(crate) fn of(node: &Node) -> NodeStatus {
         origin: replica.origin.map(Origin),
         former_origin: replica.former_origin.map(Origin),
         was_initialized: status.was_initialized || replica.origin.is_some(),
-        whole: replica.whole,
+        complete: replica.complete,
         excluded: replica
             .excluded
             .iter()

@@ -44,7 +44,7 @@ pub(crate) async fn list(node: &Node) -> Vec<StuckTransaction> {
         shards: stuck.shards.to_vec(),
         silent: stuck.silent,
         key: stuck.key.as_ref().map(super::hot_keys::show),
-        awaits: stuck.hindrance.to_string(),
+        awaits: stuck.wait_reason.to_string(),
     });
     listed.collect()
 }

@@ -16,7 +16,7 @@ use crate::frontend::Closing;
 use crate::mail::Mail;
 use crate::node::Node;
 
-/// How long a leader stays on after handing over, besides four round trips. It votes for its heir, and Skein's own
+/// How long a leader stays on after handing over, besides four round trips. It votes for its transferee, and Skein's own
 /// client notices within half of this that it no longer leads.
 const HANDOVER: Duration = Duration::from_millis(100);
 

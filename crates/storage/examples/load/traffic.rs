@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use skein_data::{Answer, Blob, Key, Record, Stamp, TokenRecord, Value, Version, Write};
+use skein_data::{Answer, Blob, Key, Record, Timestamp, TokenRecord, Value, Version, Write};
 use skein_protocol::{Checkpoint, Position};
 use skein_storage::{Reader, Writer};
 
@@ -126,6 +126,6 @@ fn archive_key(number: u64) -> Key {
 }
 
 fn set(key: Key, value: impl Into<Blob>, counter: u64) -> Write {
-    let version = Version { overwritten: Stamp { counter, shard: 0 }, ..Version::default() };
+    let version = Version { overwritten: Timestamp { counter, shard: 0 }, ..Version::default() };
     (key, Some(Record { value: Value::String(value.into()), version, deadline_ms: None }))
 }

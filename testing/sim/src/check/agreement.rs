@@ -1,6 +1,6 @@
-//! All who know a transaction's final stamp or its outcome know the same, and no two share a stamp.
+//! All who know a transaction's final timestamp or its outcome know the same, and no two share a timestamp.
 
-use skein_data::{Map, Stamp};
+use skein_data::{Map, Timestamp};
 use skein_protocol::{NodeId, Outcome, TxnId};
 
 use super::{CheckResult, Invariant, ensure};
@@ -8,30 +8,30 @@ use super::{CheckResult, Invariant, ensure};
 /// The first that anybody knew of each.
 #[derive(Default)]
 pub(crate) struct Agreement {
-    stamps: Map<TxnId, Stamp>,
-    owners: Map<Stamp, TxnId>,
+    timestamps: Map<TxnId, Timestamp>,
+    owners: Map<Timestamp, TxnId>,
     outcomes: Map<TxnId, Outcome>,
     /// Whether a read was answered from this attempt, or else given up by a shard. It is never both.
     reads: Map<TxnId, bool>,
 }
 
 impl Agreement {
-    pub fn on_final(&mut self, node: NodeId, id: TxnId, stamp: Stamp) -> CheckResult {
-        let first = *self.stamps.entry(id).or_insert(stamp);
+    pub fn on_final(&mut self, node: NodeId, id: TxnId, timestamp: Timestamp) -> CheckResult {
+        let first = *self.timestamps.entry(id).or_insert(timestamp);
         ensure!(
-            first == stamp,
+            first == timestamp,
             Invariant::Agreement,
-            "{id:?} was final at {first:?}, but {node:?} has {stamp:?}"
+            "{id:?} was final at {first:?}, but {node:?} has {timestamp:?}"
         );
-        let owner = *self.owners.entry(stamp).or_insert(id);
-        ensure!(owner == id, Invariant::Agreement, "{stamp:?} is final for both {owner:?} and {id:?}");
+        let owner = *self.owners.entry(timestamp).or_insert(id);
+        ensure!(owner == id, Invariant::Agreement, "{timestamp:?} is final for both {owner:?} and {id:?}");
         Ok(())
     }
 
     /// Returns whether `node` is the first to know.
     pub fn on_outcome(&mut self, node: NodeId, id: TxnId, outcome: &Outcome) -> CheckResult<bool> {
         if let Outcome::Decided(decision) = outcome {
-            self.on_final(node, id, decision.stamp)?;
+            self.on_final(node, id, decision.timestamp)?;
         }
         let Some(first) = self.outcomes.get(&id) else {
             self.outcomes.insert(id, outcome.clone());

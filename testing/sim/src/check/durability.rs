@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use skein_data::{ShardId, Stamp};
+use skein_data::{ShardId, Timestamp};
 use skein_protocol::{Ballot, Block, Entry, NodeId, Position};
 
 use super::{CheckResult, Invariant, ensure};
@@ -30,18 +30,18 @@ pub(crate) fn check_committed<'a>(
     Ok(())
 }
 
-/// A leader never proposes below a stamp that was final at its shard before its election.
+/// A leader never proposes below a timestamp that was final at its shard before its election.
 #[derive(Default)]
 pub(crate) struct Finality {
-    highest: BTreeMap<ShardId, Stamp>,
+    highest: BTreeMap<ShardId, Timestamp>,
     /// Each shard's latest leader, and what was final when it was elected.
-    floors: BTreeMap<ShardId, (Ballot, Stamp)>,
+    floors: BTreeMap<ShardId, (Ballot, Timestamp)>,
 }
 
 impl Finality {
-    pub fn on_final(&mut self, shard: ShardId, stamp: Stamp) {
+    pub fn on_final(&mut self, shard: ShardId, timestamp: Timestamp) {
         let highest = self.highest.entry(shard).or_default();
-        *highest = stamp.max(*highest);
+        *highest = timestamp.max(*highest);
     }
 
     pub fn on_elected(&mut self, shard: ShardId, ballot: Ballot) {
@@ -54,11 +54,11 @@ impl Finality {
         let own = blocks.iter().filter(|block| block.ballot == ballot && ballot.owner == Some(node.replica));
         for entry in own.flat_map(Entry::all_in) {
             if let Entry::Propose(id, proposed) = entry {
-                let stamp = proposed.stamp;
+                let timestamp = proposed.timestamp;
                 ensure!(
-                    stamp > floor,
+                    timestamp > floor,
                     Invariant::Durability,
-                    "{node:?} bids {stamp:?} for {id:?}, below {floor:?}"
+                    "{node:?} bids {timestamp:?} for {id:?}, below {floor:?}"
                 );
             }
         }

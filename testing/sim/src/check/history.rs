@@ -2,7 +2,7 @@
 //! refused. For a request with scripts that holds of each attempt, and of all its attempts together.
 
 use skein_data::script::Expected;
-use skein_data::{Answer, Map, Op, Output, Stamp, Step, Transaction};
+use skein_data::{Answer, Map, Op, Output, Step, Timestamp, Transaction};
 use skein_protocol::{Decision, Delivery, NodeId, Refusal, Ticket, TxnId};
 
 use super::{CheckResult, Invariant, ensure};
@@ -12,7 +12,7 @@ pub(crate) struct History {
     /// By ticket.
     pub calls: Vec<Call>,
     /// When each transaction that a leader ran at once was run.
-    ran_ahead: Map<(TxnId, Stamp), u64>,
+    ran_ahead: Map<(TxnId, Timestamp), u64>,
     attempts: Map<TxnId, Ticket>,
     last_attempts: Map<Ticket, TxnId>,
     /// The expiries that were sent out, and what those that were decided did.
@@ -53,7 +53,7 @@ pub(crate) enum CallRole {
 pub(crate) struct Decided {
     /// When one of them first knew it, or ran it.
     pub instant: u64,
-    pub stamp: Stamp,
+    pub timestamp: Timestamp,
     /// Its `SENT` was too early or too late for it to run.
     pub expired: bool,
 }
@@ -150,25 +150,25 @@ impl History {
         Ok(())
     }
 
-    pub fn on_ran_ahead(&mut self, id: TxnId, stamp: Stamp) {
+    pub fn on_ran_ahead(&mut self, id: TxnId, timestamp: Timestamp) {
         let instant = self.tick();
-        self.ran_ahead.insert((id, stamp), instant);
+        self.ran_ahead.insert((id, timestamp), instant);
     }
 
-    /// It is being ordered the long way, so an earlier run at once came to nothing, even if under the same stamp.
-    pub fn on_final(&mut self, id: TxnId, stamp: Stamp) {
-        // A script that has waited for its turn may be run before its stamp is final.
+    /// It is being ordered the long way, so an earlier run at once came to nothing, even if under the same timestamp.
+    pub fn on_final(&mut self, id: TxnId, timestamp: Timestamp) {
+        // A script that has waited for its turn may be run before its timestamp is final.
         let role = self.ticket(id).map(|ticket| self.calls[ticket as usize].role);
         if !matches!(role, Some(CallRole::Attempt { has_program: true, .. })) {
-            self.ran_ahead.remove(&(id, stamp));
+            self.ran_ahead.remove(&(id, timestamp));
         }
     }
 
     pub fn on_decided(&mut self, id: TxnId, decision: &Decision) -> CheckResult {
         let (now, answer) = (self.tick(), Answer::of(&decision.verdicts));
-        let instant = self.ran_ahead.get(&(id, decision.stamp)).copied().unwrap_or(now);
+        let instant = self.ran_ahead.get(&(id, decision.timestamp)).copied().unwrap_or(now);
         let expired = matches!(answer, Answer::TokenExpired | Answer::SentInFuture);
-        let decided = Decided { instant, stamp: decision.stamp, expired };
+        let decided = Decided { instant, timestamp: decision.timestamp, expired };
         if let (Some(call), Answer::Committed(outputs)) = (self.expiring.remove(&id), &answer) {
             self.expiries.push(Call { answered: now, decided: Some(decided), ..call }.as_deletion(outputs));
             return Ok(());

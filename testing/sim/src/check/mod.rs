@@ -30,11 +30,11 @@ use self::verdicts::Verdicts;
 /// What a run must keep to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Invariant {
-    /// All who know a transaction's final stamp or its outcome know the same.
+    /// All who know a transaction's final timestamp or its outcome know the same.
     Agreement,
     /// A part gets the verdict that its shard voted, wherever it is certified in the order of the log.
     StableVerdicts,
-    /// Conflicting transactions take effect in the order of their final stamps.
+    /// Conflicting transactions take effect in the order of their final timestamps.
     Order,
     /// What is committed, or final, survives whoever is elected next.
     Durability,
@@ -181,16 +181,18 @@ impl Checkers {
                 self.history.on_expiring(*id, transaction.clone());
                 Ok(())
             }
-            Event::Final(id, stamp) | Event::Delivered(id, stamp) => {
+            Event::Final(id, timestamp) | Event::Delivered(id, timestamp) => {
                 if matches!(event, Event::Final(..)) {
-                    self.history.on_final(*id, *stamp);
+                    self.history.on_final(*id, *timestamp);
                 }
-                self.genuineness.destinations(*id).for_each(|shard| self.finality.on_final(shard, *stamp));
-                self.agreement.on_final(node, *id, *stamp)
+                self.genuineness
+                    .destinations(*id)
+                    .for_each(|shard| self.finality.on_final(shard, *timestamp));
+                self.agreement.on_final(node, *id, *timestamp)
             }
             Event::Learned(id, outcome) => self.on_outcome(node, *id, outcome),
-            Event::RanAhead(id, stamp) => {
-                self.history.on_ran_ahead(*id, *stamp);
+            Event::RanAhead(id, timestamp) => {
+                self.history.on_ran_ahead(*id, *timestamp);
                 Ok(())
             }
             // No fault of the simulator's lets an operator lose a commit.

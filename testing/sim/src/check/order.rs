@@ -1,39 +1,39 @@
-//! Conflicting transactions take effect in the order of their final stamps; under total order, all do.
+//! Conflicting transactions take effect in the order of their final timestamps; under total order, all do.
 
-use skein_data::{Claim, Key, Map, ShardId, Stamp};
+use skein_data::{Claim, Key, Map, ShardId, Timestamp};
 use skein_protocol::{Delivery, Settings};
 
 use super::{CheckResult, Invariant, ensure};
 
 pub(crate) struct Order {
-    /// Each shard's last stamp, under total order.
-    last: Option<Vec<Stamp>>,
+    /// Each shard's last timestamp, under total order.
+    last: Option<Vec<Timestamp>>,
     keys: Map<(ShardId, Key), Latest>,
 }
 
-/// The largest stamp delivered with each kind of claim on one key.
+/// The largest timestamp delivered with each kind of claim on one key.
 #[derive(Default)]
 struct Latest {
-    read: Stamp,
-    count: Stamp,
-    write: Stamp,
+    read: Timestamp,
+    count: Timestamp,
+    write: Timestamp,
 }
 
 impl Order {
     pub fn new(settings: &Settings) -> Self {
         let is_total = settings.order == skein_protocol::Order::Total;
-        let last = is_total.then(|| vec![Stamp::default(); settings.slots.shards().into()]);
+        let last = is_total.then(|| vec![Timestamp::default(); settings.slots.shards().into()]);
         Self { last, keys: Map::default() }
     }
 
     pub fn on_delivery(&mut self, shard: ShardId, delivery: &Delivery) -> CheckResult {
-        let (id, stamp) = (delivery.id, delivery.decision.stamp);
+        let (id, timestamp) = (delivery.id, delivery.decision.timestamp);
         if let Some(last) = &mut self.last {
-            let last = std::mem::replace(&mut last[usize::from(shard)], stamp);
+            let last = std::mem::replace(&mut last[usize::from(shard)], timestamp);
             ensure!(
-                last < stamp,
+                last < timestamp,
                 Invariant::Order,
-                "shard {shard} delivers {id:?} at {stamp:?}, after {last:?}"
+                "shard {shard} delivers {id:?} at {timestamp:?}, after {last:?}"
             );
         }
         let part = delivery.proposed.part.unpack();
@@ -46,8 +46,12 @@ impl Order {
                 Claim::Count(_) => (*write.max(read), count),
                 Claim::Write => (*read.max(count).max(write), write),
             };
-            ensure!(rival < stamp, Invariant::Order, "{id:?} at {stamp:?} comes after {rival:?} on {key:?}");
-            *own = stamp.max(*own);
+            ensure!(
+                rival < timestamp,
+                Invariant::Order,
+                "{id:?} at {timestamp:?} comes after {rival:?} on {key:?}"
+            );
+            *own = timestamp.max(*own);
         }
         Ok(())
     }

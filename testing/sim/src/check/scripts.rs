@@ -10,7 +10,9 @@ use skein_data::script::{Cause, Eval, ScriptFailure};
 use skein_data::{
     Answer, Blob, Condition, Deadline, ExpireIf, ExpiryOp, HashOp, Key, MapStore, Op, StepError,
 };
-use skein_data::{Output, Part, Record, Records, Rejection, Stamp, Step, TokenRecord, TokenUse, TokenWindow};
+use skein_data::{
+    Output, Part, Record, Records, Rejection, Step, Timestamp, TokenRecord, TokenUse, TokenWindow,
+};
 use skein_data::{Transaction, Value, Verdict, Version, Write};
 use skein_lua::{Budget, Failure, Host, Invocation, Stop};
 
@@ -19,7 +21,7 @@ use super::history::Call;
 /// What a request writes in `state`, if it gets its client's answer there. If all its shards have applied it, `applied` has
 /// the steps from their logs, and those must leave the same data.
 pub(super) fn writes(call: &Call, applied: Option<&[Step]>, state: &Records) -> Option<Vec<Write>> {
-    let stamp = call.decided.map(|decided| decided.stamp).unwrap_or_default();
+    let timestamp = call.decided.map(|decided| decided.timestamp).unwrap_or_default();
     let Transaction { steps, token } = &call.transaction;
     let is_told = |answer: &Answer| call.reply.as_ref().is_none_or(|reply| reply.as_ref() == Ok(answer));
     let token_alone = Part::from(Transaction { steps: Vec::new(), token: token.clone() });
@@ -28,11 +30,11 @@ pub(super) fn writes(call: &Call, applied: Option<&[Step]>, state: &Records) -> 
         Verdict::No(rejection) => (Answer::Rejected(rejection), state.clone()),
         _ => match steps.iter().find(|step| matches!(&step.op, Op::Eval(eval) if eval.source.is_none())) {
             Some(step) => return is_told(&failure(step.position, Cause::NoSuchScript)).then(Vec::new),
-            None => Model::new(state, stamp).run(steps),
+            None => Model::new(state, timestamp).run(steps),
         },
     };
     let is_as_logged = applied.is_none_or(|steps| {
-        let mut model = Model::new(state, stamp);
+        let mut model = Model::new(state, timestamp);
         // A step that fails changes nothing, and a script may have caught that.
         steps.iter().for_each(|step| _ = model.step(&step.key, &step.op));
         model.state == after
@@ -58,7 +60,7 @@ fn failure(position: u32, cause: Cause) -> Answer {
 struct Model<'a> {
     before: &'a Records,
     state: Records,
-    stamp: Stamp,
+    timestamp: Timestamp,
     /// The request's step that is running, and which call of its script, if it is one.
     position: u32,
     call: Option<u32>,
@@ -67,8 +69,8 @@ struct Model<'a> {
 }
 
 impl<'a> Model<'a> {
-    fn new(before: &'a Records, stamp: Stamp) -> Self {
-        Self { before, state: before.clone(), stamp, position: 0, call: None, rejections: Vec::new() }
+    fn new(before: &'a Records, timestamp: Timestamp) -> Self {
+        Self { before, state: before.clone(), timestamp, position: 0, call: None, rejections: Vec::new() }
     }
 
     /// The answer, and the state afterwards.
@@ -126,7 +128,7 @@ impl<'a> Model<'a> {
         let looks_back = matches!(op, Op::Guard(_) | Op::Require(_) | Op::Version);
         let view = if looks_back { self.before } else { &self.state };
         let part = Part::from(Transaction { steps, token: None });
-        let applied = skein_data::apply_alone(&part, TokenWindow::default(), self.stamp, view);
+        let applied = skein_data::apply_alone(&part, TokenWindow::default(), self.timestamp, view);
         self.state.write(applied.writes);
         match applied.verdict {
             Verdict::Yes(mut outputs) => Ok(outputs.pop().map(|(_, output)| output)),

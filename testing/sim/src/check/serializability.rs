@@ -124,9 +124,9 @@ impl<'a> Candidate<'a> {
         if self.call.role == CallRole::Script {
             return scripts::writes(self.call, self.applied, state);
         }
-        let stamp = self.call.decided.map(|decided| decided.stamp).unwrap_or_default();
+        let timestamp = self.call.decided.map(|decided| decided.timestamp).unwrap_or_default();
         Some(
-            skein_data::apply(&self.whole, TokenWindow::default(), stamp, &self.verdict(state)?, state)
+            skein_data::apply(&self.whole, TokenWindow::default(), timestamp, &self.verdict(state)?, state)
                 .writes,
         )
     }

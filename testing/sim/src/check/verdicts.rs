@@ -4,7 +4,9 @@
 //! votes again has no logged verdict to go by.
 
 use skein_data::limits::MAX_COST_BYTES;
-use skein_data::{Budget, Part, Rejection, SlotMap, Stamp, StepError, TokenWindow, Transaction, View, Write};
+use skein_data::{
+    Budget, Part, Rejection, SlotMap, StepError, Timestamp, TokenWindow, Transaction, View, Write,
+};
 use skein_protocol::{Delivery, NodeId, Settings};
 
 use super::{CheckResult, Invariant, Violation, ensure};
@@ -20,7 +22,7 @@ impl Verdicts {
     }
 
     fn certify(&self, part: &Part, window: TokenWindow, store: &impl View) -> skein_data::Verdict {
-        let applied = skein_data::run_within(self.budget, part, window, Stamp::default(), store);
+        let applied = skein_data::run_within(self.budget, part, window, Timestamp::default(), store);
         applied.expect("a part with the full allowance has a verdict").verdict
     }
 

@@ -267,7 +267,7 @@ mod tests {
     #[test]
     fn an_election_under_overload_is_noticed() -> CheckResult {
         staged(|_| {})?.check_leaders()?;
-        let report = staged(|bench| bench.world.hand_over(NodeId { shard: 0, replica: 0 }))?;
+        let report = staged(|bench| bench.world.transfer_leadership(NodeId { shard: 0, replica: 0 }))?;
         assert!(report.check_leaders().is_err());
         Ok(())
     }

@@ -39,7 +39,7 @@ pub(super) const USUAL_TIMERS_TICK_US: u64 = 4_000;
 pub(super) fn fit_to_real_disks(settings: &mut Settings, tick_us: u64) {
     let timing = &mut settings.timing;
     if tick_us == USUAL_TIMERS_TICK_US {
-        *timing = Timing { homing_us: timing.homing_us, ..Timing::default() };
+        *timing = Timing { preferred_leader_us: timing.preferred_leader_us, ..Timing::default() };
     }
     // A run must be able to wait for an exclusion.
     timing.exclusion_us = timing.exclusion_us.min(7 * timing.quorum_us);
@@ -66,8 +66,8 @@ fn timing(tick_us: u64, rng: &mut Rng) -> Timing {
         refuse_us: ticks(&[30, 80, 200]),
         sweep_us: ticks(&[3, 6]),
         forget_us: ticks(&[5, 15, 40]),
-        reap_us: 2 * heartbeat_us,
-        homing_us: ticks(&[20, 100, 10_000, 10_000]),
+        active_expiry_us: 2 * heartbeat_us,
+        preferred_leader_us: ticks(&[20, 100, 10_000, 10_000]),
         starved_us: Some(ticks(&[0, 0, 1]) / 32).filter(|&starved_us| starved_us > 0),
     }
 }

@@ -64,7 +64,7 @@ impl Nemesis {
             }
             Fault::ReelectInSnapshot => self.reelect_in_snapshot(node, leader, for_us, world),
             Fault::FalseDisconnect => self.disconnect_everybody(leader, world),
-            Fault::HandOver => world.hand_over(leader),
+            Fault::HandOver => world.transfer_leadership(leader),
             Fault::ClockJump => {
                 let node = self.rng.pick(&[node, leader]);
                 world.set_clock(node, self.rng.pick(&[-HOUR_US, 0, HOUR_US]));
@@ -126,14 +126,17 @@ impl Nemesis {
             _ => from == node || to == node,
         };
         let sever = if self.rng.percent(50) { World::cut } else { World::hold };
-        let spell_us = if fault == Fault::Flap { for_us / 4 } else { for_us };
+        let cooldown_us = if fault == Fault::Flap { for_us / 4 } else { for_us };
         for from in world.nodes() {
-            world.nodes().filter(|&to| is_severed(from, to)).for_each(|to| sever(world, from, to, spell_us));
+            world
+                .nodes()
+                .filter(|&to| is_severed(from, to))
+                .for_each(|to| sever(world, from, to, cooldown_us));
         }
         match fault {
             Fault::CutFromFollowers => self.disconnect_followers(leader, 85, world),
             Fault::Flap if self.rng.percent(70) => {
-                self.plan(world, 2 * spell_us, Action::Inject(fault, node))
+                self.plan(world, 2 * cooldown_us, Action::Inject(fault, node))
             }
             _ => {}
         }
@@ -277,7 +280,7 @@ impl Nemesis {
 
     /// A node that has caught up meanwhile keeps its new disk.
     pub(super) fn restore_disk(&mut self, node: NodeId, disk: Disk, world: &mut World) {
-        if !world.machine(node).disk.log.hard.whole {
+        if !world.machine(node).disk.log.hard.complete {
             self.crash(node, world);
             world.swap_disk(node, disk);
         }

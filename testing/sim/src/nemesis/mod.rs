@@ -101,7 +101,7 @@ impl TriggerRate {
     }
 }
 
-/// Stamps follow the wall clocks. Only where those disagree is the protocol's own clock put to the test.
+/// Timestamps follow the wall clocks. Only where those disagree is the protocol's own clock put to the test.
 fn skew_clocks(clocks: Clocks, sequence_shard: ShardId, tick_us: u64, world: &mut World, rng: &mut Rng) {
     let skew_us = rng.pick(&[0, 3, 100, 1_000]) * tick_us;
     let far_us = 5_000 * tick_us as i64;

@@ -27,7 +27,7 @@ pub(super) enum Reaction {
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Clocks {
     AsDrawn,
-    /// Final stamps come from other shards, and this one knows them only through the protocol's clock.
+    /// Final timestamps come from other shards, and this one knows them only through the protocol's clock.
     Behind,
     /// What the first leader proposes, its successors propose lower.
     FirstLeaderAhead,
@@ -274,7 +274,7 @@ const KNOWN_SEQUENCES: &[fn() -> FaultSequence] = &[
             .inject(Mark::AbandonedInTheWay, CutFromFollowers)
     },
     || FaultSequence::new(&[]).inject(Mark::AbandonedUnknown, CutFromFollowers),
-    // A leader that has voted gives way to another shard's complaint, and its heir comes to grief.
+    // A leader that has voted gives way to another shard's complaint, and its transferee comes to grief.
     || {
         FaultSequence::new(&[])
             .inject(Milestone::Voted, CutFromShards)

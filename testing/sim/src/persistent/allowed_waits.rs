@@ -88,7 +88,7 @@ impl PersistentPhase<'_> {
         let needs_operator =
             |node| self.world.status(node).is_some_and(|status| status.waiting == Some(Waiting::Operator));
         let is_whole = |&node: &NodeId| {
-            self.is_sound(node) || self.world.status(node).is_some_and(|status| status.whole)
+            self.is_sound(node) || self.world.status(node).is_some_and(|status| status.complete)
         };
         self.dead.is_some()
             && self.is_minority(self.world.replicas_of(self.shard).filter(is_whole))

@@ -243,7 +243,7 @@ impl PersistentPhase<'_> {
         let restarted = match follow_up {
             FollowUp::Nothing => return Ok(()),
             FollowUp::HandOver => {
-                leader.inspect(|&leader| self.world.hand_over(leader));
+                leader.inspect(|&leader| self.world.transfer_leadership(leader));
                 return Ok(());
             }
             FollowUp::RestartSound => vec![self.sound_replica()],

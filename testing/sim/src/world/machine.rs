@@ -301,7 +301,7 @@ impl World {
     }
 
     /// Asks the node to pass on the lead.
-    pub fn hand_over(&mut self, node: NodeId) {
+    pub fn transfer_leadership(&mut self, node: NodeId) {
         self.input(0, node, Input::HandOver);
     }
 

@@ -18,7 +18,9 @@ mod turns;
 
 use skein_commands::script::Execution;
 use skein_data::{Answer, Map, ShardId, Transaction};
-use skein_protocol::{Index, Leg, Message, NodeId, Origin, Receipt, Refusal, Role, Settings, Status, Ticket};
+use skein_protocol::{
+    Index, Message, NodeId, Origin, Receipt, Refusal, Role, ScanChunk, Settings, Status, Ticket,
+};
 
 pub use self::conditions::Conditions;
 pub(crate) use self::cpu::{Cpu, Meter};
@@ -114,7 +116,7 @@ enum Input {
         now_ms: u64,
         most: usize,
     },
-    Walk(Leg),
+    Walk(ScanChunk),
     /// From real disk threads.
     Disk(skein_disk::Event),
     /// They have put requests in line.

@@ -3,7 +3,7 @@
 use skein_data::script::Expected;
 use skein_data::{Answer, Condition, Deadline, ExpiryOp, Op, Output, Step, TokenUse, Transaction, Verdict};
 use skein_protocol::{
-    Append, Block, Delivery, Entry, Event, Evidence, GroupMessage, Index, Message, Promise, Standing,
+    Append, Block, Delivery, Entry, Event, Evidence, GroupMessage, Index, Message, PeerState, Promise,
 };
 use skein_protocol::{NodeId, Outcome, Refusal, Request, Save, Ticket};
 
@@ -169,7 +169,7 @@ fn outcome(outcome: &Outcome) -> String {
     match outcome {
         Outcome::Refused => "refused".into(),
         Outcome::Decided(decision) => {
-            format!("{} at {:?}", list(&decision.verdicts, verdict), decision.stamp)
+            format!("{} at {:?}", list(&decision.verdicts, verdict), decision.timestamp)
         }
     }
 }
@@ -182,11 +182,11 @@ pub(super) fn event(event: &Event) -> String {
         Event::SteppedDown(ballot) => format!("steps down from {ballot:?}"),
         Event::Multicast(id, ticket) => format!("multicasts #{ticket} as {id:?}"),
         Event::Expiring(id, expiry) => format!("multicasts {id:?}: {}", list(&expiry.steps, step)),
-        Event::Final(id, stamp) => format!("knows the final stamp of {id:?}: {stamp:?}"),
+        Event::Final(id, timestamp) => format!("knows the final timestamp of {id:?}: {timestamp:?}"),
         Event::Learned(id, learned) => format!("knows the outcome of {id:?}: {}", outcome(learned)),
-        Event::RanAhead(id, stamp) => format!("runs {id:?} at once, at {stamp:?}"),
+        Event::RanAhead(id, timestamp) => format!("runs {id:?} at once, at {timestamp:?}"),
         Event::Skipped(id, _) => format!("skips {id:?}"),
-        Event::Delivered(id, stamp) => format!("delivers {id:?} at {stamp:?}"),
+        Event::Delivered(id, timestamp) => format!("delivers {id:?} at {timestamp:?}"),
     }
 }
 
@@ -202,7 +202,7 @@ pub(super) fn applied(index: Index, deliveries: &[Delivery]) -> String {
 fn blocks(blocks: &[Block]) -> String {
     let entries = |block| {
         list(Entry::all_in(block), |entry| match entry {
-            Entry::Propose(id, proposed) => format!("propose {id:?} at {:?}", proposed.stamp),
+            Entry::Propose(id, proposed) => format!("propose {id:?} at {:?}", proposed.timestamp),
             Entry::Deliver { id, .. } => format!("deliver {id:?}"),
             Entry::Amend(id, _) => format!("amend {id:?}"),
             Entry::Abandon(id) => format!("abandon {id:?}"),
@@ -229,9 +229,9 @@ pub(super) fn message(message: &Message) -> String {
         Message::Group(_, GroupMessage::Recover { fence: Some(fence), .. }) => {
             format!("promise {fence:?}; how do you stand?")
         }
-        Message::Group(_, GroupMessage::Standing { standing, .. }) => {
-            let Standing { hard, tail, .. } = **standing;
-            let whole = if hard.whole { "" } else { ", not whole" };
+        Message::Group(_, GroupMessage::RecoverReply { state, .. }) => {
+            let PeerState { hard, tail, .. } = **state;
+            let whole = if hard.complete { "" } else { ", not complete" };
             format!("promised {:?}, clock {}, log up to {tail:?}{whole}", hard.promised, hard.clock)
         }
         Message::Group(_, GroupMessage::Prepare { ballot, tail, .. }) => {
@@ -240,25 +240,27 @@ pub(super) fn message(message: &Message) -> String {
         Message::Group(_, GroupMessage::Promise(Promise { ballot, clock, tail, .. })) => {
             format!("promise {ballot:?}, clock {clock}, log up to {tail:?}")
         }
-        Message::Group(_, GroupMessage::Poll { ballot, number }) => format!("poll {number} of {ballot:?}"),
-        Message::Group(_, GroupMessage::Loyal { ballot, number }) => {
-            format!("loyal to {ballot:?} in poll {number}")
+        Message::Group(_, GroupMessage::ReadIndex { ballot, number }) => {
+            format!("read index round {number} of {ballot:?}")
+        }
+        Message::Group(_, GroupMessage::ReadIndexAck { ballot, number }) => {
+            format!("confirms {ballot:?} in read index round {number}")
         }
         Message::Group(_, other) => format!("{other:?}"),
         Message::Ack(ack) => format!("ack {:?} up to {}, clock {}", ack.ballot, ack.index, ack.clock),
         Message::Evidence(Evidence::Proposal(bid)) => {
-            format!("proposal {:?} for {:?}, in {}@{:?}", bid.stamp, bid.id, bid.index, bid.ballot)
+            format!("proposal {:?} for {:?}, in {}@{:?}", bid.timestamp, bid.id, bid.index, bid.ballot)
         }
         Message::Evidence(Evidence::Vote(vote)) => {
             format!(
                 "vote on {:?} at {:?} under {:?}: {}",
                 vote.id,
-                vote.stamp,
+                vote.timestamp,
                 vote.ballot,
                 verdict(&vote.verdict)
             )
         }
-        Message::Evidence(Evidence::Held(held)) => {
+        Message::Evidence(Evidence::QuorumAck(held)) => {
             format!("majority holds {:?} up to {}, clock {}", held.ballot, held.index, held.clock)
         }
         Message::Evidence(Evidence::Outcome(id, told)) => format!("outcome of {id:?}: {}", outcome(told)),

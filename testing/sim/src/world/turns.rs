@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use skein_data::{MapStore, ShardId, Transaction};
 use skein_disk::Event;
-use skein_protocol::{Effect, Leg, Message, NodeId, Prepared, Refusal, Request, Share, Ticket};
+use skein_protocol::{Effect, Message, NodeId, Prepared, PreparedPart, Refusal, Request, ScanChunk, Ticket};
 
 use super::cpu::{Turn, Work};
 use super::machine::Process;
@@ -19,7 +19,7 @@ impl Process {
         self.work.is_some() || self.turn.is_some()
     }
 
-    fn fetch(&self, share: &Share) {
+    fn fetch(&self, share: &PreparedPart) {
         _ = share.fetch(self.applied, |key| Some(self.store.data.get(key).cloned()))
     }
 }
@@ -92,7 +92,7 @@ impl World {
         }
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         request
-            .share(node.shard)
+            .part(node.shard)
             .filter(|_| !has_real_storage)
             .into_iter()
             .for_each(|share| process.fetch(share));
@@ -252,10 +252,10 @@ impl World {
                     (&process.store.data, !process.store.data.due(u64::MAX).is_empty());
                 replica.handle_due(data.due(now_ms).into_iter().take(most).collect(), has_deadlines);
             }
-            Input::Walk(Leg { id, walk, end, now_ms }) => {
+            Input::Walk(ScanChunk { id, walk, end, now_ms }) => {
                 replica.handle_walked(id, process.store.data.walk(&walk, end, now_ms));
             }
-            Input::HandOver => _ = replica.hand_over(),
+            Input::HandOver => _ = replica.transfer_leadership(),
             Input::Leave => replica.leave(),
             Input::OperatorCommand => {
                 operator_command.into_iter().for_each(|operator_command| operator_command.give(replica))

@@ -1,6 +1,6 @@
 //! What has become known in one run, and whether it all fits together.
 
-use skein_data::{Answer, Output, Stamp};
+use skein_data::{Answer, Output, Timestamp};
 use skein_protocol::{Event, Outcome, Refusal, Ticket, TxnId};
 
 use crate::node::fingerprint;
@@ -8,7 +8,7 @@ use crate::node::fingerprint;
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct Facts {
     /// Sorted, like the next.
-    stamps: Vec<(TxnId, Stamp)>,
+    timestamps: Vec<(TxnId, Timestamp)>,
     outcomes: Vec<(TxnId, u64)>,
     /// Each transaction appends one byte to a key on either shard, so the lengths say in what order they ran.
     pub lengths: [Option<[i64; 2]>; 2],
@@ -33,7 +33,9 @@ fn agrees<T: PartialEq>(known: &mut Vec<(TxnId, T)>, id: TxnId, value: T) -> boo
 impl Facts {
     pub fn on_event(&mut self, event: &Event) {
         self.disagreement |= !match event {
-            Event::Final(id, stamp) | Event::Delivered(id, stamp) => agrees(&mut self.stamps, *id, *stamp),
+            Event::Final(id, timestamp) | Event::Delivered(id, timestamp) => {
+                agrees(&mut self.timestamps, *id, *timestamp)
+            }
             Event::Learned(id, outcome) => agrees(&mut self.outcomes, *id, fingerprint(outcome)),
             _ => true,
         };

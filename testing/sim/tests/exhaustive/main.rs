@@ -36,7 +36,7 @@ const MAX_TICKS: u8 = 30;
 const DOOMED: usize = 3;
 const DELEGATES: [usize; 2] = [1, 0];
 
-/// The doomed leader proposes the largest stamps, and its successors the smallest.
+/// The doomed leader proposes the largest timestamps, and its successors the smallest.
 const WALLS_US: [u64; 6] = [500_000, 500_000, 500_000, 900_000, 100_000, 100_000];
 
 struct Case {
@@ -88,7 +88,7 @@ fn id(number: usize) -> NodeId {
 fn settings(reservation_us: u64) -> Settings {
     let (usual, soon_us, never_us) = (Settings::new(SlotMap::even(2), 3), TICK_US / 2, 1_000 * TICK_US);
     let timing = Timing {
-        homing_us: u64::MAX,
+        preferred_leader_us: u64::MAX,
         starved_us: None,
         pace_us: 0,
         standby_us: 0,
@@ -106,7 +106,7 @@ fn settings(reservation_us: u64) -> Settings {
         refuse_us: never_us,
         sweep_us: soon_us,
         forget_us: never_us,
-        reap_us: never_us,
+        active_expiry_us: never_us,
     };
     Settings { reservation_us, timing, trace: true, ..usual }
 }
@@ -277,7 +277,7 @@ impl Model for Case {
             Property::<Self>::sometimes("a proposal is inherited", |_, state| {
                 state.has_marked(Mark::Inherited)
             }),
-            Property::<Self>::sometimes("a stamp changes", |_, state| state.has_marked(Mark::Revoted)),
+            Property::<Self>::sometimes("a timestamp changes", |_, state| state.has_marked(Mark::Revoted)),
         ]
     }
 }

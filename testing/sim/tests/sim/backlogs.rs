@@ -179,7 +179,7 @@ fn impatient_clients_are_refused_sooner() -> TestResult {
     Ok(())
 }
 
-/// Its proposal is committed, but no majority has saved a clock at the final stamp. So its successor may have let writes in
+/// Its proposal is committed, but no majority has saved a clock at the final timestamp. So its successor may have let writes in
 /// below that, and the vote that counted gives only sizes.
 #[test]
 fn a_deposed_leader_does_not_answer_a_read_with_the_values_that_it_withheld() -> TestResult {

@@ -209,7 +209,7 @@ fn a_dead_peer_is_excluded_in_time_although_the_lead_moves() -> TestResult {
     let mut cluster = TestCluster::new(settings(1))?;
     cluster.world.crash(node("s0c")?, 0);
     cluster.run(6_000 * DELAY_US)?;
-    cluster.world.hand_over(node("s0a")?);
+    cluster.world.transfer_leadership(node("s0a")?);
     cluster.run(2_000 * DELAY_US)?;
     ensure(cluster.world.leader(0) == Some(node("s0b")?), cluster.world.leader(0))?;
     let excluded = cluster.world.status(node("s0a")?).ok_or("it is down")?.excluded;

@@ -14,11 +14,11 @@ const LISTENERS: [&str; 6] = ["s1b", "s1c", "s0a", "s0b", "s0c", "s2a"];
 /// What became of the dead leader's proposal.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fate {
-    /// Somebody knew it to be the final stamp before there was a new leader.
+    /// Somebody knew it to be the final timestamp before there was a new leader.
     ActedOn,
-    /// It became the final stamp under the new leader.
+    /// It became the final timestamp under the new leader.
     Inherited,
-    /// Another shard had seen it, and yet the transaction ended with a lower stamp.
+    /// Another shard had seen it, and yet the transaction ended with a lower timestamp.
     Replaced,
     Unseen,
 }
@@ -46,11 +46,11 @@ fn play(settings: &Settings, step: u64, reached: u32) -> TestResult<Fate> {
     Ok(fate(&cluster))
 }
 
-/// The checkers insist all along that nobody's final stamp differs from another's. This says which case was met.
+/// The checkers insist all along that nobody's final timestamp differs from another's. This says which case was met.
 fn fate(cluster: &TestCluster) -> Fate {
     let first =
         |words: &[&str]| cluster.lines.iter().position(|line| words.iter().all(|w| line.text.contains(w)));
-    match first(&["knows the final stamp", "151000.1"]) {
+    match first(&["knows the final timestamp", "151000.1"]) {
         Some(known) if Some(known) < first(&["is elected"]) => Fate::ActedOn,
         Some(_) => Fate::Inherited,
         None if cluster.lines.iter().any(|line| line.text.starts_with("from s1a: proposal")) => {
@@ -61,7 +61,7 @@ fn fate(cluster: &TestCluster) -> Fate {
 }
 
 #[test]
-fn the_final_stamp_never_differs_from_one_that_was_acted_on() -> TestResult {
+fn the_final_timestamp_never_differs_from_one_that_was_acted_on() -> TestResult {
     for settings in [settings(3), Settings { reservation_us: 0, ..settings(3) }] {
         let mut fates = BTreeSet::new();
         for (step, reached) in
@@ -108,7 +108,7 @@ fn a_crowd_that_waits_for_a_failed_shard_does_not_shut_others_out_of_a_sound_one
     Ok(())
 }
 
-/// The checkers insist that the next leader proposes above the final stamp, of which only that clock still tells.
+/// The checkers insist that the next leader proposes above the final timestamp, of which only that clock still tells.
 pub fn a_clock_is_acked_and_then_lost_with_its_disk() -> TestResult {
     let mut cluster = TestCluster::new(Settings { reservation_us: 0, ..settings(2) })?;
     let ([leader, follower, laggard], for_us) =
@@ -116,7 +116,7 @@ pub fn a_clock_is_acked_and_then_lost_with_its_disk() -> TestResult {
     cluster.world.set_clock(node("s0a")?, 1_000_000_000);
     cluster.world.cut(leader, laggard, 10 * DELAY_US);
     cluster.ask("s0a", "set x0 a, set x1 a")?;
-    cluster.run_until("s0a", "knows the final stamp")?;
+    cluster.run_until("s0a", "knows the final timestamp")?;
     cluster.world.crash(leader, 100);
     cluster.world.truncate_log(follower, 0);
     for peer in [leader, follower, laggard] {
@@ -162,15 +162,16 @@ fn a_deadline_stays_the_same_if_its_proposal_meets_a_fence() -> TestResult {
 }
 
 /// A leader has been replaced without knowing it, and the first that a follower hears from it again is a poll.
-pub fn a_deposed_leader_polls_its_old_follower() -> TestResult {
+pub fn a_deposed_leader_asks_its_old_follower_for_a_read_index() -> TestResult {
     let (mut cluster, old) = (TestCluster::new(settings(1))?, node("s0a")?);
     for follower in [node("s0b")?, node("s0c")?] {
         cluster.world.cut(old, follower, 400 * DELAY_US);
         cluster.world.cut(follower, old, 400 * DELAY_US);
     }
     cluster.run(350 * DELAY_US)?;
-    let heir = cluster.world.leader(0).filter(|&heir| heir != old).ok_or("nobody takes over")?;
-    cluster.world.cut(heir, old, 200 * DELAY_US);
+    let transferee =
+        cluster.world.leader(0).filter(|&transferee| transferee != old).ok_or("nobody takes over")?;
+    cluster.world.cut(transferee, old, 200 * DELAY_US);
     let write = cluster.ask("s0b", "set x0 new")?;
     cluster.run(50 * DELAY_US)?;
     cluster.committed_after_us(write)?;
@@ -181,5 +182,5 @@ pub fn a_deposed_leader_polls_its_old_follower() -> TestResult {
 
 #[test]
 fn a_follower_does_not_confirm_a_deposed_leaders_read() -> TestResult {
-    a_deposed_leader_polls_its_old_follower()
+    a_deposed_leader_asks_its_old_follower_for_a_read_index()
 }

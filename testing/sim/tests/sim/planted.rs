@@ -18,7 +18,7 @@ const MAX_SEEDS: u64 = 50_000;
 /// The script for a bug that the seeds cannot be counted on to catch, mostly because it only costs time.
 fn script_for(bug: Bug) -> Option<&'static str> {
     match bug {
-        Bug::CampaignWithoutCanvass => Some(include_str!("../transcripts/rejoin")),
+        Bug::CampaignWithoutPreVote => Some(include_str!("../transcripts/rejoin")),
         Bug::ReadSeesUnheldWrite => Some(include_str!("../transcripts/run_at_once")),
         Bug::NeverLetsGo => Some(include_str!("../transcripts/letting_go")),
         Bug::WaitersStayInTheWay => Some(include_str!("../transcripts/convoy")),
@@ -40,7 +40,9 @@ fn play_for(bug: Bug) -> Option<fn() -> TestResult> {
     match bug {
         Bug::RestartTrustsRecoveringPeers => Some(five::two_lose_their_disks_while_the_last_witness_is_away),
         Bug::RestartIgnoresClocks => Some(failover::a_clock_is_acked_and_then_lost_with_its_disk),
-        Bug::PollIgnoresPromise => Some(failover::a_deposed_leader_polls_its_old_follower),
+        Bug::ReadIndexIgnoresPromise => {
+            Some(failover::a_deposed_leader_asks_its_old_follower_for_a_read_index)
+        }
         Bug::StandbyAwaitsItsBatch => Some(rolling::a_shards_nodes_restart_in_turn),
         Bug::WritesToUnverifiedLeader => Some(crate::refusing::a_shard_has_long_had_no_majority),
         Bug::FullShardGrows => Some(crate::full_disks::a_shard_grows_only_while_a_majority_has_room),
@@ -60,7 +62,9 @@ fn play_for(bug: Bug) -> Option<fn() -> TestResult> {
         Bug::WindowShutsOutItsOwnShard => {
             Some(fairness::a_crowd_that_shuts_a_sound_shards_window_leaves_it_its_own_work)
         }
-        Bug::HomesToStarved => Some(slow_leaders::the_lead_leaves_a_slow_machine_until_that_is_quick_again),
+        Bug::ReturnsLeadToStarved => {
+            Some(slow_leaders::the_lead_leaves_a_slow_machine_until_that_is_quick_again)
+        }
         Bug::ForgetsBeingStarved => {
             Some(slow_leaders::the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow)
         }
@@ -81,7 +85,9 @@ fn play_for(bug: Bug) -> Option<fn() -> TestResult> {
         Bug::ReadmissionUnsaved => Some(exclusion::a_readmitted_replica_commits_with_one_peer),
         Bug::ExcludedReplicaAcks => Some(exclusion::an_excluded_replica_meets_only_the_leader),
         Bug::ExcludedReplicaElects => Some(exclusion::an_excluded_replica_meets_only_a_candidate),
-        Bug::LenderHandsOver => Some(lagging_replicas::a_slow_leader_stays_while_its_snapshot_is_copied),
+        Bug::SnapshotSourceHandsOver => {
+            Some(lagging_replicas::a_slow_leader_stays_while_its_snapshot_is_copied)
+        }
         Bug::SummaryStaysWithheld => Some(packets::two_busy_leaders_commit_with_three_packets),
         Bug::VoteWaitsForPastSummary => Some(packets::a_vote_that_comes_after_the_summary_goes_at_once),
         Bug::ComplaintsGoUnheard | Bug::QuerierGetsOnlyAcks => {
@@ -92,7 +98,7 @@ fn play_for(bug: Bug) -> Option<fn() -> TestResult> {
             Some(complaints::a_delegate_gets_through_to_the_followers_first_after_a_partition)
         }
         Bug::FirstComplaintOusts => Some(complaints::a_busy_machine_stalls_them_all_in_turn),
-        Bug::OustedLeaderIsNotShunned => Some(complaints::every_replica_is_out_of_somebodys_reach),
+        Bug::OustedLeaderHasNoCooldown => Some(complaints::every_replica_is_out_of_somebodys_reach),
         Bug::TimersIgnoreRoundTrips | Bug::LeastRoundTripIsKept => {
             Some(timers::nobody_loses_patience_on_a_slow_network)
         }

@@ -56,11 +56,11 @@ fn one_that_crashes_whenever_it_leads_gets_it_ever_more_rarely() -> TestResult {
 }
 
 #[test]
-fn another_shard_finds_the_heir_as_soon_as_it_leads() -> TestResult {
+fn another_shard_finds_the_transferee_as_soon_as_it_leads() -> TestResult {
     let mut waits = Vec::new();
     for after_delays in 0..10 {
         let mut cluster = TestCluster::new(settings(2))?;
-        cluster.world.hand_over(node("s0a")?);
+        cluster.world.transfer_leadership(node("s0a")?);
         cluster.run(after_delays * DELAY_US)?;
         let ticket = cluster.ask("s1a", "set x0 a, set x1 a")?;
         cluster.run(200 * DELAY_US)?;

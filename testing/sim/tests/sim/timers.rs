@@ -10,7 +10,7 @@ const MS: u64 = 1_000;
 
 /// The marks of a replica that has lost patience with another.
 const IMPATIENCE: [&str; 6] =
-    ["(Doubted", "(Resent", "(StatusQueried", "(Abandoned", "(Retried", "(Campaigned"];
+    ["(Suspected", "(Resent", "(StatusQueried", "(Abandoned", "(Retried", "(Campaigned"];
 
 /// Three shards that have had `settling_ms` to measure a network and disks that are this slow.
 fn slowed(delay_us: u64, sync_us: u64, settling_ms: u64) -> TestResult<TestCluster> {
@@ -72,7 +72,7 @@ fn doubt_us(cluster: &mut TestCluster) -> TestResult<u64> {
     cluster.world.pause(node("s1a")?, 1_000 * MS);
     let asked_us = cluster.world.now_us();
     cluster.ask("s0a", "get x1")?;
-    cluster.run_until("s0a", "(Doubted)")?;
+    cluster.run_until("s0a", "(Suspected)")?;
     Ok(cluster.world.now_us() - asked_us)
 }
 

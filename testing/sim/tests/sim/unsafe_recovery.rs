@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use skein_data::{Key, MapStore, Op, Record, SlotMap, Step, Transaction, Value};
 use skein_protocol::{Effect, Event, Message, NodeId, Now, Origin, Prepared, Replica, Settings, Stored};
 
-/// Each shard has one replica. The second's wall clock is this far ahead, so its stamps win.
+/// Each shard has one replica. The second's wall clock is this far ahead, so its timestamps win.
 const AHEAD_US: u64 = 50_000;
 
 struct Node {

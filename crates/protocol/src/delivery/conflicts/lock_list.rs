@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::Stamp;
+use skein_data::Timestamp;
 use smallvec::SmallVec;
 
 use super::LockId;
@@ -15,9 +15,9 @@ const MAX_FEW: usize = 64;
 /// One of the two is empty.
 #[derive(Clone, Debug, Default)]
 pub(super) struct LockList {
-    few: SmallVec<[(Stamp, LockId); 1]>,
+    few: SmallVec<[(Timestamp, LockId); 1]>,
     #[expect(clippy::box_collection, reason = "every key in the overlay has three lines")]
-    many: Option<Box<BTreeSet<(Stamp, LockId)>>>,
+    many: Option<Box<BTreeSet<(Timestamp, LockId)>>>,
 }
 
 impl LockList {
@@ -26,7 +26,7 @@ impl LockList {
     }
 
     #[inline]
-    pub fn insert(&mut self, entry: (Stamp, LockId)) {
+    pub fn insert(&mut self, entry: (Timestamp, LockId)) {
         if self.few.len() == MAX_FEW {
             self.many = Some(Box::new(std::mem::take(&mut self.few).into_iter().collect()));
         }
@@ -37,7 +37,7 @@ impl LockList {
     }
 
     #[inline]
-    pub fn remove(&mut self, entry: (Stamp, LockId)) {
+    pub fn remove(&mut self, entry: (Timestamp, LockId)) {
         let is_spent = match &mut self.many {
             Some(many) => {
                 assert!(many.remove(&entry), "a lock stands in its lines");
@@ -58,10 +58,10 @@ impl LockList {
         self.few.iter().chain(self.many.iter().flat_map(|many| many.iter())).map(|(_, lock)| *lock)
     }
 
-    /// Those not known to come after `stamp`, the latest first.
-    pub fn up_to(&self, stamp: Stamp) -> impl Iterator<Item = LockId> {
-        let few = self.few[..self.few.partition_point(|(floor, _)| *floor <= stamp)].iter().rev();
-        let many = self.many.iter().flat_map(move |many| many.range(..=(stamp, LockId::MAX)).rev());
+    /// Those not known to come after `timestamp`, the latest first.
+    pub fn up_to(&self, timestamp: Timestamp) -> impl Iterator<Item = LockId> {
+        let few = self.few[..self.few.partition_point(|(floor, _)| *floor <= timestamp)].iter().rev();
+        let many = self.many.iter().flat_map(move |many| many.range(..=(timestamp, LockId::MAX)).rev());
         few.chain(many).map(|(_, lock)| *lock)
     }
 }
@@ -72,7 +72,7 @@ mod tests {
 
     #[test]
     fn a_line_keeps_its_order_at_any_length() {
-        let entry = |lock: LockId| (Stamp { counter: lock as u64 / 2, shard: 0 }, lock);
+        let entry = |lock: LockId| (Timestamp { counter: lock as u64 / 2, shard: 0 }, lock);
         for length in [3, MAX_FEW, MAX_FEW + 1, 3 * MAX_FEW] {
             let mut list = LockList::default();
             let shuffled = || (0..length).map(|at| at * 7 % length);

@@ -1,9 +1,9 @@
 //! Who must wait for whom.
 //!
 //! Every undelivered transaction, and every read that has to wait, has a **place**: its claims, and a **floor**
-//! below which its final stamp cannot lie. The floor is this shard's proposal until the final stamp is known.
+//! below which its final timestamp cannot lie. The floor is this shard's proposal until the final timestamp is known.
 //! (The largest proposal heard so far would not do: a new leader elsewhere can lower it.) A transaction may go
-//! ahead at stamp S once no conflicting claim has a floor at or below S.
+//! ahead at timestamp S once no conflicting claim has a floor at or below S.
 //!
 //! Each key keeps its claims sorted by floor, and one that must wait is woken only by the claim that it waits
 //! for, or by an add that lets it pass. So the work for a transaction does not depend on how many others are stuck.
@@ -15,7 +15,7 @@ mod lock_list;
 mod voted_writers;
 
 use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, EscrowBounds, Map, ShardId, Stamp, View};
+use skein_data::{Claim, EscrowBounds, Map, ShardId, Timestamp, View};
 use slab::Slab;
 
 use self::escrow::Escrow;
@@ -44,8 +44,8 @@ struct Lock {
     owner: Owner,
     /// Sorted by row.
     claims: Vec<(RowId, Claim)>,
-    floor: Stamp,
-    /// It may have committed already, for all that this leader knows, at a stamp up to this clock.
+    floor: Timestamp,
+    /// It may have committed already, for all that this leader knows, at a timestamp up to this clock.
     voted_up_to: Option<u64>,
     flushes: bool,
     is_cross_shard: bool,
@@ -105,7 +105,7 @@ impl Conflicts {
         &mut self,
         owner: Owner,
         claims: Vec<(RowId, Claim)>,
-        floor: Stamp,
+        floor: Timestamp,
         is_sparse: bool,
         overlay: &mut Overlay,
     ) -> LockId {
@@ -159,13 +159,13 @@ impl Conflicts {
     pub fn may_pass_as_plain(
         &mut self,
         id: LockId,
-        stamp: Stamp,
+        timestamp: Timestamp,
         overlay: &Overlay,
         store: &impl View,
         cx: &mut Context,
     ) -> bool {
         self.locks[id].is_script = false;
-        self.locks[id].is_script = self.find_blocker(id, stamp, overlay, store, cx).is_some();
+        self.locks[id].is_script = self.find_blocker(id, timestamp, overlay, store, cx).is_some();
         !self.locks[id].is_script
     }
 
@@ -216,16 +216,16 @@ impl Conflicts {
         }
     }
 
-    /// Moves a transaction to its final stamp, which may put it behind some that wait for it.
-    pub fn set_final(&mut self, id: LockId, stamp: Stamp) {
+    /// Moves a transaction to its final timestamp, which may put it behind some that wait for it.
+    pub fn set_final(&mut self, id: LockId, timestamp: Timestamp) {
         let lock = &mut self.locks[id];
-        let old = std::mem::replace(&mut lock.floor, stamp);
-        if old == stamp {
+        let old = std::mem::replace(&mut lock.floor, timestamp);
+        if old == timestamp {
             return;
         }
         let reorder = |list: &mut LockList| {
             list.remove((old, id));
-            list.insert((stamp, id));
+            list.insert((timestamp, id));
         };
         for (row, claim) in &lock.claims {
             reorder(self.queues[*row].list(claim));
@@ -236,7 +236,7 @@ impl Conflicts {
 
     /// Who stands last among those that write a key.
     pub fn last_writer(&self, row: RowId) -> Option<Owner> {
-        let last = Stamp { counter: u64::MAX, shard: ShardId::MAX };
+        let last = Timestamp { counter: u64::MAX, shard: ShardId::MAX };
         self.queues.get(row)?.writers.up_to(last).next().map(|id| self.owner(id))
     }
 
@@ -250,16 +250,16 @@ impl Conflicts {
         })
     }
 
-    /// Whether the place's holder may go ahead at `stamp`. If not, it is woken when that may have changed.
+    /// Whether the place's holder may go ahead at `timestamp`. If not, it is woken when that may have changed.
     pub fn may_pass(
         &mut self,
         id: LockId,
-        stamp: Stamp,
+        timestamp: Timestamp,
         overlay: &Overlay,
         store: &impl View,
         cx: &mut Context,
     ) -> bool {
-        let blocker = self.find_blocker(id, stamp, overlay, store, cx);
+        let blocker = self.find_blocker(id, timestamp, overlay, store, cx);
         if self.set_blocker(id, blocker) != blocker
             && let Some(blocker) = blocker
         {
@@ -282,7 +282,7 @@ impl Conflicts {
     fn find_blocker(
         &self,
         id: LockId,
-        stamp: Stamp,
+        timestamp: Timestamp,
         overlay: &Overlay,
         store: &impl View,
         cx: &mut Context,
@@ -292,15 +292,16 @@ impl Conflicts {
         let anywhere = |lock| Blocker { lock, row: None };
         let counts = |other| !planted(Bug::WritersPassWaitingReads) || self.owner(other) != Owner::Reads;
         let passes = |other: LockId| lock.is_script && self.locks[other].is_delivered;
-        let ahead =
-            |list: &LockList| list.up_to(stamp).find(|&other| other != id && counts(other) && !passes(other));
+        let ahead = |list: &LockList| {
+            list.up_to(timestamp).find(|&other| other != id && counts(other) && !passes(other))
+        };
         if let (Some(everyone), Owner::Transaction(_)) = (&self.everyone, lock.owner)
             && let Some(blocker) = ahead(everyone)
         {
             return Some(anywhere(blocker));
         }
         if lock.flushes && !planted(Bug::FlushDoesNotWait) {
-            let earlier = self.locks.iter().filter(|&(other, rival)| other != id && rival.floor <= stamp);
+            let earlier = self.locks.iter().filter(|&(other, rival)| other != id && rival.floor <= timestamp);
             return earlier.max_by_key(|(_, rival)| rival.floor).map(|(other, _)| anywhere(other));
         }
         if let Some(flush) = ahead(&self.flushes).filter(|_| !planted(Bug::FlushIsNotWaitedFor)) {
@@ -313,7 +314,7 @@ impl Conflicts {
                 Claim::Write => ahead(&queue.counters).or_else(|| ahead(&queue.readers)),
                 Claim::Count(_) => ahead(&queue.readers).or_else(|| {
                     let blocker = ahead(&queue.counters)?;
-                    let earlier = || queue.counters.up_to(stamp);
+                    let earlier = || queue.counters.up_to(timestamp);
                     let passes = overlay.record(row, store).is_some_and(|record| {
                         let mut escrow = Escrow::new(record);
                         queue.is_clear(record)

@@ -16,7 +16,7 @@ impl Lock {
 }
 
 impl Conflicts {
-    /// Notes that a vote may be out for a stamp up to `clock`.
+    /// Notes that a vote may be out for a timestamp up to `clock`.
     pub fn mark_voted(&mut self, id: LockId, clock: u64) {
         let lock = &mut self.locks[id];
         if lock.voted_up_to.is_none() {

@@ -1,21 +1,21 @@
 //! The leader's side of replication: gather entries into blocks, push them in [`rounds`], count the acks and pass on
-//! [`summaries`] of them; vouch for reads ([`polls`]); and know when to stop ([`abdication`]).
+//! [`summaries`] of them; vouch for reads ([`read_index`]); and know when to stop ([`transfer`]).
 
-mod abdication;
-mod polls;
+mod read_index;
 mod rounds;
 mod summaries;
+mod transfer;
 
 use std::collections::VecDeque;
 
 use serde::Serialize;
 
-use self::polls::Polls;
+use self::read_index::ReadIndex;
 use self::rounds::FULL_ROUND;
-use super::homing::Probation;
+use super::preferred_leader::Probation;
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Ack, Block, Event, Fitness, HardState, Held, Index, MAX_REPLICAS, Mark, Message};
+use crate::{Ack, Block, Event, Fitness, HardState, Index, MAX_REPLICAS, Mark, Message, QuorumAck};
 use crate::{Lag, NodeId};
 
 #[derive(Clone, Debug)]
@@ -30,7 +30,7 @@ pub(super) struct Leader {
     /// Who, outside the group, waits for the next round's acks.
     listeners: Vec<NodeId>,
     /// The listeners of earlier rounds that are owed a summary, and what a majority must hold first.
-    owed: VecDeque<(Held, Vec<NodeId>)>,
+    owed: VecDeque<(QuorumAck, Vec<NodeId>)>,
     /// How many wait for the next round.
     waiting: u32,
     /// Whether the last round was a busy one.
@@ -49,7 +49,7 @@ pub(super) struct Leader {
     /// Since when a follower has been far quicker.
     starved_since_us: Option<u64>,
     probation: Probation,
-    polls: Polls,
+    read_index: ReadIndex,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -119,7 +119,7 @@ impl Group {
             urgent_round: 0,
             ack_due: None,
             replicas: [Progress { heard_us: cx.now_us, sent, ..Progress::default() }; MAX_REPLICAS],
-            polls: Polls::default(),
+            read_index: ReadIndex::default(),
             starved_since_us: None,
             probation: Probation::new(self.commit, cx),
         }));
@@ -179,7 +179,7 @@ impl Group {
     }
 
     /// Whether it is further behind still, so that not even a refusal may be logged.
-    pub fn is_swamped(&self, cx: &Context) -> bool {
+    pub fn is_log_full(&self, cx: &Context) -> bool {
         let backlog_bytes = cx.settings.limits.backlog_bytes;
         self.log.bytes_after(self.commit.min(self.saving.handed())) > 2 * backlog_bytes
             || self.log.bytes_between(self.checkpointed, self.commit)

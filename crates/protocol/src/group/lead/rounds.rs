@@ -42,7 +42,7 @@
 //! | | Shared cores | Its own |
 //! | --- | --- | --- |
 //! | `pace_us` | 4 ms | 1 ms |
-//! | `standby_us` | 20 ms | 0, so nobody stands by, for rounds or for [polls](super::polls) |
+//! | `standby_us` | 20 ms | 0, so nobody stands by, for rounds or for [polls](super::read_index) |
 //! | A leader on a slow machine | Stays | [Gives way](crate::group::save_time) |
 //!
 //! A loaded host also naps between its turns (the server's `node/batching_delay.rs`). The protocol knows nothing of that, and only
@@ -51,7 +51,7 @@
 use super::{Leader, Progress, add_listeners};
 use crate::context::Context;
 use crate::group::{Group, Phase};
-use crate::{Append, GroupMessage, Held, NodeId, Position};
+use crate::{Append, GroupMessage, NodeId, Position, QuorumAck};
 
 /// A round costs about as much as a few transactions do, so with this many it is cheap enough to send at once.
 pub(super) const FULL_ROUND: u32 = 32;
@@ -77,7 +77,7 @@ impl Leader {
     pub fn wake_us(&self, cx: &Context) -> u64 {
         cx.peers()
             .map(|peer| self.batch_due_us(peer, cx))
-            .fold(self.round_due_us(cx).min(self.polls.due_us(cx)), u64::min)
+            .fold(self.round_due_us(cx).min(self.read_index.due_us(cx)), u64::min)
     }
 
     /// When a follower that stands by is next sent what it has missed.
@@ -107,7 +107,7 @@ impl Group {
     /// Sends whatever is due.
     pub(in crate::group) fn replicate(&mut self, cx: &mut Context) {
         let Phase::Leader(leader) = &mut self.phase else { return };
-        leader.polls.send_if_due(self.hard.promised, cx);
+        leader.read_index.send_if_due(self.hard.promised, cx);
         let round = (cx.now_us >= leader.round_due_us(cx)).then(|| self.begin_round(cx));
         for peer in cx.peers() {
             let leader = self.leader();
@@ -145,9 +145,9 @@ impl Group {
             add_listeners(own_listeners, listeners.iter().copied());
             Round::Quiet(listeners)
         } else {
-            leader
-                .owed
-                .extend((!listeners.is_empty()).then_some((Held { ballot, index: tail, clock }, listeners)));
+            leader.owed.extend(
+                (!listeners.is_empty()).then_some((QuorumAck { ballot, index: tail, clock }, listeners)),
+            );
             Round::Busy
         };
         self.hard.clock = self.hard.clock.max(clock);

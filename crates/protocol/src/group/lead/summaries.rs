@@ -5,7 +5,7 @@
 use super::add_listeners;
 use crate::context::Context;
 use crate::group::{Group, Phase};
-use crate::{Evidence, Held, Index, NodeId};
+use crate::{Evidence, Index, NodeId, QuorumAck};
 
 impl Group {
     /// Whether its last round was busy, and so the next is likely to be.
@@ -24,7 +24,7 @@ impl Group {
     }
 
     /// Has `listeners` told once the majority holds `needed`, which must have been reserved before.
-    pub fn promise_summary(&mut self, needed: Held, listeners: &[NodeId]) {
+    pub fn promise_summary(&mut self, needed: QuorumAck, listeners: &[NodeId]) {
         let leader = self.leader();
         if needed.index > leader.sent {
             return add_listeners(&mut leader.listeners, listeners.iter().copied());
@@ -33,7 +33,7 @@ impl Group {
     }
 
     /// The same, but by a summary even if the next round is a quiet one.
-    pub fn owe_summary(&mut self, needed: Held, listeners: &[NodeId]) {
+    pub fn owe_summary(&mut self, needed: QuorumAck, listeners: &[NodeId]) {
         let owed = &mut self.leader().owed;
         let at = owed
             .partition_point(|(earlier, _)| (earlier.index, earlier.clock) < (needed.index, needed.clock));
@@ -44,12 +44,12 @@ impl Group {
     }
 
     /// Passes on what the majority holds to the listeners who wait for that.
-    pub fn relay(&mut self, held: Held, cx: &mut Context) {
+    pub fn relay(&mut self, held: QuorumAck, cx: &mut Context) {
         let Phase::Leader(leader) = &mut self.phase else { return };
         let mut listeners = Vec::new();
         while let Some((_, owed)) = leader.owed.pop_front_if(|(needed, _)| held.covers(*needed)) {
             add_listeners(&mut listeners, owed);
         }
-        listeners.into_iter().for_each(|listener| cx.send(listener, Evidence::Held(held)));
+        listeners.into_iter().for_each(|listener| cx.send(listener, Evidence::QuorumAck(held)));
     }
 }

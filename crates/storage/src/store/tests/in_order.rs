@@ -1,12 +1,12 @@
 //! What the store finds without being given its keys: walks, the expiry index, and pages that nobody needs.
 
-use skein_data::{HashOp, Op, Part, SLOTS, Stamp, TokenWindow, Walk, WalkResult, apply_alone, cursor_at};
+use skein_data::{HashOp, Op, Part, SLOTS, Timestamp, TokenWindow, Walk, WalkResult, apply_alone, cursor_at};
 
 use super::*;
 
 impl Rig {
-    pub(super) fn check_in_order(&self, stamp: u64) {
-        let (end, now_ms) = (cursor_at(SLOTS), stamp / 2);
+    pub(super) fn check_in_order(&self, timestamp: u64) {
+        let (end, now_ms) = (cursor_at(SLOTS), timestamp / 2);
         let whole = Walk { cursor: 0, names_wanted: Some(1) };
         let mut walked = WalkResult::default();
         while walked.next < end {
@@ -16,7 +16,7 @@ impl Rig {
         walked.due.sort();
         assert_eq!(walked, self.model.walk(&whole, end, now_ms));
 
-        let (now_ms, most) = (stamp * 37 % 1_000, stamp as usize % 9 * 100);
+        let (now_ms, most) = (timestamp * 37 % 1_000, timestamp as usize % 9 * 100);
         let due: Vec<_> = self.model.due(now_ms).into_iter().take(most).collect();
         assert_eq!(self.reader.due(now_ms, most).unwrap(), due);
     }
@@ -24,7 +24,7 @@ impl Rig {
     fn run(&mut self, name: &str, ops: impl Iterator<Item = Op>) {
         let steps = ops.map(|op| skein_data::Step { position: 0, key: Key::data(name), op }).collect();
         let part = Part { steps, ..Part::default() };
-        self.write_all(apply_alone(&part, TokenWindow::default(), Stamp::default(), &self.model).writes);
+        self.write_all(apply_alone(&part, TokenWindow::default(), Timestamp::default(), &self.model).writes);
     }
 
     pub(super) fn fill_hash(&mut self, name: &str, fields: usize) {

@@ -45,11 +45,11 @@ fn key(number: u16) -> Key {
 }
 
 /// Its value does not compress.
-fn record(stamp: u64, size: usize) -> Record {
+fn record(timestamp: u64, size: usize) -> Record {
     let mut bytes = vec![0; size];
-    fastrand::Rng::with_seed(stamp ^ (size as u64) << 32).fill(&mut bytes);
+    fastrand::Rng::with_seed(timestamp ^ (size as u64) << 32).fill(&mut bytes);
     let value = Value::String(bytes.into());
-    Record { value, version: Version { adds: stamp, ..Version::default() }, deadline_ms: Some(stamp) }
+    Record { value, version: Version { adds: timestamp, ..Version::default() }, deadline_ms: Some(timestamp) }
 }
 
 impl Rig {
@@ -94,8 +94,8 @@ impl Rig {
         self.model.write(writes);
     }
 
-    fn fill(&mut self, stamp: u64) {
-        (0..KEYS).for_each(|number| self.write(key(number), Some(record(stamp, 40))));
+    fn fill(&mut self, timestamp: u64) {
+        (0..KEYS).for_each(|number| self.write(key(number), Some(record(timestamp, 40))));
         self.checkpoint(0);
         self.settle();
     }
@@ -218,10 +218,10 @@ proptest! {
         steps in prop::collection::vec(step(), 0..150),
     ) {
         let (mut rig, mut other) = (Rig::new(memory_bytes), Rig::new(memory_bytes));
-        for (stamp, step) in (1..).zip(steps) {
+        for (timestamp, step) in (1..).zip(steps) {
             match step {
                 Step::Write(writes) => for (number, size) in writes {
-                    rig.write(key(number), size.map(|size| record(stamp, size)));
+                    rig.write(key(number), size.map(|size| record(timestamp, size)));
                 },
                 Step::Checkpoint { floor_rise_ms } => rig.checkpoint(rig.floor_ms() + floor_rise_ms),
                 Step::Schedule(entries) => for (deadline_ms, is_entered) in entries {
@@ -235,7 +235,7 @@ proptest! {
                 Step::SwapWithOther => std::mem::swap(&mut rig, &mut other),
             }
             rig.check();
-            rig.check_in_order(stamp);
+            rig.check_in_order(timestamp);
         }
     }
 }
@@ -289,16 +289,16 @@ fn a_reader_never_sees_less_than_has_been_written() {
     let (written, reader) = (AtomicU64::new(0), rig.reader.clone());
     let read = || {
         for key in (0..KEYS).cycle().map(key) {
-            let Some(least) = Some(written.load(SeqCst)).filter(|&stamp| stamp < 200) else { return };
+            let Some(least) = Some(written.load(SeqCst)).filter(|&timestamp| timestamp < 200) else { return };
             assert!(reader.get(&key).unwrap().unwrap().version.adds >= least);
         }
     };
     thread::scope(|scope| {
         scope.spawn(read);
         scope.spawn(read);
-        for stamp in 1..=200 {
-            rig.fill(stamp);
-            written.store(stamp, SeqCst);
+        for timestamp in 1..=200 {
+            rig.fill(timestamp);
+            written.store(timestamp, SeqCst);
         }
     });
 }

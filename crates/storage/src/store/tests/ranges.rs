@@ -28,9 +28,9 @@ proptest! {
         1..40,
     )) {
         let mut rig = Rig::new(0);
-        for (stamp, (writes, then, start, end, most)) in (1..).zip(rounds) {
+        for (timestamp, (writes, then, start, end, most)) in (1..).zip(rounds) {
             for (owner, element, is_set) in writes {
-                rig.write(Key::element(OWNERS[owner], &element.to_be_bytes()), is_set.then(|| record(stamp, 30)));
+                rig.write(Key::element(OWNERS[owner], &element.to_be_bytes()), is_set.then(|| record(timestamp, 30)));
             }
             match then {
                 0 => rig.write(Key::all(), None),
@@ -72,7 +72,7 @@ fn slots_move_to_another_store_with_all_that_they_own() {
     };
     let expected: Model = source.model.clone().into_iter().filter(|(key, _)| is_moved(key)).collect();
     assert!(manifest::SPACES.iter().all(|&space| expected.keys().any(|key| key.space == space)));
-    (2..20).for_each(|stamp| source.fill(stamp));
+    (2..20).for_each(|timestamp| source.fill(timestamp));
 
     let exported = pinned.export_slots(slots.clone(), |key, record| {
         source.write(key.clone(), None);
@@ -93,7 +93,7 @@ fn a_linked_checkpoint_is_a_store_that_outlasts_its_source() {
     pinned.link_into(copy.path()).unwrap();
     let index = pinned.checkpoint().position.index;
     drop(pinned);
-    (2..30).for_each(|stamp| rig.fill(stamp));
+    (2..30).for_each(|timestamp| rig.fill(timestamp));
     let copy = Rig::open(copy, 0, rig.history.clone()).unwrap();
     assert_eq!(copy.durable, index);
     copy.check();

@@ -28,8 +28,8 @@ impl Rig {
             .unwrap();
     }
 
-    fn change_some(&mut self, stamp: u64) {
-        (1..KEYS).step_by(40).for_each(|number| self.write(key(number), Some(record(stamp, 300))));
+    fn change_some(&mut self, timestamp: u64) {
+        (1..KEYS).step_by(40).for_each(|number| self.write(key(number), Some(record(timestamp, 300))));
     }
 }
 
@@ -52,7 +52,7 @@ fn replica_with(memory_bytes: u64) -> Rig {
 fn a_patch_from_after_the_checkpoint_serves_reads_and_stays_off_the_disk() {
     let (mut rig, mut peer) = (replica(), replica());
     rig.damage_newest();
-    (3..9).for_each(|stamp| peer.change_some(stamp));
+    (3..9).for_each(|timestamp| peer.change_some(timestamp));
     let repairs = rig.repair_from(&peer);
     assert!(repairs.wants_checkpoint && repairs.finished.is_empty());
     rig.check();
@@ -99,7 +99,7 @@ fn a_hole_in_a_small_run_is_filled_without_the_older_keys_in_its_range() {
 fn a_peer_that_no_longer_has_the_old_values_says_so() {
     let (rig, mut peer) = (replica(), replica());
     rig.damage_newest();
-    (3..12).for_each(|stamp| peer.fill(stamp));
+    (3..12).for_each(|timestamp| peer.fill(timestamp));
     eventually("a compaction", || {
         peer.reader.store.versions.manifest().horizon(Space::Data) > rig.reader.store.memtable.sequence()
     });
@@ -116,7 +116,7 @@ fn a_store_that_is_replaced_shows_the_old_data_until_it_is_opened_again() {
     };
     peer.fill(3);
     assert!(!replace(&rig, &peer), "the log may no longer reach back to an older checkpoint");
-    (4..7).for_each(|stamp| peer.fill(stamp));
+    (4..7).for_each(|timestamp| peer.fill(timestamp));
     assert!(replace(&rig, &peer));
     rig.check();
 
@@ -185,10 +185,10 @@ fn a_compaction_that_began_before_a_repair_does_not_undo_it() {
 /// A replica with three runs of tokens, of which the first has died and been compacted away.
 fn replica_with_old_tokens() -> Rig {
     let mut rig = Rig::new(0);
-    for (stamp, count) in [(1, 40), (2, 60), (3, 9)] {
-        let token = |number| (Key::token(format!("{{{number}}}{stamp}")), Some(record(stamp, 40)));
+    for (timestamp, count) in [(1, 40), (2, 60), (3, 9)] {
+        let token = |number| (Key::token(format!("{{{number}}}{timestamp}")), Some(record(timestamp, 40)));
         rig.write_all((0..count).map(token).collect());
-        rig.checkpoint(stamp.min(2));
+        rig.checkpoint(timestamp.min(2));
     }
     rig.settle();
     rig.compaction_from(Space::Token, 2);

@@ -7,8 +7,8 @@ use super::*;
 /// Rewrites the store until a file has held two tables.
 fn until_reused(rig: &mut Rig) {
     let mut seen = HashMap::new();
-    for stamp in 1..1_000 {
-        rig.fill(stamp);
+    for timestamp in 1..1_000 {
+        rig.fill(timestamp);
         rig.check();
         for table in rig.reader.store.versions.manifest().tables() {
             if *seen.entry(table.file.number).or_insert(table.metadata.checksum) != table.metadata.checksum {
@@ -86,8 +86,8 @@ fn a_table_that_is_held_is_never_written_over() {
 fn a_write_that_the_disk_lost_does_not_bring_back_the_table_before() {
     let mut rig = Rig::new(0);
     let mut before = Vec::new();
-    for stamp in [1, 2] {
-        rig.write(key(1), Some(record(stamp, 40)));
+    for timestamp in [1, 2] {
+        rig.write(key(1), Some(record(timestamp, 40)));
         rig.checkpoint(0);
         rig.settle();
         let path = rig.reader.store.versions.manifest().runs(Space::Data)[0].tables[0].file.path.clone();

@@ -6,11 +6,11 @@ const VALUE_BYTES: u64 = 1_000;
 const LIVE_BYTES: u64 = 1_000 * VALUE_BYTES;
 
 impl Rig {
-    fn set(&mut self, numbers: impl Iterator<Item = u64>, stamp: Option<u64>) {
+    fn set(&mut self, numbers: impl Iterator<Item = u64>, timestamp: Option<u64>) {
         let write = |number| {
             (
                 Key::data(format!("{number}")),
-                stamp.map(|stamp| record(stamp << 16 | number, VALUE_BYTES as usize)),
+                timestamp.map(|timestamp| record(timestamp << 16 | number, VALUE_BYTES as usize)),
             )
         };
         self.writer.write(numbers.map(write).collect());
@@ -28,7 +28,9 @@ impl Rig {
 fn overwrites_do_not_pile_up_on_a_store_that_is_never_idle() {
     let mut rig = Rig::new(0);
     rig.set(0..1_000, Some(0));
-    (1..=15).for_each(|stamp| rig.set((0..200).map(|step| (stamp * 200 + step) % 1_000), Some(stamp)));
+    (1..=15).for_each(|timestamp| {
+        rig.set((0..200).map(|step| (timestamp * 200 + step) % 1_000), Some(timestamp))
+    });
     rig.write(key(1), None);
     eventually("a compaction", || rig.reader.disk_bytes() < LIVE_BYTES * 3 / 2);
 }

@@ -16,7 +16,7 @@ const BLOCKS_ON_THEIR_WAY: u64 = 16;
 
 impl Leader {
     /// The followers that are alive, at least this fit, and keep up.
-    fn heirs(&self, least: Fitness, commit: Index, cx: &Context) -> impl Iterator<Item = NodeId> {
+    fn transferees(&self, least: Fitness, commit: Index, cx: &Context) -> impl Iterator<Item = NodeId> {
         cx.peers().filter(move |&peer| {
             let Progress { matched, fitness, .. } = self.progress(peer);
             self.is_alive(peer, cx) && fitness >= least && matched + BLOCKS_ON_THEIR_WAY >= commit
@@ -24,8 +24,8 @@ impl Leader {
     }
 
     /// The one that would best take over: the fittest, and then the furthest along.
-    fn heir(&self, least: Fitness, commit: Index, cx: &Context) -> Option<NodeId> {
-        self.heirs(least, commit, cx).max_by_key(|&peer| {
+    fn transferee(&self, least: Fitness, commit: Index, cx: &Context) -> Option<NodeId> {
+        self.transferees(least, commit, cx).max_by_key(|&peer| {
             let Progress { matched, fitness, .. } = self.progress(peer);
             (matched >= commit, fitness, matched)
         })
@@ -33,7 +33,7 @@ impl Leader {
 
     /// Of those that are ready, the one whose saves are quickest.
     fn quickest(&self, commit: Index, cx: &Context) -> Option<NodeId> {
-        self.heirs(Fitness::Ready, commit, cx).min_by_key(|&peer| self.progress(peer).save_us)
+        self.transferees(Fitness::Ready, commit, cx).min_by_key(|&peer| self.progress(peer).save_us)
     }
 }
 
@@ -46,21 +46,21 @@ impl Group {
             cx.mark(Mark::QuorumLost);
             self.step_down(cx);
         } else if let Some(least) = self.gives_way_to(cx) {
-            self.hand_over_to_any(least, cx);
+            self.transfer_leadership_to_any(least, cx);
         } else if self.is_outpaced(cx) {
-            self.hand_over(cx);
-        } else if self.is_lending(cx) && !planted(Bug::LenderHandsOver) {
+            self.transfer_leadership(cx);
+        } else if self.is_serving_snapshot(cx) && !planted(Bug::SnapshotSourceHandsOver) {
             // Only this replica keeps the log that follows its snapshot. A new leader would have to lend another.
-        } else if let Some(heir) = self.better_leader(cx) {
+        } else if let Some(transferee) = self.better_leader(cx) {
             cx.mark(Mark::Starved);
             self.save_time.give_up_lead(cx);
-            self.hand_over_to(heir, cx);
+            self.transfer_leadership_to(transferee, cx);
         } else if cx.me.replica != 0 {
-            self.consider_homing(cx);
+            self.consider_preferred_leader(cx);
         }
     }
 
-    fn consider_homing(&mut self, cx: &mut Context) {
+    fn consider_preferred_leader(&mut self, cx: &mut Context) {
         let (first, commit) = (NodeId { replica: 0, ..cx.me }, self.commit);
         let Phase::Leader(leader) = &mut self.phase else { return };
         let Progress { matched, fitness, save_us, .. } = leader.progress(first);
@@ -68,9 +68,9 @@ impl Group {
             && leader.is_alive(first, cx)
             && self.save_time.is_matched_by(save_us, cx);
         let served_us = leader.probation.served_us(is_well, matched, commit, cx);
-        if self.homing.fire(served_us, cx) {
+        if self.preferred_leader.fire(served_us, cx) {
             cx.mark(Mark::ReturnedLead);
-            self.hand_over_to(first, cx);
+            self.transfer_leadership_to(first, cx);
         }
     }
 
@@ -79,40 +79,43 @@ impl Group {
     /// a replica stall, so one that was itself handed the lead keeps it for a good while.
     fn is_outpaced(&self, cx: &Context) -> bool {
         let Phase::Leader(leader) = &self.phase else { return false };
-        cx.stalls.is_sluggish()
+        cx.stalls.is_chronic()
             && self
                 .took_over_us
                 .is_none_or(|took_over_us| cx.now_us - took_over_us > 60 * cx.timing.quorum_us)
-            && leader.heir(Fitness::Ready, self.commit, cx).is_some()
+            && leader.transferee(Fitness::Ready, self.commit, cx).is_some()
     }
 
     /// The follower to give way to, if one has been far quicker for a while.
     fn better_leader(&mut self, cx: &Context) -> Option<NodeId> {
         let Phase::Leader(leader) = &mut self.phase else { return None };
-        let heir = leader
+        let transferee = leader
             .quickest(self.commit, cx)
             .filter(|&peer| self.save_time.is_far_behind(leader.progress(peer).save_us, cx));
-        leader.starved_since_us = heir.and(leader.starved_since_us.or(Some(cx.now_us)));
+        leader.starved_since_us = transferee.and(leader.starved_since_us.or(Some(cx.now_us)));
         let has_lasted = cx.now_us - leader.starved_since_us? > 2 * cx.timing.election_us;
-        heir.filter(|_| has_lasted)
+        transferee.filter(|_| has_lasted)
     }
 
     /// Stops leading in favour of a follower that is fit. False if there is none to be had.
-    pub fn hand_over(&mut self, cx: &mut Context) -> bool {
-        self.hand_over_to_any(Fitness::Behind, cx)
+    pub fn transfer_leadership(&mut self, cx: &mut Context) -> bool {
+        self.transfer_leadership_to_any(Fitness::Behind, cx)
     }
 
-    fn hand_over_to_any(&mut self, least: Fitness, cx: &mut Context) -> bool {
+    fn transfer_leadership_to_any(&mut self, least: Fitness, cx: &mut Context) -> bool {
         let Phase::Leader(leader) = &self.phase else { return false };
-        leader.heir(least, self.commit, cx).inspect(|&heir| self.hand_over_to(heir, cx)).is_some()
+        leader
+            .transferee(least, self.commit, cx)
+            .inspect(|&transferee| self.transfer_leadership_to(transferee, cx))
+            .is_some()
     }
 
-    fn hand_over_to(&mut self, heir: NodeId, cx: &mut Context) {
-        // The heir needs the whole log to be elected, so send the rest of it now.
+    fn transfer_leadership_to(&mut self, transferee: NodeId, cx: &mut Context) {
+        // The transferee needs the whole log to be elected, so send the rest of it now.
         self.begin_round(cx);
         cx.peers().for_each(|peer| self.push(peer, &[], cx));
-        cx.send(heir, GroupMessage::TakeOver(self.hard.promised));
-        cx.mark(Mark::HandedOver);
+        cx.send(transferee, GroupMessage::TimeoutNow(self.hard.promised));
+        cx.mark(Mark::LeadershipTransferred);
         self.step_down(cx);
     }
 }

@@ -16,13 +16,13 @@ const MAX_VALUE_BYTES: usize = 256;
 
 /// What one replica's store showed for some keys of a part, at a time when it had applied at least `applied`.
 #[derive(Clone, Debug)]
-pub(crate) struct Fetched {
+pub(crate) struct Prefetched {
     pub applied: Index,
     /// Each with the place of its key in the part.
     records: Vec<(usize, Option<Record>)>,
 }
 
-impl Fetched {
+impl Prefetched {
     /// Fails as soon as `look` does.
     pub fn new(
         part: &Part,
@@ -56,13 +56,13 @@ fn is_small(record: &Record) -> bool {
 }
 
 /// The store, with what was fetched for a part standing in for it.
-pub(crate) struct Shortcut<'a, V> {
+pub(crate) struct PrefetchedView<'a, V> {
     pub part: &'a Part,
-    pub fetched: Option<&'a Fetched>,
+    pub fetched: Option<&'a Prefetched>,
     pub store: &'a V,
 }
 
-impl<V: View> View for Shortcut<'_, V> {
+impl<V: View> View for PrefetchedView<'_, V> {
     #[inline]
     fn get(&self, key: &Key) -> Option<Record> {
         match self.fetched.and_then(|fetched| fetched.find(self.part, key)) {

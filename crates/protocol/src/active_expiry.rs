@@ -19,14 +19,14 @@ const KEYS_AT_ONCE: usize = 256;
 const KEYS_PER_SEARCH: usize = 32 * KEYS_AT_ONCE;
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Reaper {
+pub(crate) struct ActiveExpiry {
     found: VecDeque<Due>,
     has_deadlines: bool,
     searching: bool,
     search_us: u64,
 }
 
-impl Reaper {
+impl ActiveExpiry {
     pub fn on_found(&mut self, due: Vec<Due>, has_deadlines: bool) {
         if due.len() >= KEYS_PER_SEARCH {
             self.search_us = 0;
@@ -45,10 +45,10 @@ impl Reaper {
             return;
         }
         if !self.found.is_empty() {
-            cx.mark(Mark::Reaped);
+            cx.mark(Mark::ActivelyExpired);
             delegate.reap(self.found.drain(..KEYS_AT_ONCE.min(self.found.len())), cx);
         } else {
-            (self.searching, self.search_us) = (true, cx.now_us + cx.timing.reap_us);
+            (self.searching, self.search_us) = (true, cx.now_us + cx.timing.active_expiry_us);
             let now_ms = scheduler.time_ms(cx);
             cx.emit(Effect::FindDue { now_ms, most: KEYS_PER_SEARCH });
         }

@@ -15,10 +15,10 @@ use crate::group::{Group, Phase};
 use crate::{Ballot, GroupMessage, MAX_REPLICAS, NodeId};
 
 /// With this many reads waiting, a poll is cheap enough to send before the last is answered.
-const FULL_POLL: u32 = 24;
+const FULL_READ_ROUND: u32 = 24;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Polls {
+pub(super) struct ReadIndex {
     /// The last poll sent, when, and whether to all followers.
     sent: u64,
     sent_us: u64,
@@ -34,13 +34,13 @@ pub(super) struct Polls {
     awaited_us: u64,
 }
 
-impl Polls {
+impl ReadIndex {
     pub fn due_us(&self, cx: &Context) -> u64 {
         let timing = &cx.timing;
         match self.waiting {
             0 if self.is_settled() => u64::MAX,
             0 if self.asked_all => self.sent_us + timing.probe_us,
-            waiting if waiting >= FULL_POLL || self.is_settled() => 0,
+            waiting if waiting >= FULL_READ_ROUND || self.is_settled() => 0,
             _ => self.sent_us + timing.pace_us,
         }
     }
@@ -67,7 +67,7 @@ impl Polls {
         }
         for peer in cx.peers() {
             if self.asked_all || !self.can_spare(peer, cx) {
-                cx.send(peer, GroupMessage::Poll { ballot, number: self.sent });
+                cx.send(peer, GroupMessage::ReadIndex { ballot, number: self.sent });
             }
         }
         self.note_answer(cx.me, self.sent, cx);
@@ -91,29 +91,41 @@ impl Polls {
 
 impl Group {
     /// Has a poll sent soon, and returns its number.
-    pub fn poll(&mut self) -> u64 {
-        let polls = &mut self.leader().polls;
-        polls.waiting += 1;
-        polls.sent + 1
+    pub fn request_read_round(&mut self) -> u64 {
+        let read_index = &mut self.leader().read_index;
+        read_index.waiting += 1;
+        read_index.sent + 1
     }
 
     /// The last poll in which a majority still followed this leader.
-    pub fn confirmed_poll(&mut self) -> u64 {
-        self.leader().polls.confirmed
+    pub fn confirmed_read_round(&mut self) -> u64 {
+        self.leader().read_index.confirmed
     }
 
-    pub(in crate::group) fn on_poll(&mut self, from: NodeId, ballot: Ballot, number: u64, cx: &mut Context) {
-        if ballot < self.hard.promised && !planted(Bug::PollIgnoresPromise) {
+    pub(in crate::group) fn on_read_index(
+        &mut self,
+        from: NodeId,
+        ballot: Ballot,
+        number: u64,
+        cx: &mut Context,
+    ) {
+        if ballot < self.hard.promised && !planted(Bug::ReadIndexIgnoresPromise) {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
-        cx.send(from, GroupMessage::Loyal { ballot, number });
+        cx.send(from, GroupMessage::ReadIndexAck { ballot, number });
     }
 
-    pub(in crate::group) fn on_loyal(&mut self, from: NodeId, ballot: Ballot, number: u64, cx: &Context) {
+    pub(in crate::group) fn on_read_index_ack(
+        &mut self,
+        from: NodeId,
+        ballot: Ballot,
+        number: u64,
+        cx: &Context,
+    ) {
         if let Phase::Leader(leader) = &mut self.phase
             && ballot == self.hard.promised
         {
-            leader.polls.note_answer(from, number, cx);
+            leader.read_index.note_answer(from, number, cx);
         }
     }
 }

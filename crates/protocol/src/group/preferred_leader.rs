@@ -12,11 +12,11 @@ use crate::context::Context;
 const MAX_DOUBLINGS: u32 = 7;
 
 /// A return that has lasted this many waits was no mistake, and is not held against the next.
-const WAITS_TO_FORGIVE: u64 = 20;
+const WAITS_TO_RESET: u64 = 20;
 
 /// What a replica remembers of the times that it gave the lead back.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Homing {
+pub(super) struct PreferredLeader {
     returns: u32,
     returned_us: u64,
 }
@@ -47,11 +47,11 @@ impl Probation {
     }
 }
 
-impl Homing {
+impl PreferredLeader {
     /// Whether to give the lead back now. If so, that is counted.
     pub fn fire(&mut self, served_us: u64, cx: &Context) -> bool {
-        let wait_us = cx.timing.homing_us.saturating_mul(1 << self.returns);
-        if cx.now_us - self.returned_us > wait_us.saturating_mul(WAITS_TO_FORGIVE) {
+        let wait_us = cx.timing.preferred_leader_us.saturating_mul(1 << self.returns);
+        if cx.now_us - self.returned_us > wait_us.saturating_mul(WAITS_TO_RESET) {
             self.returns = 0;
         }
         let is_due = served_us > wait_us;

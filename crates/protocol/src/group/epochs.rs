@@ -30,7 +30,7 @@ impl Group {
     /// The wall clock only makes it likely that the first try is also above epochs of which this disk knows nothing.
     pub(super) fn take_epoch_above(&mut self, former: Epoch, cx: &mut Context) {
         let number = (former.number + 1).max(cx.wall_us / 1_000);
-        let epoch = Epoch { generation: cx.settings.generation, number, tiebreak: self.life as u32 };
+        let epoch = Epoch { generation: cx.settings.generation, number, tiebreak: self.boot_id as u32 };
         self.set_epochs(self.hard.epochs.with(cx.me, epoch), cx);
     }
 
