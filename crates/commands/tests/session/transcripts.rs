@@ -112,7 +112,7 @@ macro_rules! transcripts {
 
 transcripts!(
     hashes,
-    lifetimes,
+    expiry,
     all_keys,
     strings,
     transactions,
