@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES};
-use crate::planted::{Bug, planted};
 use crate::script::{Cause, ScriptFailure, Snapshot};
 use crate::{Blob, Due, Fields, Guess, ValueType, Version, WalkResult};
 
@@ -240,7 +239,7 @@ impl Answer {
             return Self::Postponed(Box::new(RetryReason::Guesses(guesses)));
         }
         // Whatever else a stale run did or failed to do, it might not have on fresh data.
-        if !snapshots.is_empty() && (failure.is_none() || !planted(Bug::StaleRunsErrorCounts)) {
+        if !snapshots.is_empty() {
             return Self::Stale(snapshots.into());
         }
         if let Some(refusal) = rejection.map(Self::Rejected).or(failure.map(Self::ScriptFailed)) {

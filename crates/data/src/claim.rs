@@ -2,7 +2,6 @@
 
 use smallvec::SmallVec;
 
-use crate::planted::{Bug, planted};
 use crate::{Condition, Key, Op, Part};
 
 /// A leader keeps the thresholds of all pending claims on a key in one sorted list, so a part may add only a few.
@@ -43,7 +42,6 @@ impl Claim {
             }),
             Op::Require(Condition::AtLeast(bound)) => threshold(i128::from(bound)),
             Op::Require(Condition::AtMost(bound)) => threshold(i128::from(bound) + 1),
-            Op::Hash(_) if planted(Bug::FieldWritesPassEachOther) => Self::Read,
             _ if op.writes() => Self::Write,
             _ => Self::Read,
         }

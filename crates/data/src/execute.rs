@@ -1,7 +1,6 @@
 //! Certifying and applying a part. Both run the same steps, so they cannot disagree about their meaning.
 
 use crate::executor::{Executor, look};
-use crate::planted::{Bug, planted};
 use crate::script::{Cause, ScriptFailure, Snapshot};
 use crate::{
     Answer, Budget, Cost, Key, Op, Output, Part, Record, Rejection, Step, Timestamp, TokenWindow, Verdict,
@@ -92,16 +91,10 @@ fn settle(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &
     if !committed {
         writes.clear();
     }
-    let bug = if matches!(answer, Answer::Stale(_)) {
-        Bug::StaleRunSpendsToken
-    } else {
-        Bug::PostponementSpendsToken
-    };
-    if !answer.is_final() && !planted(bug) {
+    if !answer.is_final() {
         return Cost::default();
     }
-    let Some(token) = part.token.as_ref().filter(|_| committed || !planted(Bug::TokenSavedOnlyOnCommit))
-    else {
+    let Some(token) = &part.token else {
         return Cost::default();
     };
     let record = token.record(answer, window);
@@ -229,7 +222,7 @@ fn conclude(
     if let Some(guesses) = executor.guess_check.wrong_guesses() {
         return without_effect(Verdict::WrongGuess(guesses));
     }
-    if let Some(snapshot) = snapshot.filter(|_| ran.is_ok() || !planted(Bug::StaleRunIsRejected)) {
+    if let Some(snapshot) = snapshot {
         return without_effect(Verdict::Stale(snapshot));
     }
     if let (Ok(_), Some(Step { position, op: Op::Fail(text), .. })) = (&ran, part.steps.last()) {

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::guess::GuessCheck;
 use crate::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, MAX_OUTPUT_BYTES, MAX_VALUE_BYTES};
-use crate::planted::{Bug, planted};
 use crate::record::{counter, string};
 use crate::{
     Blob, Budget, Cost, Due, ExpiryOp, Key, Op, Output, Part, Record, Rejection, Step, StepError, Timestamp,
@@ -287,11 +286,7 @@ impl<'a, V: View> Executor<'a, V> {
         if let Some(Record { deadline_ms: Some(deadline_ms), .. }) = *record
             && deadline_ms <= self.time.now_ms
         {
-            if planted(Bug::DueKeyLooksAbsent) {
-                *record = None;
-            } else {
-                self.due.push(Due { deadline_ms, name: key.name.clone() });
-            }
+            self.due.push(Due { deadline_ms, name: key.name.clone() });
         }
     }
 
@@ -325,11 +320,7 @@ impl<'a, V: View> Executor<'a, V> {
         let old = self.get(key)?;
         let sum = counter(old.as_ref())?.checked_add(n).ok_or(StepError::Overflow)?;
         let (before, deadline_ms) = old.map(|old| (old.version, old.deadline_ms)).unwrap_or_default();
-        let version = if planted(Bug::VersionIsLastWriter) {
-            Version { overwritten: self.timestamp, ..Version::default() }
-        } else {
-            Version { adds: before.adds + 1, added: before.added.wrapping_add(n), ..before }
-        };
+        let version = Version { adds: before.adds + 1, added: before.added.wrapping_add(n), ..before };
         self.written
             .insert(key, Some(Record { value: Value::String(format_integer(sum)), version, deadline_ms }));
         Ok(())

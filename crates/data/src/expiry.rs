@@ -12,7 +12,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::executor::Executor;
-use crate::planted::{Bug, planted};
 use crate::{Blob, Condition, Key, Op, Output, Space, Step, StepError, Transaction, Value, View};
 
 /// A shard's time, as one transaction sees it.
@@ -175,8 +174,7 @@ impl<V: View> Executor<'_, V> {
 
     fn expire(&mut self, key: &Key, deadline_ms: u64) -> Result<bool, StepError> {
         self.reschedule(key, Some(deadline_ms), None);
-        let still_has_it = |kept_ms| kept_ms == deadline_ms || planted(Bug::ExpiryIgnoresRenewal);
-        let ends = self.stored(key)?.and_then(|record| record.deadline_ms).is_some_and(still_has_it);
+        let ends = self.stored(key)?.and_then(|record| record.deadline_ms) == Some(deadline_ms);
         if ends {
             self.written.insert(key, None);
         }
@@ -192,7 +190,7 @@ impl<V: View> Executor<'_, V> {
         if let Some(old_ms) = old_ms {
             self.written.insert(&entry(old_ms), None);
         }
-        if let Some(new_ms) = new_ms.filter(|_| !planted(Bug::DeadlineNotInTimetable)) {
+        if let Some(new_ms) = new_ms {
             self.written.insert(&entry(new_ms), Some(Value::String(Blob::default()).unversioned()));
         }
     }

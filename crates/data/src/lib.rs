@@ -22,7 +22,6 @@ pub mod limits;
 mod map;
 mod msetnx;
 mod op;
-pub mod planted;
 mod record;
 mod rights;
 pub mod script;

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::executor::Executor;
 use crate::guess::Guess;
-use crate::planted::{Bug, planted};
 use crate::{Blob, Key, Op, Output, Part, StepError, Value, View};
 
 /// One step of such a command.
@@ -67,7 +66,7 @@ impl<V: View> Executor<'_, V> {
             Action::Look(number) => {
                 let is_checked = match guess.taken {
                     None => correction.is_none(),
-                    Some(taken) => taken == number && !planted(Bug::SecondGuessUnchecked),
+                    Some(taken) => taken == number,
                 };
                 if is_checked {
                     let taken = self.get(key)?.map(|_| number);

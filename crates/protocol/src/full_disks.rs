@@ -8,8 +8,6 @@
 //!
 //! One full disk among three stops nothing. That replica acks until its reserve is used up, and is then left behind.
 
-use skein_data::planted::{Bug, planted};
-
 use crate::context::Context;
 use crate::group::Group;
 use crate::{Index, MAX_REPLICAS, Message, NodeId};
@@ -56,7 +54,6 @@ impl FullDisks {
     pub fn pause_log(&self, group: &Group, cx: &Context) -> bool {
         self.stop_growth(group, cx)
             && disk_bytes(group.checkpointed(), group.log().tail().index, group) > LOG_BYTES
-            && !planted(Bug::FullShardOutrunsStore)
     }
 
     /// Whether this replica's reserve has no room for the log after `base`, which it would keep for a peer that lags.
@@ -73,7 +70,7 @@ impl FullDisks {
 
     /// Whether the shard that this replica leads must take no more data.
     pub fn stop_growth(&self, group: &Group, cx: &Context) -> bool {
-        if self.until_us.iter().all(|&until_us| cx.now_us >= until_us) || planted(Bug::FullShardGrows) {
+        if self.until_us.iter().all(|&until_us| cx.now_us >= until_us) {
             return false;
         }
         let is_full = |node: NodeId| cx.now_us < self.until_us[usize::from(node.replica)];

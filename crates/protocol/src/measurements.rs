@@ -13,8 +13,6 @@
 //!
 //! Every measurement is bounded by the configured timers, and no rule's safety depends on any of them.
 
-use skein_data::planted::{Bug, planted};
-
 use crate::time::Backoff;
 use crate::{Message, Request, Timing};
 
@@ -60,7 +58,7 @@ impl Estimate {
 
     /// One sample that has waited out a pause counts for little. A lasting change about doubles the estimate with each.
     fn add(&mut self, sample_us: u64, most_us: u64) {
-        let credible_us = if planted(Bug::OutliersCountInFull) { u64::MAX } else { 2 * self.high_us() };
+        let credible_us = 2 * self.high_us();
         let sample_us = sample_us.min(credible_us.max(most_us / 16)).min(most_us);
         self.variation_us = (3 * self.variation_us + sample_us.abs_diff(self.smoothed_us)) / 4;
         self.smoothed_us = (7 * self.smoothed_us + sample_us) / 8;
@@ -107,7 +105,7 @@ impl Measurements {
             return;
         }
         let took_us = now_us - sent_us;
-        if now_us >= self.period_ends_us && !planted(Bug::LeastRoundTripIsKept) {
+        if now_us >= self.period_ends_us {
             self.period_ends_us = now_us + QUORUMS_PER_PERIOD * base.quorum_us;
             self.least_round_trips_us = [None, self.least_round_trips_us[0]];
         }
@@ -133,8 +131,8 @@ impl Measurements {
 
     /// The timers in force, given those for a network and a disk that take no time.
     pub fn timing(&self, base: &Timing) -> Timing {
-        let round_trip_us = if planted(Bug::TimersIgnoreRoundTrips) { 0 } else { self.round_trip_us(base) };
-        let sync_us = if planted(Bug::TimersIgnoreSyncs) { 0 } else { self.sync_us() };
+        let round_trip_us = self.round_trip_us(base);
+        let sync_us = self.sync_us();
         // An answer may take two round trips and two syncs. The base is a floor, like TCP's least timeout.
         let lateness_us = 2 * (self.queueing.high_us() + self.sync.high_us());
         Timing {

@@ -12,7 +12,6 @@
 //! for which no replica was running.
 
 use serde::{Deserialize, Serialize};
-use skein_data::planted::{Bug, planted};
 
 use crate::Ballot;
 
@@ -46,10 +45,7 @@ impl ShardClock {
     }
 
     pub fn hear(&mut self, reading: Option<TimeReading>, now_us: u64) {
-        let mut own = self.read(now_us);
-        if planted(Bug::TimeIgnoresBallots) {
-            own = own.map(|own| TimeReading { ballot: reading.map_or(own.ballot, |new| new.ballot), ..own });
-        }
+        let own = self.read(now_us);
         if !self.leads && reading > own {
             self.base = reading.map(|reading| (reading, now_us));
         }

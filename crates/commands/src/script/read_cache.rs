@@ -3,7 +3,6 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use skein_data::planted::{Bug, planted};
 use skein_data::script::{Snapshot, Source};
 use skein_data::{Cost, Key, Record, ShardTime, Space, Value};
 
@@ -147,7 +146,7 @@ impl Source for LayeredSource<'_> {
                 None => (None, None),
             },
         };
-        let is_latest = answer.is_some_and(|answer| answer == *answers || planted(Bug::SnapshotsMix));
+        let is_latest = answer.is_some_and(|answer| answer == *answers);
         self.is_confirmed.update(|so_far| so_far && found.is_some() && is_latest);
         self.has_missed.update(|so_far| so_far || found.is_none());
         found

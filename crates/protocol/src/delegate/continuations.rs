@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Answer, Due, Output, Part, RetryReason, Transaction, Walk, WalkResult};
 
 use super::{Delegate, Job};
@@ -122,9 +121,6 @@ impl Delegate {
         match outputs.pop_if(|(_, output)| matches!(output, Output::Walked(_))) {
             Some((_, Output::Walked(leg))) => walker.walked.extend(*leg),
             _ => walker.walked.settle_due(&walker.walk, outputs),
-        }
-        if planted(Bug::WalkHidesDueKeys) {
-            walker.walked.due.clear();
         }
         let rest = || walker.walk.after(&walker.walked).map(Walk::request);
         match walker.walked.read_due().or_else(rest) {

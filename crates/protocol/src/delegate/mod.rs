@@ -20,7 +20,6 @@ mod waiting;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Answer, Map, Part, ShardId, Verdict, WalkResult};
 use smallvec::{SmallVec, smallvec};
 
@@ -337,8 +336,7 @@ impl Delegate {
                     .shards()
                     .for_each(|shard| self.windows.on_ended(shard, attempt.job.footprint, None, cx));
             }
-            let harmless = attempt.job.is_harmless() || planted(Bug::DelegateGuessesRefusal);
-            if harmless && cx.now_us - attempt.job.arrived_us > cx.timing.refuse_us {
+            if attempt.job.is_harmless() && cx.now_us - attempt.job.arrived_us > cx.timing.refuse_us {
                 given_up.push(id);
             } else if let Some(urgency) = attempt.resend.urgency(cx.now_us)
                 // Otherwise it is sent when a leader is found.
@@ -347,8 +345,7 @@ impl Delegate {
                 due.push((urgency, id));
             }
         }
-        let ration = if planted(Bug::ResendsAreNotRationed) { usize::MAX } else { RESENDS_PER_SWEEP };
-        for id in most_urgent(due, ration) {
+        for id in most_urgent(due, RESENDS_PER_SWEEP) {
             let attempt = self.sent.get_mut(&id.sequence).expect("it was just seen");
             attempt.resend.fire(cx.now_us);
             if attempt.is_decided {
@@ -370,7 +367,7 @@ impl Delegate {
         self.sweep_queues(directory, cx);
         self.dispatch_held(directory, cx);
         let due = cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch;
-        if due && !planted(Bug::NeverReleases) {
+        if due {
             (self.release_us, self.unreleased) = (cx.now_us + cx.timing.forget_us, 0);
             self.release(directory, cx);
         }

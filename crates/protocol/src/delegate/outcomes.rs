@@ -1,6 +1,5 @@
 //! How an attempt ends: with an outcome, with the replies to a read, or with proof that it was never sent.
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Answer, ShardId, Verdict};
 
 use super::shard_windows::Sample;
@@ -70,7 +69,7 @@ impl Delegate {
     pub fn on_outcome(&mut self, id: TxnId, outcome: &Outcome, cx: &mut Context) {
         let Some(attempt) = self.attempt_mut(id, cx) else { return };
         let (is_refused, is_contended) = (*outcome == Outcome::Refused, attempt.contended);
-        if !is_refused && !attempt.job.writes && !planted(Bug::ReadConcludesFromVotes) {
+        if !is_refused && !attempt.job.writes {
             attempt.is_decided = true;
             return;
         }
@@ -98,10 +97,8 @@ impl Delegate {
         let (is_read, width) = (job.is_read(), job.parts.len());
         // It has arrived, and is known to take long.
         (*contended, *resend) = (true, Backoff::new(cx.now_us, cx.timing.failover_us()));
-        if !planted(Bug::DelegateIgnoresHotKeys) {
-            let sequences = [id.sequence, self.next_sequence];
-            self.hot_keys.on_congestion(&part, width, contention, sequences, &self.queues, cx);
-        }
+        let sequences = [id.sequence, self.next_sequence];
+        self.hot_keys.on_congestion(&part, width, contention, sequences, &self.queues, cx);
         if is_read {
             self.on_outcome(id, &Outcome::Refused, cx);
         }
@@ -112,7 +109,7 @@ impl Delegate {
         let Some(attempt) = self.sent.get_mut(&id.sequence) else { return };
         let Some(at) = attempt.job.shards().position(|other| other == shard) else { return };
         attempt.copies[at] -= 1;
-        if attempt.copies[at] == 0 || planted(Bug::OneUnsentCopyRefuses) {
+        if attempt.copies[at] == 0 {
             self.on_outcome(id, &Outcome::Refused, cx);
         }
     }

@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 
 use skein_data::ShardId;
-use skein_data::planted::{Bug, planted};
 
 use crate::Limits;
 
@@ -63,7 +62,7 @@ impl Quotas {
     }
 
     pub fn admits(&self, footprint: Footprint, limits: &Limits) -> bool {
-        let own = if planted(Bug::OneRouteTakesAllRoom) { Used::default() } else { self.used_by(footprint) };
+        let own = self.used_by(footprint);
         // Bulky requests leave some of their route's room to the others.
         let margin_bytes = if footprint.bulk_bytes() > 0 { limits.request_bytes / 2 } else { 0 };
         self.has_more_free_than(Used { bytes: own.bytes + margin_bytes, ..own }, limits)

@@ -19,7 +19,6 @@
 use std::collections::BTreeMap;
 
 use skein_data::ShardId;
-use skein_data::planted::{Bug, planted};
 
 use super::quotas::Footprint;
 use crate::Mark;
@@ -79,7 +78,7 @@ impl ShardWindow {
     }
 
     fn has_room(&self) -> bool {
-        self.in_flight < self.size || planted(Bug::WindowsStartWideOpen)
+        self.in_flight < self.size
     }
 
     fn measure(&mut self, Sample { sent_us, is_logged, met_hot_key }: Sample, width: usize, cx: &Context) {
@@ -102,10 +101,7 @@ impl ShardWindow {
         let stands_still = self.prompt + self.late == 0
             && !self.was_empty
             && cx.now_us - self.sized_us > 2 * cx.timing.retry_us;
-        if (self.late > self.prompt || stands_still)
-            && self.in_flight > least
-            && !planted(Bug::WindowsNeverNarrow)
-        {
+        if (self.late > self.prompt || stands_still) && self.in_flight > least {
             (self.size, self.sized_us) = (least.max(self.size.min(self.in_flight) / 2), cx.now_us);
             cx.mark(Mark::Narrowed);
         } else if !self.was_slow && (self.prompt > 0 || self.was_empty) && !has_queue {

@@ -10,7 +10,6 @@
 
 use std::collections::VecDeque;
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Map, ShardId};
 
 use super::hot_keys::KeyClass;
@@ -99,7 +98,7 @@ impl Delegate {
         let full = job.shards().find(|&shard| !self.windows.has_room(shard));
         let is_one_of_few =
             || job.parts.len() == 1 && self.quotas.requests_like(job.footprint) <= least_window;
-        let full = full.filter(|_| !is_one_of_few() || planted(Bug::WindowShutsOutItsOwnShard));
+        let full = full.filter(|_| !is_one_of_few());
         // Before its keys are looked at, for it may have thousands, and comes by here at every sweep.
         if full.is_none() && !job.shards().all(|shard| self.windows.has_room_for_bytes(shard, job.footprint))
         {

@@ -11,7 +11,6 @@
 //! A leader gives that word only once its proposal is committed. Until then it may have a successor, whose vote is the one that counted.
 
 use skein_data::ShardId;
-use skein_data::planted::{Bug, planted};
 
 use super::{Ending, Entry, Env, Open, Scheduler};
 use crate::time::most_urgent;
@@ -25,14 +24,14 @@ const QUERIES_PER_SWEEP: usize = 8;
 
 impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
-        (!self.inherited || planted(Bug::AbandonInherited))
-            && (self.vote.is_none() || self.is_revocable() || planted(Bug::AbandonAfterVote))
+        !self.inherited
+            && (self.vote.is_none() || self.is_revocable())
             && self.outcome.is_none()
             && !self.is_ending
     }
 
     fn is_revocable(&self) -> bool {
-        self.part.is_cross_shard_read && !planted(Bug::VotedReadsStayInDoubt)
+        self.part.is_cross_shard_read
     }
 
     pub(super) fn others(&self) -> impl Iterator<Item = ShardId> {
@@ -81,9 +80,6 @@ impl Scheduler {
     pub(super) fn on_too_old(&mut self, id: TxnId, env: &mut Env) {
         if self.open.get(&id).is_some_and(|open| open.outcome.is_none() && !open.is_ending) {
             self.abandon(id, Mark::AbandonedTooOld, env);
-            if planted(Bug::TooOldIsAnOutcome) {
-                self.announce(id, Outcome::Refused, env);
-            }
         }
     }
 
@@ -97,7 +93,7 @@ impl Scheduler {
         why: Mark,
         env: &mut Env,
     ) {
-        if env.group.is_log_full(env.cx) && !planted(Bug::RefusalsOverfillLog) {
+        if env.group.is_log_full(env.cx) {
             env.cx.mark(Mark::LogFull);
             env.cx.send(asker, Message::NotLeader(None));
         } else {
@@ -113,12 +109,6 @@ impl Scheduler {
         env.group.hurry();
         if let Some(open) = self.open.get_mut(&id) {
             open.is_ending = true;
-            if planted(Bug::AbandonFreesKeysEarly) {
-                self.conflicts.set_final(open.lock, skein_data::Timestamp { counter: u64::MAX, shard: 0 });
-            }
-        }
-        if planted(Bug::AbandonToldEarly) {
-            self.announce(id, Outcome::Refused, env);
         }
     }
 
@@ -140,8 +130,7 @@ impl Scheduler {
                 due.extend(open.next_query.urgency(now_us).filter(can_ask).map(|urgency| (urgency, id)));
             }
         }
-        let ration = if planted(Bug::StatusQueriesAreNotRationed) { usize::MAX } else { QUERIES_PER_SWEEP };
-        for id in most_urgent(due, ration) {
+        for id in most_urgent(due, QUERIES_PER_SWEEP) {
             self.open.get_mut(&id).expect("it was just seen").next_query.fire(now_us);
             self.query_status(id, env);
         }

@@ -11,7 +11,6 @@
 
 use std::collections::BTreeMap;
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Map, ShardId};
 
 use super::timekeeping::Timekeeper;
@@ -103,10 +102,10 @@ impl Forgetting {
         let horizons: Vec<_> =
             self.unlogged.drain(..).map(|delegate| self.horizons[&delegate].clone()).collect();
         let window = timekeeper.window(env.cx);
-        let is_watched = self.has_deadlines && !planted(Bug::IdleTimeIsNotLogged);
         // A replica drops log that its store has saved only with its next save, which a full disk cannot wait long for.
         let needs_save = env.cx.full_disks.stop_growth(env.group, env.cx);
-        let idle = is_watched || needs_save || window.now_ms >= env.txn_table.window.now_ms + LOG_TIME_MS;
+        let idle =
+            self.has_deadlines || needs_save || window.now_ms >= env.txn_table.window.now_ms + LOG_TIME_MS;
         if idle || !horizons.is_empty() || !ended_everywhere.is_empty() {
             env.log(Entry::Forget { horizons, ended_everywhere, window });
         }

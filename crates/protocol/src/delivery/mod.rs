@@ -44,7 +44,6 @@ use std::sync::Arc;
 
 pub(crate) use applying::{ApplyQueue, LoggedEntries};
 use skein_data::limits::RECORD_COST_BYTES;
-use skein_data::planted::{Bug, planted};
 use skein_data::{Map, Timestamp, Transaction, Verdict, View};
 pub(crate) use txn_table::TxnTable;
 pub use txn_table::{Delivery, Entry, Proposed, VerdictMismatch};
@@ -236,7 +235,7 @@ impl Scheduler {
     /// Acts on what the majority, the transaction table and the store have taken in since the last call.
     pub fn catch_up(&mut self, applied: Index, env: &mut Env) {
         let absorbed = env.txn_table.position.index;
-        self.overlay.prune(if planted(Bug::OverlayPrunedEarly) { absorbed } else { applied });
+        self.overlay.prune(applied);
         while let Some((_, id)) = self.ending_in_order.pop_front_if(|(index, _)| *index <= absorbed) {
             self.ending_held = self.ending_held.saturating_sub(1);
             if let Some(Ending::OnCommit(outcome)) = self.ending.remove(&id) {

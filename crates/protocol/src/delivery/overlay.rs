@@ -19,7 +19,6 @@ use std::hash::{BuildHasher, Hasher};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
-use skein_data::planted::{Bug, planted};
 use skein_data::{Key, Record, Space, View, Write};
 
 use super::dense_slab::DenseSlab;
@@ -140,7 +139,7 @@ impl Overlay {
 
     /// Whether a flush has removed what the store has under `key`.
     fn hides(&self, key: &Key) -> bool {
-        self.flushed.is_some() && key.space.is_flushed() && !planted(Bug::FlushedStoreShowsThrough)
+        self.flushed.is_some() && key.space.is_flushed()
     }
 
     /// Takes the writes of a delivery in the block `index`. Tentative ones count only if a majority comes to hold that.
@@ -194,8 +193,7 @@ impl Overlay {
 
     /// The quickest way to what lies under the rows, for this share's keys.
     pub fn shortcut<'a, V>(&mut self, share: &'a PreparedPart, store: &'a V) -> PrefetchedView<'a, V> {
-        let is_fresh = |applied| applied >= self.complete_after || planted(Bug::StaleFetchTrusted);
-        let fetched = share.fetched().filter(|fetched| is_fresh(fetched.applied));
+        let fetched = share.fetched().filter(|fetched| fetched.applied >= self.complete_after);
         self.oldest_fetch = fetched.map_or(Index::MAX, |fetched| fetched.applied).min(self.oldest_fetch);
         PrefetchedView { part: share, fetched, store }
     }

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, ShardId, Timestamp, View};
 use smallvec::SmallVec;
 
@@ -25,9 +24,6 @@ impl Env<'_> {
     pub(super) fn audience(&self, id: TxnId, destinations: &[ShardId]) -> SmallVec<[NodeId; 4]> {
         let others = destinations.iter().filter(|&&shard| shard != self.cx.me.shard);
         let mut audience: SmallVec<_> = others.map(|&shard| self.directory.leader(shard)).collect();
-        if planted(Bug::FirstShardHearsAll) && !destinations.contains(&0) {
-            audience.push(self.directory.leader(0));
-        }
         if id.delegate != self.cx.me && !audience.contains(&id.delegate) {
             audience.push(id.delegate);
         }
@@ -56,8 +52,7 @@ impl Env<'_> {
         can_wait: impl Fn(NodeId) -> bool,
     ) {
         for &to in audience {
-            let is_coming = || self.group.owes(to, index) || planted(Bug::VoteWaitsForPastSummary);
-            if self.group.is_busy() && can_wait(to) && is_coming() {
+            if self.group.is_busy() && can_wait(to) && self.group.owes(to, index) {
                 self.cx.send_with_next(to, evidence.clone());
             } else {
                 self.cx.send(to, evidence.clone());
@@ -212,7 +207,7 @@ impl Scheduler {
         if self.has_record(id, env) {
             self.send_status(id, id.delegate, env);
             false
-        } else if self.forgetting.is_released(id, env.txn_table) && !planted(Bug::ProposeBelowHorizon) {
+        } else if self.forgetting.is_released(id, env.txn_table) {
             env.cx.mark(Mark::LatePartIgnored);
             false
         } else {
@@ -248,9 +243,7 @@ impl Scheduler {
         }
         let part = Arc::new(PreparedPart::from(&proposed.part));
         let lock = self.request_lock(id, &part, &proposed);
-        if !planted(Bug::ReadIgnoresInherited) {
-            self.conflicts.mark_voted(lock, self.clock);
-        }
+        self.conflicts.mark_voted(lock, self.clock);
         self.propose(id, Open { inherited: true, ..Open::new(proposed, part, start, lock, env.cx) }, env);
         // The other destinations may have sent their proposals only to the old leader, or be done already.
         self.query_status(id, env);
@@ -347,7 +340,7 @@ impl Scheduler {
                 env.group.reserve(open.reserved, &[to]);
                 // Nor need a majority's acks get through to it, if some of the replicas are out of its reach.
                 let needed = QuorumAck { ballot: self.ballot, index: open.index, clock: open.reserved };
-                if !env.learner.held(env.cx.me.shard).covers(needed) && !planted(Bug::QuerierGetsOnlyAcks) {
+                if !env.learner.held(env.cx.me.shard).covers(needed) {
                     env.group.owe_summary(needed, &[to]);
                 }
             }

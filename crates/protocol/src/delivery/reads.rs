@@ -16,8 +16,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use skein_data::planted::{Bug, planted};
-use skein_data::{Claim, Key, Map, ShardId, Timestamp, TokenWindow, Verdict, View, run_within};
+use skein_data::{Claim, Key, Map, ShardId, Timestamp, Verdict, View, run_within};
 
 use super::shedding::Backpressure;
 use super::{Env, LockId, Owner, Scheduler};
@@ -94,7 +93,7 @@ impl Scheduler {
         }
         self.throttle.charge(handling_bytes, env.cx);
         let doubt = self.doubt_before_reads(&part.claims_by(|key| self.overlay.find(key)), store, env.cx);
-        if let Some(backpressure) = doubt.filter(|_| !planted(Bug::ReadsNeverYield)) {
+        if let Some(backpressure) = doubt {
             return self.report(id, &part, backpressure, env.cx);
         }
         let keys: Vec<_> = part.claims().into_iter().map(|(key, _)| key).collect();
@@ -145,9 +144,6 @@ impl Scheduler {
 
     /// Sends reads that wait for a transaction in doubt back to their delegates, so that writers can pass.
     pub(super) fn refuse_reads(&mut self, lock: LockId, backpressure: Backpressure, env: &mut Env) {
-        if planted(Bug::ReadsNeverYield) {
-            return;
-        }
         let keys = &self.reads.locked[&lock].0;
         for (id, part, _) in self.reads.waiting.remove(keys).unwrap_or_default().reads {
             self.reads.waiting_count -= 1;
@@ -182,11 +178,7 @@ impl Scheduler {
     }
 
     pub(super) fn evaluate(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
-        let window = if planted(Bug::ReadIgnoresDeadlines) {
-            TokenWindow::default()
-        } else {
-            self.timekeeper.window(env.cx)
-        };
+        let window = self.timekeeper.window(env.cx);
         let budget = env.cx.settings.limits.budget(self.allowance(env));
         let store = self.overlay.shortcut(&part, store);
         let view = self.overlay.over(&store);
@@ -197,8 +189,8 @@ impl Scheduler {
         self.throttle.charge(part.run_bytes(&run).max(part.handling_bytes()), env.cx);
         let verdict = run.verdict;
         self.reads.answer_bytes += verdict.size_bytes() as u64;
-        let read_round = if planted(Bug::ReadUnconfirmed) { 0 } else { env.group.request_read_round() };
-        let needs = if planted(Bug::ReadSeesUnheldWrite) { 0 } else { view.rests_on() };
+        let read_round = env.group.request_read_round();
+        let needs = view.rests_on();
         self.reads.evaluated.push_back((read_round, Evaluated { id, verdict, needs }));
     }
 

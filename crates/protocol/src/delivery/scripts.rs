@@ -16,7 +16,6 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use skein_data::planted::{Bug, planted};
 use skein_data::script::{Rerun, Source};
 use skein_data::{
     Applied, Claim, Key, Op, Part, Record, ShardId, ShardTime, SlotMap, Timestamp, TokenWindow,
@@ -230,9 +229,7 @@ impl Scheduler {
                 }
                 Some(applied)
             }
-            Refreshed::Fresh(fresh, applied)
-                if self.has_claimed(id, &fresh) || planted(Bug::AmendmentExceedsClaims) =>
-            {
+            Refreshed::Fresh(fresh, applied) if self.has_claimed(id, &fresh) => {
                 env.cx.mark(Mark::ScriptAmended);
                 env.log(Entry::Amend(id, fresh.packed().clone()));
                 Some(applied)
@@ -245,9 +242,6 @@ impl Scheduler {
         };
         let Some(applied) = ran else { return self.throttle.defer(id, None, false, env.cx) };
         self.deliver_alone(id, &part, timestamp, applied, token_delay_ms, env);
-        if planted(Bug::DeliveredScriptFreesKeys) {
-            return drop(self.close(id));
-        }
         let open = self.open.get_mut(&id).expect("it is open until a majority holds its delivery");
         open.is_ending = true;
         open.lock = self.conflicts.keep_for_delivered_script(open.lock, &mut self.overlay);

@@ -14,7 +14,6 @@
 //!
 //! With each warning or refusal the delegate is told the key, and then [limits](crate::delegate) what it sends for that.
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Part, View};
 
 use super::overlay::RowId;
@@ -106,8 +105,7 @@ impl Scheduler {
             (warns || refuses).then_some(Backpressure { row, stalled_since_us: None, refuses })
         };
         let worst = || claims.iter().filter_map(congestion).max_by_key(|backpressure| backpressure.refuses);
-        self.doubt_in_the_way(&claims, store)
-            .or_else(|| worst().filter(|_| !planted(Bug::QueuesGrowWithoutBound)))
+        self.doubt_in_the_way(&claims, store).or_else(worst)
     }
 
     pub(super) fn doubt_in_the_way(
@@ -115,7 +113,7 @@ impl Scheduler {
         claims: &[(RowId, Claim)],
         store: &impl View,
     ) -> Option<Backpressure> {
-        claims.iter().filter(|_| !planted(Bug::WaitersStayInTheWay)).find_map(|&(row, ref claim)| {
+        claims.iter().find_map(|&(row, ref claim)| {
             let since_us = self.conflicts.in_doubt_since_us(row, claim, &self.overlay, store)?;
             Some(Backpressure { row, stalled_since_us: Some(since_us), refuses: true })
         })
@@ -153,7 +151,7 @@ impl Scheduler {
         for (&id, open) in self.open.iter().filter(|(_, open)| open.is_stalled(patience_us, env)) {
             if !open.may_be_abandoned() {
                 self.conflicts.doubt(open.lock, open.progress_us);
-            } else if self.conflicts.is_in_the_way(open.lock) && !planted(Bug::NeverLetsGo) {
+            } else if self.conflicts.is_in_the_way(open.lock) {
                 in_the_way.push(id);
                 // If the other shards answer it is only slow, and leaving it out would make them all seem quicker.
                 if !open.misses_a_shard(patience_us, env) {

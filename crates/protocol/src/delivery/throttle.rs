@@ -14,7 +14,6 @@
 use std::collections::VecDeque;
 
 use skein_data::limits::RECORD_COST_BYTES;
-use skein_data::planted::{Bug, planted};
 use skein_data::{Applied, Cost, Map, Verdict, View};
 
 use super::{Env, Scheduler};
@@ -220,9 +219,6 @@ impl Scheduler {
         self.throttle.forget(id);
         self.throttle.is_serving = true;
         match request {
-            Some(Request::Read(_, part)) if planted(Bug::ThrottledReadSkipsWriters) => {
-                self.evaluate(id, part, store, env);
-            }
             Some(request) => self.receive(id.delegate, request, store, env),
             None if self.open.contains_key(&id) => self.step(id, store, env),
             None => {}

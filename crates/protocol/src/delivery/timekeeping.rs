@@ -14,7 +14,6 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use skein_data::TokenWindow;
-use skein_data::planted::{Bug, planted};
 
 use super::TxnTable;
 use crate::Index;
@@ -75,12 +74,6 @@ impl Timekeeper {
         let offset_us = time_us(cx) as i64 - cx.wall_us as i64;
         if offset_us.abs_diff(window.offset_ms * 1_000) >= OFFSET_STEP_US {
             window.offset_ms = (offset_us + 500).div_euclid(1_000);
-        }
-        if planted(Bug::TimeFollowsJumps) {
-            window.now_ms = window.now_ms.max(wall_ms);
-        }
-        if planted(Bug::TokenClockFollowsLeader) {
-            window.token_clock_ms = window.token_clock_ms.max(wall_ms);
         }
         window.token_clock_ms += u64::from(history.is_due(window.now_ms, keep_ms));
         let wall_floor_ms = wall_ms.saturating_sub(keep_ms);

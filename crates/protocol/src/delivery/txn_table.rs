@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::planted::{Bug, planted};
 use skein_data::{Part, ShardId, Timestamp, TokenWindow, Verdict, View, Write, replay};
 
 use super::ended::{Ended, EndedTxns};
@@ -255,7 +254,7 @@ impl TxnTable {
         }
         self.ended.retain(|id, ended| {
             let released = self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id));
-            !(released && (ended.others.is_empty() || planted(Bug::ForgetBeforeOthersEnd)))
+            !(released && ended.others.is_empty())
         });
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Applied, Cost, Timestamp, TokenWindow, Verdict, View, Write, replay, run_within};
 use smallvec::smallvec;
 
@@ -43,7 +42,7 @@ impl Scheduler {
             && let Ok(own) = open.proposed.destinations.binary_search(&env.cx.me.shard)
         {
             // A successor inherits a committed proposal, and so never takes back its vote on it.
-            let needs = if planted(Bug::DeposedLeaderAnswersRead) { 0 } else { open.index };
+            let needs = open.index;
             // If this leader's vote could not count, the decision rests on a successor's, which may have seen later writes.
             let needed =
                 QuorumAck { ballot: self.ballot, index: open.index, clock: decision.timestamp.counter };
@@ -64,15 +63,13 @@ impl Scheduler {
             self.stall_timeout.on_final(env.cx.now_us - open.opened_us, env.cx);
         }
         (open.timestamp, open.is_final) = (Some(timestamp), is_final);
-        if is_final || planted(Bug::TentativeTimestampIsKnown) {
+        if is_final {
             self.conflicts.set_final(open.lock, timestamp);
         }
         // From now on this leader proposes nothing below the timestamp. Nor will a later one, once a majority has
         // saved its clock.
-        if !planted(Bug::ProposeBelowVote) {
-            self.clock = self.clock.max(timestamp.counter);
-        }
-        if std::mem::take(&mut open.withholds_summary) && !planted(Bug::SummaryStaysWithheld) {
+        self.clock = self.clock.max(timestamp.counter);
+        if std::mem::take(&mut open.withholds_summary) {
             let needed = QuorumAck { ballot: self.ballot, index: open.index, clock: open.reserved };
             env.release_summary(needed, &env.audience(id, &open.proposed.destinations));
         }
@@ -98,14 +95,13 @@ impl Scheduler {
             return;
         }
         // Whoever has had its turn keeps it: nothing can come before it any more.
-        let had_turn = open.vote.as_ref().is_some_and(|vote| vote.timestamp == timestamp)
-            || (open.outcome.is_some() && planted(Bug::DeliverWithoutWait));
+        let had_turn = open.vote.as_ref().is_some_and(|vote| vote.timestamp == timestamp);
         if !had_turn && !self.conflicts.may_pass(open.lock, timestamp, &self.overlay, store, env.cx) {
             return;
         }
         match open.outcome.clone() {
             Some(Outcome::Decided(decision)) => self.deliver(id, decision, store, env),
-            _ if had_turn || (open.vote.is_some() && planted(Bug::NoRevote)) => {}
+            _ if had_turn => {}
             _ if open.program.is_some() => self.run_in_turn(id, store, env),
             _ => self.vote(id, timestamp, store, env),
         }
@@ -157,9 +153,7 @@ impl Scheduler {
         }
         (open.progress_us, open.next_query) =
             (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
-        if !planted(Bug::ReadIgnoresVoted) {
-            self.conflicts.mark_voted(open.lock, timestamp.counter);
-        }
+        self.conflicts.mark_voted(open.lock, timestamp.counter);
         env.publish_with_summary(&audience, Evidence::Vote(vote), open.index, |_| true);
     }
 
@@ -227,9 +221,6 @@ impl Scheduler {
         self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
         let Applied { verdict, writes, cost, .. } = applied;
         let decision = Arc::new(Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false });
-        if planted(Bug::SolitaryToldEarly) {
-            self.announce(id, Outcome::Decided(decision.clone()), env);
-        }
         env.cx.trace(|| Event::RanAhead(id, timestamp));
         let token_delay_ms = part.token.as_ref().map(|_| token_delay_ms);
         self.log_delivery(id, decision, Ending::OnCommit, (writes, cost), token_delay_ms, env);

@@ -5,7 +5,6 @@
 //! delivered, until the store has applied them, and until a majority has confirmed that no other leader knows more.
 //! It holds up nobody.
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Walk, cursor_at};
 
 use super::{Env, Scheduler};
@@ -49,7 +48,7 @@ impl Scheduler {
             leg.undelivered.retain(|id| self.open.contains_key(id));
             let is_applied = leg.undelivered.is_empty()
                 && *leg.index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
-            let is_ready = (is_applied || planted(Bug::WalkOvertakesWrites)) && leg.read_round <= confirmed;
+            let is_ready = is_applied && leg.read_round <= confirmed;
             if is_ready {
                 let now_ms = self.timekeeper.window(cx).now_ms;
                 cx.emit(Effect::Walk(ScanChunk { id: leg.id, walk: leg.walk.clone(), end, now_ms }));

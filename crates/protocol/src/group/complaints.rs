@@ -9,8 +9,6 @@
 //! given way is **shunned** for a good while, twice as long each time: it takes no complaints, and is not offered the
 //! lead back. It can still be elected when a leader fails.
 
-use skein_data::planted::{Bug, planted};
-
 use super::Group;
 use crate::context::Context;
 use crate::{Complaint, GroupMessage, Mark, Message, NodeId, Position};
@@ -46,7 +44,7 @@ impl Complaints {
             return false;
         }
         open.last_us = cx.now_us;
-        cx.now_us - open.first_us >= election_us || planted(Bug::FirstComplaintOusts)
+        cx.now_us - open.first_us >= election_us
     }
 
     fn start_cooldown(&mut self, cx: &mut Context) {
@@ -56,7 +54,7 @@ impl Complaints {
         }
         let until_us = cx.now_us + cooldown_us(self.doublings);
         *self = Self { open: None, doublings: MAX_DOUBLINGS.min(self.doublings + 1) };
-        cx.cooldown_until_us = if planted(Bug::OustedLeaderHasNoCooldown) { 0 } else { until_us };
+        cx.cooldown_until_us = until_us;
     }
 }
 
@@ -65,7 +63,7 @@ impl Group {
     pub fn on_missing(&self, from: NodeId, complaint: Option<Complaint>, cx: &mut Context) {
         let (ballot, tail) = (self.hard.promised, self.log.tail());
         let is_willing = tail.ballot == ballot && self.is_fit_to_lead(cx) && !cx.is_in_cooldown();
-        let Some(replica) = ballot.owner.filter(|_| is_willing && !planted(Bug::ComplaintsGoUnheard)) else {
+        let Some(replica) = ballot.owner.filter(|_| is_willing) else {
             return;
         };
         cx.send(from, Message::Following(ballot));

@@ -11,8 +11,6 @@
 //! with the lateness of those that came lately, until the whole wait is `election_us`. A noisy machine gets a slower
 //! failover and not more elections. One that has only just started is taken to be noisy.
 
-use skein_data::planted::{Bug, planted};
-
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Effect, Mark, NodeId};
@@ -50,8 +48,8 @@ impl CheckLateness {
     fn on_answer(&mut self, took_us: u64, cx: &Context) {
         let lateness_us = took_us.saturating_sub(ROUND_TRIPS_PER_CHECK * cx.round_trip_us());
         // What no timeout would have waited out was an outage.
-        let is_outage = took_us > 2 * cx.timing.election_us && !planted(Bug::OutageCountsAsNoise);
-        if lateness_us >= self.lateness_us(cx) && !is_outage && !planted(Bug::NoiseIsIgnored) {
+        let is_outage = took_us > 2 * cx.timing.election_us;
+        if lateness_us >= self.lateness_us(cx) && !is_outage {
             *self = Self { lateness_us, since_us: cx.now_us };
         }
     }
@@ -102,7 +100,6 @@ impl Group {
         if let Phase::Follower(follower) = &mut self.phase
             && let Some(watch) = follower.watch.take_if(|watch| watch.checked_us == Some(asked_us))
             && let Some(left_us) = (watch.heard_us + 2 * cx.timing.election_us).checked_sub(cx.now_us)
-            && !planted(Bug::BusyLeaderCountsAsDead)
         {
             cx.mark(Mark::LeaderWasAlive);
             follower.wait_for_leader(left_us, cx);

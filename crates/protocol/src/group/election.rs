@@ -8,8 +8,6 @@
 //!
 //! No randomness is needed. If two campaign at once their ballots differ, and the lower promises the higher.
 
-use skein_data::planted::{Bug, planted};
-
 use super::promises::Promises;
 use super::{Group, Phase};
 use crate::context::Context;
@@ -44,7 +42,7 @@ impl Group {
                 (follower.pre_vote_us, follower.sticky_until_us, follower.watch) = (cx.now_us, 0, None)
             }
             // A busy leader may have left this replica standing by, and would wait for the other until the next batch.
-            Some(replica) if follower.has_leader() && !planted(Bug::StandbyAwaitsItsBatch) => {
+            Some(replica) if follower.has_leader() => {
                 let after = [self.log.tail(), self.log.position(self.commit)];
                 cx.send(NodeId { replica, ..cx.me }, GroupMessage::Fetch { after, nonce: None });
             }
@@ -75,7 +73,7 @@ impl Group {
         follower.pre_vote_us = cx.now_us + cx.timing.probe_us;
         follower.pre_votes = Some(0);
         follower.leaderless_since_us.get_or_insert(cx.now_us);
-        if stands && (is_majority(0, cx) || planted(Bug::CampaignWithoutPreVote)) {
+        if stands && is_majority(0, cx) {
             self.campaign(cx);
         } else if stands {
             cx.peers().for_each(|peer| cx.send(peer, GroupMessage::PreVote { tail: self.log.tail() }));
@@ -183,16 +181,11 @@ impl Group {
         let is_voter = !self.non_voters().contains(from.replica);
         let Phase::Candidate(candidate) = &mut self.phase else { return };
         candidate.is_answered |= ballot == self.hard.promised;
-        if is_voter
-            && ballot == self.hard.promised
-            && (tail <= self.log.tail() || planted(Bug::IgnorePromisedLogs))
-        {
+        if is_voter && ballot == self.hard.promised && tail <= self.log.tail() {
             if candidate.promises.note(from, boot_id, call, cx) {
                 candidate.prepare_us = 0;
             }
-            if !planted(Bug::IgnorePromisedClocks) {
-                self.hard.clock = self.hard.clock.max(clock);
-            }
+            self.hard.clock = self.hard.clock.max(clock);
             self.tick_candidate(cx);
         }
     }

@@ -19,8 +19,6 @@
 //! A process that hears of a higher epoch before it has raised its fence takes one above that, since its disk may have been
 //! old. Later it tells its host to stop instead, so two living processes do not depose each other for ever.
 
-use skein_data::planted::{Bug, planted};
-
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::ids::Epoch;
@@ -44,11 +42,11 @@ impl Group {
             return true;
         }
         let (meant_for, own) = (theirs.of(cx.me), self.hard.epochs.of(cx.me));
-        if meant_for.generation > own.generation && !planted(Bug::PredecessorListens) {
+        if meant_for.generation > own.generation {
             cx.mark(Mark::WrongGeneration);
             return false;
         }
-        if meant_for.generation == own.generation && meant_for > own && !planted(Bug::TwinIsHeeded) {
+        if meant_for.generation == own.generation && meant_for > own {
             self.on_superseded(meant_for, cx);
             return false;
         }
@@ -56,13 +54,11 @@ impl Group {
         // of each other would otherwise never do so.
         self.learn_epochs(theirs, cx);
         let (sender, latest) = (theirs.of(from), self.hard.epochs.of(from));
-        if sender.generation < latest.generation
-            || (meant_for.generation != own.generation && !planted(Bug::PredecessorListens))
-        {
+        if sender.generation < latest.generation || meant_for.generation != own.generation {
             cx.mark(Mark::WrongGeneration);
             return false;
         }
-        if sender < latest && !planted(Bug::TwinIsHeeded) {
+        if sender < latest {
             cx.send(from, GroupMessage::Superseded);
             return false;
         }

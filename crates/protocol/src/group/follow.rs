@@ -1,7 +1,5 @@
 //! The follower's side of replication: take the leader's blocks and clock, save them, and ack.
 
-use skein_data::planted::{Bug, planted};
-
 use super::detector::LeaderWatch;
 use super::lead::add_listeners;
 use super::{Group, Log, Phase};
@@ -76,9 +74,8 @@ impl Follower {
 
     fn may_ack(&self, ballot: Ballot, log: &Log, cx: &Context) -> bool {
         // Before the leader's start is matched, a majority could hold a block that a later leader overwrites.
-        let started = self.matched >= log.base().index
-            && (log.position(self.matched).ballot == ballot || planted(Bug::AckBeforeStart));
-        started && (ballot.includes(cx.me.replica) || planted(Bug::ExcludedReplicaAcks))
+        let started = self.matched >= log.base().index && log.position(self.matched).ballot == ballot;
+        started && ballot.includes(cx.me.replica)
     }
 
     pub fn ack(

@@ -21,7 +21,6 @@
 //! however far behind it is. The price is that until then the replica cannot stand in for a member that fails.
 
 use serde::{Deserialize, Serialize};
-use skein_data::planted::{Bug, planted};
 
 use super::{Group, Phase};
 use crate::context::Context;
@@ -44,11 +43,8 @@ impl Membership {
     }
 
     pub(super) fn on_promised(&mut self, ballot: Ballot) {
-        if planted(Bug::ExcludedOnPromise) {
-            self.on_established(ballot);
-        }
         for (replica, included) in (0..).zip(&mut self.included) {
-            if ballot.includes(replica) && !planted(Bug::ReadmissionUnsaved) {
+            if ballot.includes(replica) {
                 *included = ballot.max(*included);
             }
         }
@@ -111,7 +107,7 @@ impl Silences {
 impl Group {
     /// The replicas that do not count in an election of this one.
     pub(super) fn non_voters(&self) -> Replicas {
-        if self.unsafe_recovery.is_some() || planted(Bug::ExcludedReplicaElects) {
+        if self.unsafe_recovery.is_some() {
             return Replicas::default();
         }
         self.log.tail().ballot.excluded

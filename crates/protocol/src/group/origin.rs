@@ -16,8 +16,6 @@
 //! - An unsafe recovery keeps the log, so a transaction that is open then is open in both histories, and either may vote. A leader
 //!   that learns of such a decision delivers it if its data gives the same verdict, and otherwise skips its part.
 
-use skein_data::planted::{Bug, planted};
-
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{GroupMessage, Mark, Origin, Replicas};
@@ -61,7 +59,7 @@ impl Group {
         cx: &mut Context,
     ) -> Option<GroupMessage> {
         match message {
-            _ if origin == self.hard.origin || planted(Bug::OriginsMix) => Some(message),
+            _ if origin == self.hard.origin => Some(message),
             GroupMessage::RecoverReply { .. } => Some(message),
             // An empty disk may be about to join the sender's history, so it promises the fence like any other.
             GroupMessage::Recover { .. } if self.hard.origin.is_none() => Some(message),

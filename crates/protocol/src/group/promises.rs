@@ -6,8 +6,6 @@
 //! both times in the same life. At the instant of the second call they all held the ballot together, and what a
 //! majority has once held together no recovery can miss.
 
-use skein_data::planted::{Bug, planted};
-
 use crate::context::Context;
 use crate::{BootId, MAX_REPLICAS, NodeId};
 
@@ -51,7 +49,7 @@ impl Promises {
 
     /// Whether a majority's promises can be relied on.
     pub fn is_complete(&self, cx: &Context) -> bool {
-        if !cx.settings.can_overlook_a_peer() || planted(Bug::PromisesUnconfirmed) {
+        if !cx.settings.can_overlook_a_peer() {
             return self.is_majority(|_| true, cx);
         }
         let mut calls = self.promisers.iter().flatten().map(|promiser| promiser.answered);

@@ -25,8 +25,6 @@
 //! it recovers like one whose disk is old. But the fence must outlast a power cut, so such an answer counts only once a
 //! majority has saved it.
 
-use skein_data::planted::{Bug, planted};
-
 use super::{Follower, Group, Phase};
 use crate::context::Context;
 use crate::{
@@ -140,7 +138,7 @@ impl Recovery {
     fn same_origin(&self, own: &HardState) -> impl Iterator<Item = (u8, PeerState)> {
         let origin = self.origin(own);
         let answers = (0..).zip(self.answers).filter_map(|(replica, answer)| Some((replica, answer?)));
-        answers.filter(move |(_, peer)| peer.hard.origin == origin || planted(Bug::OriginsMix))
+        answers.filter(move |(_, peer)| peer.hard.origin == origin)
     }
 
     fn membership(&self, own: &HardState) -> Membership {
@@ -149,8 +147,7 @@ impl Recovery {
 
     /// The peers that have answered, and are not recovering themselves.
     fn running(&self, own: &HardState) -> Replicas {
-        let runs = |peer: &PeerState| peer.recovered || planted(Bug::RestartTrustsRecoveringPeers);
-        self.same_origin(own).filter(|(_, peer)| runs(peer)).map(|(replica, _)| replica).collect()
+        self.same_origin(own).filter(|(_, peer)| peer.recovered).map(|(replica, _)| replica).collect()
     }
 
     /// The replica whose log must be copied, if any is more recent than `tail`.
@@ -204,7 +201,6 @@ impl Group {
         if let Phase::Recovering(recovery) = &mut self.phase
             && recovery.answers[usize::from(peer.replica)].is_some()
             && !is_complete
-            && !planted(Bug::FenceUnconfirmed)
         {
             recovery.next_round(None, cx);
         }
@@ -220,7 +216,6 @@ impl Group {
             || (may_exclude && are_among(recovery.membership(&self.hard).excluded()))
             || running.iter().count() >= cx.settings.majority()
             || self.unsafe_recovery.is_some_and(are_among)
-            || (silent.len() == 1 && planted(Bug::RestartAsksOnePeer))
     }
 
     /// Whether the disks that answered must, between them, have every block that a quorum ever held.
@@ -238,17 +233,10 @@ impl Group {
         complete >= cx.settings.majority()
             || members_in_doubt.count() < cx.settings.majority()
             || (complete > 0 && self.unsafe_recovery.is_some_and(all_have_joined))
-            || (complete > 0 && planted(Bug::RestartTrustsEmptyDisks))
-            || (recovery.origin(own).is_none() && planted(Bug::EmptyDisksStartShard))
     }
 
     pub(super) fn tick_recovery(&mut self, cx: &mut Context) {
         let Phase::Recovering(recovery) = &self.phase else { return };
-        if planted(Bug::RestartTrustsDisk) && self.hard.origin.is_some() {
-            let round = self.hard.promised.round + (recovery.nonce % 1_000) as u32;
-            self.become_complete();
-            return self.finish_recovery(round, cx);
-        }
         let (has_heard_enough, trustworthy) =
             (self.has_heard_enough(recovery, cx), self.is_trustworthy(recovery, cx));
         let blocker = (has_heard_enough && !trustworthy).then(|| self.waiting(cx)).flatten();
@@ -271,7 +259,7 @@ impl Group {
                 recovery.blocker = blocker;
                 self.tick_recovery(cx);
             }
-        } else if recovery.respondents.is_some() && !recovery.confirming && !planted(Bug::FenceUnconfirmed) {
+        } else if recovery.respondents.is_some() && !recovery.confirming {
             recovery.confirming = true;
             recovery.next_round(recovery.fence, cx);
             self.tick_recovery(cx);
@@ -331,9 +319,7 @@ impl Group {
         self.hard.membership = recovery.membership(&own);
         for (_, PeerState { hard, .. }) in recovery.same_origin(&own) {
             self.hard.promised = self.hard.promised.max(hard.promised);
-            if !planted(Bug::RestartIgnoresClocks) {
-                self.hard.clock = self.hard.clock.max(hard.clock);
-            }
+            self.hard.clock = self.hard.clock.max(hard.clock);
         }
         self.hard.promised = self.hard.promised.max(self.log.tail().ballot);
         self.hard.complete = true;
@@ -356,7 +342,7 @@ impl Group {
     }
 
     pub(super) fn on_recover(&mut self, from: NodeId, nonce: u64, fence: Option<Ballot>, cx: &mut Context) {
-        self.observe(fence.filter(|_| !planted(Bug::RestartWithoutFence)).unwrap_or_default(), cx);
+        self.observe(fence.unwrap_or_default(), cx);
         let recovered = !matches!(self.phase, Phase::Recovering(_));
         let state = PeerState {
             hard: self.hard,

@@ -11,8 +11,6 @@
 //! lead does not go round and round. If it is little, the machine was to blame, and the replica may lead again as soon as
 //! that has passed.
 
-use skein_data::planted::{Bug, planted};
-
 use crate::context::Context;
 
 /// The average is over about this many saves.
@@ -54,7 +52,7 @@ impl SaveTime {
 
     /// How long its saves take, as far as the choice of a leader goes.
     pub fn save_us(&self, cx: &Context) -> u64 {
-        let remembers = cx.now_us < self.remembered_until_us && !planted(Bug::ForgetsBeingStarved);
+        let remembers = cx.now_us < self.remembered_until_us;
         self.average_us() + if remembers { self.surcharge_us } else { 0 }
     }
 
@@ -67,7 +65,6 @@ impl SaveTime {
     pub fn is_matched_by(&self, other_us: u64, cx: &Context) -> bool {
         let own_us = self.average_us();
         cx.timing.starved_us.is_none_or(|starved_us| other_us <= own_us + own_us / 2 + starved_us / 4)
-            || planted(Bug::ReturnsLeadToStarved)
     }
 
     pub fn give_up_lead(&mut self, cx: &Context) {

@@ -6,8 +6,6 @@
 //! A replica with nothing to save **probes** its disk now and then, by saving the same state again. If the disk hangs, its
 //! acks then stop as they would under writes, and its shard comes to exclude it.
 
-use skein_data::planted::{Bug, planted};
-
 use super::{Group, Log, Phase};
 use crate::context::Context;
 use crate::{Effect, HardState, Index, Message, NodeId, Receipt, Save};
@@ -93,7 +91,7 @@ impl Group {
         // An epoch needs no save of its own. It has to be durable only once the fence that follows it is.
         let hard_changed = saving.hard != HardState { epochs: saving.hard.epochs, ..self.hard };
         let changed = saving.reset || hard_changed || saving.handed < self.log.tail().index;
-        if !changed || planted(Bug::AckBeforeSave) {
+        if !changed {
             messages.drain(..).for_each(|(to, message)| cx.send(to, message));
         }
         // A full disk is known to be in trouble, and needs what room it has for deletes.

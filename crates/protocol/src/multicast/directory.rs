@@ -9,7 +9,6 @@
 use std::collections::BTreeSet;
 
 use skein_data::ShardId;
-use skein_data::planted::{Bug, planted};
 
 use super::missing::MissingLeaders;
 use crate::context::Context;
@@ -105,8 +104,7 @@ impl Directory {
     pub fn verify(&mut self, shard: ShardId, cx: &mut Context) -> bool {
         let LeaderEntry { state, verified_us, .. } = self.shards[usize::from(shard)];
         let valid_us = VERIFIED_QUORUMS * cx.timing.quorum_us;
-        let is_verified = verified_us.is_some_and(|at_us| cx.monotonic_us - at_us < valid_us)
-            || planted(Bug::WritesToUnverifiedLeader);
+        let is_verified = verified_us.is_some_and(|at_us| cx.monotonic_us - at_us < valid_us);
         if !is_verified && matches!(state, State::Trusted) {
             cx.replicas_of(shard).for_each(|node| cx.send(node, Message::WhoLeads));
             self.expect(shard, cx);

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Map, ShardId, Timestamp};
 use smallvec::SmallVec;
 
@@ -76,10 +75,7 @@ impl TxnEvidence {
 
     fn all_votes_count(&self, timestamp: Timestamp) -> bool {
         self.sides.iter().all(|side| match (&side.vote, side.proposal) {
-            (Some(vote), Some((_, needed))) => {
-                (vote.ballot == needed.ballot || planted(Bug::VoteCountsForAnyBallot))
-                    && (vote.timestamp == timestamp || planted(Bug::VoteCountsForAnyTimestamp))
-            }
+            (Some(vote), Some((_, needed))) => vote.ballot == needed.ballot && vote.timestamp == timestamp,
             _ => false,
         })
     }
@@ -88,9 +84,7 @@ impl TxnEvidence {
 impl QuorumAck {
     /// Whether a majority that holds this holds `needed` too.
     pub(crate) fn covers(self, needed: Self) -> bool {
-        self.ballot == needed.ballot
-            && self.index >= needed.index
-            && (self.clock >= needed.clock || planted(Bug::AckClockUnchecked))
+        self.ballot == needed.ballot && self.index >= needed.index && self.clock >= needed.clock
     }
 }
 

@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 
 use skein_data::ShardId;
-use skein_data::planted::{Bug, planted};
 
 use crate::context::Context;
 use crate::{Ballot, Complaint, MAX_REPLICAS, Message, NodeId};
@@ -71,11 +70,9 @@ impl MissingLeaders {
         streak.unanswered += 1;
 
         // After a partition, one connection may mend well before another.
-        let unheard_us = (streak.first_us - missing.since_us).min(MENDING_QUORUMS * timing.quorum_us);
-        let mending_us = if planted(Bug::ComplainsRightAfterACut) { 0 } else { unheard_us };
+        let mending_us = (streak.first_us - missing.since_us).min(MENDING_QUORUMS * timing.quorum_us);
         // The more leaders a node misses, the likelier the fault is its own. If it leads, their complaints come first.
-        let is_to_blame = 2 * missed_leaders > cx.settings.slots.shards().into()
-            && !planted(Bug::ComplainerNeverBlamesItself);
+        let is_to_blame = 2 * missed_leaders > cx.settings.slots.shards().into();
         let is_proven =
             streak.last_us - streak.first_us >= mending_us.max(missed_leaders * timing.election_us);
         Message::Missing((is_proven && !is_to_blame).then_some(Complaint { ballot, by: cx.me, since_us }))

@@ -1,7 +1,6 @@
 //! Which piece of a replica gets which input, and how work passes between them.
 
 use skein_data::View;
-use skein_data::planted::{Bug, planted};
 
 use super::{Input, Replica};
 use crate::delivery::{Env, Scheduler};
@@ -146,7 +145,7 @@ impl Replica {
         if !group.meet(from, *header.epochs, cx) {
             return;
         }
-        if header.origin == cx.header.origin && !planted(Bug::TimeOnlyFromLog) {
+        if header.origin == cx.header.origin {
             cx.shard_clock.hear(header.time, cx.monotonic_us);
         }
         if let Some(message) = group.screen(header.origin, message, cx) {

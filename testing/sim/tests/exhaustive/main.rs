@@ -20,7 +20,6 @@
 mod facts;
 mod node;
 
-use skein_data::planted::Bug;
 use skein_data::{Key, Op, SlotMap, Step, Transaction};
 use skein_protocol::{Mark, Message, NodeId, Settings, Timing};
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -131,7 +130,7 @@ impl State {
 }
 
 impl Case {
-    fn new(stalls: u8, resumes_anywhere: bool, bug: Option<Bug>) -> Self {
+    fn new(stalls: u8, resumes_anywhere: bool) -> Self {
         let request = |ticket| {
             let step = |position, name: &str| Step {
                 position,
@@ -145,7 +144,7 @@ impl Case {
         };
         let (tick, leader_lost) = (Kept::new(Input::Wait(TICK_US)), Kept::new(Input::PeerLost(id(DOOMED))));
         Self {
-            nodes: Nodes::new(bug),
+            nodes: Nodes::default(),
             stalls,
             resumes_anywhere,
             requests: [request(0), request(1)],
@@ -291,16 +290,9 @@ fn search(case: Case) -> impl Checker<Case> {
 fn no_course_within_the_bounds_breaks_an_invariant() {
     let stalls =
         std::env::var("STALLS").map_or(0, |stalls| stalls.parse().expect("STALLS is a small number"));
-    let search = search(Case::new(stalls, std::env::var_os("RESUME_ANYWHERE").is_some(), None));
+    let search = search(Case::new(stalls, std::env::var_os("RESUME_ANYWHERE").is_some()));
     let (states, depth, local) =
         (search.unique_state_count(), search.max_depth(), search.model().nodes.count());
     println!("{stalls} stalls: {states} states of the cluster, {local} of single nodes, up to {depth} steps");
     search.assert_properties();
-}
-
-#[test]
-fn the_search_finds_planted_bugs() {
-    for (bug, property) in [(Bug::NoRevote, "liveness"), (Bug::AbandonAfterVote, "agreement")] {
-        search(Case::new(1, false, Some(bug))).assert_any_discovery(property);
-    }
 }

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Mutex, MutexGuard, RwLock};
 
-use skein_data::planted::{Bug, plant};
 use skein_data::{Answer, Key, Map, Record, Transaction};
 use skein_protocol::{Effect, Event, Message, NodeId, Now, Refusal, Replica, Settings, Stored, Ticket};
 
@@ -97,16 +96,12 @@ pub struct Reaction {
 }
 
 /// Every state that any node has been in.
+#[derive(Default)]
 pub struct Nodes {
     known: Mutex<HashMap<u64, Kept<Node>>>,
-    bug: Option<Bug>,
 }
 
 impl Nodes {
-    pub fn new(bug: Option<Bug>) -> Self {
-        Self { known: Mutex::default(), bug }
-    }
-
     pub fn count(&self) -> usize {
         self.known.lock().expect("no thread has panicked").len()
     }
@@ -137,7 +132,6 @@ impl Nodes {
     }
 
     fn run(&self, node: &Node, input: &Input) -> Reaction {
-        plant(self.bug);
         let (mut replica, mut store, mut now) = (node.replica().clone(), node.store.clone(), node.now);
         match input {
             Input::Message(from, message) => replica.handle_message(*from, message.clone()),

@@ -10,7 +10,7 @@ fn attempts(cluster: &TestCluster) -> usize {
 
 /// The third add cannot pass the first. It must not go on waiting for the second once the first has gone.
 #[test]
-pub fn an_add_passes_as_soon_as_it_may() -> TestResult {
+fn an_add_passes_as_soon_as_it_may() -> TestResult {
     let mut cluster = TestCluster::new(settings(3))?;
     cluster.ask("s0a", "set n0 10")?;
     cluster.run(5 * DELAY_US)?;
@@ -25,7 +25,7 @@ pub fn an_add_passes_as_soon_as_it_may() -> TestResult {
 
 /// All of that queue would have to be run, a message delay at a time, by whoever leads next.
 #[test]
-pub fn a_burst_on_one_key_leaves_a_short_queue_at_its_leader() -> TestResult {
+fn a_burst_on_one_key_leaves_a_short_queue_at_its_leader() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     for delegate in ["s0b", "s0c", "s1b", "s1c"] {
         (0..100).try_for_each(|_| cluster.ask(delegate, "append x0 a, append x1 a").map(drop))?;
@@ -36,7 +36,7 @@ pub fn a_burst_on_one_key_leaves_a_short_queue_at_its_leader() -> TestResult {
 }
 
 #[test]
-pub fn only_probes_go_to_a_key_in_doubt() -> TestResult {
+fn only_probes_go_to_a_key_in_doubt() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     cluster.ask("s0b", "set x0 a, set x1 a")?;
     cluster.run(DELAY_US)?;
@@ -54,7 +54,7 @@ pub fn only_probes_go_to_a_key_in_doubt() -> TestResult {
 }
 
 #[test]
-pub fn a_burst_for_one_shard_goes_out_in_a_slow_start() -> TestResult {
+fn a_burst_for_one_shard_goes_out_in_a_slow_start() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     let ask = |n| cluster.ask("s0b", &format!("set k{n}x1 a"));
     let tickets = (0..2_000).map(ask).collect::<TestResult<Vec<_>>>()?;
@@ -67,7 +67,7 @@ pub fn a_burst_for_one_shard_goes_out_in_a_slow_start() -> TestResult {
 /// Shard 0 votes on the read, hears nothing from shard 1, and lets a write pass. Shard 1, whose clock is behind, then puts a
 /// later write *before* the read, and votes. Together the votes would show the second write without the first.
 #[test]
-pub fn a_read_of_several_shards_gives_way_to_writers() -> TestResult {
+fn a_read_of_several_shards_gives_way_to_writers() -> TestResult {
     // Shard 1 must not lose patience too.
     let mut settings = settings(3);
     settings.timing.patience_us = 200 * DELAY_US;
@@ -108,7 +108,7 @@ fn writes_that_wait_for_a_dead_shard_do_not_use_up_the_resends() -> TestResult {
 /// The read is decided with the vote of shard 0's next leader, who is free to take that back. So the old leader, which still has
 /// the read open and hears the outcome from shard 1, must not answer for its shard.
 #[test]
-pub fn a_deposed_leader_hears_the_outcome_of_a_read() -> TestResult {
+fn a_deposed_leader_hears_the_outcome_of_a_read() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     let (old, peers) = (node("s0a")?, [node("s0b")?, node("s0c")?]);
     peers.into_iter().for_each(|peer| cluster.world.cut(old, peer, 900 * DELAY_US));

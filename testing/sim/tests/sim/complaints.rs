@@ -32,7 +32,8 @@ fn expect_commit(cluster: &mut TestCluster, delegate: &str, most: u64) -> TestRe
     }
 }
 
-pub fn a_leader_is_cut_off_from_other_shards() -> TestResult {
+#[test]
+fn a_leader_is_cut_off_from_other_shards() -> TestResult {
     // What is lost: all that it is sent, all that it sends, or both. If a follower is out of reach too, no majority's
     // acks get through, and the other shard depends on the leader's summary of them.
     for (deaf, mute) in [(true, true), (true, false), (false, true)] {
@@ -78,7 +79,8 @@ fn a_leader_that_misses_all_the_others_is_the_one_to_give_way() -> TestResult {
     expect_elections(&cluster, 1..=1)
 }
 
-pub fn a_delegate_is_cut_off_from_every_leader() -> TestResult {
+#[test]
+fn a_delegate_is_cut_off_from_every_leader() -> TestResult {
     let mut cluster = TestCluster::new(settings(4))?;
     for shard in 1..4 {
         sever(&mut cluster, "s0b", NodeId { shard, replica: 0 }, FOR_EVER_US)?;
@@ -88,7 +90,8 @@ pub fn a_delegate_is_cut_off_from_every_leader() -> TestResult {
     expect_elections(&cluster, 0..=0)
 }
 
-pub fn a_delegate_gets_through_to_the_followers_first_after_a_partition() -> TestResult {
+#[test]
+fn a_delegate_gets_through_to_the_followers_first_after_a_partition() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     for (name, for_s) in [("s1a", 12), ("s1b", 10), ("s1c", 10)] {
         sever(&mut cluster, "s0b", node(name)?, for_s * SECOND_US)?;
@@ -99,7 +102,8 @@ pub fn a_delegate_gets_through_to_the_followers_first_after_a_partition() -> Tes
 }
 
 /// Followers that have been stalling themselves bear with a silent leader for long, and answer complainers meanwhile.
-pub fn a_busy_machine_stalls_them_all_in_turn() -> TestResult {
+#[test]
+fn a_busy_machine_stalls_them_all_in_turn() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     for _ in 0..20 {
         for _ in 0..4 {
@@ -115,7 +119,8 @@ pub fn a_busy_machine_stalls_them_all_in_turn() -> TestResult {
     expect_elections(&cluster, 0..=0)
 }
 
-pub fn every_replica_is_out_of_somebodys_reach() -> TestResult {
+#[test]
+fn every_replica_is_out_of_somebodys_reach() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     let pairs = [("s0a", "s1a"), ("s0b", "s1b"), ("s0c", "s1c")];
     for (delegate, replica) in pairs {
@@ -128,25 +133,4 @@ pub fn every_replica_is_out_of_somebodys_reach() -> TestResult {
     }
     // Each gives way at once, and then after one, three and seven minutes.
     expect_elections(&cluster, 2..=12)
-}
-
-#[test]
-fn a_leader_that_other_shards_cannot_reach_gives_way_to_one_that_they_can() -> TestResult {
-    a_leader_is_cut_off_from_other_shards()
-}
-
-#[test]
-fn a_complainer_that_is_cut_off_itself_unseats_nobody() -> TestResult {
-    a_delegate_is_cut_off_from_every_leader()?;
-    a_delegate_gets_through_to_the_followers_first_after_a_partition()
-}
-
-#[test]
-fn a_leader_that_was_only_stalled_stays() -> TestResult {
-    a_busy_machine_stalls_them_all_in_turn()
-}
-
-#[test]
-fn where_no_leader_pleases_everybody_the_lead_moves_ever_more_rarely() -> TestResult {
-    every_replica_is_out_of_somebodys_reach()
 }

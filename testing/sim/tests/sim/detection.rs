@@ -47,7 +47,7 @@ fn failover_us(cluster: &mut TestCluster, fail: Failure) -> TestResult<u64> {
 
 /// Whatever the phase of the heartbeats, and again soon after an outage.
 #[test]
-pub fn a_shard_commits_again_within_100_ms() -> TestResult {
+fn a_shard_commits_again_within_100_ms() -> TestResult {
     for (fail, phase_ms) in FAILURES.into_iter().flat_map(|fail| (0..25).step_by(3).map(move |ms| (fail, ms)))
     {
         let mut cluster = quiet()?;
@@ -61,7 +61,7 @@ pub fn a_shard_commits_again_within_100_ms() -> TestResult {
 }
 
 #[test]
-pub fn a_leader_whose_process_answers_gets_longer() -> TestResult {
+fn a_leader_whose_process_answers_gets_longer() -> TestResult {
     for (busy_ms, is_replaced) in [(60, false), (140, false), (250, false), (400, true)] {
         let mut cluster = quiet()?;
         cluster.world.keep_busy(node("s0a")?, busy_ms * MS);
@@ -76,7 +76,7 @@ pub fn a_leader_whose_process_answers_gets_longer() -> TestResult {
 /// The leader's whole process is stopped every few seconds, for longer and longer. At last a quiet machine's followers
 /// would have replaced it each time.
 #[test]
-pub fn a_noisy_machine_gets_a_slower_failover_and_not_more_elections() -> TestResult {
+fn a_noisy_machine_gets_a_slower_failover_and_not_more_elections() -> TestResult {
     let mut cluster = quiet()?;
     for stall_ms in [25, 30, 35, 40, 50, 60, 80, 100, 120].into_iter().flat_map(|ms| [ms; 8]) {
         cluster.world.pause(node("s0a")?, stall_ms * MS);

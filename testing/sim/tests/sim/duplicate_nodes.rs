@@ -1,7 +1,5 @@
 //! A node is started a second time while its first process is out of reach, and that one comes back.
 
-use skein_data::planted::{Bug, plant};
-
 use crate::cluster::{DELAY_US, TestResult, ensure, node};
 use crate::shard::Shard;
 
@@ -35,7 +33,8 @@ fn the_first_process_returns(replicas: u8, holders: &str, others: &str) -> TestR
 }
 
 /// The write's other holder loses its disk, and is answered by the first process. Only b's disk tells of the twin.
-fn the_first_process_answers_a_peer_that_has_forgotten_the_twin() -> TestResult {
+#[test]
+fn a_former_process_cannot_complete_a_recovery() -> TestResult {
     let mut shard = Shard::new(3)?;
     commit_with_a_twin(&mut shard, "ac")?;
     shard.0.world.crash(node("s0a")?, 0);
@@ -54,25 +53,14 @@ fn the_first_process_answers_a_peer_that_has_forgotten_the_twin() -> TestResult 
     shard.find_the_write()
 }
 
-/// The play passes, and fails if epochs are ignored.
-fn needs_epochs(play: impl Fn() -> TestResult) -> TestResult {
-    play()?;
-    plant(Some(Bug::TwinIsHeeded));
-    let outcome = play();
-    plant(None);
-    println!("without epochs: {outcome:?}");
-    ensure(outcome.is_err(), "that the play passes without epochs")
+#[test]
+fn a_former_process_makes_no_majority_of_three() -> TestResult {
+    the_first_process_returns(3, "ac", "ab")
 }
 
 #[test]
-fn a_former_process_makes_no_majority() -> TestResult {
-    needs_epochs(|| the_first_process_returns(3, "ac", "ab"))?;
-    needs_epochs(|| the_first_process_returns(5, "acd", "abe"))
-}
-
-#[test]
-fn a_former_process_is_no_witness() -> TestResult {
-    needs_epochs(the_first_process_answers_a_peer_that_has_forgotten_the_twin)
+fn a_former_process_makes_no_majority_of_five() -> TestResult {
+    the_first_process_returns(5, "acd", "abe")
 }
 
 #[test]

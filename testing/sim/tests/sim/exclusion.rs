@@ -114,7 +114,8 @@ fn an_operator_can_put_an_excluded_replica_in_the_place_of_a_dead_one() -> TestR
 }
 
 /// `a` tries to exclude `c`, and only gets as far as `b`'s promise. Then `c` is back, and commits with `b`.
-pub fn an_exclusion_is_never_established() -> TestResult {
+#[test]
+fn an_exclusion_is_never_established() -> TestResult {
     let mut shard = Shard::new(3)?;
     shard.connect(&["ab"])?;
     shard.run(6_000)?;
@@ -130,7 +131,8 @@ pub fn an_exclusion_is_never_established() -> TestResult {
     shard.find_the_write()
 }
 
-pub fn a_readmitted_replica_commits_with_one_peer() -> TestResult {
+#[test]
+fn a_readmitted_replica_commits_with_one_peer() -> TestResult {
     let mut shard = Shard::new(3)?;
     shard.connect(&["ab"])?;
     shard.run(TEN_SECONDS)?;
@@ -160,28 +162,14 @@ fn an_excluded_replica_meets_only(leader: Role) -> TestResult {
     }
 }
 
-pub fn an_excluded_replica_meets_only_the_leader() -> TestResult {
+#[test]
+fn an_excluded_replica_meets_only_the_leader() -> TestResult {
     an_excluded_replica_meets_only(Role::Leader)
 }
 
-pub fn an_excluded_replica_meets_only_a_candidate() -> TestResult {
+#[test]
+fn an_excluded_replica_meets_only_a_candidate() -> TestResult {
     an_excluded_replica_meets_only(Role::Follower)
-}
-
-#[test]
-fn a_promise_alone_excludes_nobody() -> TestResult {
-    an_exclusion_is_never_established()
-}
-
-#[test]
-fn a_readmission_outlasts_an_old_disk() -> TestResult {
-    a_readmitted_replica_commits_with_one_peer()
-}
-
-#[test]
-fn an_excluded_replica_neither_acks_nor_elects() -> TestResult {
-    an_excluded_replica_meets_only_the_leader()?;
-    an_excluded_replica_meets_only_a_candidate()
 }
 
 /// s0a heard nobody at the end of its first term. That must not count when it leads again.

@@ -109,7 +109,8 @@ fn a_crowd_that_waits_for_a_failed_shard_does_not_shut_others_out_of_a_sound_one
 }
 
 /// The checkers insist that the next leader proposes above the final timestamp, of which only that clock still tells.
-pub fn a_clock_is_acked_and_then_lost_with_its_disk() -> TestResult {
+#[test]
+fn a_clock_is_acked_and_then_lost_with_its_disk() -> TestResult {
     let mut cluster = TestCluster::new(Settings { reservation_us: 0, ..settings(2) })?;
     let ([leader, follower, laggard], for_us) =
         ([node("s1a")?, node("s1b")?, node("s1c")?], 10_000 * DELAY_US);
@@ -128,11 +129,6 @@ pub fn a_clock_is_acked_and_then_lost_with_its_disk() -> TestResult {
     let ticket = cluster.ask("s1b", "set y1 a")?;
     cluster.run(600 * DELAY_US)?;
     cluster.committed_after_us(ticket).map(drop)
-}
-
-#[test]
-fn a_restarted_replica_gets_back_the_clock_that_it_has_acked() -> TestResult {
-    a_clock_is_acked_and_then_lost_with_its_disk()
 }
 
 /// The leader's clock has jumped ahead of its shard's time, so it moves a client's Unix times back by as much. It must
@@ -162,7 +158,8 @@ fn a_deadline_stays_the_same_if_its_proposal_meets_a_fence() -> TestResult {
 }
 
 /// A leader has been replaced without knowing it, and the first that a follower hears from it again is a poll.
-pub fn a_deposed_leader_asks_its_old_follower_for_a_read_index() -> TestResult {
+#[test]
+fn a_deposed_leader_asks_its_old_follower_for_a_read_index() -> TestResult {
     let (mut cluster, old) = (TestCluster::new(settings(1))?, node("s0a")?);
     for follower in [node("s0b")?, node("s0c")?] {
         cluster.world.cut(old, follower, 400 * DELAY_US);
@@ -178,9 +175,4 @@ pub fn a_deposed_leader_asks_its_old_follower_for_a_read_index() -> TestResult {
     cluster.ask("s0a", "get x0")?;
     cluster.run(500 * DELAY_US)?;
     Ok(cluster.world.check_history()?)
-}
-
-#[test]
-fn a_follower_does_not_confirm_a_deposed_leaders_read() -> TestResult {
-    a_deposed_leader_asks_its_old_follower_for_a_read_index()
 }

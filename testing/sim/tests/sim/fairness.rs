@@ -30,7 +30,7 @@ fn stall_shard_1(cluster: &mut TestCluster) -> TestResult {
 }
 
 #[test]
-pub fn a_crowd_for_a_stalled_shard_leaves_room() -> TestResult {
+fn a_crowd_for_a_stalled_shard_leaves_room() -> TestResult {
     let mut settings = settings(2);
     settings.limits.requests = 20;
     let mut cluster = TestCluster::new(settings)?;
@@ -40,7 +40,7 @@ pub fn a_crowd_for_a_stalled_shard_leaves_room() -> TestResult {
 }
 
 #[test]
-pub fn a_crowd_that_shuts_a_sound_shards_window_leaves_it_its_own_work() -> TestResult {
+fn a_crowd_that_shuts_a_sound_shards_window_leaves_it_its_own_work() -> TestResult {
     let mut settings = settings(2);
     (settings.limits.least_window, settings.limits.held) = (4, 4);
     let mut cluster = TestCluster::new(settings)?;

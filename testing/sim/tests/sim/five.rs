@@ -18,7 +18,8 @@ fn with_one_gone_for_good_the_others_restart_in_turn_even_without_their_disks() 
 }
 
 /// Three answers would be no use here: none of them has the write.
-pub fn two_lose_their_disks_while_the_last_witness_is_away() -> TestResult {
+#[test]
+fn two_lose_their_disks_while_the_last_witness_is_away() -> TestResult {
     let mut five = Shard::new(5)?;
     five.connect(&["abc", "de"])?;
     five.write("s0a")?;
@@ -31,7 +32,8 @@ pub fn two_lose_their_disks_while_the_last_witness_is_away() -> TestResult {
     five.find_the_write()
 }
 
-pub fn a_promise_is_forgotten_on_its_way() -> TestResult {
+#[test]
+fn a_promise_is_forgotten_on_its_way() -> TestResult {
     let mut five = Shard::new(5)?;
     // Nobody hears e campaign, until its ballot is far above any that the others will pick. Then only d does.
     for _ in 0..4 {
@@ -62,7 +64,8 @@ pub fn a_promise_is_forgotten_on_its_way() -> TestResult {
 }
 
 /// Were b's forgotten ack to count together with c's, a would commit a write that b, d and e know nothing of.
-pub fn an_ack_is_forgotten_while_its_leader_is_out_of_reach() -> TestResult {
+#[test]
+fn an_ack_is_forgotten_while_its_leader_is_out_of_reach() -> TestResult {
     let mut five = Shard::new(5)?;
     five.connect(&["ab", "cde"])?;
     let ticket = five.0.ask("s0a", "set y0 a")?;
@@ -77,7 +80,8 @@ pub fn an_ack_is_forgotten_while_its_leader_is_out_of_reach() -> TestResult {
 }
 
 /// A delegate's ids must rise with every start, or other shards take them for a dead process's.
-pub fn a_fence_is_forgotten_by_one_peer_after_another() -> TestResult {
+#[test]
+fn a_fence_is_forgotten_by_one_peer_after_another() -> TestResult {
     let mut five = Shard::new(5)?;
     // Each of these starts picks a higher fence, and nobody hears of any.
     for _ in 0..20 {
@@ -109,24 +113,4 @@ pub fn a_fence_is_forgotten_by_one_peer_after_another() -> TestResult {
         after if after > before => Ok(()),
         after => Err(format!("incarnation {after} follows {before}").into()),
     }
-}
-
-#[test]
-fn two_lost_disks_lose_no_write() -> TestResult {
-    two_lose_their_disks_while_the_last_witness_is_away()
-}
-
-#[test]
-fn a_forgotten_promise_elects_nobody() -> TestResult {
-    a_promise_is_forgotten_on_its_way()
-}
-
-#[test]
-fn a_forgotten_ack_commits_nothing() -> TestResult {
-    an_ack_is_forgotten_while_its_leader_is_out_of_reach()
-}
-
-#[test]
-fn a_forgotten_fence_names_no_incarnation() -> TestResult {
-    a_fence_is_forgotten_by_one_peer_after_another()
 }

@@ -17,7 +17,7 @@ fn is_refused(cluster: &mut TestCluster, delegate: &str, steps: &str) -> TestRes
 }
 
 #[test]
-pub fn a_shard_grows_only_while_a_majority_has_room() -> TestResult {
+fn a_shard_grows_only_while_a_majority_has_room() -> TestResult {
     let cases: [(&[&str], &[&str], bool); 5] = [
         (&["s0a"], &[], false),
         (&["s0b"], &[], false),
@@ -80,7 +80,7 @@ fn a_full_shard_answers_for_the_tokens_that_it_knows_and_saves_no_more() -> Test
 }
 
 #[test]
-pub fn a_full_shard_logs_deletes_no_faster_than_its_store_saves_them() -> TestResult {
+fn a_full_shard_logs_deletes_no_faster_than_its_store_saves_them() -> TestResult {
     let mut cluster = TestCluster::new(settings(1))?;
     fill_all(&mut cluster)?;
     cluster.world.stall(node("s0a")?, Device::Checkpointer, 2_000 * DELAY_US);

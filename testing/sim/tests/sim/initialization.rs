@@ -49,7 +49,8 @@ fn a_shard_that_has_had_an_election_is_not_taken_for_new() -> TestResult {
 }
 
 /// The operator takes a shard whose volumes are not mounted for lost, and later mounts them one at a time.
-pub fn the_real_disks_come_back_after_a_second_initialization() -> TestResult {
+#[test]
+fn the_real_disks_come_back_after_a_second_initialization() -> TestResult {
     let mut cluster = TestCluster::new(settings(1))?;
     let write = cluster.ask("s0a", "set x0 a")?;
     cluster.run(100 * DELAY_US)?;
@@ -71,11 +72,6 @@ pub fn the_real_disks_come_back_after_a_second_initialization() -> TestResult {
     cluster.run(100 * DELAY_US)?;
     let found = Ok(Answer::Committed(vec![(0, Output::String("a".into()))]));
     ensure(cluster.world.reply(read) == Some(&found), cluster.world.reply(read))
-}
-
-#[test]
-fn a_second_initialization_overwrites_nothing() -> TestResult {
-    the_real_disks_come_back_after_a_second_initialization()
 }
 
 /// It has saved the old origin, and none of the log. Were the new shard to get that origin, it would overwrite the real disks.

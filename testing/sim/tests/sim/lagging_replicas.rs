@@ -55,7 +55,8 @@ fn one_snapshot_is_enough_though_the_other_peer_drops_the_log_meanwhile() -> Tes
     Ok(())
 }
 
-pub fn a_slow_leader_stays_while_its_snapshot_is_copied() -> TestResult {
+#[test]
+fn a_slow_leader_stays_while_its_snapshot_is_copied() -> TestResult {
     let mut settings = settings(1);
     (settings.timing, settings.limits.checkpoint_bytes) = (settings.timing.with_own_cores(), 4_000);
     let (mut cluster, laggard) = (bereaved(settings)?, node("s0b")?);
@@ -72,11 +73,6 @@ pub fn a_slow_leader_stays_while_its_snapshot_is_copied() -> TestResult {
     write(&mut cluster, 1_000)?;
     let installed = cluster.lines.iter().filter(|line| line.text.starts_with("installs a snapshot")).count();
     ensure(installed == 1 && cluster.world.leader(0) != Some(node("s0a")?), installed)
-}
-
-#[test]
-fn one_snapshot_is_enough_though_the_leader_grows_slow_meanwhile() -> TestResult {
-    a_slow_leader_stays_while_its_snapshot_is_copied()
 }
 
 #[test]

@@ -67,7 +67,7 @@ fn a_load_seed_replays_exactly() {
 
 /// Shard 1's leader answers, but its disks are slow. A hundred transactions fall overdue in the same instant.
 #[test]
-pub fn many_late_transactions_cause_few_questions() -> TestResult {
+fn many_late_transactions_cause_few_questions() -> TestResult {
     let (mut cluster, leader) = (TestCluster::new(settings(3))?, node("s1a")?);
     for name in ["s1a", "s1b", "s1c"] {
         cluster.world.stall(node(name)?, skein_sim::world::Device::Log, 200 * DELAY_US);
@@ -90,7 +90,7 @@ pub fn many_late_transactions_cause_few_questions() -> TestResult {
 
 /// Its disks come to take 100 ms. The delegate's window falls from four times the least to the least.
 #[test]
-pub fn a_shard_that_has_slowed_is_sent_less() -> TestResult {
+fn a_shard_that_has_slowed_is_sent_less() -> TestResult {
     let (mut cluster, mut most_open) = (TestCluster::new(settings(3))?, 0);
     for millisecond in 0..1_000 {
         if millisecond == 100 {

@@ -29,7 +29,8 @@ fn busy_stage() -> TestResult<TestCluster> {
     Ok(cluster)
 }
 
-pub fn two_busy_leaders_commit_with_three_packets() -> TestResult {
+#[test]
+fn two_busy_leaders_commit_with_three_packets() -> TestResult {
     let mut cluster = busy_stage()?;
     let ticket = cluster.ask("s0a", "append x0 a, append x1 a")?;
     bustle(&mut cluster, 40)?;
@@ -45,7 +46,8 @@ pub fn two_busy_leaders_commit_with_three_packets() -> TestResult {
     ensure(packets.len() == 3 && is_quick, (packets, waits_us))
 }
 
-pub fn a_vote_that_comes_after_the_summary_goes_at_once() -> TestResult {
+#[test]
+fn a_vote_that_comes_after_the_summary_goes_at_once() -> TestResult {
     let mut cluster = busy_stage()?;
     cluster.ask("s0a", "append x0 a, append x1 a")?;
     let second = cluster.ask("s0a", "append x0 b, append x1 b")?;
@@ -69,10 +71,4 @@ fn on_slow_links_busy_leaders_commit_in_three_delays() -> TestResult {
     // Each leader's entry may wait for its round.
     let wait_us = cluster.committed_after_us(ticket)?;
     ensure(wait_us <= 3 * SLOW_DELAY_US + 2 * DELAY_US, wait_us)
-}
-
-#[test]
-fn votes_travel_with_summaries() -> TestResult {
-    two_busy_leaders_commit_with_three_packets()?;
-    a_vote_that_comes_after_the_summary_goes_at_once()
 }

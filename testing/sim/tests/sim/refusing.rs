@@ -5,7 +5,7 @@ use skein_protocol::Refusal;
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 #[test]
-pub fn a_shard_has_long_had_no_majority() -> TestResult {
+fn a_shard_has_long_had_no_majority() -> TestResult {
     for (survivor, dead) in [("s0a", ["s0b", "s0c"]), ("s0c", ["s0a", "s0b"])] {
         let mut cluster = TestCluster::new(settings(2))?;
         for name in dead {

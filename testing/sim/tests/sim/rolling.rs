@@ -48,7 +48,8 @@ impl Load {
     }
 }
 
-pub fn a_shards_nodes_restart_in_turn() -> TestResult {
+#[test]
+fn a_shards_nodes_restart_in_turn() -> TestResult {
     let mut load = Load::new(Settings::new(SlotMap::even(SHARDS), 3))?;
     let mut waits = vec![load.run(50)?];
     for node in [0, 1, 2].map(|replica| NodeId { shard: 0, replica }) {
@@ -63,11 +64,6 @@ pub fn a_shards_nodes_restart_in_turn() -> TestResult {
     // It is 6 when nothing happens, and an election takes 5.
     let is_smooth = waits.iter().all(|&delays| delays <= 12) && load.run(20)? <= 12;
     if is_smooth { Ok(()) } else { Err(format!("the longest waits were {waits:?}").into()) }
-}
-
-#[test]
-fn a_rolling_restart_costs_no_more_than_its_elections() -> TestResult {
-    a_shards_nodes_restart_in_turn()
 }
 
 /// Whoever restarts nodes in turn waits for this. Otherwise the next to stop may hand it the lead too soon.

@@ -29,20 +29,16 @@ fn moves(for_s: u64, slowness_ms: impl Fn(u64, u8, bool) -> u64) -> TestResult<V
     Ok(moves)
 }
 
-pub fn the_lead_leaves_a_slow_machine_until_that_is_quick_again() -> TestResult {
+#[test]
+fn the_lead_leaves_a_slow_machine_until_that_is_quick_again() -> TestResult {
     let moves = moves(80, |at_s, replica, _| [if at_s < 40 { 5 } else { 0 }, 1, 0][usize::from(replica)])?;
     ensure(matches!(moves[..], [(0, 2), (70..=72, 0)]), moves)
 }
 
-pub fn the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow() -> TestResult {
+#[test]
+fn the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow() -> TestResult {
     let moves = moves(28, |_, _, leads| if leads { 5 } else { 0 })?;
     ensure(moves.len() == 2, moves)
-}
-
-#[test]
-fn a_slow_leader_gives_way() -> TestResult {
-    the_lead_leaves_a_slow_machine_until_that_is_quick_again()?;
-    the_lead_does_not_go_round_if_leading_is_what_makes_a_replica_slow()
 }
 
 #[test]

@@ -81,7 +81,7 @@ impl Shard {
 }
 
 #[test]
-pub fn a_hold_ends_on_time_whatever_befalls_an_idle_shard() -> TestResult {
+fn a_hold_ends_on_time_whatever_befalls_an_idle_shard() -> TestResult {
     let faults: [fn(&mut Shard) -> TestResult; 5] = [
         |shard| ["s0b", "s0c", "s0a"].iter().try_for_each(|name| shard.restart(&[name], 300)),
         |shard| shard.restart(&["s0a", "s0b"], 3_000),
@@ -108,7 +108,7 @@ pub fn a_hold_ends_on_time_whatever_befalls_an_idle_shard() -> TestResult {
 }
 
 #[test]
-pub fn a_power_cut_adds_little_more_than_its_own_length() -> TestResult {
+fn a_power_cut_adds_little_more_than_its_own_length() -> TestResult {
     let mut shard = Shard::new()?;
     let end_ms = shard.hold(15_000)?;
     shard.run(9_500)?;
@@ -118,7 +118,7 @@ pub fn a_power_cut_adds_little_more_than_its_own_length() -> TestResult {
 
 /// The others restart and go on from the log, while s0c has counted all through their outage.
 #[test]
-pub fn a_replica_that_kept_counting_alone_ends_no_hold_early() -> TestResult {
+fn a_replica_that_kept_counting_alone_ends_no_hold_early() -> TestResult {
     let mut shard = Shard::new()?;
     shard.hold(1)?;
     shard.run(100)?;
@@ -144,7 +144,7 @@ pub fn a_replica_that_kept_counting_alone_ends_no_hold_early() -> TestResult {
 }
 
 #[test]
-pub fn wrong_clocks_shut_out_no_token_once_corrected() -> TestResult {
+fn wrong_clocks_shut_out_no_token_once_corrected() -> TestResult {
     for offset_ms in [DAY_MS, -DAY_MS] {
         let mut shard = Shard::new()?;
         shard.run(1_000)?;

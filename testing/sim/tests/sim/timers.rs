@@ -44,7 +44,7 @@ fn commit_calmly(cluster: &mut TestCluster, apart_us: u64) -> TestResult {
 
 /// The network was quick when the cluster started.
 #[test]
-pub fn nobody_loses_patience_on_a_slow_network() -> TestResult {
+fn nobody_loses_patience_on_a_slow_network() -> TestResult {
     for delay_us in [1, 3, 5, 20, 40].map(|ms| ms * MS) {
         commit_calmly(&mut slowed(delay_us, 0, 11_000)?, 12 * delay_us)?;
     }
@@ -52,7 +52,7 @@ pub fn nobody_loses_patience_on_a_slow_network() -> TestResult {
 }
 
 #[test]
-pub fn nobody_loses_patience_with_slow_disks() -> TestResult {
+fn nobody_loses_patience_with_slow_disks() -> TestResult {
     for sync_us in [4, 6, 12, 20].map(|ms| ms * MS) {
         let mut cluster = slowed(MS, sync_us, 200)?;
         for _ in 0..20 {
@@ -77,7 +77,7 @@ fn doubt_us(cluster: &mut TestCluster) -> TestResult<u64> {
 }
 
 #[test]
-pub fn one_sync_that_hangs_does_not_slow_the_timers() -> TestResult {
+fn one_sync_that_hangs_does_not_slow_the_timers() -> TestResult {
     let usual_us = doubt_us(&mut slowed(MS, 0, 1_000)?)?;
     let mut cluster = slowed(MS, 0, 1_000)?;
     cluster.world.stall(node("s0a")?, Device::Log, 500 * MS);

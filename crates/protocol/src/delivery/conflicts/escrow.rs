@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{EscrowBounds, Record};
 
 /// A set of adds to a counter that can only grow, and that knows whether it is settled.
@@ -26,10 +25,7 @@ pub(super) struct Escrow {
 impl Escrow {
     pub fn new(record: Option<&Record>) -> Self {
         let value = record.map_or(Some(0), Record::integer).map(i128::from);
-        let (least, most) = match planted(Bug::CounterIgnoresOverflow) {
-            true => (i128::MIN, i128::MAX),
-            false => (i64::MIN.into(), i64::MAX.into()),
-        };
+        let (least, most) = (i64::MIN.into(), i64::MAX.into());
         Self { value, low: value.unwrap_or(0), high: value.unwrap_or(0), least, most }
     }
 
@@ -37,9 +33,6 @@ impl Escrow {
     pub fn admit(&mut self, bounds: &EscrowBounds) -> bool {
         let Some(value) = self.value else { return true };
         (self.low, self.high) = (self.low + bounds.down, self.high + bounds.up);
-        if planted(Bug::CounterOwnConditionsOnly) {
-            (self.least, self.most) = (i64::MIN.into(), i64::MAX.into());
-        }
         // A test sees the counter as it was before its own transaction's adds.
         for &threshold in &bounds.thresholds {
             if threshold <= value {

@@ -14,7 +14,6 @@ mod key_locks;
 mod lock_list;
 mod voted_writers;
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, EscrowBounds, Map, ShardId, Timestamp, View};
 use slab::Slab;
 
@@ -174,7 +173,7 @@ impl Conflicts {
     pub fn keep_for_delivered_script(&mut self, id: LockId, overlay: &mut Overlay) -> LockId {
         let Lock { owner, ref claims, floor, is_sparse, .. } = self.locks[id];
         let exclusive = |claim: &Claim| match claim {
-            Claim::Count(_) if !planted(Bug::AddPassesDeliveredScript) => Claim::Write,
+            Claim::Count(_) => Claim::Write,
             other => other.clone(),
         };
         let claims = claims.iter().map(|(row, claim)| (*row, exclusive(claim))).collect();
@@ -290,21 +289,18 @@ impl Conflicts {
         let lock = &self.locks[id];
         cx.count_steps(lock.claims.len());
         let anywhere = |lock| Blocker { lock, row: None };
-        let counts = |other| !planted(Bug::WritersPassWaitingReads) || self.owner(other) != Owner::Reads;
         let passes = |other: LockId| lock.is_script && self.locks[other].is_delivered;
-        let ahead = |list: &LockList| {
-            list.up_to(timestamp).find(|&other| other != id && counts(other) && !passes(other))
-        };
+        let ahead = |list: &LockList| list.up_to(timestamp).find(|&other| other != id && !passes(other));
         if let (Some(everyone), Owner::Transaction(_)) = (&self.everyone, lock.owner)
             && let Some(blocker) = ahead(everyone)
         {
             return Some(anywhere(blocker));
         }
-        if lock.flushes && !planted(Bug::FlushDoesNotWait) {
+        if lock.flushes {
             let earlier = self.locks.iter().filter(|&(other, rival)| other != id && rival.floor <= timestamp);
             return earlier.max_by_key(|(_, rival)| rival.floor).map(|(other, _)| anywhere(other));
         }
-        if let Some(flush) = ahead(&self.flushes).filter(|_| !planted(Bug::FlushIsNotWaitedFor)) {
+        if let Some(flush) = ahead(&self.flushes) {
             return Some(anywhere(flush));
         }
         lock.claims.iter().find_map(|&(row, ref claim)| {
@@ -339,10 +335,7 @@ impl Conflicts {
             }
         }
         for (row, claim) in &self.locks[id].claims {
-            if matches!(claim, Claim::Count(_))
-                && self.queues[*row].waiting > 0
-                && !planted(Bug::AddsWakeInTurn)
-            {
+            if matches!(claim, Claim::Count(_)) && self.queues[*row].waiting > 0 {
                 self.changed_counters.push(*row);
             }
         }

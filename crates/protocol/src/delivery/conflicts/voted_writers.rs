@@ -2,7 +2,6 @@
 //!
 //! A transaction is **exposed** from this shard's vote until its delivery: it may commit without another word from this leader.
 
-use skein_data::planted::{Bug, planted};
 use skein_data::{Claim, Key};
 
 use super::{Conflicts, Lock, LockId, Owner};
@@ -44,7 +43,7 @@ impl Conflicts {
 
     pub fn has_voted_writer(&self, key: &Key, overlay: &Overlay) -> bool {
         overlay.find(key).and_then(|row| self.queues.get(row)).is_some_and(|queue| queue.voted_writers > 0)
-            || (self.flushes.locks().any(|flush| self.has_voted(flush)) && !planted(Bug::ReadIgnoresFlush))
+            || self.flushes.locks().any(|flush| self.has_voted(flush))
     }
 
     /// The highest clock at which an exposed writer of these keys has voted or stands.

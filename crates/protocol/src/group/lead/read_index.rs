@@ -8,8 +8,6 @@
 //! as it needs, those that answered last, and turns to all of them as soon as an answer is late. Where no
 //! follower stands by for rounds, none does for polls.
 
-use skein_data::planted::{Bug, planted};
-
 use crate::context::Context;
 use crate::group::{Group, Phase};
 use crate::{Ballot, GroupMessage, MAX_REPLICAS, NodeId};
@@ -109,7 +107,7 @@ impl Group {
         number: u64,
         cx: &mut Context,
     ) {
-        if ballot < self.hard.promised && !planted(Bug::ReadIndexIgnoresPromise) {
+        if ballot < self.hard.promised {
             return cx.send(from, GroupMessage::Stale(self.hard.promised));
         }
         cx.send(from, GroupMessage::ReadIndexAck { ballot, number });

@@ -4,8 +4,6 @@
 //! majority answers, or its disk work makes no [progress](crate::group::health), or its whole process falls behind where a
 //! follower's does not, or its machine is steadily slower than a follower's.
 
-use skein_data::planted::{Bug, planted};
-
 use super::{Leader, Progress};
 use crate::context::Context;
 use crate::group::{Group, Phase};
@@ -49,7 +47,7 @@ impl Group {
             self.transfer_leadership_to_any(least, cx);
         } else if self.is_outpaced(cx) {
             self.transfer_leadership(cx);
-        } else if self.is_serving_snapshot(cx) && !planted(Bug::SnapshotSourceHandsOver) {
+        } else if self.is_serving_snapshot(cx) {
             // Only this replica keeps the log that follows its snapshot. A new leader would have to lend another.
         } else if let Some(transferee) = self.better_leader(cx) {
             cx.mark(Mark::Starved);

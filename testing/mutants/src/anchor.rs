@@ -1,0 +1,103 @@
+//! Finds a snippet of Rust in a file, however either is formatted.
+//!
+//! An anchor is compared token by token, without whitespace, comments and trailing commas. `«` and `»` mark the part to
+//! replace, and the rest only says where that is. Without them, the whole anchor is replaced.
+
+use std::ops::Range;
+
+use anyhow::{Result, bail};
+
+/// A word, a string literal or one character of punctuation.
+pub struct Token<'a> {
+    text: &'a str,
+    start: usize,
+}
+
+pub fn tokenize(source: &str) -> Vec<Token<'_>> {
+    let is_word = |c: char| c.is_alphanumeric() || c == '_';
+    let (mut tokens, mut start) = (Vec::<Token>::new(), 0);
+    while let Some(first) = source[start..].chars().next() {
+        let rest = &source[start..];
+        let length = match first {
+            '/' if rest.starts_with("//") => rest.find('\n').unwrap_or(rest.len()),
+            '\'' if rest.starts_with("'\"'") => 3,
+            '"' => string_length(rest),
+            _ if is_word(first) => rest.find(|c| !is_word(c)).unwrap_or(rest.len()),
+            _ => first.len_utf8(),
+        };
+        if matches!(first, ')' | ']' | '}') {
+            tokens.pop_if(|last| last.text == ",");
+        }
+        if !first.is_whitespace() && !rest.starts_with("//") {
+            tokens.push(Token { text: &rest[..length], start });
+        }
+        start += length;
+    }
+    tokens
+}
+
+fn string_length(text: &str) -> usize {
+    let mut is_escaped = false;
+    let is_end = |c| {
+        let ends = c == '"' && !is_escaped;
+        is_escaped = c == '\\' && !is_escaped;
+        ends
+    };
+    text[1..].find(is_end).map_or(text.len(), |at| at + 2)
+}
+
+/// Returns the bytes of the source that `anchor` marks. It must match exactly once.
+pub fn locate(anchor: &str, source: &[Token]) -> Result<Range<usize>> {
+    let mut wanted = Vec::from_iter(tokenize(anchor).iter().map(|token| token.text));
+    let mut take_marker =
+        |marker| wanted.iter().position(|text| *text == marker).inspect(|&at| _ = wanted.remove(at));
+    let marked = match (take_marker("«"), take_marker("»")) {
+        (None, None) => 0..wanted.len(),
+        (Some(from), Some(to)) if from <= to => from..to,
+        _ => bail!("has unbalanced markers"),
+    };
+    if wanted.is_empty() {
+        bail!("is empty");
+    }
+    let is_match = |window: &&[Token]| window.iter().map(|token| token.text).eq(wanted.iter().copied());
+    let found = match Vec::from_iter(source.windows(wanted.len()).filter(is_match))[..] {
+        [] => bail!("is not there"),
+        [found] => found,
+        ref several => bail!("is there {} times", several.len()),
+    };
+    let end_of = |token: &Token| token.start + token.text.len();
+    let end = found[..marked.end].last().map_or(found[0].start, end_of);
+    Ok(found[marked].first().map_or(end, |token| token.start)..end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SOURCE: &str = "// if a < b\nif aa < b && f(\n    a,\n    \"// \\\" a < b\",\n) && a < b { g(); }";
+
+    fn marked(anchor: &str) -> Result<&'static str, String> {
+        locate(anchor, &tokenize(SOURCE)).map(|range| &SOURCE[range]).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn layout_comments_strings_and_longer_words_do_not_match() {
+        assert_eq!(marked("a<b"), Ok("a < b"));
+        assert_eq!(marked("f(«a», \"// \\\" a < b\")"), Ok("a"));
+    }
+
+    #[test]
+    fn empty_markers_give_a_place_to_insert() -> Result<()> {
+        let at = |anchor| locate(anchor, &tokenize(SOURCE)).map(|range| (range.len(), &SOURCE[range.end..]));
+        assert_eq!(at("«» g()")?, (0, "g(); }"));
+        assert_eq!(at("g(); «»")?, (0, " }"));
+        Ok(())
+    }
+
+    #[test]
+    fn a_missing_or_ambiguous_anchor_is_an_error() {
+        assert_eq!(marked("a > b"), Err("is not there".into()));
+        assert_eq!(marked("< b"), Err("is there 2 times".into()));
+        assert_eq!(marked("«a < b"), Err("has unbalanced markers".into()));
+    }
+}
