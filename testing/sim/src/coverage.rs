@@ -1,4 +1,4 @@
-//! What runs have reached. A test that never gets to a branch says nothing about it.
+//! Counts the branches, faults and outcomes that runs have reached, so that a sweep can report what it never tested.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,7 +12,7 @@ use crate::enum_with_all::enum_with_all;
 use crate::fault::{DiskFault, Fault, FollowUp, PersistentFault};
 
 enum_with_all! {
-    /// Something that befell a request, a message or a disk.
+    /// Something that happened to a request, a message or a disk.
     pub(crate) enum Observation {
         Committed,
         Conflict,
@@ -44,7 +44,7 @@ enum_with_all! {
 }
 
 enum_with_all! {
-    /// What came of a fault of the real log and store.
+    /// How a node dealt with a fault of its real log or store.
     pub(crate) enum StorageOutcome {
         ReserveReleased,
         SnapshotInstalled,
@@ -60,7 +60,7 @@ enum_with_all! {
     }
 }
 
-/// Why a shard has waited instead. A sweep need not reach these.
+/// A reason for which the promises allow a shard to be unavailable. A sweep need not reach these.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum AllowedWait {
     /// A replica has restarted, and a silent peer was not yet excluded.
@@ -71,7 +71,7 @@ pub(crate) enum AllowedWait {
     TooFewDisks,
 }
 
-/// What the simulated file systems must count in a sweep of joint runs.
+/// What the simulated file systems must count in a sweep of storage runs.
 const FILE_SYSTEM_FAULTS: [&str; 11] = [
     "power cut",
     "kill",
@@ -88,7 +88,7 @@ const FILE_SYSTEM_FAULTS: [&str; 11] = [
 const FAULTS: &str = "Faults";
 const FILE_SYSTEMS: &str = "Faults in the file systems";
 
-/// A list of things that only a joint run counts.
+/// A list of things that only a storage run counts.
 pub(crate) trait Counted: fmt::Debug + Copy {
     const TITLE: &str;
 }
@@ -146,7 +146,7 @@ pub struct Coverage {
     pub(crate) marks: [u64; Mark::ALL.len()],
     pub(crate) faults: [u64; Fault::ALL.len()],
     pub(crate) observations: [u64; Observation::ALL.len()],
-    /// By title and name. Empty but in a joint run.
+    /// By title and name. Empty but in a storage run.
     storage: BTreeMap<&'static str, BTreeMap<String, u64>>,
 }
 
@@ -161,7 +161,7 @@ impl Coverage {
         self.observations[observation as usize] += 1;
     }
 
-    /// One that also knows what a joint run can reach.
+    /// An empty coverage that also lists what a storage run must reach.
     pub(crate) fn with_storage() -> Self {
         let mut coverage = Self::default();
         DiskFault::ALL.iter().for_each(|&fault| coverage.count(fault, 0));
@@ -198,7 +198,7 @@ impl Coverage {
         .chain(storage)
     }
 
-    /// The names of all that never came up. Joint runs answer only for the faults, and for what they alone count.
+    /// The names of all that never came up. Storage runs answer only for the faults, and for what they alone count.
     pub fn unreached(&self) -> Vec<String> {
         let is_owed = |title| self.storage.is_empty() || title == FAULTS || self.storage.contains_key(title);
         let all = self.groups().filter(|&(title, _)| is_owed(title)).flat_map(|(_, counts)| counts);

@@ -1,16 +1,16 @@
-//! What survives a crash.
+//! A model of a node's disk.
 
 use skein_data::{MapStore, Records, Space, Write};
 use skein_protocol::{Checkpoint, Position, Save, Stored};
 
-use crate::world::Volume;
+use crate::volume::Volume;
 
 /// A machine's durable state.
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
     pub(crate) log: Stored,
     pub(crate) store: Option<(Checkpoint, StoreImage)>,
-    /// In a joint simulation, the files of the real log and store. The other fields are then a model of those.
+    /// In a storage run, the files of the real log and store. The other fields are then a model of those.
     pub(crate) volume: Option<Volume>,
 }
 
@@ -27,7 +27,7 @@ impl Disk {
         self.position(self.log.base.index + self.log.blocks.len() as u64)
     }
 
-    /// Whether it has a committed position in its log, or has left that behind.
+    /// Whether the log holds this committed position, or has been trimmed past it.
     pub(crate) fn reaches(&self, position: Position) -> bool {
         position.index <= self.log.base.index
             || (position.index <= self.tail().index && self.position(position.index) == position)
@@ -39,7 +39,7 @@ impl Disk {
         block.map_or(base, |block| Position { ballot: block.ballot, index })
     }
 
-    /// Takes a save, and insists that it fits what is there, as a real log would have to.
+    /// Applies a save, and asserts that it is consistent with the log.
     pub(crate) fn write(&mut self, save: &Save) {
         if save.reset {
             assert_eq!(save.base, save.after, "a reset leaves a gap in the log");

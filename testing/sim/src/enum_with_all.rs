@@ -1,6 +1,6 @@
-//! Enums that can be counted and drawn from.
+//! A macro for enums that are counted or chosen at random.
 
-/// Declares an enum of plain names, with a list of them all.
+/// Declares a fieldless enum with a constant `ALL` that lists its variants.
 macro_rules! enum_with_all {
     ($(#[$doc:meta])* $vis:vis enum $name:ident { $($(#[$variant_doc:meta])* $variant:ident,)* }) => {
         $(#[$doc])*

@@ -1,13 +1,13 @@
-//! A queue of things that will happen.
+//! The queue of future events.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use slab::Slab;
 
-/// Gives its items back in the order of their times, and those of one time in the order in which they came.
+/// Yields items in order of time. Items with the same time come out in insertion order.
 pub(crate) struct EventQueue<T> {
-    /// The items are large, so only their numbers are sorted.
+    /// The items are large, so the heap holds only their keys in the slab.
     order: BinaryHeap<Reverse<(u64, u32, u32)>>,
     items: Slab<T>,
     added: u32,

@@ -1,4 +1,4 @@
-//! The things that can be done to a cluster. Each is done to a node, or to its shard, and ends by itself.
+//! The faults that the simulator injects. Each affects one node or its shard.
 
 use crate::enum_with_all::enum_with_all;
 
@@ -12,12 +12,13 @@ enum_with_all! {
         Wipe,
         /// The node crashes, and comes back with an earlier copy of its disk.
         OldDisk,
-        /// The node is replaced by a server with an empty disk, but runs on, and many go on talking to it.
+        /// The node is replaced by a server with an empty disk. The old server keeps running, and still gets some of the
+        /// traffic.
         Replace,
-        /// The node's place goes to two new servers at once, and both run.
+        /// The node is replaced by two new servers at once, and both run.
         ReplaceTwice,
-        /// The node is started on a second machine, from an empty disk or an earlier copy. The first runs on, and many go
-        /// on talking to it.
+        /// The node is started on a second machine, from an empty disk or an earlier copy. The first keeps running, and
+        /// still gets some of the traffic.
         Duplicate,
         /// The node is asked to stop, and does a little later.
         Stop,
@@ -72,7 +73,7 @@ enum_with_all! {
 }
 
 enum_with_all! {
-    /// What a storm can do only to the real log and store.
+    /// Faults that need the real log and store.
     pub(crate) enum DiskFault {
         /// Another program takes the free space.
         Fill,
@@ -96,7 +97,7 @@ impl DiskFault {
 }
 
 enum_with_all! {
-    /// What befalls a minority of a shard's disks, and does not end by itself.
+    /// A fault of a minority of a shard's disks that lasts until it is cleared.
     pub(crate) enum PersistentFault {
         Full,
         ContinuouslyFull,
@@ -104,7 +105,7 @@ enum_with_all! {
         HungAll,
         Damage,
         CrashAndDamage,
-        /// The same, after a replica with a sound disk has been down for long enough to be excluded.
+        /// The same, after a replica with a healthy disk has been down for long enough to be excluded.
         DamageWithPeerDead,
         /// The same, but that replica dies only once the damaged one has restarted.
         DamageBeforePeerDies,
@@ -120,12 +121,12 @@ enum_with_all! {
     pub(crate) enum FollowUp {
         Nothing,
         HandOver,
-        /// A replica with a sound disk is restarted.
+        /// A replica with a healthy disk is restarted.
         RestartSound,
         RestartLeader,
-        /// A replica with a bad disk is.
+        /// A replica with a bad disk is restarted.
         RestartVictim,
-        /// First that, and then one with a sound disk.
+        /// A replica with a bad disk is restarted, and then one with a healthy disk.
         RestartBoth,
         RestartShard,
     }

@@ -3,16 +3,14 @@
 //! It runs the very [`Replica`](skein_protocol::Replica)s that serve clients, on a network, disks and clocks that
 //! exist only as a queue of events. Everything follows from one seed, so a failure replays exactly.
 //!
-//! - [`world`] is the cluster and its surroundings. It does what it is told, and shows all that happens to the
-//!   checkers.
-//! - `check` has one checker for each invariant. They know of the world only what it shows them.
-//! - `nemesis` is the adversary. From the seed it draws a cluster, a workload and faults, many of them aimed at the
-//!   moments at which they hurt most.
-//! - `liveness` ends a run: the faults stop, and it looks the world over to see that everything finishes.
-//! - `persistent` follows that in a joint run, where nodes have the real log and store: a shard must serve while a minority of
-//!   its disks stay bad.
-//! - `load` takes the place of those two in a load run: steady traffic, one fault, and bounds on the recovery.
-//! - `run` and `sweep` play one seed and many.
+//! - [`world`] is the cluster with its network, disks and clocks. It shows all that happens to the checkers.
+//! - `check` has one checker for each invariant.
+//! - `nemesis` draws a cluster, a workload and faults from the seed. Many faults are triggered by what replicas do.
+//! - `liveness` ends a run: the faults stop, and everything must finish.
+//! - `persistent` follows that in a storage run, where nodes have the real log and store. A shard must serve while a
+//!   minority of its disks stay bad.
+//! - `load` replaces the nemesis in a load run: steady traffic, one fault, and bounds on the recovery.
+//! - `run` and `sweep` run one seed and many.
 
 mod check;
 mod coverage;
@@ -27,6 +25,7 @@ mod persistent;
 mod rng;
 mod run;
 mod sweep;
+mod volume;
 pub mod world;
 
 pub use check::{Invariant, Violation};

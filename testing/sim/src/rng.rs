@@ -1,4 +1,4 @@
-//! The only source of chance in a run.
+//! The only source of randomness in a run.
 
 /// A seeded generator. Every draw is of 64 bits, so a seed means the same on every platform.
 #[derive(Clone, Debug)]
@@ -30,8 +30,8 @@ impl Rng {
         choices[self.index(choices.len())]
     }
 
-    /// A bag to [`pick`](Self::pick) from, in which most `choices` are missing and a few are common. Leaving
-    /// things out finds more than mixing them all, because one kind of trouble often masks another.
+    /// A weighted list to [`pick`](Self::pick) from, in which most `choices` are missing and a few are common. This is swarm
+    /// testing: leaving kinds of fault out finds more bugs, because one kind often masks another.
     pub fn mix<T: Copy>(&mut self, choices: &[T]) -> Vec<T> {
         let mut bag = vec![self.pick(choices); 2];
         for &choice in choices {

@@ -1,4 +1,4 @@
-//! Playing one seed.
+//! Running one seed.
 
 use std::any::Any;
 use std::cell::Cell;
@@ -12,12 +12,12 @@ use crate::load::{Family, Load, Report};
 use crate::nemesis::{Disks, Nemesis};
 use crate::world::{TraceLine, World};
 
-/// What came of one seed.
+/// The result of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
     /// The first invariant that was broken, if any.
     pub violation: Option<Violation>,
-    /// How many events were played.
+    /// How many events were run.
     pub events: u64,
     /// How many requests clients made.
     pub requests: u64,
@@ -26,21 +26,21 @@ pub struct Run {
 }
 
 thread_local! {
-    /// The seed that this thread is playing.
+    /// The seed that this thread is running.
     static SEED: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
-/// Plays `seed`.
+/// Runs `seed`.
 pub fn run(seed: u64) -> Run {
     run_on(Disks::Model, seed)
 }
 
-/// Plays the joint run of `seed`, in which nodes have the real log and store.
+/// Runs the storage run of `seed`, in which nodes have the real log and store.
 pub fn run_storage(seed: u64) -> Run {
     run_on(Disks::Real, seed)
 }
 
-/// Whether this build leaks the memory of every joint run, because it cannot unwind.
+/// Whether this build leaks the memory of every storage run, because it cannot unwind.
 pub const STORAGE_RUNS_LEAK: bool = skein_env::sim::Simulation::LEAKS;
 
 fn run_on(disks: Disks, seed: u64) -> Run {
@@ -48,18 +48,18 @@ fn run_on(disks: Disks, seed: u64) -> Run {
     play(seed, &mut world, |world| run_phases(nemesis, world))
 }
 
-/// Plays the load run of `seed` in `family`. There is a report unless it failed before its end.
+/// Runs the load run of `seed` in `family`. There is a report unless it failed before its end.
 pub fn run_load(family: Family, seed: u64) -> (Run, Option<Report>) {
     let (mut world, mut load) = Load::draw(family, seed);
     (play(seed, &mut world, |world| load.play(world)), load.report)
 }
 
-/// Plays `seed`, and writes down its cluster and all that happens to it.
+/// Runs `seed`, and writes down its cluster and all that happens to it.
 pub fn trace(seed: u64, out: &mut impl Write) -> io::Result<Run> {
     trace_on(Disks::Model, seed, out)
 }
 
-/// The same for its joint run.
+/// The same for its storage run.
 pub fn trace_storage(seed: u64, out: &mut impl Write) -> io::Result<Run> {
     trace_on(Disks::Real, seed, out)
 }

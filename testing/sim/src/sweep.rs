@@ -1,4 +1,4 @@
-//! Playing many seeds, on several threads.
+//! Running many seeds, on several threads.
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -7,14 +7,14 @@ use std::sync::mpsc;
 
 use crate::{Coverage, Invariant, Run, Violation};
 
-/// A sweep stops once this many seeds have failed. More would only be more of the same. Load runs that miss a bound on
-/// speed do not count, for their number is the result.
+/// A sweep stops once this many seeds have failed. Load runs that only miss a bound on speed do not count, because how many
+/// do is the result.
 const MAX_FAILURES: usize = 20;
 
-/// What came of many seeds.
+/// The results of many seeds.
 #[derive(Clone, Debug, Default)]
 pub struct Summary {
-    /// How many were played.
+    /// How many were run.
     pub seeds: u64,
     /// How many events they had in all.
     pub events: u64,
@@ -36,7 +36,7 @@ impl Summary {
     }
 }
 
-/// Plays `seeds` with `run` on `jobs` threads, and shows `progress` the summary so far after each.
+/// Runs `seeds` with `run` on `jobs` threads, and shows `progress` the summary so far after each.
 pub fn sweep(
     seeds: Range<u64>,
     jobs: NonZeroUsize,

@@ -26,7 +26,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["trace", "reach_all"], value_name = "FAMILY")]
     #[arg(num_args = 0..=1, default_missing_value = "transfers", value_parser = parse_family)]
     load: Option<(&'static str, Family)>,
-    /// Play joint runs: nodes have the real log and store, on disks that fill up, hang and are damaged
+    /// Play storage runs: nodes have the real log and store, on disks that fill up, hang and are damaged
     #[arg(long, conflicts_with = "load")]
     storage: bool,
     /// Print all that happens under --seed

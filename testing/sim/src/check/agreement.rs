@@ -1,11 +1,11 @@
-//! All who know a transaction's final timestamp or its outcome know the same, and no two share a timestamp.
+//! All nodes that know a transaction's final timestamp or outcome agree on it.
 
 use skein_data::{Map, Timestamp};
 use skein_protocol::{NodeId, Outcome, TxnId};
 
 use super::{CheckResult, Invariant, ensure};
 
-/// The first that anybody knew of each.
+/// The first timestamp and outcome that any node reported for each transaction.
 #[derive(Default)]
 pub(crate) struct Agreement {
     timestamps: Map<TxnId, Timestamp>,

@@ -1,7 +1,7 @@
-//! What is committed, or final, survives whoever is elected next.
+//! Committed blocks and final timestamps survive any election.
 //!
-//! A lost block or a forgotten clock does harm only after one more unlucky election, and a conflict on top of that.
-//! This checker does not wait for either.
+//! Clients would notice a lost block or clock only after a further unlucky election and a conflict. This checker reports the
+//! loss at once.
 
 use std::collections::BTreeMap;
 

@@ -16,11 +16,11 @@ pub(crate) struct Genuineness {
     attempts: Map<TxnId, Participants>,
 }
 
-/// Those whom a request concerns.
+/// The nodes that may hear of a request.
 #[derive(Clone, Copy)]
 struct Participants {
     delegate: NodeId,
-    /// One bit each.
+    /// A bit for each shard.
     shards: u64,
 }
 

@@ -1,5 +1,5 @@
-//! What takes part in the history without being a client's transaction, put as requests that the one machine of
-//! [`serializability`](super::serializability) understands.
+//! Rewrites expiries and scans as ordinary requests, so that the reference model in
+//! [`serializability`](super::serializability) can check them.
 
 use std::collections::BTreeSet;
 
@@ -37,7 +37,7 @@ impl Call {
     }
 }
 
-/// A walk is no snapshot, but what it says of any one key must be as good as a read of that key.
+/// A scan is not a snapshot, but what it reports about each single key must be as consistent as a read of that key.
 pub(super) fn reads_in_walks(calls: &[Call]) -> Vec<Call> {
     let steps =
         || calls.iter().flat_map(|call| &call.transaction.steps).filter(|step| step.key != Key::all());

@@ -1,5 +1,5 @@
-//! What clients asked and were told. A request is answered once, takes effect at most once, and never if it was
-//! refused. For a request with scripts that holds of each attempt, and of all its attempts together.
+//! The history of requests and replies. It checks that a request is answered once, takes effect at most once, and has no
+//! effect if it was refused. For a request with scripts, that holds of each attempt and of all attempts together.
 
 use skein_data::script::Expected;
 use skein_data::{Answer, Map, Op, Output, Step, Timestamp, Transaction};
@@ -20,7 +20,7 @@ pub(crate) struct History {
     pub expiries: Vec<Call>,
     /// For each request with scripts that has committed: how many shards have yet to apply it, and the writing steps of the rest.
     applied: Map<Ticket, (usize, Vec<Step>)>,
-    /// Counts what is recorded. It orders things that the simulated clock cannot tell apart.
+    /// A logical clock, which orders records that have the same simulated time.
     instant: u64,
 }
 
@@ -44,14 +44,15 @@ pub(crate) enum CallRole {
     Plain,
     /// A client's request that has scripts, or asks about a token that was used for one.
     Script,
-    /// What one run of such a request has left. It may have the request with it, for its leader to run again.
+    /// The transaction that one run of such a request produced. It may carry the request, so that the leader can run it
+    /// again.
     Attempt { request: Ticket, has_program: bool },
 }
 
 /// What the replicas know of a request, and no client sees.
 #[derive(Clone, Copy)]
 pub(crate) struct Decided {
-    /// When one of them first knew it, or ran it.
+    /// When a replica first knew the decision, or ran the transaction.
     pub instant: u64,
     pub timestamp: Timestamp,
     /// Its `SENT` was too early or too late for it to run.
@@ -155,7 +156,8 @@ impl History {
         self.ran_ahead.insert((id, timestamp), instant);
     }
 
-    /// It is being ordered the long way, so an earlier run at once came to nothing, even if under the same timestamp.
+    /// The transaction is going through the multicast, so any earlier immediate run of it was discarded, even one with the
+    /// same timestamp.
     pub fn on_final(&mut self, id: TxnId, timestamp: Timestamp) {
         // A script that has waited for its turn may be run before its timestamp is final.
         let role = self.ticket(id).map(|ticket| self.calls[ticket as usize].role);
@@ -187,7 +189,7 @@ impl History {
         }
     }
 
-    /// Takes each shard's delivery once.
+    /// Called once for each delivery of each shard.
     pub fn on_applied(&mut self, Delivery { id, proposed, decision, .. }: &Delivery) {
         let Some(call) = self.ticket(*id).map(|ticket| &self.calls[ticket as usize]) else { return };
         let CallRole::Attempt { request, .. } = call.role else { return };
@@ -206,7 +208,7 @@ impl History {
                         .is_some_and(|next| next.op == Op::Expect(Expected::Output(Output::Integer(0))));
                 own.extend((step.op.writes() && !is_idle).then_some(step));
             }
-            // Every shard has each flush. One flush of them all, before everything else, comes to the same.
+            // Every shard logs each flush. A single flush before all other steps has the same effect.
             if let Some(last) = own.iter().rposition(|step| step.op == Op::Flush) {
                 steps.insert(0, own.drain(..=last).next_back().expect("the flush was just found"));
             }

@@ -1,7 +1,7 @@
-//! A key that was given a lifetime ends neither before its time nor, for anybody who looks, after it.
+//! A key with a time to live does not expire early, and is never seen after its deadline.
 //!
-//! That it ends once and for everybody follows from strict serializability, to whose one machine an expiry is a
-//! request that deletes a key with a deadline.
+//! That it expires once, and for all clients, follows from strict serializability: the reference model treats an expiry as a
+//! request that deletes the key.
 
 use skein_data::script::Expected;
 use skein_data::{Answer, Deadline, ExpiryOp, Key, Map, Op, Output, ShardId, SlotMap, Space};
@@ -31,7 +31,7 @@ impl Lifetimes {
         self.asked.push((true_us, self.logged_ms.clone()));
     }
 
-    /// Takes each delivery once, with the ticket of its request if a client made that.
+    /// Called once for each delivery, with its request's ticket if a client made that request.
     pub fn on_delivery(
         &mut self,
         shard: ShardId,

@@ -27,22 +27,23 @@ use self::replication::Replication;
 use self::tokens::Tokens;
 use self::verdicts::Verdicts;
 
-/// What a run must keep to.
+/// A property that every run must have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Invariant {
-    /// All who know a transaction's final timestamp or its outcome know the same.
+    /// All nodes that know a transaction's final timestamp or outcome agree on it.
     Agreement,
     /// A part gets the verdict that its shard voted, wherever it is certified in the order of the log.
     StableVerdicts,
     /// Conflicting transactions take effect in the order of their final timestamps.
     Order,
-    /// What is committed, or final, survives whoever is elected next.
+    /// Committed blocks and final timestamps survive any election.
     Durability,
     /// A ballot has one leader, and a shard's replicas apply the same deliveries.
     Replication,
     /// A request is answered once, takes effect at most once, and never if it was refused.
     DefiniteOutcomes,
-    /// What clients saw could have come from one machine that ran each request between its asking and its answer.
+    /// The clients' history is that of a single node that ran each request at some instant between its submission and its
+    /// reply.
     StrictSerializability,
     /// A token runs at most once, always gets the same answer, and does not expire early.
     Tokens,
@@ -94,7 +95,7 @@ macro_rules! ensure {
 }
 pub(crate) use ensure;
 
-/// The checkers that keep a record.
+/// The checkers that have state.
 pub(crate) struct Checkers {
     pub agreement: Agreement,
     pub finality: Finality,
@@ -195,7 +196,7 @@ impl Checkers {
                 self.history.on_ran_ahead(*id, *timestamp);
                 Ok(())
             }
-            // No fault of the simulator's lets an operator lose a commit.
+            // No simulated fault makes an unsafe recovery lose a commit, so nothing may be skipped.
             Event::Skipped(id, _) => Err(Violation {
                 invariant: Invariant::StableVerdicts,
                 evidence: format!("{node:?} has skipped {id:?}"),

@@ -1,8 +1,8 @@
-//! How the one machine of [`serializability`](super::serializability) runs a request with scripts: as Redis would, each
-//! command at once and on the true state.
+//! How the reference model in [`serializability`](super::serializability) runs a request with scripts: as Redis would,
+//! executing each command at once on the true state.
 //!
-//! It shares only the interpreter and the single operations with the system. It records no steps and compares no
-//! expectations, so it does not rest on what it is to check.
+//! It shares only the interpreter and the single operations with the product. It does not record steps or compare
+//! expectations, which are what it is meant to check.
 
 use std::collections::BTreeSet;
 
@@ -64,7 +64,7 @@ struct Model<'a> {
     /// The request's step that is running, and which call of its script, if it is one.
     position: u32,
     call: Option<u32>,
-    /// Each with the call that it befell.
+    /// Each rejection, with the number of the script's call that caused it.
     rejections: Vec<(Rejection, Option<u32>)>,
 }
 
@@ -209,7 +209,7 @@ fn operation(words: &[&str]) -> Op {
         ["HLEN", _] => HashOp::Length.into(),
         ["HGETALL", _] => HashOp::All.into(),
         ["FLUSHALL"] => Op::Flush,
-        _ => panic!("the one machine does not know {words:?}"),
+        _ => panic!("the reference model does not know {words:?}"),
     }
 }
 

@@ -1,9 +1,9 @@
-//! What clients saw could have come from one machine, with no shards, that ran each request at some instant between
-//! its asking and its answer.
+//! Strict serializability: the clients' history must be that of a **reference model**, a single node without shards that
+//! runs each request at some instant between its submission and its reply.
 //!
 //! The checker searches for such an order, and judges it by the clients' history alone. A refused request is left
 //! out, so any trace of it is an anomaly; one whose answer was lost may be in or out. The replicas' own knowledge
-//! only supplies the names of versions, and says which request to try next. For a sound protocol the first guess is
+//! only supplies the names of versions, and says which request to try next. For a healthy protocol the first guess is
 //! always right, which keeps the search linear; a wrong guess can cost time, but never let an anomaly pass.
 
 use skein_data::{Answer, MapStore, Part, Records, Step, TokenWindow, Write};
@@ -12,10 +12,10 @@ use super::history::{Call, CallRole, History};
 use super::verdicts::Verdicts;
 use super::{CheckResult, Invariant, Violation, ensure, hidden, scripts};
 
-/// The search gives up after trying this many requests in vain.
+/// The search gives up after this many wrong guesses.
 const MAX_WRONG_GUESSES: u32 = 20_000;
 
-/// The one machine's time stands still, so that only an expiry ends a key there.
+/// The reference model has no clock, so a key ends there only through an explicit expiry.
 type State = Records;
 
 struct Candidate<'a> {
@@ -40,7 +40,7 @@ struct Search<'a> {
 }
 
 pub(crate) fn check(history: &History, shards: &Verdicts) -> CheckResult {
-    // Numbers past the last ticket name what is hidden.
+    // Expiries and scans get numbers after the last ticket.
     let walked = hidden::reads_in_walks(&history.calls);
     let calls = history.calls.iter().chain(&history.expiries).chain(&walked);
     let mut candidates: Vec<_> = calls.enumerate().filter_map(|call| Candidate::of(call, history)).collect();
@@ -93,7 +93,7 @@ impl<'a> Candidate<'a> {
     fn of((ticket, call): (usize, &'a Call), history: &'a History) -> Option<Self> {
         let answer = match &call.reply {
             _ if call.is_walk() || !call.is_from_client() => return None,
-            // The one machine never forgets a token. That these expired in due time is another checker's matter.
+            // The reference model never forgets a token. That these expired in due time is another checker's matter.
             Some(Err(_) | Ok(Answer::TokenExpired | Answer::SentInFuture)) => return None,
             Some(Ok(answer)) => Some(answer),
             None if call.writes() => None,

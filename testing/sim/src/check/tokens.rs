@@ -1,7 +1,7 @@
 //! Every use of a token gets the same answer, until the token has been kept for as long as was promised. That counts from
 //! its outcome, and not from its proposal.
 //!
-//! That its transaction runs at most once follows from strict serializability, whose one machine never forgets a
+//! That its transaction runs at most once follows from strict serializability, whose reference model never forgets a
 //! token.
 
 use std::collections::BTreeSet;
@@ -34,7 +34,7 @@ impl Tokens {
         self.ahead_us = self.ahead_us.max(offset_us.try_into().unwrap_or(0));
     }
 
-    /// Takes the effects of a turn as it begins, for that is when the replica reads its clock.
+    /// Called with a turn's effects and the time at which the turn began, since that is when the replica reads its clock.
     pub fn on_effects(&mut self, effects: &[Effect], true_us: u64) {
         for effect in effects {
             let Effect::Apply { deliveries, .. } = effect else { continue };

@@ -1,4 +1,4 @@
-//! The end of a run: the faults have stopped, and everything must finish.
+//! The liveness phase, which ends a run: all faults stop, and the cluster must finish its work without help.
 
 pub(crate) mod settled;
 mod stores;
@@ -10,10 +10,10 @@ use crate::check::{CheckResult, Invariant, ensure};
 use crate::nemesis::Nemesis;
 use crate::world::{Topic, World};
 
-/// Many times what the longest timer, and the latest straggler, take.
+/// The phase's time limit, which is many times the longest timer or message delay.
 const PATIENCE_TICKS: u64 = 3_000;
 
-/// And what the timers of real disk threads may add: after a start the scrub waits 5 s, and so do a repair and a transfer.
+/// Extra time for the real disk threads, whose scrubs, repairs and transfers each have 5 s timers.
 const STORAGE_PATIENCE_US: u64 = 60_000_000;
 
 struct LivenessPhase<'a> {
@@ -22,7 +22,7 @@ struct LivenessPhase<'a> {
     deadline_us: u64,
 }
 
-/// Lets the cluster heal by itself, and checks what it has come to.
+/// Stops all faults, waits for the cluster to heal, and checks its final state.
 pub(crate) fn settle(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     world.conditions = world.conditions.without_faults();
     let nodes: Vec<_> = world.nodes().collect();
@@ -32,7 +32,7 @@ pub(crate) fn settle(world: &mut World, nemesis: &Nemesis) -> CheckResult {
         PATIENCE_TICKS * nemesis.tick_us + u64::from(world.has_real_storage()) * STORAGE_PATIENCE_US;
     let mut liveness = LivenessPhase { deadline_us: world.now_us() + patience_us, world, nemesis };
 
-    // No new request helps it along until it has finished the old ones.
+    // No new request is sent until the old ones have finished, so that none can hide a stall.
     liveness.wait_for(|world| {
         settled::check_answered(world)?;
         settled::check_settled(world)?;
@@ -46,7 +46,7 @@ pub(crate) fn settle(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     liveness.submit_until_done(auditor, &nemesis.workload.audit(), |answer| {
         matches!(answer, Answer::Committed(_))
     })?;
-    // Forgetting takes almost as long to watch as all the rest of a run.
+    // Waiting for garbage collection takes almost as long as the rest of a run, so only some runs do.
     if liveness.world.rng.percent(25) {
         liveness.wait_for(settled::check_forgotten)?;
     }
@@ -73,7 +73,7 @@ impl LivenessPhase<'_> {
         (!requests.is_empty()).then(|| self.world.rng.pick(&requests).clone())
     }
 
-    /// Sends a request to `node` until it gets an answer that will do.
+    /// Resends a request to `node` until the answer is acceptable.
     fn submit_until_done(
         &mut self,
         node: NodeId,

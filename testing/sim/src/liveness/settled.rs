@@ -1,4 +1,4 @@
-//! What must come to hold once the faults have stopped.
+//! Conditions that must eventually hold once the faults have stopped.
 
 use skein_data::Space;
 use skein_protocol::{NodeId, Role, Status};
@@ -45,7 +45,7 @@ pub(crate) fn check_settled(world: &World) -> CheckResult {
     Ok(())
 }
 
-/// The replicas of a settled shard have the same data. They drop old tokens each in its own time.
+/// The replicas of an idle shard have the same data. Tokens are left out, since each replica drops those at its own pace.
 pub(crate) fn check_converged(world: &World) -> CheckResult {
     let data = |node| {
         store(world, node)
@@ -84,7 +84,7 @@ pub(crate) fn check_forgotten(world: &World) -> CheckResult {
     Ok(())
 }
 
-/// No key with a lifetime is left, for the simulator's lifetimes are short.
+/// No key with a lifetime is left, because the simulator's lifetimes are short.
 pub(crate) fn check_reaped(world: &World) -> CheckResult {
     for (node, process) in
         world.nodes().filter_map(|node| Some((node, world.machine(node).process.as_ref()?)))

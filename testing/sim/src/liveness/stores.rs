@@ -1,4 +1,4 @@
-//! What must come to hold of the real stores, once the faults have stopped.
+//! Conditions that the real stores must eventually meet once the faults have stopped.
 
 use skein_data::{MapStore, Records, SLOTS, Walk, WalkResult, cursor_at};
 use skein_storage::{DataDir, Error, Reader};
@@ -23,7 +23,7 @@ pub(crate) fn check_stores(world: &World) -> CheckResult {
     Ok(())
 }
 
-/// The store may have old tokens and pages besides, which it drops in its own time.
+/// Describes how the store differs from the model. It may also hold old tokens and pages that it has yet to drop.
 fn find_flaw(reader: &Reader, dir: &DataDir, mut model: Records) -> Result<Option<String>, Error> {
     model.drop_orphans();
     for (key, expected) in &model {

@@ -16,12 +16,12 @@ use crate::world::World;
 pub(super) struct Clients {
     workload: Workload,
     nodes: Vec<NodeId>,
-    /// Each holds its balance less the opening one, so that none needs to be set up.
+    /// Each account stores its balance minus the opening balance, so that none needs to be created.
     accounts: Vec<Key>,
     /// One on shard 0, and one on shard 1.
     hot_keys: [Key; 2],
     hot_traffic: Option<HotTraffic>,
-    /// For each account, its weight and those of all before it.
+    /// The cumulative weights of the accounts.
     weights: Vec<u64>,
     rng: Rng,
     event_queue: EventQueue<Timer>,
@@ -40,7 +40,7 @@ pub(super) struct Clients {
 
 #[derive(Clone, Copy)]
 enum HotTraffic {
-    /// At this rate.
+    /// Open loop, at this rate.
     Open(Hot, u64),
     Closed(Hot),
 }
@@ -57,7 +57,7 @@ pub(super) struct Try {
 
 pub(super) struct Request {
     pub arrived_us: u64,
-    /// `None` for good if it was shed or given up.
+    /// `None` forever if it was shed or given up.
     pub answered_us: Option<u64>,
     /// The account `n` is on shard `n % shards`.
     pub accounts: Vec<usize>,
@@ -67,7 +67,7 @@ pub(super) struct Request {
     pub first_node: NodeId,
     /// What is sent, until it is answered.
     transaction: Transaction,
-    /// That is the read with which an optimistic transfer begins.
+    /// Whether `transaction` is the read that begins an optimistic transfer.
     writes_next: bool,
     node: NodeId,
     /// The try whose answer the client waits for.
@@ -138,7 +138,7 @@ impl Clients {
         }
     }
 
-    /// Plays the cluster and its clients up to `until_us`.
+    /// Runs the cluster and its clients up to `until_us`.
     pub fn run_until(&mut self, until_us: u64, world: &mut World) -> CheckResult {
         loop {
             let next_us = self.event_queue.next_us().unwrap_or(until_us).min(until_us);
@@ -188,7 +188,7 @@ impl Clients {
     }
 
     fn plan_arrival(&mut self, timer: Timer, rate: u64, now_us: u64) {
-        // A geometric distribution stands in for the exponential one, for it needs no floating point.
+        // A geometric distribution stands in for the exponential one, because it needs no floating point.
         let tenths =
             1 + std::iter::repeat_with(|| self.rng.percent(90)).take_while(|&more| more).count() as u64;
         self.event_queue.add(now_us + (tenths * SECOND / 10 + rate / 2) / rate, timer);

@@ -12,10 +12,10 @@ use skein_data::ShardId;
 use skein_protocol::NodeId;
 
 use self::clients::Clients;
+use self::report::Period;
 pub use self::report::Report;
-use self::report::{LATENCY_US, Period};
 pub use self::scenario::Family;
-use self::scenario::{DELAY_US, LoadFault, MS, SECOND, Scenario};
+use self::scenario::{DELAY_US, LATENCY_US, LoadFault, MS, SECOND, Scenario};
 use self::service::{Outage, Service};
 use crate::check::{CheckResult, Invariant, Violation, ensure, serializability};
 use crate::liveness::settled;
@@ -54,7 +54,7 @@ struct Bench<'a> {
 }
 
 impl Load {
-    /// The cluster is a stand-in until [`Load::play`] has found the scale.
+    /// The returned cluster is a placeholder, which [`Load::play`] replaces once it has found the scale.
     pub fn draw(family: Family, seed: u64) -> (World, Self) {
         // Generators whose seeds are close begin with related numbers.
         let mut rng = Rng::new(Rng::new(seed).any());
@@ -244,7 +244,7 @@ impl<'a> Bench<'a> {
 mod tests {
     use super::*;
 
-    /// No planted bug has these effects, so they are staged.
+    /// No mutant has these effects, so the tests cause them directly.
     fn staged(change: fn(&mut Bench)) -> CheckResult<Report> {
         let scenario = Scenario {
             fault: LoadFault::Overload(1),

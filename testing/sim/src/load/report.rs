@@ -5,13 +5,10 @@ use std::fmt;
 use skein_protocol::Mark;
 
 use super::clients::Request;
-use super::scenario::{LoadFault, MS, SECOND, Scenario};
+use super::scenario::{LATENCY_US, LoadFault, MS, SECOND, Scenario};
 use super::service::Service;
 use crate::check::{CheckResult, Invariant, ensure};
 use crate::world::Meter;
-
-/// The bound on p99.
-pub(super) const LATENCY_US: u64 = 50 * MS;
 
 /// A third of what followers wait for a leader that is busy, which may have been silent for 25 ms when a turn begins.
 const TURN_US: u64 = 100 * MS;

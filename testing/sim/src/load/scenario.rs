@@ -13,7 +13,10 @@ pub(super) const MS: u64 = 1_000;
 pub(super) const SECOND: u64 = 1_000 * MS;
 pub(super) const DELAY_US: u64 = MS;
 
-/// No sound run comes near this.
+/// The bound on p99.
+pub(super) const LATENCY_US: u64 = 50 * MS;
+
+/// A run that has this many events is in a livelock.
 const MAX_EVENTS: u64 = 200_000_000;
 
 /// A kind of load run. Each has seeds of its own.

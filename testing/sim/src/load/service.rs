@@ -7,8 +7,7 @@ use skein_data::ShardId;
 use skein_protocol::NodeId;
 
 use super::clients::{Clients, Request};
-use super::report::LATENCY_US;
-use super::scenario::{Hot, LoadFault, MS, SECOND, Scenario};
+use super::scenario::{Hot, LATENCY_US, LoadFault, MS, SECOND, Scenario};
 use crate::check::{CheckResult, Invariant, ensure};
 
 const GOODPUT_PERCENT: u64 = 80;

@@ -1,7 +1,7 @@
-//! Each seed's own cluster and weather.
+//! Draws each seed's settings, and the conditions of its network, disks and processors.
 //!
-//! Every duration is a multiple of a **tick**, which is about one message delay. The timers are only a few ticks
-//! long and the limits tiny, so that a run of a few hundred ticks sees what a real cluster sees in a bad year.
+//! Every duration is a multiple of a **tick**, which is about one message delay. Timers are a few ticks long and limits are
+//! tiny, so that a run of a few hundred ticks reaches the timeouts and limits that a real cluster rarely does.
 
 use skein_data::SlotMap;
 use skein_data::limits::MAX_COST_BYTES;

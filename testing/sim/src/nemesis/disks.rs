@@ -1,11 +1,12 @@
-//! How the adversary brings about each [`DiskFault`].
+//! How the nemesis injects each [`DiskFault`].
 
 use skein_env::sim::{Fill, Hang};
 use skein_protocol::NodeId;
 
 use super::{Action, Nemesis};
 use crate::fault::{DiskFault, Fault};
-use crate::world::{Topic, VolumeFault, World};
+use crate::volume::VolumeFault;
+use crate::world::{Topic, World};
 
 impl Nemesis {
     pub(super) fn inject_disk_fault(&mut self, fault: DiskFault, node: NodeId, world: &mut World) {

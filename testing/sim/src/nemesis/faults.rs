@@ -1,4 +1,4 @@
-//! How the adversary brings about each [`Fault`].
+//! How the nemesis injects each [`Fault`].
 
 use skein_data::ShardId;
 use skein_protocol::NodeId;
@@ -205,7 +205,7 @@ impl Nemesis {
         self.plan(world, down_us, Action::Start(node));
     }
 
-    /// Crashes the node, and gives it another disk if the shard can bear that: a majority's must stay sound.
+    /// Crashes the node, and swaps its disk if a majority of the shard's disks then remain intact.
     fn swap_disk(&mut self, node: NodeId, disk: Disk, world: &mut World) {
         self.crash(node, world);
         if self.can_spare_disk(node, world) {
@@ -253,7 +253,7 @@ impl Nemesis {
         self.operated_shards.contains(&shard)
     }
 
-    /// Lets an operator at a shard whose disks are all sound. None of them goes bad by chance after that.
+    /// Reserves a shard whose disks are all intact for an operator's action. No random fault spoils its disks after that.
     fn involve_operator(&mut self, shard: ShardId, world: &World) -> bool {
         let sound = world.replicas_of(shard).all(|node| !world.machine(node).has_bad_disk());
         let may = sound && world.settings.replicas > 1 && !self.is_operator_working(shard);

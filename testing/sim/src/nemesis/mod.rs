@@ -1,9 +1,9 @@
-//! The adversary.
+//! The nemesis, which sends the requests and injects the faults.
 //!
-//! Each seed draws its own cluster ([`config`]), its own kinds of request ([`workload`]) and its own kinds of fault
-//! ([`faults`]), and leaves most kinds out. Some requests and faults come at random times. The others are **aimed**:
-//! they follow at once when a replica proposes, votes, saves or takes a rare branch, either by chance or as the next
-//! move of a [plot](sequences).
+//! Each seed draws its own cluster ([`config`]), kinds of request ([`workload`]) and kinds of fault ([`faults`]), and leaves
+//! most kinds out. Some requests and faults come at random times. The others are **triggered**: they follow at once when a
+//! replica proposes, votes, saves or takes a rare branch, either by chance or as the next step of a [fault
+//! sequence](sequences).
 
 mod config;
 mod disks;
@@ -34,7 +34,7 @@ const EPOCH_US: u64 = 10_000_000_000;
 /// By then a cluster that is left alone has its leaders.
 const BOOT_TICKS: u64 = 16;
 
-/// What nodes store into.
+/// Which storage the nodes use.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Disks {
     /// A map, and a list of blocks.
@@ -48,9 +48,9 @@ pub(crate) struct Nemesis {
     pub workload: Workload,
     rng: Rng,
     event_queue: EventQueue<Action>,
-    /// Nothing is aimed before then.
+    /// Nothing is triggered before this time.
     begins_us: u64,
-    /// Nothing new is begun after then.
+    /// No new request or fault begins after this time.
     ends_us: u64,
     /// By then every fault has ended.
     over_us: u64,
@@ -59,23 +59,23 @@ pub(crate) struct Nemesis {
     disk_fault_mix: Vec<DiskFault>,
     triggered_faults: TriggerRate,
     triggered_requests: TriggerRate,
-    /// The moves still to be made against one shard, the next one last.
+    /// The remaining steps of the fault sequence, the next one last.
     reactions: Vec<(Trigger, Reaction)>,
     sequence_shard: ShardId,
-    /// The node that gave the first cue.
+    /// The node at which the sequence's first trigger fired.
     victim: Option<NodeId>,
     backups: BTreeMap<NodeId, Disk>,
     operated_shards: Vec<ShardId>,
 }
 
-/// How readily something follows each moment, and how many more times it may.
+/// The chance that each trigger fires, and how many more times any may.
 struct TriggerRate {
     percents: Vec<u64>,
     left: u64,
 }
 
 enum Action {
-    /// A request, aimed near a node or not.
+    /// A request, perhaps to be sent near a given node.
     Ask(Kind, Option<NodeId>),
     AskAt(Kind, NodeId),
     Open,
@@ -116,7 +116,7 @@ fn skew_clocks(clocks: Clocks, sequence_shard: ShardId, tick_us: u64, world: &mu
 }
 
 impl Nemesis {
-    /// The cluster of this seed, and its adversary.
+    /// Draws the cluster and the nemesis for a seed.
     pub fn draw(seed: u64, disks: Disks) -> (World, Self) {
         let mut rng = Rng::new(seed);
         // The protocol has a few fixed durations, which only a long tick reaches. The disk threads have no others.
@@ -199,7 +199,7 @@ impl Nemesis {
         self.event_queue.add(world.now_us() + after_us, action);
     }
 
-    /// Does its worst, and returns when every fault has ended and every node is up.
+    /// Sends the requests and injects the faults. Returns when every fault has ended and every node is up.
     pub fn run(&mut self, world: &mut World) -> CheckResult {
         loop {
             let until_us = self.event_queue.next_us().unwrap_or(self.over_us);
@@ -210,7 +210,7 @@ impl Nemesis {
             } else {
                 return Ok(());
             }
-            // A fault aimed at a moment must not wait behind whatever else is due in the same microsecond.
+            // A triggered fault must not wait behind other events of the same microsecond.
             while let Some((_, action)) = self.event_queue.pop_due(world.now_us()) {
                 self.perform(action, world);
             }
@@ -228,7 +228,7 @@ impl Nemesis {
             };
             if let Some((_, next)) = self.reactions.pop_if(|next| is_expected(next) && self.rng.percent(70)) {
                 self.victim.get_or_insert(node);
-                // There must be time for what the move sets off.
+                // Extend the run, so that the step's consequences have time to show.
                 self.ends_us = self.ends_us.max(world.now_us() + 30 * self.tick_us);
                 self.over_us = self.over_us.max(self.ends_us);
                 self.react(next, node, world);

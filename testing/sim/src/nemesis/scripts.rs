@@ -1,7 +1,7 @@
 //! The scripts that clients send.
 //!
 //! `ARGV` has a word that no other request has, a small number, a bound near the counters' base, a lifetime, and the name of
-//! a field. The one machine's time stands still, so no script shows more of a time to live than its sign.
+//! a field. The reference model's time stands still, so no script shows more of a time to live than its sign.
 
 use skein_data::script::Eval;
 use skein_data::{Blob, Key, Op, Rights, Transaction};

@@ -1,8 +1,8 @@
-//! Sequences of faults, each of which waits for its cue.
+//! Sequences of faults and requests, in which each step waits for a trigger.
 //!
-//! The worst bugs need three or four things to go wrong in a row, each within a message delay of the right moment,
-//! and the right requests to be under way. Chance alone gets there once in billions of runs. A plot sets the stage
-//! and names the moments, and leaves the rest to chance.
+//! The worst bugs need three or four faults in a row, each within a message delay of the right instant, with the right
+//! requests in flight. Random timing gets there once in billions of runs. A sequence fixes the configuration and the
+//! triggers, and leaves the rest to chance.
 
 use skein_data::SlotMap;
 use skein_protocol::{Mark, Settings};
@@ -12,18 +12,18 @@ use crate::fault::Fault::{self, *};
 use crate::rng::Rng;
 use crate::world::{Conditions, Milestone, Trigger};
 
-/// What is done at a cue.
+/// What is done when a trigger fires.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Reaction {
-    /// To the node that gave the cue.
+    /// Injects a fault at the node where the trigger fired.
     Inject(Fault),
-    /// Near that node.
+    /// Sends a request near that node.
     Ask(Kind),
-    /// At the node that gave the plot's first cue.
+    /// Sends a request to the node where the sequence's first trigger fired.
     AskVictim(Kind),
 }
 
-/// How the wall clocks of the plot's shard stand against the others'.
+/// How the wall clocks of the sequence's shard compare with the other shards'.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Clocks {
     AsDrawn,
@@ -56,7 +56,7 @@ impl From<Mark> for Trigger {
 }
 
 impl FaultSequence {
-    /// A classic, a new one, or none.
+    /// Draws a known sequence, a random one, or an empty one.
     pub fn draw(rng: &mut Rng) -> Self {
         let mut sequence = Self::new(&[]).configured(|_, _, _| {});
         if rng.percent(45) {
@@ -274,7 +274,7 @@ const KNOWN_SEQUENCES: &[fn() -> FaultSequence] = &[
             .inject(Mark::AbandonedInTheWay, CutFromFollowers)
     },
     || FaultSequence::new(&[]).inject(Mark::AbandonedUnknown, CutFromFollowers),
-    // A leader that has voted gives way to another shard's complaint, and its transferee comes to grief.
+    // A leader that has voted steps down after another shard's complaint, and the transferee is cut off.
     || {
         FaultSequence::new(&[])
             .inject(Milestone::Voted, CutFromShards)

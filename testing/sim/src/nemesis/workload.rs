@@ -131,7 +131,8 @@ impl Workload {
         }))
     }
 
-    /// A request that a shard which serves must commit. It reads or counts some of enough keys to fill a few blocks of a table.
+    /// A request that any available shard must commit. It reads or increments a few keys, out of enough to fill several
+    /// blocks of a table.
     pub fn probe(&self, shard: ShardId, writes: bool, rng: &mut Rng) -> Transaction {
         if writes && rng.percent(15) {
             return self.audit();

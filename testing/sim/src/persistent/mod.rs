@@ -1,8 +1,8 @@
-//! The second half of a joint run: a minority of one shard's disks go bad, and stay bad. The shard must serve meanwhile.
+//! The second half of a storage run: a minority of one shard's disks fail and stay failed, and the shard must keep serving.
 //!
-//! The cluster has settled, and the network is calm. A [`PersistentFault`] strikes. Clients write, read or do nothing for a
-//! while. Then comes a [`FollowUp`], such as the restart of a sound replica. Whenever a client asks a sound node, it
-//! must get its answer in time, unless the shard is waiting as `docs/promises.md` says that it may ([`allowed_waits`]).
+//! The cluster is idle and the network has no faults. A [`PersistentFault`] is injected, and clients write, read or do
+//! nothing for a while. Then comes a [`FollowUp`], such as the restart of a healthy replica. Every request to a healthy node
+//! must be answered in time, unless `docs/promises.md` allows the shard to wait ([`allowed_waits`]).
 
 mod allowed_waits;
 
@@ -17,11 +17,12 @@ use crate::coverage::{AllowedWait, StorageOutcome};
 use crate::fault::{FollowUp, PersistentFault};
 use crate::nemesis::Nemesis;
 use crate::rng::Rng;
-use crate::world::{Topic, VolumeFault, World};
+use crate::volume::VolumeFault;
+use crate::world::{Topic, World};
 
 /// What the disk threads' own timers may add to an outage. A transfer from a hung peer takes 5 s to fail.
 const TRANSFERS_US: u64 = 10_000_000;
-/// And a repair is tried for 5 s before the store is replaced, which takes a restart.
+/// What damage may add: a repair is tried for 5 s before the store is replaced, which takes a restart.
 const REPAIRS_US: u64 = 10_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,7 +39,7 @@ struct PersistentPhase<'a> {
     shard: ShardId,
     /// The replicas with bad disks.
     victims: Vec<NodeId>,
-    /// A replica with a sound disk that has been killed, and stays down.
+    /// A replica with a healthy disk that has been killed, and stays down.
     dead: Option<NodeId>,
     /// When each replica was killed, and when the victims' disks began to hang.
     killed_us: BTreeMap<NodeId, u64>,
@@ -52,7 +53,7 @@ struct PersistentPhase<'a> {
     allowed_outage: Option<AllowedWait>,
 }
 
-/// Plays that on one shard, and ends the fault.
+/// Runs the phase on one shard, and then clears the fault.
 pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     let mut rng = Rng::new(world.rng.any());
     let shard = rng.index(world.settings.slots.shards().into()) as ShardId;
@@ -88,7 +89,8 @@ pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     Ok(())
 }
 
-/// A minority. It begins with the disks that the storm has damaged, for they may hide more.
+/// Chooses a minority of the replicas. Disks that the nemesis has damaged come first, since they may have damage that is not
+/// yet found.
 fn choose_victims(world: &World, shard: ShardId, rng: &mut Rng) -> Vec<NodeId> {
     let replicas: Vec<_> = world.replicas_of(shard).collect();
     let mut victims: Vec<_> =
@@ -122,7 +124,7 @@ impl PersistentPhase<'_> {
         self.check_stalls()
     }
 
-    /// A replica whose disk has hung for long says so, unless its event loop hangs too.
+    /// A replica whose disk has hung for long must report a stall, unless its event loop hangs too.
     fn check_stalls(&self) -> CheckResult {
         let (now_us, quorum_us) = (self.world.now_us(), self.world.settings.timing.quorum_us);
         let has_hung_long = self.hung_us.is_some_and(|at_us| at_us + 6 * quorum_us < now_us);
@@ -141,7 +143,7 @@ impl PersistentPhase<'_> {
         timing.exclusion_us + 3 * timing.quorum_us
     }
 
-    /// How long a client may have to try.
+    /// The longest that a client may have to retry.
     fn patience_us(&self) -> u64 {
         let is_damaged = self.victims.iter().any(|&victim| self.world.machine(victim).has_bad_disk());
         let repairs_us = if is_damaged { REPAIRS_US } else { 0 };
@@ -221,8 +223,8 @@ impl PersistentPhase<'_> {
         Ok(())
     }
 
-    /// Leaves the victims with keys in their newest tables that their replay must read, and that their peers have only as they
-    /// were later. No peer can repair those.
+    /// Makes the victims checkpoint between two writes of the same keys, and their peers after the second. The victims'
+    /// replay must then read versions that no peer still has, so damage to those cannot be repaired.
     fn diverge_checkpoints(&mut self) -> CheckResult {
         let request = self.nemesis.workload.probe(self.shard, true, &mut self.rng);
         for are_victims in [true, false] {

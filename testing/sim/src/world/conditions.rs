@@ -1,9 +1,9 @@
-//! How well the network, the disks and the processors behave in general, apart from any one fault.
+//! The background behaviour of the network, the disks and the processors, apart from any injected fault.
 
 use super::Cpu;
 use crate::rng::Rng;
 
-/// Delays and chances. The default is a perfect world in which nothing takes any time.
+/// Delays and probabilities. By default nothing fails or takes any time.
 #[derive(Clone, Debug, Default)]
 pub struct Conditions {
     pub(crate) cpu: Cpu,
@@ -32,7 +32,7 @@ pub struct Conditions {
     /// Clients have been seen to time out.
     pub(crate) are_clients_impatient: bool,
     /// The kinds of message that are always slow on some links, each with the share of such links. One late
-    /// message seldom does harm, for the next makes up for it; a kind that is late throughout does.
+    /// message seldom does harm, because the next makes up for it; a kind that is late throughout does.
     pub(crate) slow_kinds: Vec<(&'static str, u64)>,
     /// Decides which links those are.
     pub(crate) slow_links_seed: u64,
@@ -54,7 +54,7 @@ impl Conditions {
         Self { are_clients_impatient: true, ..self }
     }
 
-    /// The same network and disks on a good day.
+    /// The same delays, without losses, duplicates or stragglers.
     pub(crate) fn without_faults(&self) -> Self {
         Self { cpu: self.cpu, jitter_us: self.jitter_us, disk_us: self.disk_us, ..Self::exact(self.delay_us) }
     }

@@ -1,4 +1,4 @@
-//! What a real node does with its replica's effects, and the slow work that follows from them.
+//! Carries out a replica's effects as a server would, and models the disk work that they start.
 
 use skein_data::MapStore;
 use skein_protocol::{Checkpoint, Delivery, Effect, Event, Index, NodeId, Save};

@@ -1,4 +1,4 @@
-//! One node's machine: starting it, stopping it, and making it stand still.
+//! One node's machine: starts, crashes, pauses and disk swaps.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -12,17 +12,17 @@ use skein_protocol::{
 };
 
 use super::cpu::Work;
-use super::predecessor::Predecessor;
 use super::storage::Runtime;
-use super::{Input, Topic, VolumeFault, World};
+use super::{Device, Input, Topic, World};
 use crate::coverage::Observation;
 use crate::disk::{Disk, StoreImage};
+use crate::volume::VolumeFault;
 
 #[derive(Default)]
 pub(crate) struct Machine {
     pub disk: Disk,
     pub process: Option<Box<Process>>,
-    /// Only in a joint simulation.
+    /// Only in a storage run.
     pub(super) runtime: Option<Runtime>,
     /// When its event loop last finished a turn, and when its replica last recovered.
     pub last_turn_us: u64,
@@ -38,11 +38,11 @@ pub(crate) struct Machine {
     pub(super) generation: Generation,
     /// Set on a spare machine, while a server that has been replaced runs there.
     pub(super) predecessor: Option<Predecessor>,
-    /// Changes with every start and crash, to a number that no machine has had.
+    /// Changes at every start and crash, and is never reused on any machine.
     pub(super) process_id: u32,
     /// The share of its last messages that the last crash took with it.
     pub(super) unflushed_percent: u64,
-    /// Every save takes this much longer than the weather has it.
+    /// Every save takes this much longer than the conditions say.
     pub(super) slowness_us: u64,
     pub(super) paused_until_us: u64,
     /// Until then its event loop stands still, although its process runs.
@@ -72,22 +72,17 @@ impl OperatorCommand {
     }
 }
 
-/// What does a host's slow work. Each does one thing at a time, and may stall while the others go on.
-#[derive(Clone, Copy, Debug)]
-pub enum Device {
-    /// Saves the log.
-    Log,
-    /// Changes the store.
-    Applier,
-    /// Makes the store durable.
-    Checkpointer,
-    /// Copies a peer's store.
-    SnapshotCopier,
+/// A server that has been replaced, and still runs.
+#[derive(Clone, Copy)]
+pub(super) struct Predecessor {
+    pub replica: NodeId,
+    /// How much of what is sent to the replica it gets: from its own shard, and from other shards and clients.
+    pub percents: [u64; 2],
 }
 
 /// All that a crash destroys.
 pub(crate) struct Process {
-    /// In a joint simulation a thread has it while it works.
+    /// In a storage run a thread has it while it works.
     pub(super) replica: Rc<RefCell<Replica>>,
     pub store: StoreImage,
     /// Clients' requests that wait for a turn of the event loop.
@@ -99,7 +94,7 @@ pub(crate) struct Process {
     pub(super) work: Option<(Work, u64, u64)>,
     /// The effects of the turn that is under way.
     pub(super) turn: Option<Vec<Effect>>,
-    /// The last block that the store has applied in this life.
+    /// The last block that the store has applied since the process started.
     pub(super) applied: Index,
     pub recovered: bool,
     /// The save under way, and whether it was asked for after the recovery.
@@ -111,7 +106,7 @@ pub(crate) struct Process {
     pub(super) snapshot_wanted: Option<(NodeId, Option<(Checkpoint, StoreImage)>)>,
     /// When the replica wants to be woken.
     pub(super) alarm_us: u64,
-    /// The earliest alarm on the agenda. Putting one off is common, and costs nothing until this one rings.
+    /// The earliest alarm in the event queue. Postponing an alarm is common, and queues nothing until this one fires.
     pub(super) scheduled_alarm_us: u64,
     /// The commit index that was last checked against the disks.
     pub(super) checked_commit: Index,
@@ -130,7 +125,7 @@ impl Machine {
         Self { suspect: true, ..Self::default() }
     }
 
-    /// Whether its disk counts against the minority that a shard can afford.
+    /// Whether the disk is lost, stale or damaged. A shard tolerates only a minority of those.
     pub fn has_bad_disk(&self) -> bool {
         self.suspect || self.disk.volume.as_ref().is_some_and(|volume| volume.is_damaged)
     }
@@ -249,7 +244,7 @@ impl World {
         self.trace(node, Topic::Fault, || format!("gets a disk that ends at {:?}", disk.tail()));
         let machine = self.machine_mut(node);
         machine.suspect = true;
-        // A copy leaves the troubles of the device behind.
+        // Cloning drops the device's faults.
         std::mem::replace(&mut machine.disk, disk).clone()
     }
 
@@ -300,7 +295,7 @@ impl World {
         self.checkers.tokens.on_clock_set(offset_us);
     }
 
-    /// Asks the node to pass on the lead.
+    /// Asks the node to transfer leadership.
     pub fn transfer_leadership(&mut self, node: NodeId) {
         self.input(0, node, Input::HandOver);
     }

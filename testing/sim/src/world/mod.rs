@@ -1,8 +1,8 @@
-//! A cluster of real replicas, and all that surrounds it.
+//! A cluster of real replicas, with its simulated network, disks and clocks.
 //!
-//! The world is each replica's host: it carries out effects, after whatever delay the [`Conditions`] gives them, and
-//! shows them to the checkers. It has no will of its own. The adversary, or a test's script, submits requests and
-//! breaks things between calls of [`World::step`].
+//! The world is each replica's host: it carries out effects, after the delay that the [`Conditions`] give them, and shows
+//! them to the checkers. It starts nothing by itself. The nemesis, or a directed test, submits requests and injects faults
+//! between calls of [`World::step`].
 
 mod conditions;
 mod cpu;
@@ -24,12 +24,10 @@ use skein_protocol::{
 
 pub use self::conditions::Conditions;
 pub(crate) use self::cpu::{Cpu, Meter};
-pub use self::machine::Device;
 pub(crate) use self::machine::Machine;
 use self::machine::OperatorCommand;
 use self::network::Link;
 use self::storage::{HostCall, Storage};
-pub(crate) use self::storage::{Volume, VolumeFault};
 pub use self::trace::{Topic, TraceLine};
 pub(crate) use self::trigger::{Milestone, Trigger};
 use crate::check::history::CallRole;
@@ -38,7 +36,7 @@ use crate::coverage::Coverage;
 use crate::event_queue::EventQueue;
 use crate::rng::Rng;
 
-/// No sound run of a few requests comes near this. One that gets here is spinning.
+/// A run that has this many events is in a livelock.
 const MAX_EVENTS: u64 = 5_000_000;
 
 /// What the operator initializes every shard with.
@@ -52,7 +50,7 @@ pub struct World {
     pub(crate) machines: Vec<Machine>,
     pub(crate) checkers: Checkers,
     pub(crate) coverage: Coverage,
-    /// What has just happened, for the adversary to aim at.
+    /// What the last event triggered, because the nemesis to react to.
     pub(crate) triggers: Vec<(NodeId, Trigger)>,
     /// The requests that have just been answered or refused.
     pub(crate) answered: Vec<Ticket>,
@@ -69,16 +67,29 @@ pub struct World {
     executions: Map<Ticket, Execution>,
     links: Vec<Link>,
     lines: Option<Vec<TraceLine>>,
-    /// Only in a joint simulation. It comes last, for the machines' processes belong to it.
+    /// Only in a storage run. It comes last, because the machines' processes belong to it.
     storage: Option<Storage>,
+}
+
+/// A modelled background thread. Each does one job at a time, and may stall while the others go on.
+#[derive(Clone, Copy, Debug)]
+pub enum Device {
+    /// Saves the log.
+    Log,
+    /// Changes the store.
+    Applier,
+    /// Makes the store durable.
+    Checkpointer,
+    /// Copies a peer's store.
+    SnapshotCopier,
 }
 
 enum Event {
     /// A message reaches its receiver's machine. `process_id` is the sender's at the time.
     Arrival { from: NodeId, process_id: u32, to: NodeId, message: Message },
-    /// Something within one machine, which comes to nothing if its process has died since.
+    /// An event within one machine. It is dropped if the process has died since.
     Local { node: NodeId, process_id: u32, what: Local },
-    /// Some volume's trouble is over.
+    /// A fault of some volume ends.
     VolumeFaultEnds,
 }
 
@@ -92,7 +103,7 @@ enum Local {
     Superseded,
 }
 
-/// Something for a replica's attention.
+/// An input to a node's event loop.
 enum Input {
     Alarm,
     TurnOver,
@@ -119,7 +130,7 @@ enum Input {
     Walk(ScanChunk),
     /// From real disk threads.
     Disk(skein_disk::Event),
-    /// They have put requests in line.
+    /// The disk threads have queued requests for admission.
     Admitted,
 }
 
@@ -276,7 +287,7 @@ impl World {
         self.checkers.history.calls[ticket as usize].reply.as_ref()
     }
 
-    /// Plays the next event, if one is due by `until_us`. If none is, it moves the time there and returns false.
+    /// Runs the next event, if one is due by `until_us`. If none is, it moves the time there and returns false.
     pub fn step(&mut self, until_us: u64) -> CheckResult<bool> {
         self.triggers.clear();
         self.answered.clear();
@@ -317,7 +328,7 @@ impl World {
         self.storage.iter().for_each(|storage| storage.set_time(now_us));
     }
 
-    /// Plays all events up to `until_us`.
+    /// Runs all events up to `until_us`.
     pub fn run_until(&mut self, until_us: u64) -> CheckResult {
         while self.step(until_us)? {}
         Ok(())

@@ -1,4 +1,4 @@
-//! Carrying messages, or failing to.
+//! The network, which delays, drops, duplicates and holds back messages.
 
 use skein_protocol::{Message, NodeId};
 
@@ -83,7 +83,7 @@ impl World {
         }
         if self.rng.percent(self.conditions.repeat_percent) {
             self.coverage.observe(Observation::MessageRepeated);
-            // A copy does most harm when all have forgotten the original.
+            // A duplicate does most harm once all have forgotten the original.
             let late_us = self.rng.up_to(2 * self.conditions.straggle_us);
             self.dispatch(late_us, from, to, message.clone());
         }

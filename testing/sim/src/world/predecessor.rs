@@ -7,14 +7,8 @@
 use skein_data::ShardId;
 use skein_protocol::NodeId;
 
+use super::machine::Predecessor;
 use super::{Local, Machine, Topic, World};
-
-#[derive(Clone, Copy)]
-pub(super) struct Predecessor {
-    replica: NodeId,
-    /// How much of what is sent to the replica it gets: from its own shard, and from other shards and clients.
-    percents: [u64; 2],
-}
 
 /// The name of a shard's spare machine.
 pub(super) fn spare(shard: ShardId) -> NodeId {
@@ -79,7 +73,7 @@ impl World {
         }
     }
 
-    /// The machine of the process that had this life on `node`, unless that has ended.
+    /// The machine that runs the process `process_id` of `node`, unless that process has ended.
     pub(super) fn find_process(&self, node: NodeId, process_id: u32) -> Option<NodeId> {
         let moved = Some(spare(node.shard)).filter(|&spare| self.replica_on(spare) == node);
         [node].into_iter().chain(moved).find(|&machine| self.machine(machine).process_id == process_id)

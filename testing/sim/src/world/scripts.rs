@@ -17,7 +17,7 @@ struct Host<'a> {
     slots: SlotMap,
     node: NodeId,
     unix_us: u64,
-    /// However far it lags. `None` stands for a cold cache.
+    /// The node's own store, which may lag. `None` stands for a cold cache.
     store: Option<&'a Records>,
 }
 

@@ -1,4 +1,4 @@
-//! Telling what happens, in words that a person can follow. It costs nothing unless it is turned on.
+//! A readable trace of a run. It costs nothing unless it is turned on.
 
 use skein_data::script::Expected;
 use skein_data::{Answer, Condition, Deadline, ExpiryOp, Op, Output, Step, TokenUse, Transaction, Verdict};
@@ -55,7 +55,7 @@ impl Topic {
 }
 
 impl World {
-    /// Turns narration on, and returns what has been told since the last call.
+    /// Turns tracing on, and returns the lines since the last call.
     pub fn take_trace(&mut self) -> Vec<TraceLine> {
         self.storage.iter_mut().for_each(|storage| storage.collect_logs());
         self.lines.replace(Vec::new()).unwrap_or_default()
@@ -67,7 +67,7 @@ impl World {
         }
     }
 
-    /// Tells of the marks among the moments after the first `known`.
+    /// Traces the marks among the triggers, skipping the first `known`.
     pub(super) fn trace_marks(&mut self, node: NodeId, known: usize) {
         for at in known..self.triggers.len() {
             if let (_, Trigger::Mark(mark)) = self.triggers[at] {

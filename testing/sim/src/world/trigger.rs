@@ -5,7 +5,7 @@ use skein_protocol::{Effect, Event, Evidence, Mark, Message, Request};
 use crate::enum_with_all::enum_with_all;
 
 enum_with_all! {
-    /// An ordinary step of a replica's.
+    /// A step on a replica's normal path.
     pub(crate) enum Milestone {
         Multicast,
         Proposed,

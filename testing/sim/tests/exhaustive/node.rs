@@ -10,7 +10,7 @@ use std::sync::{Mutex, MutexGuard, RwLock};
 use skein_data::{Answer, Key, Map, Record, Transaction};
 use skein_protocol::{Effect, Event, Message, NodeId, Now, Refusal, Replica, Settings, Stored, Ticket};
 
-/// A value that lives for good, and is compared by a hash made once.
+/// A value that lives forever, and is compared by a hash made once.
 #[derive(Debug)]
 pub struct Kept<T: 'static> {
     fingerprint: u64,

@@ -68,7 +68,7 @@ fn a_burst_for_one_shard_goes_out_in_a_slow_start() -> TestResult {
 /// later write *before* the read, and votes. Together the votes would show the second write without the first.
 #[test]
 fn a_read_of_several_shards_gives_way_to_writers() -> TestResult {
-    // Shard 1 must not lose patience too.
+    // Shard 1 must not time out too.
     let mut settings = settings(3);
     settings.timing.patience_us = 200 * DELAY_US;
     let (mut cluster, s0a, s1a) = (TestCluster::new(settings)?, node("s0a")?, node("s1a")?);

@@ -1,4 +1,4 @@
-//! A cluster in a perfect world, and a short way to write transactions for it.
+//! A cluster without random faults for directed tests, and a short notation for its transactions.
 
 use std::error::Error;
 
@@ -17,7 +17,7 @@ pub const START_US: u64 = 100 * DELAY_US;
 pub struct TestCluster {
     pub world: World,
     slots: SlotMap,
-    /// All that has happened since the curtain rose.
+    /// The trace since [`START_US`].
     pub lines: Vec<TraceLine>,
 }
 
@@ -29,7 +29,7 @@ pub fn settings(shards: u16) -> Settings {
     settings
 }
 
-/// Fails with what was `found`, unless it is right. Unlike an assertion, this can show that a planted bug is caught.
+/// Returns an error that shows `found`, unless `is_right`.
 pub fn ensure(is_right: bool, found: impl std::fmt::Debug) -> TestResult {
     if is_right { Ok(()) } else { Err(format!("found {found:?}").into()) }
 }

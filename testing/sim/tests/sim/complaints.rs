@@ -45,7 +45,7 @@ fn a_leader_is_cut_off_from_other_shards() -> TestResult {
                 other.iter().try_for_each(|other| sever(&mut cluster, other, outsider, FOR_EVER_US))?;
             }
             expect_commit(&mut cluster, "s0a", 500)?;
-            // The usual half minute does not bring the lead home.
+            // Leadership does not return to the preferred leader after the usual half minute.
             cluster.run(60 * SECOND_US)?;
             expect_elections(&cluster, 1..=1)?;
         }
@@ -101,7 +101,7 @@ fn a_delegate_gets_through_to_the_followers_first_after_a_partition() -> TestRes
     expect_elections(&cluster, 0..=0)
 }
 
-/// Followers that have been stalling themselves bear with a silent leader for long, and answer complainers meanwhile.
+/// Followers that have been stalling wait long for a silent leader, and answer complaints meanwhile.
 #[test]
 fn a_busy_machine_stalls_them_all_in_turn() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;

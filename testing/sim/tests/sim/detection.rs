@@ -20,7 +20,7 @@ fn elections(cluster: &TestCluster) -> usize {
     cluster.lines.iter().filter(|line| line.text == "(Campaigned)").count()
 }
 
-/// Something that befalls a leader for a second. No connection closes.
+/// A fault of a leader that lasts a second, and closes no connection.
 type Failure = fn(&mut World, NodeId);
 
 const FAILURES: [Failure; 3] = [

@@ -17,7 +17,7 @@ fn commit_with_a_twin(shard: &mut Shard, holders: &str) -> TestResult {
 /// The first process wakes, and makes up a majority with peers that have missed the write.
 fn the_first_process_returns(replicas: u8, holders: &str, others: &str) -> TestResult {
     let mut shard = Shard::new(replicas)?;
-    // Of five, e never hears the twin.
+    // Of five, e never hears the second process.
     shard.connect(&["abcd"])?;
     commit_with_a_twin(&mut shard, holders)?;
     shard.0.world.crash(node("s0a")?, 0);
@@ -32,7 +32,7 @@ fn the_first_process_returns(replicas: u8, holders: &str, others: &str) -> TestR
     shard.find_the_write()
 }
 
-/// The write's other holder loses its disk, and is answered by the first process. Only b's disk tells of the twin.
+/// The write's other holder loses its disk, and is answered by the first process. Only b's disk tells of the second process.
 #[test]
 fn a_former_process_cannot_complete_a_recovery() -> TestResult {
     let mut shard = Shard::new(3)?;

@@ -1,5 +1,5 @@
-//! A replica that has long been silent is excluded. The first tests show what that allows. Each of the others plays the
-//! case for which one rule exists, and is also what catches that rule's planted bug.
+//! A replica that has long been silent is excluded. The first tests show what that allows. Each of the others runs the
+//! case for which one rule exists, and is also what catches that rule's mutant.
 
 use skein_protocol::Role;
 use skein_sim::Disk;

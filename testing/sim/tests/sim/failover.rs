@@ -1,5 +1,5 @@
 //! A leader dies at each step of a transaction, having got through to each subset of those it was talking to. The
-//! transcript `leader_dies` narrates three of these cases.
+//! transcript `leader_dies` shows three of these cases.
 
 use std::collections::BTreeSet;
 
@@ -46,7 +46,7 @@ fn play(settings: &Settings, step: u64, reached: u32) -> TestResult<Fate> {
     Ok(fate(&cluster))
 }
 
-/// The checkers insist all along that nobody's final timestamp differs from another's. This says which case was met.
+/// The checkers assert all along that nobody's final timestamp differs from another's. This says which case was met.
 fn fate(cluster: &TestCluster) -> Fate {
     let first =
         |words: &[&str]| cluster.lines.iter().position(|line| words.iter().all(|w| line.text.contains(w)));
@@ -108,7 +108,7 @@ fn a_crowd_that_waits_for_a_failed_shard_does_not_shut_others_out_of_a_sound_one
     Ok(())
 }
 
-/// The checkers insist that the next leader proposes above the final timestamp, of which only that clock still tells.
+/// The checkers assert that the next leader proposes above the final timestamp, of which only that clock still tells.
 #[test]
 fn a_clock_is_acked_and_then_lost_with_its_disk() -> TestResult {
     let mut cluster = TestCluster::new(Settings { reservation_us: 0, ..settings(2) })?;
@@ -157,7 +157,7 @@ fn a_deadline_stays_the_same_if_its_proposal_meets_a_fence() -> TestResult {
     Ok(())
 }
 
-/// A leader has been replaced without knowing it, and the first that a follower hears from it again is a poll.
+/// A leader has been replaced without knowing it, and its next message to a follower is a read index request.
 #[test]
 fn a_deposed_leader_asks_its_old_follower_for_a_read_index() -> TestResult {
     let (mut cluster, old) = (TestCluster::new(settings(1))?, node("s0a")?);

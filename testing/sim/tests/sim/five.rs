@@ -1,5 +1,5 @@
-//! Five replicas restart while one of them is out of reach. The first test shows that they can. Each of the others plays
-//! the case for which one rule exists, and is also what catches that rule's planted bug.
+//! Five replicas restart while one of them is out of reach. The first test shows that they can. Each of the others runs
+//! the case for which one rule exists, and is also what catches that rule's mutant.
 
 use crate::cluster::{TestResult, ensure, node};
 use crate::shard::Shard;
@@ -101,7 +101,7 @@ fn a_fence_is_forgotten_by_one_peer_after_another() -> TestResult {
     five.connect(&["abc", "de"])?;
     five.0.run_until("s0e", "from s0d: promised")?;
     five.run(50)?;
-    // A write would not be sent, for s0e knows of no leader.
+    // A write would not be sent, because s0e knows of no leader.
     five.0.ask("s0e", "get x0")?;
     five.run(50)?;
     let sent = five.0.lines.iter().find_map(|line| line.text.strip_prefix("multicasts #0 as s0e/"));

@@ -22,7 +22,7 @@ fn wipe_two(mut world: World, why: Waiting) -> TestResult {
     [A, B, C].into_iter().for_each(|node| world.start(node));
     world.run_until(world.now_us() + 2_000 * DELAY_US)?;
     let waits = [A, B, C].map(|node| world.status(node).and_then(|status| status.waiting));
-    // Some may be in the midst of asking again.
+    // Some may be in the middle of asking again.
     ensure(waits.iter().all(Option::is_some) && waits.contains(&Some(why)), waits)
 }
 

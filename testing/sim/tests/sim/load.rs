@@ -1,4 +1,4 @@
-//! The load runs whose workloads are fixed, and what a slow leader is spared.
+//! The load runs with fixed workloads, and the limits on what a slow leader is sent.
 
 use skein_sim::Family;
 

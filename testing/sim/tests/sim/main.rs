@@ -1,5 +1,5 @@
-//! The protocol's tests. `seeds` and `planted` let the adversary loose; the others play chosen cases on a `cluster`,
-//! where every message takes exactly one delay and nothing else takes any time.
+//! The protocol's tests. `seeds` runs the nemesis. The others are directed tests on a `cluster` where every message takes
+//! exactly one delay and nothing else takes any time.
 
 mod backlogs;
 mod cluster;

@@ -3,7 +3,7 @@
 use crate::cluster::TestResult;
 use crate::script::Script;
 
-/// Plays the seeds in `SEEDS`, such as `0..100`, in order, and stops at the first that fails.
+/// Runs the seeds in `SEEDS`, such as `0..100`, in order, and stops at the first that fails.
 #[test]
 #[ignore = "run by skein-mutants"]
 fn seeds_pass() -> TestResult {
@@ -18,7 +18,7 @@ fn seeds_pass() -> TestResult {
     Ok(())
 }
 
-/// Plays the transcript named in `TRANSCRIPT`. Only its `expect` commands can fail; its output is not compared.
+/// Runs the transcript named in `TRANSCRIPT`. Only its `expect` commands can fail; its output is not compared.
 #[test]
 #[ignore = "run by skein-mutants"]
 fn transcript_meets_expectations() -> TestResult {

@@ -1,4 +1,4 @@
-//! Handing over the lead. It goes back to a shard's first replica, but never often.
+//! Leadership transfer. Leadership returns to a shard's preferred leader, but never often.
 
 use skein_sim::world::World;
 

@@ -66,7 +66,7 @@ fn a_shards_nodes_restart_in_turn() -> TestResult {
     if is_smooth { Ok(()) } else { Err(format!("the longest waits were {waits:?}").into()) }
 }
 
-/// Whoever restarts nodes in turn waits for this. Otherwise the next to stop may hand it the lead too soon.
+/// Whoever restarts nodes in turn waits for this. Otherwise the next to stop may hand it leadership too soon.
 #[test]
 fn a_restarted_replica_says_that_it_is_recovering_until_its_store_has_caught_up() -> TestResult {
     let mut settings = Settings::new(SlotMap::even(SHARDS), 3);
@@ -86,7 +86,7 @@ fn a_restarted_replica_says_that_it_is_recovering_until_its_store_has_caught_up(
     Ok(())
 }
 
-/// So many reads that every poll is full, and follows the last before that can be late.
+/// So many reads that every read index round is full, and follows the last before that can be late.
 #[test]
 fn a_flood_of_reads_goes_on_whichever_follower_has_gone() -> TestResult {
     for replica in [1, 2] {

@@ -1,5 +1,5 @@
-//! Plays the narrated scripts in `tests/transcripts`. After a change that is meant, `UPDATE_GOLDENFILES=1 cargo test`
-//! writes them anew. That cannot paper over a broken promise, for the scripts state those with `expect`.
+//! Runs the scripts in `tests/transcripts`. After a change that is meant, `UPDATE_GOLDENFILES=1 cargo test`
+//! writes them anew. That cannot paper over a broken promise, because the scripts state those with `expect`.
 //!
 //! Times are in message delays, from the moment at which the cluster was ready. A line that only repeats an earlier
 //! one is left out.

@@ -1,4 +1,4 @@
-//! The adversary against the sound protocol.
+//! Random seeds must pass, reach every rare branch, and replay exactly.
 
 use std::io;
 use std::num::NonZeroUsize;

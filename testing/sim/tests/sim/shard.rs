@@ -1,11 +1,11 @@
-//! One shard on the stage, for plays about restarts.
+//! A single shard, for directed tests of restarts.
 
 use skein_data::{Answer, Output};
 use skein_protocol::{Role, Settings};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, node, settings};
 
-/// Longer than any of the plays.
+/// Longer than any of the tests.
 const FOREVER: u64 = 100_000;
 
 /// One shard, whose replicas go by their letters.
@@ -20,7 +20,7 @@ impl Shard {
         self.0.run(delays * DELAY_US)
     }
 
-    /// Loses all that any of `from` sends to any of `to`, until it is mended.
+    /// Loses all that any of `from` sends to any of `to`, until the network heals.
     pub fn cut(&mut self, from: &str, to: &str) -> TestResult {
         for (from, to) in from.chars().flat_map(|from| to.chars().map(move |to| (from, to))) {
             self.0.world.cut(node(&format!("s0{from}"))?, node(&format!("s0{to}"))?, FOREVER * DELAY_US);

@@ -7,7 +7,7 @@ use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 const WRITES_PER_S: u64 = 100;
 
 /// Writes steadily for `for_s`. Once a second, `slowness_ms` says how slow each replica is to be, given the second and
-/// whether that replica leads. Returns each second in which the lead moved, and where to.
+/// whether that replica leads. Returns each second in which leadership moved, and where to.
 fn moves(for_s: u64, slowness_ms: impl Fn(u64, u8, bool) -> u64) -> TestResult<Vec<(u64, u8)>> {
     let usual = settings(1);
     let mut cluster = TestCluster::new(Settings { timing: usual.timing.with_own_cores(), ..usual })?;

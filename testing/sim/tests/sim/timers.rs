@@ -8,7 +8,7 @@ use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
 const MS: u64 = 1_000;
 
-/// The marks of a replica that has lost patience with another.
+/// The marks of a replica that has timed out waiting for another.
 const IMPATIENCE: [&str; 6] =
     ["(Suspected", "(Resent", "(StatusQueried", "(Abandoned", "(Retried", "(Campaigned"];
 
@@ -23,7 +23,7 @@ fn slowed(delay_us: u64, sync_us: u64, settling_ms: u64) -> TestResult<TestClust
     Ok(cluster)
 }
 
-/// Plays pairs of conflicting transactions across two shards, which must all commit with nobody losing patience.
+/// Runs pairs of conflicting transactions across two shards, which must all commit with nobody timing out.
 fn commit_calmly(cluster: &mut TestCluster, apart_us: u64) -> TestResult {
     cluster.lines.clear();
     let mut tickets = Vec::<Ticket>::new();

@@ -1,4 +1,4 @@
-//! An operator vouches for an old disk, so that two histories of a shard have the same transaction open.
+//! An operator makes an unsafe recovery from an old disk, so that two histories of a shard have the same transaction open.
 //!
 //! That loses commits, at which the simulator's checkers would stop. So these tests drive two replicas by hand.
 
@@ -75,7 +75,7 @@ impl Pair {
         self.nodes[0].replica.handle_request(self.now_us, Prepared::new(transaction, &SlotMap::even(2)));
     }
 
-    /// Starts the first shard on `disk` a minute later, and has it vouched for if there is an `origin`.
+    /// Starts the first shard on `disk` a minute later, and makes an unsafe recovery if there is an `origin`.
     fn restart(&mut self, disk: Stored, origin: Option<Origin>) {
         (self.now_us, self.held) = (self.now_us + 60_000_000, None);
         self.nodes[0] = self.node(0, disk);

@@ -39,7 +39,7 @@ pub(in crate::world) struct Started {
     pub reader: Reader,
 }
 
-/// The calls of all processes, each with its node and its life.
+/// The pending calls of all processes, each with its node and process id.
 pub(super) type HostCalls = Arc<Mutex<Vec<(NodeId, u32, HostCall)>>>;
 
 pub(super) struct SimHost {

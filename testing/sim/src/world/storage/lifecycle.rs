@@ -12,10 +12,10 @@ use skein_protocol::{NodeId, Save, Stored};
 use skein_storage::{DataDir, Error, Loaded};
 
 use super::host::{SimHost, Started};
-use super::volume::data_folder;
 use super::{HostCall, Opened, Runtime};
 use crate::check::{CheckResult, Invariant, ensure};
 use crate::coverage::{Observation, StorageOutcome};
+use crate::volume::data_folder;
 use crate::world::{Local, Topic, World};
 
 /// How long a service manager takes to start a process again.

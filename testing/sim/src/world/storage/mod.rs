@@ -1,12 +1,12 @@
-//! The joint simulation: nodes that run the real log, store and disk threads, on simulated file systems.
+//! Storage runs, in which nodes run the real log, store and disk threads on simulated file systems.
 //!
-//! The model of a disk that the plain simulation stores into is kept too, and is what the real thing is held to. It takes a
-//! save when the real log has, and a delivery as soon as the replica hands it over.
+//! The disk model of plain runs is kept too, and the real storage is checked against it. The model applies a save when the
+//! real log has finished it, and a delivery as soon as the replica emits it.
 
+mod faults;
 mod host;
 mod lifecycle;
 mod logs;
-mod volume;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -25,7 +25,6 @@ use tracing::subscriber::DefaultGuard;
 pub(super) use self::host::HostCall;
 use self::host::{HostCalls, Pipe, SimHost};
 use self::logs::Logs;
-pub(crate) use self::volume::{Volume, VolumeFault};
 use super::{Device, Input, Local, Topic, World};
 use crate::check::{CheckResult, Invariant, Violation};
 use crate::coverage::{Observation, StorageOutcome};
@@ -34,11 +33,11 @@ use crate::disk::StoreImage;
 /// As a server's.
 const DIAL_TIMEOUT: Duration = Duration::from_millis(600);
 
-/// What a joint simulation adds to the world.
+/// What a storage run adds to the world.
 pub(super) struct Storage {
     simulation: Simulation,
     calls: HostCalls,
-    /// The node and the life of each process, by its number.
+    /// The node and process id of each simulated process, by its number.
     owners: Vec<(NodeId, u32)>,
     /// What a store holds at each checkpoint that any replica has asked for.
     images: BTreeMap<(ShardId, Position), StoreImage>,
@@ -105,7 +104,7 @@ impl World {
     }
 
     fn storage(&mut self) -> &mut Storage {
-        self.storage.as_mut().expect("only a joint simulation has storage")
+        self.storage.as_mut().expect("only a storage run has storage")
     }
 
     fn runtime(&mut self, node: NodeId) -> &mut Runtime {
@@ -124,7 +123,7 @@ impl World {
         }
     }
 
-    /// Puts what threads have asked for on the agenda. Returns when the next of them runs, if that is before any event.
+    /// Puts what threads have asked for in the event queue. Returns when the next of them runs, if that is before any event.
     pub(super) fn next_thread_us(&mut self) -> Option<u64> {
         let storage = self.storage.as_ref()?;
         for (node, process_id, call) in storage.calls.lock().drain(..) {
@@ -176,7 +175,7 @@ impl World {
         Ok(())
     }
 
-    /// Lets the replica work, on a thread, for it may have to wait for its store.
+    /// Lets the replica work, on a thread, because it may have to wait for its store.
     pub(super) fn advance_on_thread(&mut self, node: NodeId, now: Now) {
         let (replica, runtime) = (self.process(node).replica.clone(), self.runtime(node));
         let (host, disk) = (runtime.host.clone(), runtime.opened().disk.clone());

@@ -1,0 +1,56 @@
+//! Injects faults into nodes' volumes.
+
+use skein_protocol::NodeId;
+
+use crate::volume::{Volume, VolumeFault, data_folder};
+use crate::world::{Event, Topic, World};
+
+impl World {
+    pub(super) fn volume(&mut self, node: NodeId) -> &mut Volume {
+        let (number, Self { machines, rng, .. }) = (self.number(node), self);
+        machines[number].disk.volume.get_or_insert_with(|| Volume::new(rng.any()))
+    }
+
+    /// Gives the node's volume a fault for `for_us`. With `u64::MAX` it lasts until it is
+    /// [cleared](Self::clear_volume_faults).
+    pub(crate) fn inject_volume_fault(&mut self, node: NodeId, volume_fault: VolumeFault, for_us: u64) {
+        self.trace(node, Topic::Fault, || format!("its disk has a fault: {volume_fault:?}"));
+        let (now_us, until_us) = (self.now_us, self.now_us.saturating_add(for_us));
+        let volume = self.volume(node);
+        volume.faults.push((volume_fault, until_us));
+        volume.is_damaged |= volume.is_still_corrupting();
+        if let VolumeFault::Fill(fill) = volume_fault {
+            volume.files.set_fill(Some(fill));
+        }
+        volume.review(now_us);
+        if until_us < u64::MAX {
+            self.event_queue.add(until_us, Event::VolumeFaultEnds);
+        }
+    }
+
+    /// Ends the faults of the node's volume. Damage stays.
+    pub(crate) fn clear_volume_faults(&mut self, node: NodeId) {
+        self.trace(node, Topic::Fault, || "its disk faults are cleared".into());
+        self.volume(node).review(u64::MAX);
+    }
+
+    pub(in crate::world) fn expire_volume_faults(&mut self) {
+        let volumes = self.machines.iter_mut().filter_map(|machine| machine.disk.volume.as_mut());
+        volumes.for_each(|volume| volume.review(self.now_us));
+    }
+
+    /// Flips a bit in one of the node's files, or makes a sector unreadable. Most often it is the newest table.
+    pub(crate) fn damage(&mut self, node: NodeId) {
+        let part = if self.rng.percent(10) { "log" } else { "store" };
+        let mut paths = self.volume(node).files.files_in(&data_folder().join(part));
+        if part == "store" && self.rng.percent(95) {
+            paths.retain(|path| path.extension().is_some_and(|extension| extension == "table"));
+        }
+        let Some(last) = paths.len().checked_sub(1) else { return };
+        let age = self.rng.pick(&[0, 2, last]).min(last);
+        let path = &paths[last - self.rng.index(age + 1)];
+        self.trace(node, Topic::Fault, || format!("{} is damaged", path.display()));
+        let volume = self.volume(node);
+        volume.is_damaged |= volume.files.rot(path).is_some();
+    }
+}
