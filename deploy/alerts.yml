@@ -4,14 +4,14 @@ groups:
   - name: skein
     rules:
       - alert: SkeinShardNotServing
-        # A shard that is wholly down has no series left, so the shards are those seen in the last day.
+        # A shard that is completely down has no series left, so the shards are those seen in the last day.
         expr: |
           max by (job, shard) (last_over_time(skein_replicas[1d]))
           unless max by (job, shard) (skein_leader) == 1
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: Shard {{ $labels.shard }} has no leader; work that needs it is refused.
+          summary: Shard {{ $labels.shard }} has no leader; requests that need it are refused.
 
       - alert: SkeinShardHasNoSpare
         expr: |
@@ -42,14 +42,14 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations:
-          summary: The event loop of {{ $labels.node }} stands still.
+          summary: The event loop of {{ $labels.node }} is stalled.
 
       - alert: SkeinDiskStalled
         expr: skein_disk_stalled == 1
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.node }} cannot save or apply its log."
+          summary: "{{ $labels.node }} cannot write or apply its log."
 
       - alert: SkeinTransactionsStuck
         expr: max by (job, shard) (skein_oldest_stuck_seconds) > 10

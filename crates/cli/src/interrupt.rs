@@ -1,4 +1,4 @@
-//! Noticing Ctrl-C, so that a command can clean up before it ends.
+//! Catches Ctrl-C, so that a command can clean up before it ends.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,7 +10,7 @@ use signal_hook::flag;
 pub struct Interrupt(Arc<AtomicBool>);
 
 impl Interrupt {
-    /// From now on the first signal is only noted. A second one ends the process at once.
+    /// Installs the handlers. The first signal only sets the flag, and a second one ends the process at once.
     pub fn catch() -> std::io::Result<Self> {
         let noted = Arc::new(AtomicBool::new(false));
         for signal in [SIGINT, SIGTERM, SIGHUP] {

@@ -35,7 +35,7 @@ fn main() -> ExitCode {
 fn raise_open_files_limit() {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     // macOS reports no maximum, yet refuses more than 10,240 on some versions. If both fail, the old limit
-    // stands, and whatever runs into it says so.
+    // stays, and the operation that exceeds it reports the error.
     [maximum, Some(10_240)]
         .into_iter()
         .filter(|wanted| current.is_some() && *wanted > current)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use skein_cluster::{Address, Credentials, LocalCluster, Order, RemoteCluster, Target};
 
-// The two ways to say which cluster is meant. A doc comment here would show in `--help`.
+// Selects the cluster, by folder or by address. A doc comment here would show in `--help`.
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("cluster").required(true).args(["dir", "connect"])))]
 pub struct TargetArgs {

@@ -1,28 +1,27 @@
-//! Printing that cannot end the program.
+//! Printing that does not panic on a closed pipe.
 //!
-//! `println!` panics once its reader has left, as `head` does, and a command that dies half way takes its
-//! cluster down with it. So the standard macros are banned here, and words that nobody can hear are dropped.
+//! `println!` panics once its reader has exited, as `head` does, and a command that dies half way takes its
+//! cluster down with it. So the standard macros are banned in this crate, and these ignore write errors.
 
 use std::io::{ErrorKind, Write};
 
-/// A line on standard output.
+/// Prints a line on standard output.
 macro_rules! say {
-    ($($words:tt)*) => {{
+    ($($args:tt)*) => {{
         use std::io::Write;
-        writeln!(std::io::stdout(), $($words)*).ok();
+        writeln!(std::io::stdout(), $($args)*).ok();
     }};
 }
 
-/// Text on standard error. It brings its own line ending, so that a progress line can be written over.
+/// Prints on standard error. It adds no newline, so that a progress line can be overwritten.
 macro_rules! say_err {
-    ($($words:tt)*) => {{
+    ($($args:tt)*) => {{
         use std::io::Write;
-        write!(std::io::stderr(), $($words)*).ok();
+        write!(std::io::stderr(), $($args)*).ok();
     }};
 }
 
-/// Prints the answer of a command that does nothing else, and so has failed if that cannot be written. A reader that
-/// has seen enough is still no error.
+/// Prints the result of a query command. Write errors fail the command, except for a closed pipe.
 pub fn print(text: &str) -> anyhow::Result<()> {
     match writeln!(std::io::stdout(), "{}", text.trim_end()) {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),

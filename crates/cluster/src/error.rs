@@ -1,4 +1,4 @@
-//! What can go wrong, and what to do about it.
+//! The crate's errors. Each message says what the operator should do.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -20,7 +20,9 @@ pub enum Error {
     NoCluster(PathBuf),
     #[error("{} holds other files and no cluster.toml; give an empty or new folder", .0.display())]
     NotEmpty(PathBuf),
-    #[error("this cluster was made with {option} {value}, for good; leave {option} out, or use a new --dir")]
+    #[error(
+        "this cluster was made with {option} {value}, which cannot be changed; leave {option} out, or use a new --dir"
+    )]
     Fixed { option: &'static str, value: String },
     #[error("a running cluster's settings cannot change; first run `skein down --dir {}`", .0.display())]
     SettingsInUse(PathBuf),
@@ -56,7 +58,7 @@ pub enum Error {
     #[error("shard {0} serves, so there is nothing to recover")]
     NothingToRecover(ShardId),
     #[error(
-        "{0} and its peers that answer have no complete copy of the data to go on from, so nothing was done; \
+        "{0} and its peers that answer have no complete copy of the data to recover from, so nothing was done; \
          bring back a disk, or name a node that has one"
     )]
     NoCopy(String),
@@ -67,7 +69,7 @@ pub enum Error {
     #[error(
         "this cluster has been initialized already, as {witness} shows, but most data folders of shard {shard} are empty \
          and were not there at the time. Nothing was done. Put them back (is a volume not mounted?); only if they are \
-         all lost for good, see `skein bootstrap --lost-shard`"
+         all permanently lost, see `skein bootstrap --lost-shard`"
     )]
     NotNew { shard: ShardId, witness: String },
     #[error("interrupted")]
@@ -92,7 +94,7 @@ pub enum Error {
     Runtime(io::Error),
 }
 
-/// Names the file that an I/O error is about.
+/// Adds the action and the path to an I/O error.
 pub(crate) trait Context<T> {
     fn while_trying_to(self, action: &'static str, path: &Path) -> Result<T, Error>;
 }

@@ -1,5 +1,5 @@
-//! What every cluster's folder holds, whether its nodes run here or elsewhere: the config, and if the cluster is
-//! locked, all that an [`Authority`] keeps.
+//! The files in every cluster's folder, whether its nodes run here or elsewhere: the config, and for a locked
+//! cluster the files of its [`Authority`].
 
 use std::fs;
 use std::io::Write;
@@ -17,7 +17,7 @@ pub const CONFIG_FILE: &str = "cluster.toml";
 
 const ADMIN: &str = "admin";
 
-/// One for each role, so that nobody needs to start out with more rights than they use.
+/// One user for each role, so that nobody needs more rights than they use.
 const FIRST_USERS: [(&str, Rights); 4] = [
     (ADMIN, Rights::Admin),
     ("app", Rights::ReadWrite),
@@ -25,7 +25,7 @@ const FIRST_USERS: [(&str, Rights); 4] = [
     ("monitor", Rights::Monitor),
 ];
 
-/// Writes a config by way of a draft in `scratch`, so that a crash leaves the old file or the new.
+/// Writes a config atomically, through a temporary file in `scratch`.
 pub(crate) fn save(config: &Config, path: &Path, scratch: &Path) -> Result<(), Error> {
     let (draft, text) = (scratch.join("cluster.toml.draft"), toml::to_string(config));
     let text = text.expect("a config can be written as TOML");
@@ -43,7 +43,7 @@ pub(crate) fn lock(dir: &Path, config: &Config) -> Result<(), Error> {
     Ok(FIRST_USERS.into_iter().try_for_each(|(user, role)| authority.set_user(user, role).map(drop))?)
 }
 
-/// Gives node `id` a new key, good for the place and the addresses that it has in `config`. Returns its file.
+/// Issues node `id` a key and a certificate for its identity and addresses in `config`. Returns the file's path.
 pub fn issue_certificate(authority: &Authority, config: &Config, id: &str) -> Result<PathBuf, Error> {
     let (place, node) = config.find(id)?;
     Ok(authority.issue_certificate(id, node.identity(place), &node.hosts())?)

@@ -1,11 +1,11 @@
-//! A cluster seen from outside.
+//! Tools that deploy, run and query a cluster from outside.
 //!
-//! - A [`RemoteCluster`] asks the nodes of any cluster how they are.
-//! - A [`LocalCluster`] runs a whole cluster on this machine, one process for each node, and inflicts [`Fault`]s on it.
-//! - A [`Deployment`] lays one out over many machines, and [`add_successor`] gives a node's place to a new server.
+//! - A [`RemoteCluster`] queries the nodes of any cluster.
+//! - A [`LocalCluster`] runs a whole cluster on this machine, one process for each node, and injects [`Fault`]s.
+//! - A [`Deployment`] lays one out over many machines, and [`add_successor`] replaces a node by a new server.
 //! - [`origin`] initializes a new one.
 //!
-//! Every call here blocks, none for long, and all may be made from any thread.
+//! All calls are blocking, have timeouts, and may be made from any thread.
 
 mod addresses;
 mod deploy;

@@ -1,6 +1,6 @@
-//! The two acts that start a history of a shard: initializing it, and unsafe recovery.
+//! The two operations that give a shard a new origin: initializing it, and unsafe recovery.
 //!
-//! Nodes never initialize a shard by themselves, for they cannot tell a new one from one whose volumes were not mounted.
+//! Nodes never initialize a shard by themselves, because they cannot tell a new shard from one whose volumes were not mounted.
 //! There are two guards against doing it twice. The cluster's folder is made with a file that permits the initialization,
 //! and that file is then deleted. And as an old copy of the folder still has it, all nodes are enrolled before any is
 //! initialized. A node enrolls only while the others are new too, and is initialized only if it has enrolled.
@@ -40,14 +40,14 @@ fn mark_as_initialized(dir: &Path) -> Result<(), Error> {
 
 /// What an unsafe recovery of a shard would do.
 pub struct UnsafeRecoveryPlan<'a> {
-    /// The replicas that would go on, the one with the most recent log first.
+    /// The replicas that are kept, the one with the most recent log first.
     pub kept: Vec<&'a NodeReport>,
     /// Those that do not answer, or whose data has another origin.
     pub left_out: Vec<&'a NodeReport>,
 }
 
 impl<'a> UnsafeRecoveryPlan<'a> {
-    /// Plans to go on with the data of the node at `place`, or with any better copy of it that answers.
+    /// Plans to recover from the data of the node at `place`, or from any more recent copy of it that answers.
     pub fn plan(status: &'a ClusterStatus, place: NodeId) -> Result<Self, Error> {
         let (shard, named) = (&status.shards[usize::from(place.shard)], status.node(place));
         if shard.is_serving() {
@@ -55,17 +55,17 @@ impl<'a> UnsafeRecoveryPlan<'a> {
         }
         // An earlier attempt may have been interrupted, and have given only some of them a new origin.
         let origin_of = |status: &NodeStatus| status.former_origin.or(status.origin);
-        let origin = origin_of(said(named)?);
+        let origin = origin_of(started_status(named)?);
         let mut origins = shard.nodes.iter().filter_map(|node| origin_of(node.status.as_ref()?));
         let origin = origin.or_else(|| origins.next().filter(|&first| origins.all(|other| other == first)));
         // A disk that was empty then has only that new origin, and so has one whose log has changed since.
-        let wanted = [origin, said(named)?.origin];
+        let wanted = [origin, started_status(named)?.origin];
         let is_wanted = |origin: Option<Origin>| origin.is_some() && wanted.contains(&origin);
         let fits = |status: &NodeStatus| {
             status.origin.is_none() || is_wanted(status.origin) || is_wanted(status.former_origin)
         };
         let (mut kept, left_out): (Vec<_>, Vec<_>) =
-            shard.nodes.iter().partition(|node| said(node).is_ok_and(fits));
+            shard.nodes.iter().partition(|node| started_status(node).is_ok_and(fits));
         if !kept.iter().filter_map(|node| node.status.as_ref()).any(|status| status.complete) {
             return Err(Error::NoCopy(named.id.clone()));
         } else if kept.len() <= shard.nodes.len() / 2 {
@@ -78,7 +78,7 @@ impl<'a> UnsafeRecoveryPlan<'a> {
     }
 }
 
-fn said(node: &NodeReport) -> Result<&NodeStatus, Error> {
+fn started_status(node: &NodeReport) -> Result<&NodeStatus, Error> {
     node.status.as_ref().filter(|status| status.has_started()).ok_or_else(|| Error::MustAnswer {
         node: node.id.clone(),
         problem: node.problem.clone().unwrap_or_default(),
@@ -92,11 +92,11 @@ fn is_initialized(shard: &ShardStatus) -> bool {
 
 impl RemoteCluster {
     /// Takes the next step in initializing the new cluster of the folder `dir`, and returns whether that is done.
-    /// Nothing is begun before every node answers.
+    /// Nothing is changed before every node answers.
     pub fn bootstrap(&self, dir: &Path, status: &ClusterStatus) -> Result<bool, Error> {
         if !is_new(dir) {
             return Ok(true);
-        } else if status.nodes().any(|node| said(node).is_err()) {
+        } else if status.nodes().any(|node| started_status(node).is_err()) {
             return Ok(false);
         }
         let statuses = || status.nodes().filter_map(|node| node.status.as_ref());
@@ -109,7 +109,8 @@ impl RemoteCluster {
         // are left to do still are.
         let mut unfinished = Vec::new();
         for shard in status.shards.iter().filter(|shard| !is_initialized(shard)) {
-            let enrolled = shard.nodes.iter().filter(|node| said(node).is_ok_and(|status| status.enrolled));
+            let enrolled =
+                shard.nodes.iter().filter(|node| started_status(node).is_ok_and(|status| status.enrolled));
             if enrolled.clone().count() <= shard.nodes.len() / 2 {
                 return Err(Error::NotNew { shard: shard.id, witness: witness.id.clone() });
             }
@@ -124,7 +125,7 @@ impl RemoteCluster {
     /// Initializes a shard whose data is all lost, and returns whether it has. It always gets a new origin, so that a disk
     /// which turns up later is not overwritten.
     pub fn initialize_again(&self, shard: &ShardStatus) -> Result<bool, Error> {
-        let statuses = shard.nodes.iter().map(said).collect::<Result<Vec<_>, _>>()?;
+        let statuses = shard.nodes.iter().map(started_status).collect::<Result<Vec<_>, _>>()?;
         if statuses.iter().any(|status| status.log_index > 0 || status.complete) {
             return Ok(false);
         }
@@ -139,7 +140,7 @@ impl RemoteCluster {
 
     /// Initializes enrolled replicas of one shard, some of which may have been initialized before.
     fn initialize<'a>(&self, nodes: impl Iterator<Item = &'a NodeReport>) -> Result<(), Error> {
-        // The first replica's answer decides, so that two who do this at once agree.
+        // The first replica's answer decides, so that two concurrent bootstraps agree.
         let mut origin = Origin::random().to_string();
         for node in nodes {
             origin = self.post(node, &format!("/initialize/{origin}"))?;
@@ -153,7 +154,7 @@ impl RemoteCluster {
         for node in &plan.left_out {
             left_out += &self.config.find(&node.id)?.0.replica.to_string();
         }
-        // The best log goes first, so that no majority can go on without it.
+        // The best log goes first, so that no majority can recover without it.
         let path = format!("/unsafe-recover/{}?without={left_out}", Origin::random());
         plan.kept.iter().try_for_each(|node| self.post(node, &path).map(drop))
     }

@@ -5,14 +5,14 @@ use crate::{LocalCluster, RemoteCluster};
 /// The cluster that a tool is pointed at.
 #[derive(Clone, Debug)]
 pub enum Target {
-    /// One on this machine, whose processes can be seen and broken.
+    /// One on this machine, in whose processes faults can be injected.
     Local(LocalCluster),
-    /// Any other.
+    /// One that is reached only over the network.
     Remote(RemoteCluster),
 }
 
 impl Target {
-    /// What can be asked of either.
+    /// The interface for queries, which both kinds have.
     pub fn remote(&self) -> &RemoteCluster {
         match self {
             Self::Local(cluster) => cluster.remote(),

@@ -1,4 +1,4 @@
-//! Making a cluster's certificates and users.
+//! Issues a cluster's certificates and manages its users.
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
@@ -17,7 +17,7 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 /// A certificate that expires stops a whole cluster at once, so they are made to outlive its machines.
 const VALID_DAYS: u32 = 20 * 365;
 
-/// The folder in which a cluster's secrets are made.
+/// A cluster's certificate authority and user list, kept in a folder.
 #[derive(Clone, Debug)]
 pub struct Authority {
     dir: PathBuf,
@@ -47,7 +47,7 @@ impl Authority {
         self.dir.join("credentials").join(format!("{user}.toml"))
     }
 
-    /// Gives node `id` a new key, good for `identity` among its peers and for `hosts` among clients. Returns its file.
+    /// Gives node `id` a new key and a certificate, valid for `identity` among its peers and for `hosts` among clients. Returns its file.
     pub fn issue_certificate(
         &self,
         id: &str,
@@ -56,7 +56,7 @@ impl Authority {
     ) -> Result<PathBuf, Error> {
         let path = self.dir.join(KEY);
         let own_key =
-            KeyPair::from_pem(&files::read_secret(&path)?).map_err(files::garbled(&path, "a key"))?;
+            KeyPair::from_pem(&files::read_secret(&path)?).map_err(files::malformed(&path, "a key"))?;
         let mut names: Vec<_> = hosts.iter().map(|&host| host.to_owned()).chain([identity.name()]).collect();
         names.dedup();
         let mut params = params(&format!("Skein node {id}"), names)?;
@@ -87,7 +87,7 @@ impl Authority {
         let mut users = Users::load(&self.users_path())?;
         users.remove(user)?;
         users.save(&self.users_path())?;
-        // The file is worthless now, and may well have been moved to its user's machine.
+        // The password no longer works, and the file may have been moved to its user's machine.
         let _ = std::fs::remove_file(self.credentials_path(user));
         Ok(())
     }

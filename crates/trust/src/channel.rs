@@ -7,12 +7,12 @@ use tokio_rustls::TlsStream;
 
 use crate::Stream;
 
-/// A socket, and its cipher if it has one. [`Read`] and [`Write`] are for a socket that blocks.
+/// A socket, and its TLS session if it has one. [`Read`] and [`Write`] are for a socket that blocks.
 #[derive(Debug)]
 pub struct Channel {
     /// The socket.
     pub tcp: TcpStream,
-    /// What its bytes must pass through.
+    /// The TLS session, on an encrypted connection.
     pub cipher: Option<TlsSession>,
 }
 
@@ -42,7 +42,7 @@ impl Read for Channel {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => tls.read_tls(&mut self.tcp)?,
                 result => return result,
             };
-            tls.process_new_packets().map_err(forged)?;
+            tls.process_new_packets().map_err(invalid_data)?;
         }
     }
 }
@@ -63,11 +63,11 @@ impl Write for Channel {
 pub struct TlsSession(Box<rustls::Connection>);
 
 impl TlsSession {
-    /// More than a cipher can have left over from the handshake or from an unfinished record.
+    /// More than a session can have left over from the handshake or from an unfinished record.
     pub const HEADROOM_BYTES: usize = 96 << 10;
 
     pub(crate) fn new(mut tls: rustls::Connection) -> Self {
-        // Nothing piles up here, as all that is sealed is passed on at once.
+        // The buffer cannot grow, because encrypted bytes are passed on at once.
         tls.set_buffer_limit(None);
         Self(Box::new(tls))
     }
@@ -81,7 +81,7 @@ impl TlsSession {
         Ok(())
     }
 
-    /// Writes the record which tells the other end that nothing has been cut off.
+    /// Writes TLS's close_notify, which tells the other end that the stream was not truncated.
     pub fn close(&mut self, wire: &mut impl Write) -> io::Result<()> {
         self.0.send_close_notify();
         self.seal(&[], wire)
@@ -92,7 +92,7 @@ impl TlsSession {
     pub fn open(&mut self, buffer: &mut [u8]) -> io::Result<(usize, bool)> {
         let (mut opened, mut fed) = (0, Self::HEADROOM_BYTES);
         loop {
-            let state = self.0.process_new_packets().map_err(forged)?;
+            let state = self.0.process_new_packets().map_err(invalid_data)?;
             let end = opened + state.plaintext_bytes_to_read();
             assert!(end <= fed, "decrypted bytes never overtake the encrypted ones");
             self.0.reader().read_exact(&mut buffer[opened..end])?;
@@ -105,6 +105,6 @@ impl TlsSession {
     }
 }
 
-fn forged(error: rustls::Error) -> io::Error {
+fn invalid_data(error: rustls::Error) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, error)
 }

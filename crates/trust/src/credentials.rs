@@ -20,7 +20,7 @@ pub(crate) struct CredentialsFile {
     pub ca: String,
 }
 
-/// A user's name and password, and the means to know the cluster's nodes from impostors. Clones are cheap.
+/// A user's name and password, and the CA certificate that verifies the cluster's nodes. Clones are cheap.
 #[derive(Clone)]
 pub struct Credentials {
     user: Arc<str>,
@@ -33,7 +33,7 @@ impl Credentials {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
         let CredentialsFile { user, password, ca } = toml::from_str(&files::read_secret(path)?)
-            .map_err(files::garbled(path, "a user's credentials"))?;
+            .map_err(files::malformed(path, "a user's credentials"))?;
         let config = tls::tls13(ClientConfig::builder_with_provider(tls::provider()))
             .with_root_certificates(tls::roots(&ca, path)?)
             .with_no_client_auth();
@@ -45,7 +45,7 @@ impl Credentials {
         &self.user
     }
 
-    /// The password, which must go nowhere but into a stream that these credentials have secured.
+    /// The password, which must be sent only over a stream that these credentials have secured.
     pub fn password(&self) -> &str {
         &self.password
     }

@@ -1,4 +1,4 @@
-//! What can be wrong with the files. No message quotes them, as they hold secrets.
+//! The crate's errors. No message quotes a file's contents, because they are secret.
 
 use std::io;
 use std::path::PathBuf;
@@ -10,11 +10,11 @@ pub enum Error {
     #[error("cannot {action} {}: {cause}", path.display())]
     File { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("{} does not hold {expected}; copy it again from the folder that `skein init` wrote", path.display())]
-    Garbled { path: PathBuf, expected: &'static str },
+    Malformed { path: PathBuf, expected: &'static str },
     #[error("{path} is secret, yet open to every user of this machine; run `chmod o= {path}`", path = .0.display())]
     Exposed(PathBuf),
-    #[error("{} will not do for this node: {cause}; make another with `skein issue-cert`", path.display())]
-    Unfit { path: PathBuf, cause: rustls::Error },
+    #[error("{} is not valid for this node: {cause}; make another with `skein issue-cert`", path.display())]
+    InvalidCertificate { path: PathBuf, cause: rustls::Error },
     #[error("cannot make a certificate: {0}; check the hosts' names")]
     Certificate(#[from] rcgen::Error),
     #[error("`{0}` cannot be a user's name; use up to 64 letters, digits, `-` and `_`")]

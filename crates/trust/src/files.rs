@@ -27,7 +27,7 @@ pub(crate) fn read_secret(path: &Path) -> Result<String, Error> {
     }
 }
 
-/// Replaces the file whole or not at all, and for its owner's eyes alone.
+/// Writes the file atomically, readable only by its owner.
 pub(crate) fn write(path: &Path, text: &str) -> Result<(), Error> {
     let draft = path.with_extension("draft");
     let write = || {
@@ -41,6 +41,6 @@ pub(crate) fn write(path: &Path, text: &str) -> Result<(), Error> {
 }
 
 /// For `map_err`. The parser's own error is dropped, since it would quote the file.
-pub(crate) fn garbled<E>(path: &Path, expected: &'static str) -> impl FnOnce(E) -> Error {
-    move |_| Error::Garbled { path: path.to_owned(), expected }
+pub(crate) fn malformed<E>(path: &Path, expected: &'static str) -> impl FnOnce(E) -> Error {
+    move |_| Error::Malformed { path: path.to_owned(), expected }
 }

@@ -1,4 +1,4 @@
-//! What a node needs to prove who it is, and to know who is calling.
+//! A node's TLS keys, with which it authenticates itself and its callers.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::users::Users;
 use crate::{Error, Stream, files, tls};
 
-/// A node's place in its cluster, by which the protocol counts its votes. A certificate is good for one identity, so
+/// The identity under which the protocol counts a node's votes. A certificate is valid for one identity, so
 /// whoever takes over one server cannot pose as a majority, nor as its successor once it has been replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerIdentity {
@@ -31,7 +31,7 @@ pub struct PeerIdentity {
 }
 
 impl PeerIdentity {
-    /// As a certificate names it. No real host is under `.invalid`.
+    /// The DNS name that stands for it in a certificate. No real host is under `.invalid`.
     pub(crate) fn name(self) -> String {
         let Self { shard, replica, generation } = self;
         format!("generation-{generation}.replica-{replica}.shard-{shard}.skein.invalid")
@@ -51,10 +51,10 @@ fn certificate(stream: &Stream) -> Option<&CertificateDer<'static>> {
     stream.get_ref().1.peer_certificates()?.first()
 }
 
-/// Who comes to a port.
+/// The kind of caller that a port accepts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Port {
-    /// Those with a password, which they give later.
+    /// Users, who send a password after the handshake.
     Users,
     /// Nodes, which must show a certificate.
     Peers,
@@ -69,22 +69,22 @@ pub struct Keys {
 }
 
 impl Keys {
-    /// Reads the keys of node `id`, and checks now what its peers and clients would otherwise find out later: that
-    /// they are good for `identity` and for `hosts`.
+    /// Reads the keys of node `id`, and checks that
+    /// they are valid for `identity` and for `hosts`.
     pub fn load(dir: &Path, id: &str, identity: PeerIdentity, hosts: &[&str]) -> Result<Self, Error> {
         let (path, ca_path) = (files::of_node(dir, id), dir.join(files::CA));
         let (pem, roots) = (files::read_secret(&path)?, tls::roots(&files::read(&ca_path)?, &ca_path)?);
-        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(files::garbled(&path, "a key"))?;
-        let own =
-            CertificateDer::from_pem_slice(pem.as_bytes()).map_err(files::garbled(&path, "a certificate"))?;
-        let unfit = |cause| Error::Unfit { path: path.clone(), cause };
+        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(files::malformed(&path, "a key"))?;
+        let own = CertificateDer::from_pem_slice(pem.as_bytes())
+            .map_err(files::malformed(&path, "a certificate"))?;
+        let invalid = |cause| Error::InvalidCertificate { path: path.clone(), cause };
 
         let servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), tls::provider()).build();
         let peers = WebPkiClientVerifier::builder_with_provider(roots, tls::provider()).build();
         let (servers, peers) = servers.ok().zip(peers.ok()).expect("there is an authority to trust");
         for name in hosts.iter().chain([&identity.name().as_str()]) {
-            let name = tls::server_name(name).map_err(|_| unfit(rustls::Error::UnsupportedNameType))?;
-            servers.verify_server_cert(&own, &[], &name, &[], UnixTime::now()).map_err(unfit)?;
+            let name = tls::server_name(name).map_err(|_| invalid(rustls::Error::UnsupportedNameType))?;
+            servers.verify_server_cert(&own, &[], &name, &[], UnixTime::now()).map_err(invalid)?;
         }
 
         let acceptor = |callers: Arc<dyn ClientCertVerifier>| {
@@ -101,25 +101,25 @@ impl Keys {
             .with_client_auth_cert(vec![own.clone()], key.clone_key());
         Ok(Self {
             users: Users::load(&dir.join(files::USERS))?,
-            for_users: acceptor(Arc::new(NoClientAuth)).map_err(unfit)?,
-            for_peers: acceptor(peers).map_err(unfit)?,
-            to_peers: tls::connector(dialler.map_err(unfit)?),
+            for_users: acceptor(Arc::new(NoClientAuth)).map_err(invalid)?,
+            for_peers: acceptor(peers).map_err(invalid)?,
+            to_peers: tls::connector(dialler.map_err(invalid)?),
         })
     }
 
-    /// What the user with this password may do, if there is one.
+    /// The user's role, if the password is right.
     pub fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
         self.users.authenticate(user, password)
     }
 
-    /// Encrypts a connection that has come in. Which peer it is from is for [`PeerIdentity::is_held_by`] to say.
+    /// Runs the server's side of the handshake. Check the caller with [`PeerIdentity::is_held_by`].
     pub async fn accept(&self, port: Port, tcp: TcpStream) -> io::Result<Stream> {
         tcp.set_nodelay(true)?;
         let acceptor = if port == Port::Peers { &self.for_peers } else { &self.for_users };
         Ok(Stream::Right(Box::new(acceptor.accept(tcp).await?.into())))
     }
 
-    /// Encrypts a connection to a peer, if that holds `identity`.
+    /// Runs the client's side of the handshake, which fails unless the peer has `identity`.
     pub async fn dial(&self, identity: PeerIdentity, tcp: TcpStream) -> io::Result<Stream> {
         tls::connect(&self.to_peers, &identity.name(), tcp).await
     }

@@ -1,4 +1,4 @@
-//! Who is who in a locked cluster.
+//! TLS, certificates and users for a locked cluster.
 //!
 //! Each cluster has an [`Authority`] of its own, which is a folder on the operator's machine. It gives every node
 //! its [`Keys`], and every user their [`Credentials`]:
@@ -14,7 +14,7 @@
 //! Nodes prove who they are by certificate, to clients and to each other. Users prove it by password, inside TLS,
 //! because every Redis client can do that. None of this is in the cluster's config, which may be shown to anybody.
 //!
-//! Handshakes are asynchronous, and give a [`Stream`]. Threads without a runtime go on with it as a [`Channel`].
+//! Handshakes are asynchronous, and give a [`Stream`]. Threads without a runtime use it as a [`Channel`].
 
 mod authority;
 mod channel;

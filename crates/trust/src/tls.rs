@@ -43,7 +43,7 @@ pub(crate) fn roots(pem: &str, path: &Path) -> Result<Arc<RootCertStore>, Error>
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(CertificateDer::pem_slice_iter(pem.as_bytes()).flatten());
     if roots.is_empty() {
-        Err(files::garbled(path, "an authority's certificate")(()))
+        Err(files::malformed(path, "an authority's certificate")(()))
     } else {
         Ok(roots.into())
     }

@@ -1,7 +1,7 @@
 //! `users.toml`: who may log in.
 //!
 //! Nobody chooses a password: each is 256 random bits. So one round of SHA-256 protects it as well as a slow hash
-//! would, and a stranger cannot make a node work hard by guessing.
+//! would, and an attacker cannot make a node spend much CPU by guessing.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -27,7 +27,7 @@ struct User {
 
 impl Users {
     pub fn load(path: &Path) -> Result<Self, Error> {
-        toml::from_str(&files::read(path)?).map_err(files::garbled(path, "a list of users"))
+        toml::from_str(&files::read(path)?).map_err(files::malformed(path, "a list of users"))
     }
 
     pub fn save(&self, path: &Path) -> Result<(), Error> {

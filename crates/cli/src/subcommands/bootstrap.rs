@@ -18,7 +18,7 @@ pub struct Args {
     /// How long to wait for all nodes to start, and then for all shards to serve
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "60s")]
     wait: Duration,
-    /// Start this shard of an old cluster again with no data, because every copy is lost for good
+    /// Reinitialize this shard of an existing cluster with no data, because every copy is permanently lost
     #[arg(long, value_name = "SHARD", requires = "accept_data_loss")]
     lost_shard: Option<ShardId>,
     /// With --lost-shard: its keys read as missing, and its transactions with other shards may be half applied
@@ -38,7 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ensure!(
             cluster.initialize_again(shard)?,
             "shard {id} still has data on some replica, or this command was interrupted before; check the shard's \
-             number with `skein status`, and go on from what that replica has with `skein unsafe-recover`"
+             number with `skein status`, and recover from that replica with `skein unsafe-recover`"
         );
         say!("Shard {id} starts again with no data. `skein status` shows when it serves.");
         return Ok(());
@@ -46,11 +46,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(
         origin::is_new(&args.dir),
         "this cluster has been initialized already, so nothing was done. If a shard's data folders are empty, put \
-         them back (is a volume not mounted?); only if they are all lost for good, see --lost-shard"
+         them back (is a volume not mounted?); only if they are all permanently lost, see --lost-shard"
     );
-    let advice = "the cluster is not initialized yet; mend this, and run the command again";
+    let advice = "the cluster is not initialized yet; fix this, and run the command again";
     wait_until(&cluster, args.wait, advice, |status| cluster.bootstrap(&args.dir, status))?;
-    let advice = "the cluster is initialized, and will serve by itself once this is mended";
+    let advice = "the cluster is initialized, and will serve by itself once this is fixed";
     wait_until(&cluster, args.wait, advice, |status| Ok(status.is_healthy()))?;
     say!("Every shard is initialized, and serves. This is never needed again.");
     Ok(())
@@ -65,7 +65,7 @@ fn wait_until(
     let started = Instant::now();
     loop {
         let status = cluster.status(TIMEOUT)?;
-        let obstacle = match condition(&status) {
+        let unavailable = match condition(&status) {
             Ok(true) => return Ok(()),
             Ok(false) => None,
             Err(error @ Error::Unavailable { .. }) => Some(error.to_string()),
@@ -73,7 +73,7 @@ fn wait_until(
         };
         let down = status.nodes().find(|node| node.role.is_none());
         let down = down.and_then(|node| Some(format!("{}: {}", node.id, node.problem.as_ref()?)));
-        let problem = obstacle.or(down).or_else(|| status.first_problem()).unwrap_or_default();
+        let problem = unavailable.or(down).or_else(|| status.first_problem()).unwrap_or_default();
         ensure!(started.elapsed() < wait, "{advice}: {problem}");
         std::thread::sleep(Duration::from_millis(100));
     }

@@ -13,7 +13,7 @@ use skein_cluster::{Order, Spec};
 use crate::interrupt::Interrupt;
 use crate::options::delivery_parser;
 
-/// A round's record is held in memory, and takes a few hundred megabytes at this length.
+/// A round's history is held in memory, and takes a few hundred megabytes at this length.
 const LONGEST_ROUND: Duration = Duration::from_secs(120);
 /// Small, so that data leaves the caches and damaged files get read.
 const NODE_MEMORY: ByteSize = ByteSize::mib(8);
@@ -21,10 +21,10 @@ const VIOLATIONS_SHOWN: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How many shards
+    /// Number of shards
     #[arg(long, value_name = "N", default_value_t = 3)]
     shards: u16,
-    /// How many replicas each shard has: 1, 3 or 5
+    /// Replicas per shard: 1, 3 or 5
     #[arg(long, value_name = "N", default_value_t = 3)]
     replicas: u8,
     /// How long the random faults go on. Every two minutes get a fresh cluster, the next seed, and some scripted faults on top

@@ -36,7 +36,7 @@ pub fn stuck(args: QueryArgs) -> anyhow::Result<()> {
 
 pub fn hot(args: QueryArgs) -> anyhow::Result<()> {
     let answers = args.target.find(TIMEOUT)?.remote().hot_keys()?;
-    args.show(&answers, "No key stands out.", ["READS/S", "WRITES/S", "SHARD", "KEY"], |hot| {
+    args.show(&answers, "No hot keys.", ["READS/S", "WRITES/S", "SHARD", "KEY"], |hot| {
         [
             format!("{:.0}", hot.reads_per_s),
             format!("{:.0}", hot.writes_per_s),

@@ -9,7 +9,7 @@ pub struct Args {
     /// The cluster's folder
     #[arg(long)]
     dir: PathBuf,
-    /// Be the watcher of a `skein_cluster::Guard`
+    /// Run as the watcher process of a `skein_cluster::Guard`
     #[arg(long, hide = true)]
     when_orphaned: bool,
 }

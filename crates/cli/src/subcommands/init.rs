@@ -16,19 +16,19 @@ pub struct Args {
     /// A new folder for the cluster's files
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// How many shards, for good. With more nodes than hosts, each host gets several [default: a node on each]
+    /// Number of shards; it cannot be changed later. With more nodes than hosts, each host runs several [default: one node per host]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
-    /// How many replicas each shard has: 1, 3 or 5
+    /// Replicas per shard: 1, 3 or 5
     #[arg(long, value_name = "N", default_value_t = 3)]
     replicas: u8,
     /// The client port of each host's first node. Each node takes the next three ports
     #[arg(long, default_value_t = 6379)]
     port: u16,
-    /// Each node's budget for caches [default: 1GiB]
+    /// Cache memory per node [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// How long the answers to ONCE tokens are kept [default: 1h]
+    /// How long the results of ONCE tokens are kept [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     keep_tokens: Option<Duration>,
     /// For benchmarks: a delay to add one way on every link, such as 1ms
@@ -66,7 +66,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     say!("and there run `systemctl enable --now skein@NODE`, or without systemd:");
     say!("  skein node --config /etc/skein/cluster.toml --id NODE --data DIR {lock}");
     say!("When all run, initialize the shards, once:\n  skein bootstrap --dir {out}");
-    say!("Then look:\n  skein status --connect {first}{login}");
+    say!("Then check it:\n  skein status --connect {first}{login}");
     if !args.insecure {
         say!("Keep {out} safe, and off the servers: whoever has it can do anything to the cluster.");
     }

@@ -32,13 +32,13 @@ pub enum Command {
     Up(up::Args),
     /// Stop a cluster on this machine, keeping its data
     Down(down::Args),
-    /// Show how every node is, and what is wrong
+    /// Show the state of every node, and any warnings
     Status(QueryArgs),
     /// Show the transactions that have waited longest, where, and for what
     Stuck(QueryArgs),
-    /// Show the keys that clients ask for most, estimated from a sample of the last seconds
+    /// Show the most requested keys, estimated from a sample of the last 10 seconds
     Hot(QueryArgs),
-    /// Break or mend one node of a cluster on this machine
+    /// Inject or remove a fault on one node of a cluster on this machine
     Fault(fault::Args),
     /// Write the files for a real deployment, from a list of hosts
     Init(init::Args),
@@ -46,13 +46,13 @@ pub enum Command {
     Bootstrap(bootstrap::Args),
     /// Add a user to a deployment, give one a new password, or remove one
     User(user::Args),
-    /// Make a new key and certificate for one node of a deployment
+    /// Issue a new key and certificate for one node of a deployment
     IssueCert(issue_cert::Args),
     /// Run one server of a real deployment
     Node(node::Args),
-    /// Give a node's place to a new server, while the rest go on running
+    /// Replace a node by a new server, while the cluster keeps serving
     Replace(replace::Args),
-    /// Let a shard go on without replicas or disks that are gone for good (can lose data)
+    /// Force a shard to serve without replicas or disks that are permanently lost (can lose data)
     UnsafeRecover(unsafe_recover::Args),
     /// Run the booking workload, or one of a family of transfer workloads, against a cluster, and audit it
     Bench(Box<bench::Args>),

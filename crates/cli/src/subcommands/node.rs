@@ -36,7 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_ansi(colour);
     // Otherwise a line that cannot be written is reported with `eprintln!`, which panics for the same reason.
     log.log_internal_errors(false).init();
-    // Release builds abort anyway. In others a node would live on without the thread that panicked.
+    // Release builds abort anyway. In other builds a node would keep running without the thread that panicked.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
@@ -46,7 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
     crate::allocator::give_back_in_the_background(config.memory.as_u64())?;
     let unlocked = if args.insecure { Security::Insecure } else { Security::LoopbackOnly };
-    // The server leaves it, and the arguments may be relative to it.
+    // The server changes directory, and the arguments may be relative to this one.
     let first_folder = std::env::current_dir().unwrap_or_else(|_| "/".into());
     match skein_server::run(config, &args.id, &args.data, args.keys.map_or(unlocked, Security::Locked)) {
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.

@@ -59,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Somebody else may have replaced a node of this shard, from another copy of the folder.
+/// Fails if the folder is out of date: somebody may have replaced a node of this shard from another copy of it.
 fn check_folder(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<()> {
     let shard = || cluster.config.nodes().filter(|(at, _)| at.shard == place.shard);
     let ask =
@@ -87,17 +87,17 @@ fn check_peers(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<()> {
     ensure!(
         silent.len() < replicas.len() / 2,
         "no answer from {}, and without {}'s disk too the shard may lack commits; bring back what you can first. \
-         If they are only out of reach from here, or all are gone for good, add --force",
+         If they are only out of reach from here, or all are permanently lost, add --force",
         silent.join(" or "),
         old.id,
     );
-    // A node that has been replaced is turned away for good, and its copy with it.
+    // A node that has been replaced can never rejoin, so its copy of the data is lost too.
     let lost = replicas.iter().filter(|peer| peer.id != old.id && peer.has_lost_disk());
     let lost: Vec<_> = lost.map(|peer| peer.id.as_str()).collect();
     ensure!(
         old.has_lost_disk() || silent.len() + lost.len() < replicas.len() / 2,
         "the disk of {} is empty or in quarantine, so {} may have the last copy of some commits; let the shard \
-         catch up first. If that server is gone for good, add --force",
+         catch up first. If that server is permanently lost, add --force",
         lost.join(" and "),
         old.id,
     );

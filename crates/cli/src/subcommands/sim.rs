@@ -15,13 +15,13 @@ use crate::options::parse_range;
 #[group(skip)]
 #[command(group = clap::ArgGroup::new("which").required(true))]
 pub struct Args {
-    /// Play this one seed
+    /// Run this one seed
     #[arg(long, group = "which")]
     seed: Option<u64>,
-    /// Play the seeds from A up to, but not including, B
+    /// Run the seeds from A up to, but not including, B
     #[arg(long, group = "which", value_name = "A..B", value_parser = parse_range)]
     seeds: Option<Range<u64>>,
-    /// Play load runs: steady traffic and one fault, after which the backlog must drain in time. The families are
+    /// Simulate load: steady traffic and one fault, after which the backlog must drain in time. The families are
     /// transfers (the default), large, hot-key and crowd
     #[arg(long, conflicts_with_all = ["trace", "reach_all"], value_name = "FAMILY")]
     #[arg(num_args = 0..=1, default_missing_value = "transfers", value_parser = parse_family)]
@@ -32,7 +32,7 @@ pub struct Args {
     /// Print all that happens under --seed
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,
-    /// How many seeds to play at once [default: one for each core]
+    /// Number of seeds to run in parallel [default: one for each core]
     #[arg(long, conflicts_with = "seed")]
     jobs: Option<NonZeroUsize>,
     /// Fail if some branch or fault was never reached

@@ -81,7 +81,7 @@ fn note(shard: &ShardStatus, node: &NodeReport) -> String {
     }
 }
 
-/// What the nodes themselves complain of, but for what the table says already.
+/// The nodes' own warnings, except those that the table already shows.
 fn warnings(status: &ClusterStatus) -> String {
     let mut text = String::new();
     for node in status.nodes() {
@@ -94,8 +94,8 @@ fn warnings(status: &ClusterStatus) -> String {
 }
 
 fn summary(status: &ClusterStatus) -> String {
-    let stalled = status.shards.iter().filter(|shard| !shard.is_serving());
-    let stalled: Vec<_> = stalled.map(|shard| shard.id.to_string()).collect();
+    let unavailable = status.shards.iter().filter(|shard| !shard.is_serving());
+    let unavailable: Vec<_> = unavailable.map(|shard| shard.id.to_string()).collect();
     let absent = status.nodes().filter(|node| !node.is_active()).count();
     let has_lost_most = |shard: &&ShardStatus| {
         shard.nodes.iter().filter(|node| node.has_lost_disk()).count() > shard.nodes.len() / 2
@@ -103,31 +103,31 @@ fn summary(status: &ClusterStatus) -> String {
     let lost: Vec<_> = status.shards.iter().filter(has_lost_most).map(|shard| shard.id.to_string()).collect();
     if !lost.is_empty() {
         format!(
-            "Not serving: shard {}. Most disks of shard {} are empty or in quarantine. Unless they are copying, it \
-             waits for an operator. Delete nothing, and see \"When a shard loses more than it can bear\" in \
+            "Unavailable: shard {}. Most disks of shard {} are empty or in quarantine. Unless they are copying, it \
+             waits for an operator. Delete nothing, and see \"When a shard is unavailable\" in \
              docs/operations.md.",
-            stalled.join(", "),
+            unavailable.join(", "),
             lost.join(", ")
         )
-    } else if stalled.len() == status.shards.len() {
-        "No shard serves. Bring back the nodes that are down, and see the notes on those that wait."
+    } else if unavailable.len() == status.shards.len() {
+        "Unavailable: all shards. Start the nodes that are down, and see the notes on those that are recovering."
             .to_owned()
-    } else if !stalled.is_empty() {
+    } else if !unavailable.is_empty() {
         format!(
-            "Not serving: shard {}. Work that needs it waits or is refused; other work goes on. Bring back its \
-             nodes, or see `skein replace --help` if one is gone for good.",
-            stalled.join(", ")
+            "Unavailable: shard {}. Requests that need it wait or are refused; others are served. Start its \
+             nodes, or see `skein replace --help` if one is permanently lost.",
+            unavailable.join(", ")
         )
     } else if absent > 0 {
         format!(
-            "Every shard serves, but without {absent} of the {} nodes. Start any that is down; if its server is \
-             gone for good, see `skein replace --help`.",
+            "Degraded: {absent} of {} nodes down or recovering. All shards are available. Start any node that is \
+             down; if its server is permanently lost, see `skein replace --help`.",
             status.nodes().count()
         )
     } else if !warnings(status).is_empty() {
-        "Every shard serves, but see above.".to_owned()
+        "All shards are available, but see the warnings above.".to_owned()
     } else {
-        "Every shard serves, with all of its replicas.".to_owned()
+        "Healthy: all shards are available, with all of their replicas.".to_owned()
     }
 }
 

@@ -15,9 +15,9 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Args {
     #[command(flatten)]
     target: TargetArgs,
-    /// A replica of the shard that does not serve. If their data differs in origin, one whose data is to be kept
+    /// A replica of the unavailable shard. If the replicas' origins differ, name one whose data is to be kept
     node: String,
-    /// Do it. Without this, the command only says what is at stake
+    /// Perform the recovery. Without this, the command only explains the risk
     #[arg(long)]
     accept_data_loss: bool,
 }
@@ -29,23 +29,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let status = cluster.status(TIMEOUT)?;
     let plan = UnsafeRecoveryPlan::plan(&status, place)?;
 
-    say_err!("WARNING: this can lose acknowledged commits, for good.\n\n{}\n\n", stakes(place.shard, &plan));
+    say_err!(
+        "WARNING: this can lose acknowledged commits permanently.\n\n{}\n\n",
+        describe_risk(place.shard, &plan)
+    );
     ensure!(args.accept_data_loss, "nothing was done; add --accept-data-loss to go ahead");
     cluster.unsafe_recover(&plan)?;
     say!("Started an unsafe recovery of shard {}. `skein status` shows when it serves.", place.shard);
     Ok(())
 }
 
-/// What the operator accepts.
-fn stakes(shard: ShardId, UnsafeRecoveryPlan { kept, left_out }: &UnsafeRecoveryPlan) -> String {
+/// Describes the risk that the operator accepts.
+fn describe_risk(shard: ShardId, UnsafeRecoveryPlan { kept, left_out }: &UnsafeRecoveryPlan) -> String {
     let names = |nodes: &[&NodeReport]| nodes.iter().map(|node| &*node.id).collect::<Vec<_>>().join(" and ");
     let (best, without) = match left_out.is_empty() {
         true => (&kept[0].id, String::new()),
         false => (&kept[0].id, format!(", and without {}", names(left_out))),
     };
     format!(
-        "Shard {shard} will go on from the data of {best}, the most recent that answers{without}.\n\
-         That is safe only if it holds every commit. Otherwise the shard forgets the others, and\n\
+        "Shard {shard} will continue from the data of {best}, the most recent that answers{without}.\n\
+         That is safe only if it holds every commit. Otherwise the missing commits are lost, and\n\
          transactions that it shares with other shards may be left half applied.\n\n\
          A data folder that is missing now is not overwritten if it turns up, but can never rejoin:\n\
          move it aside, and its node copies the shard anew.\n\n\

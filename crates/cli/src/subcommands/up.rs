@@ -15,10 +15,10 @@ pub struct Args {
     /// Where the cluster keeps everything. An existing cluster there is resumed, with the settings it had
     #[arg(long)]
     dir: PathBuf,
-    /// How many shards [default: 3]
+    /// Number of shards [default: 3]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
-    /// How many replicas each shard has: 1, 3 or 5 [default: 3]
+    /// Replicas per shard: 1, 3 or 5 [default: 3]
     #[arg(long, value_name = "N")]
     replicas: Option<u8>,
     /// The first node's client port. Each node takes the next three ports [default: 6379]
@@ -27,13 +27,13 @@ pub struct Args {
     /// A delay to add one way on every link, such as 1ms
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     delay: Option<Duration>,
-    /// How long the answers to ONCE tokens are kept [default: 1h]
+    /// How long the results of ONCE tokens are kept [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     keep_tokens: Option<Duration>,
     /// Which transactions wait for one another: those that conflict, or all [default: conflict-aware]
     #[arg(long, value_parser = delivery_parser())]
     delivery: Option<Order>,
-    /// Each node's budget for caches [default: 1GiB]
+    /// Cache memory per node [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// Require TLS and passwords, as a real deployment does. The keys and credentials are put in the folder
@@ -50,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let started = Instant::now();
     let spec = Spec { shards, replicas, port, delay, keep_tokens, delivery, memory, locked };
     let cluster = LocalCluster::create(&dir, &spec)?;
-    // Nodes that were running before this command are not its to take down if it fails.
+    // If this command fails, it must not stop nodes that were already running.
     let mut guard = if cluster.is_running() { None } else { Some(cluster.guard()?) };
     cluster.start_unless(|| interrupt.happened())?;
 
@@ -68,7 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         say!("  connect:  redis-cli -p {port}");
         say!("  watch:    http://{http}/");
     }
-    say!("  look:     skein status --dir {dir}");
+    say!("  status:   skein status --dir {dir}");
     if detach {
         say!("  stop:     skein down --dir {dir}");
         guard.into_iter().for_each(|guard| guard.release());

@@ -13,7 +13,7 @@ pub struct Args {
     dir: PathBuf,
     /// The user's name. If there is one of that name, their old password stops working
     name: String,
-    /// What they may do
+    /// The user's role
     #[arg(long, value_parser = role_parser(), required_unless_present = "remove")]
     role: Option<Rights>,
     /// Remove the user instead

@@ -86,14 +86,14 @@ impl Cluster {
     pub fn wait_until_waiting(&self, id: &str) -> String {
         let place = self.local.config().find(id).unwrap().0;
         self.wait_until(|status| status.node(place).role.is_some());
-        // Longer than any timer after which a replica might lose timeout and go on.
+        // Longer than any timer after which a replica might give up waiting.
         sleep(Duration::from_secs(3));
         let status = self.wait_until(|status| status.node(place).role.is_some());
         assert_eq!(status.node(place).role, Some(Role::Recovering), "{id} went on alone");
         status.node(place).problem.clone().unwrap()
     }
 
-    /// Waits until the cluster is whole, and returns the replicas of `shard`, leader first.
+    /// Waits until the cluster is healthy, and returns the replicas of `shard`, leader first.
     pub fn replicas(&self, shard: ShardId) -> [String; 3] {
         let mut nodes = self.wait_until(ClusterStatus::is_healthy).shards.swap_remove(shard.into()).nodes;
         nodes.sort_by_key(|node| node.role != Some(Role::Leader));

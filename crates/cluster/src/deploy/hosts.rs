@@ -11,7 +11,7 @@ use crate::Error;
 pub struct Host {
     /// The name or IP address by which clients and other nodes reach it.
     pub name: String,
-    /// What it fails together with: a rack, a building or a cloud's zone. Empty if none was given.
+    /// Its failure domain: a rack, a building or a cloud's zone. Empty if none was given.
     pub zone: String,
 }
 

@@ -1,7 +1,7 @@
 //! Which hosts hold which shards.
 //!
-//! Replicas are dealt out like cards, zone by zone, so that no host or zone takes a shard's majority with it and the
-//! hosts fill at the same pace. Then the first leaders are spread, as a leader works much harder than a follower.
+//! Replicas are assigned round-robin across zones, so that no host or zone holds a shard's majority and the
+//! hosts fill evenly. Then the first leaders are spread, as a leader works much harder than a follower.
 
 use super::Host;
 use crate::Error;

@@ -1,4 +1,4 @@
-//! Breaking and mending single nodes of a local cluster.
+//! Fault injection for single nodes of a local cluster.
 
 use std::fs;
 use std::path::PathBuf;
@@ -15,19 +15,19 @@ use super::lifecycle::STOP_TIMEOUT;
 use crate::Error;
 use crate::error::Context;
 
-/// How long a restart looks on, so as to report a node that refuses to start.
+/// How long a restart waits, in order to report a node that refuses to start.
 const RESTART_WATCH: Duration = Duration::from_millis(500);
 
 /// How long a node that has only just started may take to open its HTTP port.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Something done to one node. Undoing what was never done is no error.
+/// A fault to inject or remove. Removing a fault that is not there is not an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
     /// SIGKILL; nothing restarts the node by itself. This also ends a pause or a cut.
     Kill,
-    /// SIGTERM, as for maintenance: the node hands over, lets its clients go, and ends.
+    /// SIGTERM, as for maintenance: the node transfers leadership, drains its clients and exits.
     Stop,
     /// Starts the node, after killing it if it runs.
     Restart,
@@ -46,7 +46,7 @@ pub enum Fault {
 }
 
 impl LocalCluster {
-    /// Does `fault` to node `id`, and returns without waiting for the cluster to recover.
+    /// Applies `fault` to node `id`, and returns without waiting for the cluster to recover.
     pub fn fault(&self, fault: Fault, id: &str) -> Result<(), Error> {
         let (_, node) = self.config().find(id)?;
         let _lock = self.lock(id)?;
@@ -88,8 +88,8 @@ impl LocalCluster {
         }
     }
 
-    /// A file that exists while the node is paused. As it cannot hear a request to cut or heal then, the
-    /// last one waits here until it resumes.
+    /// A file that exists while the node is paused. A paused node cannot answer a request to cut or heal,
+    /// so the last one is stored here and sent when it resumes.
     pub(super) fn pause_note(&self, id: &str) -> PathBuf {
         self.run_file(id, "paused")
     }
@@ -108,7 +108,7 @@ impl LocalCluster {
         }
     }
 
-    /// Repeats a request until the node answers, ends, or has had `timeout`.
+    /// Repeats a request until the node answers or exits, or `timeout` passes.
     fn request(&self, node: &NodeConfig, method: Method, path: &str, timeout: Duration) -> Result<(), Error> {
         let deadline = Instant::now() + timeout;
         loop {

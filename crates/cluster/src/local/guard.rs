@@ -1,4 +1,4 @@
-//! Making sure that a cluster does not outlive the program that wanted it.
+//! Stops a local cluster when the program that started it ends.
 //!
 //! Destructors and signal handlers do not run on SIGKILL or an abort. So a guard also leaves behind a small
 //! process, `skein down --when-orphaned`, that reads from a pipe. When the guard's owner ends, in whatever
@@ -43,11 +43,11 @@ impl LocalCluster {
         Ok(Guard { cluster: self.clone(), name, watcher })
     }
 
-    /// Stops the cluster and dismisses its guard. After a mere [`stop`](Self::stop) the guard stays on duty,
+    /// Stops the cluster and disarms its guard. After a plain [`stop`](Self::stop) the guard stays armed,
     /// and covers nodes that are started again.
     pub fn shut_down(&self) -> Result<(), Error> {
         self.stop()?;
-        self.dismiss_guards();
+        self.disarm_guards();
         Ok(())
     }
 
@@ -59,7 +59,7 @@ impl LocalCluster {
         fs::read_to_string(self.guard_file()).is_ok_and(|found| found == name)
     }
 
-    fn dismiss_guards(&self) {
+    fn disarm_guards(&self) {
         // It fails where there was no guard.
         fs::remove_file(self.guard_file()).ok();
     }
@@ -71,26 +71,26 @@ impl Guard {
         self.cluster.is_guarded_by(&self.name)
     }
 
-    /// Lets the cluster live on.
+    /// Leaves the cluster running.
     pub fn release(self) {
         if self.is_armed() {
-            self.cluster.dismiss_guards();
+            self.cluster.disarm_guards();
         }
     }
 }
 
 impl Drop for Guard {
     fn drop(&mut self) {
-        // Waiting closes the pipe, so every end takes the same path as a crash does.
+        // Waiting closes the pipe, so a normal exit takes the same path as a crash does.
         self.watcher.wait().ok();
         if self.is_armed() {
-            // The watcher was killed, and there is nobody left to tell if this fails too.
+            // The watcher was killed, and a destructor cannot report an error.
             self.cluster.shut_down().ok();
         }
     }
 }
 
-/// The watcher's side: waits for standard input to close, then stops the cluster if its guard is on duty.
+/// The watcher's side: waits for standard input to close, then stops the cluster if its guard is armed.
 pub fn stop_when_orphaned(cluster: &LocalCluster) -> Result<(), Error> {
     let mut pipe = io::stdin().lock();
     let mut name = String::new();

@@ -83,14 +83,14 @@ impl LocalCluster {
                 return Ok(status);
             }
             if started.elapsed() > timeout {
-                let problem = status.first_problem().unwrap_or_else(|| "every node is well".to_owned());
+                let problem = status.first_problem().unwrap_or_else(|| "every node is healthy".to_owned());
                 return Err(Error::NotReady {
                     waited_s: timeout.as_secs(),
                     problem,
                     logs: self.dir.join(LOGS),
                 });
             }
-            // Asking a thousand nodes is work for them, so leave them as long again in peace.
+            // Polling a thousand nodes loads them, so pause for as long as the poll took.
             sleep(asked.elapsed().max(Duration::from_millis(20)));
         }
     }
@@ -133,7 +133,7 @@ impl LocalCluster {
         self.process(id).spawn(command)
     }
 
-    /// Fails with the node's last words if it has ended.
+    /// Fails with the end of the node's log if it has exited.
     pub(super) fn check_alive(&self, id: &str) -> Result<(), Error> {
         match self.pid(id) {
             Some(_) => Ok(()),

@@ -1,6 +1,6 @@
 //! A whole cluster on this machine, one process for each node.
 //!
-//! There is no supervisor to ask or to keep alive: all that there is to know lies in one folder, so any
+//! There is no supervisor process. All state is in one folder, so any
 //! number of commands can work on the cluster at once.
 //!
 //! ```text
@@ -9,7 +9,7 @@
 //! s0a/            a node's data and nothing else, so it may be wiped or swapped while the node is stopped
 //! logs/s0a.log
 //! run/s0a.pid     locked for exactly as long as that process lives
-//! run/s0a.lock    held by whoever is starting, stopping or breaking the node
+//! run/s0a.lock    held by whoever is starting or stopping the node, or injecting a fault
 //! keys/ …         if it is locked, what `skein init` would have written
 //! run/s0a.toml    the config as it was until the node was replaced
 //! ```
@@ -119,7 +119,7 @@ impl LocalCluster {
         &self.dir
     }
 
-    /// The cluster as any other machine would ask it.
+    /// The cluster's network interface.
     pub fn remote(&self) -> &RemoteCluster {
         &self.remote
     }
@@ -144,7 +144,7 @@ impl LocalCluster {
         self.dir.join(id)
     }
 
-    /// Where node `id` writes its messages.
+    /// The path of node `id`'s log.
     pub fn log_path(&self, id: &str) -> PathBuf {
         self.dir.join(LOGS).join(format!("{id}.log"))
     }
@@ -159,7 +159,7 @@ impl LocalCluster {
         self.ids().any(|id| self.pid(id).is_some())
     }
 
-    /// Asks every node how it is. Returns within a second, whatever is down or paused.
+    /// Queries every node's status. Returns within a second, whatever is down or paused.
     pub fn status(&self) -> Result<ClusterStatus, Error> {
         let mut status = self.remote.status(ClusterStatus::TIMEOUT)?;
         for node in status.shards.iter_mut().flat_map(|shard| &mut shard.nodes) {

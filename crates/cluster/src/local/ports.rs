@@ -1,9 +1,9 @@
-//! Ports for a short-lived cluster, when nobody cares which.
+//! Reserves free ports for a short-lived cluster.
 //!
-//! Asking the kernel for free ones will not do. It hands out the range that outgoing connections use too, so
+//! Binding to port 0 does not work here. The kernel hands out the range that outgoing connections use too, so
 //! a killed node could find its port taken when it comes back. These lie below that range, in blocks. As a
 //! block looks free whenever its nodes are down, it is claimed by listening on a further port that stands
-//! for it, which also gives it back however its owner ends.
+//! for it, which the kernel releases however its owner exits.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -54,7 +54,7 @@ fn claim(block: u16) -> io::Result<TcpListener> {
     Ok(claim)
 }
 
-/// Fails as a node would that tried to listen there. It only binds, and so is never in a node's way itself.
+/// Fails if a node could not listen there. It binds without listening, so it never blocks a node itself.
 pub(super) fn check_free(address: SocketAddr) -> io::Result<()> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;

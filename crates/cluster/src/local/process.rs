@@ -1,8 +1,8 @@
-//! Knowing whether a node's process lives, from any other process.
+//! Tracks a node's process through a locked pid file.
 //!
-//! A pid alone cannot say: the process may be a zombie, or long gone and its number given to another. So the
+//! A pid alone is not enough: the process may be a zombie, or long gone and its number given to another. So the
 //! pid file is locked before the node starts, and handed to it as its standard input. The kernel then holds
-//! that lock for exactly as long as the node lives, and a pid is believed only while its file is locked.
+//! that lock for exactly as long as the node lives, and a pid is trusted only while its file is locked.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
@@ -50,7 +50,7 @@ impl<'a> Process<'a> {
             .while_trying_to("run", Path::new(command.get_program()))?;
         let written = writeln!(file, "{}", child.id()).and_then(|()| fs::rename(&draft, &self.pid_file));
         if written.is_err() {
-            // Nobody could ever find it again. If this fails, it has ended already.
+            // Without a pid file it could never be stopped. If the kill fails, it has exited already.
             child.kill().ok();
         }
         let reaper = thread::Builder::new().stack_size(64 << 10).spawn(move || child.wait());
@@ -89,7 +89,7 @@ impl<'a> Process<'a> {
     }
 }
 
-/// Keeps out other threads and processes until it is dropped.
+/// An exclusive file lock, held until it is dropped.
 pub(super) struct Lock {
     _file: File,
 }

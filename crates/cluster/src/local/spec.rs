@@ -9,13 +9,13 @@ use crate::{Error, addresses};
 
 const MAX_NODES: usize = 1000;
 
-/// What a local cluster should be like. What is left out takes its default in a new cluster, and stays as it
+/// The options of a local cluster. What is left out takes its default in a new cluster, and stays as it
 /// was in an existing one.
 #[derive(Clone, Debug, Default)]
 pub struct Spec {
-    /// How many shards; 3 by default.
+    /// The number of shards; 3 by default.
     pub shards: Option<u16>,
-    /// How many replicas each has; 3 by default.
+    /// Replicas per shard; 3 by default.
     pub replicas: Option<u8>,
     /// The first node's client port, 6379 by default. All others follow it.
     pub port: Option<u16>,
@@ -27,7 +27,7 @@ pub struct Spec {
     pub delivery: Option<Order>,
     /// See [`Config::memory`].
     pub memory: Option<ByteSize>,
-    /// Whether to give it certificates and users, as a real deployment has. It keeps them for good.
+    /// Whether to give it certificates and users, as a real deployment has. This cannot be changed later.
     pub locked: bool,
 }
 
@@ -41,7 +41,7 @@ impl Spec {
         self.with_settings(config)
     }
 
-    /// Changes an existing config, in those respects on which its data does not depend.
+    /// Applies the options to an existing config, and refuses changes that its data depends on.
     pub(super) fn applied_to(&self, mut config: Config) -> Result<Config, Error> {
         let (shards, replicas) = (config.shards.len(), config.replicas());
         let fixed = |option, value| Err(Error::Fixed { option, value });

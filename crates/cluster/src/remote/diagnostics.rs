@@ -1,4 +1,4 @@
-//! Questions that every node answers for its own part, and their answers put together.
+//! Collects stuck transactions and hot keys from all nodes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use crate::Error;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What the nodes said.
+/// The nodes' combined answers.
 #[derive(Clone, Debug, Serialize)]
 pub struct Answers<T> {
     /// The most notable first.
@@ -29,7 +29,7 @@ pub struct Stuck {
     pub node: String,
     /// Its shard.
     pub shard: ShardId,
-    /// What it says.
+    /// The transaction, as that node reports it.
     #[serde(flatten)]
     pub transaction: StuckTransaction,
 }
@@ -62,7 +62,7 @@ impl RemoteCluster {
         Ok(Answers { found, silent })
     }
 
-    /// A node that refuses the question fails it, for the others would refuse it too.
+    /// Sends a request to every node. One refusal fails the whole query, because the others would refuse it too.
     fn query_all<A: DeserializeOwned, T>(
         &self,
         path: &str,

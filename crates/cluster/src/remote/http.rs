@@ -46,7 +46,7 @@ pub(super) fn call_all(
         let calls: Vec<_> = addresses.into_iter().map(|address| runtime.spawn(call(address))).collect();
         let responses: std::io::Result<Vec<_>> =
             calls.into_iter().map(|call| runtime.block_on(call).map_err(Into::into)).collect();
-        // Dropping the runtime would wait for name lookups, which know no deadline.
+        // Dropping the runtime would wait for name lookups, which have no timeout.
         runtime.shutdown_background();
         responses
     };

@@ -1,6 +1,6 @@
-//! Any cluster, by what its nodes say over the network.
+//! Queries a cluster over the network.
 //!
-//! Questions go to the nodes' HTTP ports ([`http`]). Only the very first goes to a client port ([`resp`]), for that is
+//! Requests go to the nodes' HTTP ports ([`http`]). Only the very first goes to a client port ([`resp`]), because that is
 //! the address that people know.
 
 mod diagnostics;
@@ -23,12 +23,12 @@ use crate::{CONFIG_FILE, Credentials, Error, folder};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(10);
 
-/// All that it takes to ask a cluster's nodes, wherever they run.
+/// The addresses and credentials needed to query a cluster's nodes.
 #[derive(Clone, Debug)]
 pub struct RemoteCluster {
     /// Where the nodes are.
     pub config: Config,
-    /// Who asks, if the cluster is locked.
+    /// The user to log in as, if the cluster is locked.
     pub credentials: Option<Credentials>,
 }
 

@@ -1,4 +1,4 @@
-//! How every node of a cluster is, and what that means for each shard.
+//! The status of every node, and the availability of each shard that follows from it.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -18,12 +18,12 @@ enum NoStatus {
     #[error(transparent)]
     Refused(Error),
     #[error("something else answers on its HTTP port")]
-    Garbled,
+    Malformed,
     #[error("its port is taken by {id} of cluster {cluster}")]
-    Stranger { id: String, cluster: ClusterId },
+    WrongNode { id: String, cluster: ClusterId },
 }
 
-/// Every node's answer to one round of questions.
+/// The result of querying every node once.
 #[derive(Clone, Debug, Serialize)]
 pub struct ClusterStatus {
     /// Which cluster this is.
@@ -52,9 +52,9 @@ pub struct NodeReport {
     /// a follower that has stalled, has another origin, or that its leader has yet to readmit, is recovering.
     #[serde(serialize_with = "role_or_down")]
     pub role: Option<Role>,
-    /// Where it speaks RESP.
+    /// Its RESP address.
     pub client: Address,
-    /// Where it serves metrics.
+    /// Its HTTP address.
     pub http: Address,
     /// Its process, if it runs in a local cluster.
     pub pid: Option<u32>,
@@ -65,7 +65,7 @@ pub struct NodeReport {
     /// Nothing at all answers at its address.
     #[serde(skip)]
     pub(crate) is_silent: bool,
-    /// What it said about itself.
+    /// The status that it reported.
     pub status: Option<NodeStatus>,
 }
 
@@ -80,7 +80,7 @@ impl RemoteCluster {
     /// Asks all nodes at once. Those that have not answered within `timeout` count as down.
     pub fn status(&self, timeout: Duration) -> Result<ClusterStatus, Error> {
         let answers = self.ask_all("/status", timeout)?.into_iter().map(|body| match body {
-            Ok(body) => serde_json::from_slice(&body).map_err(|_| NoStatus::Garbled),
+            Ok(body) => serde_json::from_slice(&body).map_err(|_| NoStatus::Malformed),
             Err(Error::Unreachable { cause, .. }) => Err(NoStatus::Silent(cause)),
             Err(refusal) => Err(NoStatus::Refused(refusal)),
         });
@@ -128,14 +128,14 @@ impl ClusterStatus {
         self.shards.iter().all(ShardStatus::is_serving)
     }
 
-    /// Whether every shard serves, with all of its replicas taking part.
+    /// Whether every shard serves, with all of its replicas active.
     pub fn is_healthy(&self) -> bool {
         let has_stalled =
             |node: &NodeReport| node.status.as_ref().is_some_and(|status| status.stall.is_some());
         self.is_serving() && self.nodes().all(|node| node.is_active() && !has_stalled(node))
     }
 
-    /// The first thing that keeps the cluster from being whole.
+    /// The first thing that keeps the cluster from being healthy.
     pub fn first_problem(&self) -> Option<String> {
         let of_node = self.nodes().find_map(|node| Some(format!("{}: {}", node.id, node.problem.as_ref()?)));
         let leaderless = self.shards.iter().find(|shard| shard.leader().is_none());
@@ -149,14 +149,14 @@ impl ShardStatus {
         self.nodes.iter().find(|node| node.role == Some(Role::Leader))
     }
 
-    /// Whether it has a leader, and a majority that takes part.
+    /// Whether it has a leader, and a majority of active replicas.
     pub fn is_serving(&self) -> bool {
         let taking_part = self.nodes.iter().filter(|node| node.is_active()).count();
         self.leader().is_some() && taking_part > self.nodes.len() / 2
     }
 
-    /// One of another origin never hears the leader. One that is back after a long silence cannot stand in for another
-    /// before it has been readmitted.
+    /// Shows as recovering the followers that cannot be part of a quorum: those of another origin, and those that are
+    /// still excluded after a long absence.
     fn demote_followers_that_do_not_count(&mut self) {
         let Some(leader) = self.leader().and_then(|leader| leader.status.clone()) else { return };
         for node in self.nodes.iter_mut().filter(|node| node.is_active()) {
@@ -188,7 +188,7 @@ impl NodeReport {
     fn new(cluster: ClusterId, node: &NodeConfig, answer: Result<NodeStatus, NoStatus>) -> Self {
         let answer = answer.and_then(|status| match (status.cluster, &status.id) == (cluster, &node.id) {
             true => Ok(status),
-            false => Err(NoStatus::Stranger { id: status.id, cluster: status.cluster }),
+            false => Err(NoStatus::WrongNode { id: status.id, cluster: status.cluster }),
         });
         let problem = match &answer {
             Ok(NodeStatus { stall: Some(stall), .. }) => Some(stall.clone()),

@@ -27,26 +27,26 @@ pub struct Args {
     /// Bookings to offer each second, by all workers together; or the requests of a --workload
     #[arg(long, value_name = "N", required_unless_present = "workload")]
     rate: Option<u32>,
-    /// For how long [default: 60s, or with --workload until 5 s after the fault]
+    /// Duration of the run [default: 60s, or with --workload until 5 s after the fault]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     duration: Option<Duration>,
-    /// What the riders do
+    /// The mix of requests
     #[arg(long, value_name = "KIND", value_enum, default_value_t)]
     traffic: Traffic,
-    /// How they talk to the cluster. A --workload always has plain connections, and with script sends scripts on them
+    /// How clients send them. A --workload always has plain connections, and with script sends scripts on them
     #[arg(long, value_name = "KIND", value_enum, default_value_t)]
     client: Style,
-    /// What goes wrong, a third into the run. It strikes the busiest shard, and is mended afterwards. A --workload has
+    /// A fault to inject a third into the run. It hits the busiest shard, and is removed afterwards. A --workload has
     /// a fault of its own, which shard-down, shard-pause, cut, pause-all, overload, crash-all or none can replace
     #[arg(long, value_name = "KIND", value_parser = fault_names())]
     fault: Option<String>,
     /// Decides every arrival, and a random --workload. The busiest shard is this modulo the number of shards
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
-    /// How many riders have accounts [default: one for every four bookings]
+    /// Number of rider accounts [default: one for every four bookings]
     #[arg(long, value_name = "N")]
     riders: Option<u32>,
-    /// How much archive the database holds beside them, such as 30GB. Later runs reuse it
+    /// Size of the cold archive data that is loaded as well, such as 30GB. Later runs reuse it
     #[arg(long, value_name = "SIZE")]
     archive: Option<ByteSize>,
     /// Reads of random archive pages each second
@@ -58,7 +58,7 @@ pub struct Args {
     /// Where worker 0 listens for the others' records. Anyone who can reach it can spoil the run
     #[arg(long, value_name = "HOST:PORT", requires = "worker")]
     gather: Option<String>,
-    /// Write the results, with their course over time, as JSON
+    /// Write the results, with their time series, as JSON
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
     /// Write the results as a web page with charts

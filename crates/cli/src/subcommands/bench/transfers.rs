@@ -42,13 +42,13 @@ pub struct Options {
     /// Run transfers between accounts instead of bookings. The options below change the workload
     #[arg(long, value_name = "NAME", value_enum)]
     pub workload: Option<Member>,
-    /// How many accounts
+    /// Number of accounts
     #[arg(long, value_name = "N")]
     accounts: Option<u32>,
     /// The Zipf exponent by which they are drawn; 0 draws them evenly
     #[arg(long, value_name = "X")]
     skew: Option<f64>,
-    /// What each starts with. A transfer moves 1 to 10
+    /// Each account's initial balance. A transfer moves 1 to 10
     #[arg(long, value_name = "N")]
     balance: Option<i64>,
     /// How many accounts a request names, from 2 to 8
@@ -60,16 +60,16 @@ pub struct Options {
     /// The share of the transfers that read and then overwrite, from 0 to 1
     #[arg(long, value_name = "SHARE")]
     optimistic: Option<f64>,
-    /// What guards those
+    /// How those optimistic transfers detect conflicts
     #[arg(long, value_name = "KIND", value_enum)]
     guard: Option<Guard>,
-    /// After how many conflicts one of those takes the conflict for its answer
+    /// Conflicts after which an optimistic transfer gives up
     #[arg(long, value_name = "N")]
     rounds: Option<u8>,
     /// Where a request is sent first
     #[arg(long, value_name = "KIND", value_enum)]
     route: Option<Route>,
-    /// After how much silence a client sends again
+    /// Timeout after which a client resends
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     timeout: Option<Duration>,
     /// After a refusal a client waits between this and five times this
@@ -93,10 +93,10 @@ pub struct Options {
     /// How far into the run the fault begins [default: 3s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     fault_at: Option<Duration>,
-    /// How long it lasts
+    /// Duration of the fault
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     fault_for: Option<Duration>,
-    /// The shard that it strikes
+    /// The shard that the fault hits
     #[arg(long, value_name = "N")]
     shard: Option<u16>,
     /// The multiple of the rate that --fault overload and crash-all offer [default: 3]
