@@ -168,7 +168,7 @@ fn the_tools_work_with_credentials_and_no_secret_shows() {
     let (old, new) = (user(&cluster, "app"), succeeds(&mut skein(dir, "user ann --role read-only")));
     assert!(!new.contains(user(&cluster, "ann").password()));
     succeeds(&mut skein(dir, "user app --remove"));
-    succeeds(&mut skein(dir, "issue_certificate s0a"));
+    succeeds(&mut skein(dir, "issue-cert s0a"));
     cluster.fault(Fault::Kill, "s0a");
     cluster.fault(Fault::Restart, "s0a");
     cluster.wait_until(ClusterStatus::is_healthy);
