@@ -1,6 +1,5 @@
 //! `skein bench`
 
-mod sweep;
 mod transfers;
 
 use std::io::IsTerminal;

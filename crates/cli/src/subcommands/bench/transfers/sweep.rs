@@ -10,8 +10,8 @@ use anyhow::{Context, ensure};
 use skein_cluster::{LocalCluster, Ports, Spec, Target};
 use skein_kestrel::transfers::Report;
 
-use super::transfers::run_seed;
-use super::{Args, write};
+use super::run_seed;
+use crate::subcommands::bench::{Args, write};
 
 const SHARDS: u16 = 8;
 const DELAY: Duration = Duration::from_millis(1);

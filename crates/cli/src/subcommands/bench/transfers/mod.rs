@@ -1,5 +1,7 @@
 //! `skein bench --workload`
 
+mod sweep;
+
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,7 +15,7 @@ use skein_cluster::{LocalCluster, Target};
 use skein_kestrel::transfers::{self, Fault, FaultKind, Guard, Plan, Report, Route, Workload};
 use skein_kestrel::{Style, Tell};
 
-use super::{Args, FIND_TIMEOUT, NO_FAULT, require_clean, show, sweep, write};
+use super::{Args, FIND_TIMEOUT, NO_FAULT, require_clean, show, write};
 use crate::options::parse_range;
 
 const RECIPE_RATE: u32 = 8_000;
@@ -131,7 +133,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 /// Finds the rate if none is given, and runs.
-pub fn run_seed(args: &Args, seed: u64, target: &Target, tell: Tell) -> anyhow::Result<Report> {
+fn run_seed(args: &Args, seed: u64, target: &Target, tell: Tell) -> anyhow::Result<Report> {
     let options = &args.transfers;
     let fault = options.fault(args.fault.as_deref(), seed, target.remote().config.shards.len() as u16)?;
     let until_after = |fault: Fault| fault.at.saturating_add(fault.length).saturating_add(AFTER_FAULT);
