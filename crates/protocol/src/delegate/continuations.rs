@@ -1,7 +1,7 @@
 //! Requests that take more than one transaction or read.
 //!
-//! An attempt that is postponed has changed nothing, and is made again once its retry reason is removed. A walk goes on leg
-//! after leg, and reads the keys that a leg has found due. The client hears only of the end.
+//! An attempt that is postponed has changed nothing, and is made again once its retry reason is removed. A walk goes on chunk
+//! after chunk, and reads the keys that a chunk has found due. The client hears only of the end.
 
 use std::sync::Arc;
 
@@ -27,7 +27,7 @@ pub(super) enum Requester {
 pub(super) struct Walker {
     pub ticket: Ticket,
     pub walk: Walk,
-    /// What the earlier legs have found.
+    /// What the earlier chunks have found.
     pub walked: WalkResult,
 }
 
@@ -119,7 +119,7 @@ impl Delegate {
     fn walk_on(&mut self, job: Job, mut outputs: Vec<(u32, Output)>, cx: &mut Context) {
         let Requester::Walker(mut walker) = job.requester else { unreachable!("only a walker walks on") };
         match outputs.pop_if(|(_, output)| matches!(output, Output::Walked(_))) {
-            Some((_, Output::Walked(leg))) => walker.walked.extend(*leg),
+            Some((_, Output::Walked(chunk))) => walker.walked.extend(*chunk),
             _ => walker.walked.settle_due(&walker.walk, outputs),
         }
         let rest = || walker.walk.after(&walker.walked).map(Walk::request);

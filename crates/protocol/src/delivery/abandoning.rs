@@ -13,14 +13,7 @@
 use skein_data::ShardId;
 
 use super::{Ending, Entry, Env, Open, Scheduler};
-use crate::time::most_urgent;
-use crate::{Destinations, Mark, Message, NodeId, Outcome, Request, TxnId};
-
-/// The most transactions that one sweep abandons as overdue. Those behind a hot key all fall overdue together.
-const OVERDUE_PER_SWEEP: usize = 512;
-
-/// Messages are seldom lost. When many transactions are late a leader is slow, and chasing would only add to its work.
-const QUERIES_PER_SWEEP: usize = 8;
+use crate::{Mark, Message, NodeId, Outcome, TxnId};
 
 impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
@@ -40,41 +33,6 @@ impl Open {
 }
 
 impl Scheduler {
-    /// Tells the other destinations how a transaction stands here, and asks how it stands there.
-    pub(super) fn query_status(&mut self, id: TxnId, env: &mut Env) {
-        // The learner drops evidence that has lain idle, this node's own included.
-        self.send_status(id, env.cx.me, env);
-        for shard in self.open[&id].others().collect::<Destinations>() {
-            if env.directory.suspected_us(shard, env.cx).is_none() {
-                self.send_status(id, env.directory.leader(shard), env);
-                env.directory.ask(shard, Request::QueryStatus(id), env.cx);
-                env.cx.mark(Mark::StatusQueried);
-            }
-        }
-    }
-
-    /// Chases at once whatever involves a shard whose leader has just been found.
-    pub fn on_leader_found(&mut self, shard: ShardId, env: &mut Env) {
-        env.cx.count_steps(self.open.len());
-        let waits = |open: &Open| open.outcome.is_none() && open.others().any(|other| other == shard);
-        let ids: Vec<_> = self.open.iter().filter(|(_, open)| waits(open)).map(|(&id, _)| id).collect();
-        ids.into_iter().for_each(|id| self.query_status(id, env));
-    }
-
-    pub(super) fn on_status_query(&mut self, from: NodeId, id: TxnId, env: &mut Env) {
-        if self.has_record(id, env) {
-            self.send_status(id, from, env);
-        } else if env.txn_table.is_released(id) {
-            env.cx.send(from, Request::TooOld(id));
-        } else if !self.throttle.holds(id) {
-            // The delegate may have died before it sent this shard's part, and nothing must depend on it.
-            self.reject(id, from, &[], Mark::AbandonedUnknown, env);
-        }
-        if matches!(self.ending.get(&id), Some(Ending::OnCommit(_))) && !self.open.contains_key(&id) {
-            self.queriers.entry(id).or_default().insert(from);
-        }
-    }
-
     /// The other shard either never saw the transaction, or has forgotten it. It forgets a decision only once
     /// this shard holds its end, so if a majority takes this abandon, there was no decision.
     pub(super) fn on_too_old(&mut self, id: TxnId, env: &mut Env) {
@@ -108,32 +66,8 @@ impl Scheduler {
         self.log_end(id, Entry::Abandon(id), Ending::OnCommit(Outcome::Refused), env);
         env.group.hurry();
         if let Some(open) = self.open.get_mut(&id) {
+            assert!(open.outcome.is_none(), "{id:?} is abandoned although its outcome is known");
             open.is_ending = true;
         }
-    }
-
-    pub(super) fn query_overdue(&mut self, env: &mut Env) {
-        let (now_us, refuse_us) = (env.cx.now_us, env.cx.timing.refuse_us);
-        let (mut due, mut to_abandon) = (Vec::new(), Vec::new());
-        env.cx.count_steps(self.open.len());
-        for (&id, open) in &self.open {
-            if to_abandon.len() == OVERDUE_PER_SWEEP {
-                break;
-            } else if open.may_be_abandoned() && now_us - open.opened_us > refuse_us {
-                to_abandon.push(id);
-            } else if open.is_final && self.conflicts.waits_for(open.lock).is_some() {
-                // It needs nothing from the others until its turn comes.
-            } else if open.outcome.is_none() && !open.is_ending {
-                // A shard in doubt is chased when its leader is found, or answers again.
-                let is_doubted = |shard| env.directory.suspected_us(shard, env.cx).is_some();
-                let can_ask = |_: &_| open.others().next().is_none() || !open.others().all(is_doubted);
-                due.extend(open.next_query.urgency(now_us).filter(can_ask).map(|urgency| (urgency, id)));
-            }
-        }
-        for id in most_urgent(due, QUERIES_PER_SWEEP) {
-            self.open.get_mut(&id).expect("it was just seen").next_query.fire(now_us);
-            self.query_status(id, env);
-        }
-        to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, env));
     }
 }

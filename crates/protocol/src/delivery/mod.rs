@@ -24,16 +24,19 @@
 mod abandoning;
 mod applying;
 mod conflicts;
+mod cross_shard_reads;
+mod delivering;
 mod dense_slab;
 mod ended;
+mod flow;
 mod forgetting;
 mod inspecting;
 mod overlay;
 mod proposing;
+mod publishing;
 mod reads;
 mod scripts;
-mod shedding;
-mod throttle;
+mod status;
 mod timekeeping;
 mod txn_table;
 mod voting;
@@ -49,18 +52,17 @@ pub(crate) use txn_table::TxnTable;
 pub use txn_table::{Delivery, Entry, Proposed, VerdictMismatch};
 
 use self::conflicts::{Conflicts, LockId, Owner};
+use self::flow::{StallTimeout, Throttle};
 use self::forgetting::Forgetting;
 use self::overlay::Overlay;
 use self::reads::Reads;
-use self::shedding::StallTimeout;
-use self::throttle::Throttle;
 use self::timekeeping::Timekeeper;
-use self::walks::WaitingLeg;
+use self::walks::WaitingChunk;
 use crate::context::Context;
 use crate::group::Group;
 use crate::multicast::{Directory, Learner};
 use crate::time::Backoff;
-use crate::{Ballot, Event, Evidence, Index, NodeId, Outcome, PreparedPart, Request, TxnId, Vote};
+use crate::{Ballot, Index, NodeId, Outcome, PreparedPart, Request, TxnId, Vote};
 
 /// A scheduler's environment: the rest of its replica.
 pub(crate) struct Env<'a> {
@@ -91,7 +93,7 @@ pub(crate) struct Scheduler {
     /// Who is to be told of those of them that were never proposed here.
     queriers: Map<TxnId, BTreeSet<NodeId>>,
     reads: Reads,
-    legs: Vec<WaitingLeg>,
+    chunks: Vec<WaitingChunk>,
     forgetting: Forgetting,
     throttle: Throttle,
     stall_timeout: StallTimeout,
@@ -153,11 +155,11 @@ impl Scheduler {
             ending_held: 0,
             queriers: Map::default(),
             reads: Reads::default(),
-            legs: Vec::new(),
+            chunks: Vec::new(),
             throttle: Throttle::default(),
             stall_timeout: StallTimeout::default(),
             forgetting: Forgetting::new(env.cx),
-            timekeeper: Timekeeper::new(env.txn_table),
+            timekeeper: Timekeeper::new(env.txn_table.window, env.txn_table.token_history.clone()),
         };
         for (&id, proposed) in &env.txn_table.open {
             leader.inherit(id, proposed.clone(), start, env);
@@ -189,7 +191,10 @@ impl Scheduler {
 
     /// Whether anything is waiting that [`Scheduler::sweep`] should look at.
     pub fn needs_sweeping(&self) -> bool {
-        !self.open.is_empty() || !self.reads.is_empty() || self.has_waiting_legs() || !self.throttle.is_idle()
+        !self.open.is_empty()
+            || !self.reads.is_empty()
+            || self.has_waiting_chunks()
+            || !self.throttle.is_idle()
     }
 
     pub fn receive(&mut self, from: NodeId, request: Request, store: &impl View, env: &mut Env) {
@@ -200,7 +205,7 @@ impl Scheduler {
                     && !self.throttle.holds(id)
                     && self.is_addressed(id, origin, &destinations, env)
                 {
-                    self.on_part(id, destinations, part, store, env);
+                    self.admit(id, destinations, part, store, env);
                 }
             }
             Request::Read(id, part) => match part.walk() {
@@ -255,7 +260,7 @@ impl Scheduler {
         self.throttle.on_applied(applied);
         self.timekeeper.on_committed(absorbed);
         self.answer_confirmed_reads(env);
-        self.start_legs(applied, env);
+        self.start_chunks(applied, env);
     }
 
     /// Acts on the timers.
@@ -266,33 +271,5 @@ impl Scheduler {
         self.clear_way_for_flush(env);
         self.shed_throttled(env);
         self.forgetting.sweep(&mut self.timekeeper, env);
-    }
-
-    /// Logs a transaction's end, and returns the entry's block.
-    fn log_end(&mut self, id: TxnId, entry: Entry, ending: Ending, env: &mut Env) -> Index {
-        let index = env.log(entry);
-        self.forgetting.ends += 1;
-        self.ending.insert(id, ending);
-        self.ending_in_order.push_back((index, id));
-        index
-    }
-
-    /// Tells of an outcome that this shard's log has settled alone.
-    fn announce(&mut self, id: TxnId, outcome: Outcome, env: &mut Env) {
-        if let Outcome::Decided(decision) = &outcome {
-            env.cx.trace(|| Event::Delivered(id, decision.timestamp));
-        }
-        let destinations = self.close(id).map(|open| open.proposed.destinations).unwrap_or_default();
-        let mut audience = env.audience(id, &destinations);
-        audience.extend(
-            self.queriers.remove(&id).into_iter().flatten().filter(|&querier| querier != id.delegate),
-        );
-        env.publish(&audience, Evidence::Outcome(id, outcome));
-    }
-
-    fn close(&mut self, id: TxnId) -> Option<Open> {
-        let open = self.open.remove(&id)?;
-        self.conflicts.leave(open.lock, &mut self.overlay);
-        Some(open)
     }
 }

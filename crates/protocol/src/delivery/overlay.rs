@@ -144,6 +144,7 @@ impl Overlay {
 
     /// Takes the writes of a delivery in the block `index`. Tentative ones count only if a majority comes to hold that.
     pub fn write(&mut self, index: Index, writes: Vec<Write>, is_tentative: bool) {
+        assert!(index >= self.last_written(), "writes are delivered in the order of the log");
         if writes.first().is_some_and(|(key, _)| key.space == Space::All) {
             self.flush(index);
             if is_tentative {
@@ -226,6 +227,11 @@ impl<V> Layered<'_, V> {
 }
 
 impl<V: View> Layered<'_, V> {
+    /// See [`Overlay::record`].
+    pub fn record(&self, row: RowId) -> Option<Option<&Record>> {
+        self.overlay.record(row, self.store)
+    }
+
     /// `None` if it is for the store to say.
     #[inline]
     fn shadowed(&self, key: &Key) -> Option<Option<Record>> {

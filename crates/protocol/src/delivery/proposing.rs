@@ -7,66 +7,13 @@
 use std::sync::Arc;
 
 use skein_data::{Claim, ShardId, Timestamp, View};
-use smallvec::SmallVec;
 
 use super::overlay::RowId;
 use super::scripts::Refreshed;
-use super::{Ending, Entry, Env, LockId, Open, Owner, Proposed, Scheduler};
+use super::{Entry, Env, LockId, Open, Owner, Proposed, Scheduler};
 use crate::context::Context;
 use crate::time::Backoff;
-use crate::{
-    Ballot, Destinations, Evidence, Index, Mark, Message, NodeId, OriginTag, PreparedPart, Proposal,
-    QuorumAck, Request, TxnId,
-};
-
-impl Env<'_> {
-    /// The other nodes that draw conclusions about a transaction: its delegate, and its other leaders.
-    pub(super) fn audience(&self, id: TxnId, destinations: &[ShardId]) -> SmallVec<[NodeId; 4]> {
-        let others = destinations.iter().filter(|&&shard| shard != self.cx.me.shard);
-        let mut audience: SmallVec<_> = others.map(|&shard| self.directory.leader(shard)).collect();
-        if id.delegate != self.cx.me && !audience.contains(&id.delegate) {
-            audience.push(id.delegate);
-        }
-        audience
-    }
-
-    /// Has the replicas save a clock of at least `timestamp` and ack it to the audience. Returns that clock.
-    pub(super) fn reserve(&mut self, timestamp: Timestamp, audience: &[NodeId]) -> u64 {
-        let clock = timestamp.counter + self.cx.settings.reservation_us;
-        self.group.reserve(clock, audience);
-        clock
-    }
-
-    /// Gives evidence to the audience, and to this node's own learner.
-    pub(super) fn publish(&mut self, audience: &[NodeId], evidence: Evidence) {
-        audience.iter().for_each(|&to| self.cx.send(to, evidence.clone()));
-        self.learner.hear(self.cx.me.shard, evidence, self.cx);
-    }
-
-    /// The same for evidence about the block at `index`. Those who `can_wait` get it with the summary of that.
-    pub(super) fn publish_with_summary(
-        &mut self,
-        audience: &[NodeId],
-        evidence: Evidence,
-        index: Index,
-        can_wait: impl Fn(NodeId) -> bool,
-    ) {
-        for &to in audience {
-            if self.group.is_busy() && can_wait(to) && self.group.owes(to, index) {
-                self.cx.send_with_next(to, evidence.clone());
-            } else {
-                self.cx.send(to, evidence.clone());
-            }
-        }
-        self.publish(&[], evidence);
-    }
-
-    /// Sends the summary that was withheld from `audience`, or has it sent when there is one.
-    pub(super) fn release_summary(&mut self, needed: QuorumAck, audience: &[NodeId]) {
-        self.group.promise_summary(needed, audience);
-        self.group.relay(self.learner.held(self.cx.me.shard), self.cx);
-    }
-}
+use crate::{Ballot, Destinations, Evidence, Index, Mark, Message, OriginTag, PreparedPart, Proposal, TxnId};
 
 impl Open {
     fn new(proposed: Proposed, part: Arc<PreparedPart>, index: Index, lock: LockId, cx: &Context) -> Self {
@@ -123,32 +70,15 @@ impl Scheduler {
     }
 
     /// Proposes a part that is new here, or else defers it or turns it away.
-    pub(super) fn on_part(
+    pub(super) fn on_admitted(
         &mut self,
         id: TxnId,
         destinations: Destinations,
         part: Arc<PreparedPart>,
+        allowance: u64,
         store: &impl View,
         env: &mut Env,
     ) {
-        if env.cx.full_disks.stop_growth(env.group, env.cx) && !part.is_allowed_when_full() {
-            env.cx.send(id.delegate, Message::ShardFull);
-            return self.reject(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
-        }
-        let (allowance, handling_bytes) = (self.allowance(env), part.handling_bytes());
-        if self.is_overloaded(env) {
-            return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
-        }
-        if handling_bytes > allowance || env.cx.full_disks.pause_log(env.group, env.cx) {
-            return self.defer_part(id, destinations, part, env);
-        }
-        self.throttle.charge(handling_bytes, env.cx);
-        if let Some(backpressure) = self.backpressure(&part, store, env.cx) {
-            self.report(id, &part, backpressure, env.cx);
-            if backpressure.refuses {
-                return self.reject(id, id.delegate, &destinations, backpressure.mark(), env);
-            }
-        }
         let timestamp = self.next_timestamp(env);
         let window = self.timekeeper.window_for(part.token.as_ref().and_then(|token| token.sent_ms), env.cx);
         let (mut part, mut ran) = (part, None);
@@ -187,21 +117,6 @@ impl Scheduler {
         self.propose(id, Open { program, ..Open::new(proposed, part, index, lock, env.cx) }, env);
     }
 
-    /// Has a part wait for the throttle, if there is room.
-    fn defer_part(&mut self, id: TxnId, destinations: Destinations, part: Arc<PreparedPart>, env: &mut Env) {
-        if !self.throttle.has_room(env.cx) {
-            return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
-        }
-        // A flush holds up all the other shards meanwhile.
-        let goes_first = part.flushes();
-        self.throttle.defer(
-            id,
-            Some(Request::Part { id, destinations, part, origin: Some(env.cx.origin()) }),
-            goes_first,
-            env.cx,
-        );
-    }
-
     /// Whether a part that has come may still be proposed. If it has been, its delegate is told how it stands.
     pub(super) fn is_new(&mut self, id: TxnId, env: &mut Env) -> bool {
         if self.has_record(id, env) {
@@ -231,7 +146,7 @@ impl Scheduler {
         if is_script {
             self.conflicts.note_script(lock);
         }
-        let passes = self.conflicts.may_pass(lock, timestamp, &self.overlay, store, cx);
+        let passes = self.conflicts.may_pass(lock, timestamp, &self.overlay.over(store), cx);
         self.conflicts.leave(lock, &mut self.overlay);
         passes
     }
@@ -280,6 +195,8 @@ impl Scheduler {
 
     fn propose(&mut self, id: TxnId, mut open: Open, env: &mut Env) {
         let proposed = &open.proposed;
+        assert_eq!(proposed.timestamp.shard, env.cx.me.shard, "{id:?} has another shard's proposal");
+        assert!(proposed.timestamp.counter <= self.clock, "{id:?} is proposed above the clock");
         let audience = env.audience(id, &proposed.destinations);
         // The others' proposals come to a delegate with their summaries, and so usually after its own is ready.
         open.withholds_summary = env.group.is_busy() && id.delegate == env.cx.me && !audience.is_empty();
@@ -290,7 +207,7 @@ impl Scheduler {
         env.publish_with_summary(&audience, open.proposal(id, self.ballot), open.index, |to| {
             to == id.delegate
         });
-        self.open.insert(id, open);
+        assert!(self.open.insert(id, open).is_none(), "{id:?} is proposed twice");
     }
 
     /// A timestamp above all that this shard has proposed or voted for. Following the wall clock keeps the shards'
@@ -298,52 +215,5 @@ impl Scheduler {
     pub(super) fn next_timestamp(&mut self, env: &Env) -> Timestamp {
         self.clock = (self.clock + 1).max(env.cx.wall_us);
         Timestamp { counter: self.clock, shard: env.cx.me.shard }
-    }
-
-    pub fn is_overloaded(&self, env: &Env) -> bool {
-        self.open.len() >= env.cx.settings.limits.open
-            || env.group.is_backlogged(env.cx)
-            || self.throttle.is_overloaded(env.cx)
-    }
-
-    pub(super) fn has_record(&self, id: TxnId, env: &Env) -> bool {
-        self.open.contains_key(&id) || self.ending.contains_key(&id) || env.txn_table.ended.get(id).is_some()
-    }
-
-    /// Tells `to` all that this shard can say about a transaction.
-    pub(super) fn send_status(&mut self, id: TxnId, to: NodeId, env: &mut Env) {
-        let open = self.open.get(&id);
-        let mut may_send = |bytes, cx: &Context| to == cx.me || self.throttle.may_resend(bytes, cx);
-        let (outcome, ended) = match self.ending.get(&id) {
-            Some(Ending::Proven(outcome)) => (Some(outcome), None),
-            Some(Ending::OnCommit(_)) => (None, None),
-            None => (open.and_then(|open| open.outcome.as_ref()), env.txn_table.ended.get(id)),
-        };
-        if let Some(outcome) = outcome {
-            if may_send(outcome.size_bytes(), env.cx) {
-                env.cx.send(to, Evidence::Outcome(id, outcome.clone()));
-            }
-        } else if let Some(ended) = ended {
-            if may_send(ended.size_bytes(), env.cx) {
-                env.cx.send(to, Evidence::Outcome(id, ended.outcome()));
-            }
-        } else if let Some(open) = open {
-            env.cx.send(to, open.proposal(id, self.ballot));
-            env.cx.send(to, Evidence::QuorumAck(env.learner.held(env.cx.me.shard)));
-            if let Some(vote) =
-                open.vote.as_ref().filter(|vote| may_send(vote.verdict.size_bytes() as u64, env.cx))
-            {
-                env.cx.send(to, Evidence::Vote(vote.clone()));
-            }
-            if to != env.cx.me {
-                // The acks that are still to come may be addressed to somebody else.
-                env.group.reserve(open.reserved, &[to]);
-                // Nor need a majority's acks get through to it, if some of the replicas are out of its reach.
-                let needed = QuorumAck { ballot: self.ballot, index: open.index, clock: open.reserved };
-                if !env.learner.held(env.cx.me.shard).covers(needed) {
-                    env.group.owe_summary(needed, &[to]);
-                }
-            }
-        }
     }
 }

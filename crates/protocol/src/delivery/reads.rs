@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use skein_data::{Claim, Key, Map, ShardId, Timestamp, Verdict, View, run_within};
 
-use super::shedding::Backpressure;
+use super::flow::Backpressure;
 use super::{Env, LockId, Owner, Scheduler};
 use crate::{Index, Mark, Message, PreparedPart, Request, TxnId};
 
@@ -125,7 +125,7 @@ impl Scheduler {
     pub(super) fn step_reads(&mut self, lock: LockId, store: &impl View, env: &mut Env) {
         let (keys, timestamp) = &self.reads.locked[&lock];
         let clear = !keys.iter().any(|key| self.conflicts.has_voted_writer(key, &self.overlay));
-        if clear || self.conflicts.may_pass(lock, *timestamp, &self.overlay, store, env.cx) {
+        if clear || self.conflicts.may_pass(lock, *timestamp, &self.overlay.over(store), env.cx) {
             let held_up_writers = self.conflicts.has_waiters(lock);
             let keys = self.unlock_reads(lock);
             let reads = self.reads.waiting.remove(&keys).unwrap_or_default().reads;

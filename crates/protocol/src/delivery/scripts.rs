@@ -223,7 +223,7 @@ impl Scheduler {
         let ran = match self.refresh(&part, &program, (window, timestamp), store, env) {
             Refreshed::Fresh(fresh, applied) if Arc::ptr_eq(&fresh, &part) => {
                 // A vote is quicker, and lets go of its keys sooner. But it may pass no script that is delivered.
-                if self.conflicts.may_pass_as_plain(lock, timestamp, &self.overlay, store, env.cx) {
+                if self.conflicts.may_pass_as_plain(lock, &self.overlay.over(store), env.cx) {
                     self.open.get_mut(&id).expect("it was just seen").program = None;
                     return self.vote(id, timestamp, store, env);
                 }

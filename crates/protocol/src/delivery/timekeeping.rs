@@ -15,7 +15,6 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use skein_data::TokenWindow;
 
-use super::TxnTable;
 use crate::Index;
 use crate::context::Context;
 use crate::shard_clock::DRIFT;
@@ -61,9 +60,9 @@ pub(super) struct Timekeeper {
 }
 
 impl Timekeeper {
-    pub fn new(txn_table: &TxnTable) -> Self {
-        let window = TokenWindow { is_sent_in_future: false, offset_ms: 0, ..txn_table.window };
-        Self { window, history: txn_table.token_history.clone(), uncommitted: VecDeque::new() }
+    pub fn new(logged: TokenWindow, history: TokenHistory) -> Self {
+        let window = TokenWindow { is_sent_in_future: false, offset_ms: 0, ..logged };
+        Self { window, history, uncommitted: VecDeque::new() }
     }
 
     /// The times for the next entry.

@@ -183,6 +183,7 @@ impl TxnTable {
         deliveries: &mut Vec<Delivery>,
         skipped: &mut Vec<(TxnId, Destinations)>,
     ) {
+        assert_eq!(position.index, self.position.index + 1, "blocks are applied in order, without gaps");
         self.position = position;
         // A transaction that was run at once is delivered by the very next entry, and need not be filed in between.
         let mut latest = None;

@@ -1,85 +1,79 @@
-//! Voting on a transaction, and delivering it.
+//! Voting on a transaction.
+//!
+//! **Claim.** At each shard, conflicting transactions are certified and delivered in the order of their final
+//! timestamps, so a vote that counts was cast on exactly the data that the transaction will be applied to.
+//!
+//! A vote for timestamp S counts only if S becomes final under the voter's ballot (see the
+//! [learner](crate::multicast::Learner)). Three rules make such a vote right:
+//!
+//! 1. **Nothing new can come before S.** The leader raises its clock to S before it votes, so it proposes only above S
+//!    from then on. So does every successor, because S is final only once a majority has saved a clock of at least S.
+//! 2. **Everything before S has been delivered.** The leader votes only when no conflicting lock can have a final
+//!    timestamp at or below S. A lock moves up from this shard's own proposal only when its timestamp is final, because
+//!    a new leader of another shard can still lower a tentative one.
+//! 3. **Nothing after S goes first.** The transaction keeps its lock until it is delivered or refused, and by rule 2
+//!    every later transaction that conflicts waits for that.
+//!
+//! If the tentative timestamp changes, the old vote cannot count, and the leader votes again under the same rules.
 
-use std::sync::Arc;
+use skein_data::{Timestamp, View};
 
-use skein_data::{Applied, Cost, Timestamp, TokenWindow, Verdict, View, Write, replay, run_within};
-use smallvec::smallvec;
-
-use super::throttle::LOGGING_FACTOR;
-use super::{Ending, Entry, Env, Open, Scheduler};
-use crate::context::Context;
+use super::cross_shard_reads::withhold;
+use super::{Ending, Entry, Env, Scheduler};
 use crate::multicast::Learned;
 use crate::time::Backoff;
-use crate::{Decision, Event, Evidence, Mark, Outcome, PreparedPart, QuorumAck, TxnId, Vote};
-
-/// The verdict to vote, and the full one if that differs. Only the delegate needs the values that a read of several shards
-/// finds, and it gets them from each leader. So unless they are tiny, votes and logs carry only their sizes.
-fn withhold(part: &PreparedPart, verdict: Verdict, cx: &mut Context) -> (Verdict, Option<Verdict>) {
-    match &verdict {
-        Verdict::Yes(outputs)
-            if part.is_cross_shard_read
-                && verdict.output_bytes() as u64 > cx.settings.limits.cheap_bytes / 64 =>
-        {
-            cx.mark(Mark::OutputsWithheld);
-            (Verdict::sizes_of(outputs), Some(verdict))
-        }
-        _ => (verdict, None),
-    }
-}
+use crate::{Evidence, Mark, Outcome, QuorumAck, TxnId, Vote};
 
 impl Scheduler {
+    /// Records what the learner has concluded about a transaction, and schedules its next [step](Self::step).
     pub fn on_learned(&mut self, id: TxnId, learned: &Learned, env: &mut Env) {
         let Some(open) = self.open.get_mut(&id).filter(|open| !open.is_ending && open.outcome.is_none())
         else {
             return;
         };
         self.conflicts.wake(open.lock);
-        if let Learned::Outcome(outcome) = learned {
-            open.outcome = Some(outcome.clone());
+        match learned {
+            Learned::Tentative(_) if open.is_final => {}
+            Learned::Tentative(timestamp) => self.on_timestamp(id, *timestamp, false, env),
+            Learned::Final(timestamp) => self.on_timestamp(id, *timestamp, true, env),
+            Learned::Outcome(outcome) => {
+                open.outcome = Some(outcome.clone());
+                let Outcome::Decided(decision) = outcome else { return };
+                if open.part.is_cross_shard_read {
+                    self.answer_cross_shard_read(id, decision, env);
+                }
+                self.on_timestamp(id, decision.timestamp, true, env);
+            }
         }
-        if let Learned::Outcome(Outcome::Decided(decision)) = learned
-            && open.part.is_cross_shard_read
-            && let Ok(own) = open.proposed.destinations.binary_search(&env.cx.me.shard)
-        {
-            // A successor inherits a committed proposal, and so never takes back its vote on it.
-            let needs = open.index;
-            // If this leader's vote could not count, the decision rests on a successor's, which may have seen later writes.
-            let needed =
-                QuorumAck { ballot: self.ballot, index: open.index, clock: decision.timestamp.counter };
-            let vote_counts = open.vote.as_ref().is_some_and(|vote| vote.timestamp == decision.timestamp)
-                && env.learner.held(env.cx.me.shard).covers(needed);
-            // Told only the sizes, the delegate tries again.
-            let verdict = open.withheld.take().filter(|_| vote_counts);
-            let verdict = verdict.unwrap_or_else(|| decision.verdicts[own].clone());
-            self.reads.answer_once_committed(id, verdict, needs, env);
-        }
-        let (timestamp, is_final) = match learned {
-            Learned::Tentative(timestamp) if !open.is_final => (*timestamp, false),
-            Learned::Final(timestamp) => (*timestamp, true),
-            Learned::Outcome(Outcome::Decided(decision)) => (decision.timestamp, true),
-            Learned::Tentative(_) | Learned::Outcome(Outcome::Refused) => return,
-        };
-        if is_final && !open.is_final && !open.inherited && open.proposed.destinations.len() > 1 {
-            self.stall_timeout.on_final(env.cx.now_us - open.opened_us, env.cx);
+    }
+
+    /// Records the largest of the destinations' proposals.
+    fn on_timestamp(&mut self, id: TxnId, timestamp: Timestamp, is_final: bool, env: &mut Env) {
+        let open = self.open.get_mut(&id).expect("only an open transaction gets a timestamp");
+        assert!(is_final || !open.is_final, "{id:?} went from a final timestamp to a tentative one");
+        if is_final {
+            self.stall_timeout.on_final(open, env.cx);
         }
         (open.timestamp, open.is_final) = (Some(timestamp), is_final);
+
+        // Rule 1, for this leader.
+        self.clock = self.clock.max(timestamp.counter);
+        // Rule 2: only a final timestamp moves the lock.
         if is_final {
             self.conflicts.set_final(open.lock, timestamp);
         }
-        // From now on this leader proposes nothing below the timestamp. Nor will a later one, once a majority has
-        // saved its clock.
-        self.clock = self.clock.max(timestamp.counter);
         if std::mem::take(&mut open.withholds_summary) {
             let needed = QuorumAck { ballot: self.ballot, index: open.index, clock: open.reserved };
             env.release_summary(needed, &env.audience(id, &open.proposed.destinations));
         }
+        // Rule 1, for its successors. The clock that the followers saved with the proposal is usually high enough.
         if !is_final && timestamp.counter > open.reserved {
             let audience = env.audience(id, &open.proposed.destinations);
             open.reserved = env.reserve(timestamp, &audience);
         }
     }
 
-    /// Votes on a transaction, delivers it or drops it, if its turn has come.
+    /// Takes a transaction's next step, if it is ready for one: the vote, the delivery, or logging its refusal.
     pub(super) fn step(&mut self, id: TxnId, store: &impl View, env: &mut Env) {
         let open = &self.open[&id];
         if open.is_ending {
@@ -91,12 +85,13 @@ impl Scheduler {
             return;
         }
         let Some(timestamp) = open.timestamp else { return };
+        // Voting later is always safe. It shortens the wait of reads at the same keys.
         if !open.is_final && self.conflicts.votes_late(open.lock, env.cx.now_us) {
             return;
         }
-        // Whoever has had its turn keeps it: nothing can come before it any more.
+        // Rule 2. After a vote for the same timestamp it holds already, and rule 1 keeps it true.
         let had_turn = open.vote.as_ref().is_some_and(|vote| vote.timestamp == timestamp);
-        if !had_turn && !self.conflicts.may_pass(open.lock, timestamp, &self.overlay, store, env.cx) {
+        if !had_turn && !self.conflicts.may_pass(open.lock, timestamp, &self.overlay.over(store), env.cx) {
             return;
         }
         match open.outcome.clone() {
@@ -107,150 +102,29 @@ impl Scheduler {
         }
     }
 
-    /// Runs an open transaction's part, for its vote or else for its decision, unless the throttle makes it wait.
-    fn run_or_defer(
-        &mut self,
-        id: TxnId,
-        timestamp: Timestamp,
-        decision: Option<&Decision>,
-        store: &impl View,
-        env: &mut Env,
-    ) -> Option<Applied> {
-        if self.throttle.holds(id) {
-            return None;
-        }
-        let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
-        let known_bytes =
-            part.handling_bytes().max(LOGGING_FACTOR * decision.map_or(0, Decision::size_bytes));
-        let (window, view) = (proposed.window, self.overlay.over(store));
-        let run = || match decision {
-            Some(decision) => {
-                replay(allowance, proposed.own_verdict(decision), part, window, timestamp, &view)
-            }
-            None => run_within(env.cx.settings.limits.budget(allowance), part, window, timestamp, &view),
-        };
-        let applied = (known_bytes <= allowance).then(run).flatten();
-        let applied = applied.filter(|run| part.logging_bytes(&run.verdict) <= allowance);
-        if applied.is_none() {
-            self.throttle.charge_attempt(env.cx);
-            self.throttle.defer(id, None, decision.is_some() || known_bytes > allowance, env.cx);
-        }
-        applied
-    }
-
+    /// Certifies the part at `timestamp`, and publishes the verdict. The transaction keeps its lock (rule 3).
     pub(super) fn vote(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
         let Some(run) = self.run_or_defer(id, timestamp, None, store, env) else { return };
         let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
-        self.throttle.charge(open.part.run_bytes(&run), env.cx);
+        assert!(!open.is_ending && open.outcome.is_none(), "{id:?} is voted on after its end");
+        assert!(timestamp.counter <= self.clock, "{id:?} is voted on above the clock");
+
+        let run_bytes = open.part.run_bytes(&run);
         let verdict;
         (verdict, open.withheld) = withhold(&open.part, run.verdict, env.cx);
         let audience = env.audience(id, &open.proposed.destinations);
-        self.throttle.charge((verdict.size_bytes() * audience.len()) as u64, env.cx);
+        self.throttle.charge_vote(run_bytes, &verdict, audience.len(), env.cx);
+
         let spans_origins = open.proposed.origin != env.cx.origin();
         let vote = Vote { id, ballot: self.ballot, timestamp, verdict, spans_origins };
-        if open.vote.replace(vote.clone()).is_some() {
+        if let Some(old) = open.vote.replace(vote.clone()) {
+            assert_ne!(old.timestamp, timestamp, "{id:?} is voted on twice for one timestamp");
             env.cx.mark(Mark::Revoted);
         }
         (open.progress_us, open.next_query) =
             (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
+        // From here on it can commit without another message from this leader, so reads of its keys must wait.
         self.conflicts.mark_voted(open.lock, timestamp.counter);
         env.publish_with_summary(&audience, Evidence::Vote(vote), open.index, |_| true);
-    }
-
-    /// Nobody waits for this entry: the proposals that a majority holds already determine the outcome.
-    fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, env: &mut Env) {
-        let Some(mut applied) = self.run_or_defer(id, decision.timestamp, Some(&decision), store, env) else {
-            return;
-        };
-        let Open { ref proposed, ref part, lock, .. } = self.open[&id];
-        // Any other contradiction means that data is wrong, and stops each replica that finds it as it applies the entry.
-        let spans_origins = decision.spans_origins || proposed.origin != env.cx.origin();
-        if spans_origins && applied.verdict != *proposed.own_verdict(&decision) {
-            self.close(id);
-            self.log_end(
-                id,
-                Entry::Skip(id, decision.clone()),
-                Ending::Proven(Outcome::Decided(decision)),
-                env,
-            );
-            return;
-        }
-        let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
-        let token_delay_ms =
-            part.token.as_ref().map(|_| window.token_clock_ms - proposed.window.token_clock_ms);
-        applied.settle(part, window, &decision.verdicts);
-        self.throttle.charge(part.run_bytes(&applied) + LOGGING_FACTOR * decision.size_bytes(), env.cx);
-        env.cx.trace(|| Event::Delivered(id, decision.timestamp));
-        self.log_delivery(id, decision, Ending::Proven, (applied.writes, applied.cost), token_delay_ms, env);
-        self.conflicts.note_delivered(lock, env.cx);
-        self.close(id);
-    }
-
-    /// Certifies a part that is a whole transaction, and works out its writes, unless that would cost more than `allowance`.
-    pub(super) fn run_alone(
-        &mut self,
-        part: &PreparedPart,
-        window: TokenWindow,
-        timestamp: Timestamp,
-        allowance: u64,
-        store: &impl View,
-        env: &Env,
-    ) -> Option<Applied> {
-        let store = self.overlay.shortcut(part, store);
-        let budget = env.cx.settings.limits.budget(allowance);
-        let mut applied = run_within(budget, part, window, timestamp, &self.overlay.over(&store))?;
-        if part.logging_bytes(&applied.verdict) > allowance {
-            return None;
-        }
-        applied.settle_alone(part, window);
-        Some(applied)
-    }
-
-    /// Delivers a transaction without a vote, mostly in the same breath as it is proposed, while all that it touches is
-    /// still in the processor's cache. No other shard can move its timestamp, and it waits for nobody, so nothing can come
-    /// before it unless this leader is deposed. Whatever is proposed after it lies behind it in the log, and falls with it.
-    pub(super) fn deliver_alone(
-        &mut self,
-        id: TxnId,
-        part: &PreparedPart,
-        timestamp: Timestamp,
-        applied: Applied,
-        token_delay_ms: u64,
-        env: &mut Env,
-    ) {
-        self.throttle.charge(part.run_bytes(&applied) + part.logging_bytes(&applied.verdict), env.cx);
-        let Applied { verdict, writes, cost, .. } = applied;
-        let decision = Arc::new(Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false });
-        env.cx.trace(|| Event::RanAhead(id, timestamp));
-        let token_delay_ms = part.token.as_ref().map(|_| token_delay_ms);
-        self.log_delivery(id, decision, Ending::OnCommit, (writes, cost), token_delay_ms, env);
-        env.reserve(timestamp, &[]);
-    }
-
-    /// `token_delay_ms` is `None` for a part without a token.
-    fn log_delivery(
-        &mut self,
-        id: TxnId,
-        decision: Arc<Decision>,
-        ending: fn(Outcome) -> Ending,
-        (writes, cost): (Vec<Write>, Cost),
-        token_delay_ms: Option<u64>,
-        env: &mut Env,
-    ) {
-        let ending = ending(Outcome::Decided(decision.clone()));
-        let is_tentative = matches!(ending, Ending::OnCommit(_));
-        self.forgetting.ends += decision.weight() - 1;
-        let entry = Entry::Deliver {
-            id,
-            decision,
-            cost_bytes: cost.bytes,
-            token_delay_ms: token_delay_ms.unwrap_or(0),
-        };
-        let index = self.log_end(id, entry, ending, env);
-        if token_delay_ms.is_some() {
-            self.timekeeper.on_token_logged(index);
-        }
-        self.throttle.on_delivered(index, cost);
-        self.overlay.write(index, writes, is_tentative);
     }
 }

@@ -1,7 +1,7 @@
-//! Legs of walks over all keys, which the host reads from the store on a thread of its own.
+//! Chunks of walks over all keys, which the host reads from the store on a thread of its own.
 //!
-//! A leg is no snapshot, but it is fresh: it shows every commit that was acknowledged before it came. Such a
-//! transaction has been delivered by this leader, or else voted on or inherited. So a leg waits until those are
+//! A chunk is no snapshot, but it is fresh: it shows every commit that was acknowledged before it came. Such a
+//! transaction has been delivered by this leader, or else voted on or inherited. So a chunk waits until those are
 //! delivered, until the store has applied them, and until a majority has confirmed that no other leader knows more.
 //! It holds up nobody.
 
@@ -10,11 +10,11 @@ use skein_data::{Walk, cursor_at};
 use super::{Env, Scheduler};
 use crate::{Effect, Index, ScanChunk, TxnId};
 
-/// Beyond this many waiting legs, the delegate asks again or refuses.
-const MAX_LEGS: usize = 64;
+/// Beyond this many waiting chunks, the delegate asks again or refuses.
+const MAX_CHUNKS: usize = 64;
 
 #[derive(Clone, Debug)]
-pub(super) struct WaitingLeg {
+pub(super) struct WaitingChunk {
     id: TxnId,
     walk: Walk,
     arrived_us: u64,
@@ -25,35 +25,35 @@ pub(super) struct WaitingLeg {
 }
 
 impl Scheduler {
-    pub fn has_waiting_legs(&self) -> bool {
-        !self.legs.is_empty()
+    pub fn has_waiting_chunks(&self) -> bool {
+        !self.chunks.is_empty()
     }
 
     pub(super) fn on_walk(&mut self, id: TxnId, walk: Walk, env: &mut Env) {
-        if self.legs.len() < MAX_LEGS && self.legs.iter().all(|leg| leg.id != id) {
+        if self.chunks.len() < MAX_CHUNKS && self.chunks.iter().all(|chunk| chunk.id != id) {
             let voted = self.open.iter().filter(|(_, open)| self.conflicts.has_voted(open.lock));
             let undelivered = voted.map(|(id, _)| *id).collect();
             let (arrived_us, read_round) = (env.cx.now_us, env.group.request_read_round());
-            self.legs.push(WaitingLeg { id, walk, arrived_us, read_round, undelivered, index: None });
+            self.chunks.push(WaitingChunk { id, walk, arrived_us, read_round, undelivered, index: None });
         }
     }
 
-    pub(super) fn start_legs(&mut self, applied: Index, env: &mut Env) {
-        if self.legs.is_empty() {
+    pub(super) fn start_chunks(&mut self, applied: Index, env: &mut Env) {
+        if self.chunks.is_empty() {
             return;
         }
         let (confirmed, cx) = (env.group.confirmed_read_round(), &mut *env.cx);
         let end = cursor_at(cx.settings.slots.slots(cx.me.shard).end() + 1);
-        self.legs.retain_mut(|leg| {
-            leg.undelivered.retain(|id| self.open.contains_key(id));
-            let is_applied = leg.undelivered.is_empty()
-                && *leg.index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
-            let is_ready = is_applied && leg.read_round <= confirmed;
+        self.chunks.retain_mut(|chunk| {
+            chunk.undelivered.retain(|id| self.open.contains_key(id));
+            let is_applied = chunk.undelivered.is_empty()
+                && *chunk.index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
+            let is_ready = is_applied && chunk.read_round <= confirmed;
             if is_ready {
                 let now_ms = self.timekeeper.window(cx).now_ms;
-                cx.emit(Effect::Walk(ScanChunk { id: leg.id, walk: leg.walk.clone(), end, now_ms }));
+                cx.emit(Effect::Walk(ScanChunk { id: chunk.id, walk: chunk.walk.clone(), end, now_ms }));
             }
-            !is_ready && cx.now_us - leg.arrived_us < cx.timing.refuse_us
+            !is_ready && cx.now_us - chunk.arrived_us < cx.timing.refuse_us
         });
     }
 }

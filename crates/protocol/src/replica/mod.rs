@@ -267,7 +267,7 @@ impl Replica {
         let taking_over =
             self.scheduler.is_none() && self.group.start().is_some_and(|start| start <= self.group.commit());
         taking_over
-            || self.scheduler.as_ref().is_some_and(Scheduler::has_waiting_legs)
+            || self.scheduler.as_ref().is_some_and(Scheduler::has_waiting_chunks)
             || (self.apply_queue.txn_table().position.index < self.group.commit()
                 && !self.group.awaits_snapshot())
     }

@@ -198,7 +198,7 @@ fn a_deposed_leader_does_not_answer_a_read_with_the_values_that_it_withheld() ->
     cluster.committed_after_us(read)?;
     let said: Vec<_> =
         cluster.lines.iter().map(|line| &line.text).filter(|text| text.contains("from s0a: read ")).collect();
-    ensure(!said.is_empty() && said.iter().all(|text| text.contains("Bulky")), said)
+    ensure(!said.is_empty() && said.iter().all(|text| text.contains("SizesOnly")), said)
 }
 
 /// The transaction table takes in the log only as fast as the store applies it.

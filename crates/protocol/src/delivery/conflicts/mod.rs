@@ -20,7 +20,7 @@ use slab::Slab;
 use self::escrow::Escrow;
 use self::key_locks::KeyLocks;
 use self::lock_list::LockList;
-use super::overlay::{Overlay, RowId};
+use super::overlay::{Layered, Overlay, RowId};
 use crate::context::Context;
 use crate::lanes::Lanes;
 use crate::{Mark, Order, TxnId};
@@ -108,6 +108,7 @@ impl Conflicts {
         is_sparse: bool,
         overlay: &mut Overlay,
     ) -> LockId {
+        assert!(claims.is_sorted_by(|(a, _), (b, _)| a < b), "a lock has one claim for each row, in order");
         let id = self.locks.vacant_key();
         for &(row, ref claim) in &claims {
             overlay.pin(row);
@@ -155,16 +156,9 @@ impl Conflicts {
     }
 
     /// Makes a script's place one like any other, if that could go ahead too.
-    pub fn may_pass_as_plain(
-        &mut self,
-        id: LockId,
-        timestamp: Timestamp,
-        overlay: &Overlay,
-        store: &impl View,
-        cx: &mut Context,
-    ) -> bool {
+    pub fn may_pass_as_plain(&mut self, id: LockId, data: &Layered<impl View>, cx: &mut Context) -> bool {
         self.locks[id].is_script = false;
-        self.locks[id].is_script = self.find_blocker(id, timestamp, overlay, store, cx).is_some();
+        self.locks[id].is_script = self.find_blocker(id, self.locks[id].floor, data, cx).is_some();
         !self.locks[id].is_script
     }
 
@@ -254,11 +248,10 @@ impl Conflicts {
         &mut self,
         id: LockId,
         timestamp: Timestamp,
-        overlay: &Overlay,
-        store: &impl View,
+        data: &Layered<impl View>,
         cx: &mut Context,
     ) -> bool {
-        let blocker = self.find_blocker(id, timestamp, overlay, store, cx);
+        let blocker = self.find_blocker(id, timestamp, data, cx);
         if self.set_blocker(id, blocker) != blocker
             && let Some(blocker) = blocker
         {
@@ -282,8 +275,7 @@ impl Conflicts {
         &self,
         id: LockId,
         timestamp: Timestamp,
-        overlay: &Overlay,
-        store: &impl View,
+        data: &Layered<impl View>,
         cx: &mut Context,
     ) -> Option<Blocker> {
         let lock = &self.locks[id];
@@ -311,7 +303,7 @@ impl Conflicts {
                 Claim::Count(_) => ahead(&queue.readers).or_else(|| {
                     let blocker = ahead(&queue.counters)?;
                     let earlier = || queue.counters.up_to(timestamp);
-                    let passes = overlay.record(row, store).is_some_and(|record| {
+                    let passes = data.record(row).is_some_and(|record| {
                         let mut escrow = Escrow::new(record);
                         queue.is_clear(record)
                             || (earlier().nth(MAX_SUMMED_COUNTERS).is_none()

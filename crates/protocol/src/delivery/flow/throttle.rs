@@ -14,20 +14,20 @@
 use std::collections::VecDeque;
 
 use skein_data::limits::RECORD_COST_BYTES;
-use skein_data::{Applied, Cost, Map, Verdict, View};
+use skein_data::{Applied, Cost, Map, Timestamp, Verdict, View, replay, run_within};
 
-use super::{Env, Scheduler};
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
-use crate::{Index, Mark, PreparedPart, Request, TxnId};
+use crate::delivery::{Env, Open, Scheduler};
+use crate::{Decision, Index, Mark, PreparedPart, Request, TxnId};
 
 /// What a flush is taken to cost. It goes through all rows in memory, and sets off a checkpoint.
 const FLUSH_BYTES: u64 = 256 << 10;
 
 /// What goes into the log is sent and synced by every replica, which costs far more than reading as many bytes.
-pub(super) const LOGGING_FACTOR: u64 = 3;
+pub(in crate::delivery) const LOGGING_FACTOR: u64 = 3;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Throttle {
+pub(in crate::delivery) struct Throttle {
     queue: VecDeque<Queued>,
     /// What each of those takes of memory, if it is a request. A delegate's resend is not queued again.
     queued: Map<TxnId, u64>,
@@ -63,13 +63,13 @@ impl PreparedPart {
 
     /// What a run of the part has taken. Its [`Cost`] counts a record once, however many steps use it or output it.
     #[inline]
-    pub(super) fn run_bytes(&self, run: &Applied) -> u64 {
+    pub(in crate::delivery) fn run_bytes(&self, run: &Applied) -> u64 {
         run.cost.total_bytes().max(run.output_bytes).max(self.steps.len() as u64 * RECORD_COST_BYTES)
     }
 
     /// What it will take to log the part's verdict. A read of several shards logs none of its values.
     #[inline]
-    pub(super) fn logging_bytes(&self, verdict: &Verdict) -> u64 {
+    pub(in crate::delivery) fn logging_bytes(&self, verdict: &Verdict) -> u64 {
         let is_withheld = self.is_cross_shard_read && matches!(verdict, Verdict::Yes(_));
         if is_withheld { 0 } else { LOGGING_FACTOR * verdict.size_bytes() as u64 }
     }
@@ -93,6 +93,12 @@ impl Throttle {
     pub fn charge(&mut self, bytes: u64, cx: &Context) {
         let is_cheap = bytes <= cx.settings.limits.cheap_bytes;
         *if is_cheap { &mut self.cheap_bytes } else { &mut self.expensive_bytes } += bytes;
+    }
+
+    /// Charges for certifying a part, and for sending the verdict to `recipients` nodes.
+    pub fn charge_vote(&mut self, run_bytes: u64, verdict: &Verdict, recipients: usize, cx: &Context) {
+        self.charge(run_bytes, cx);
+        self.charge((verdict.size_bytes() * recipients) as u64, cx);
     }
 
     /// Notes a run that gave up. Most do so early, at their first large record.
@@ -160,6 +166,37 @@ impl Throttle {
 }
 
 impl Scheduler {
+    /// Runs an open transaction's part, for its vote or else for its decision, unless the throttle makes it wait.
+    pub(in crate::delivery) fn run_or_defer(
+        &mut self,
+        id: TxnId,
+        timestamp: Timestamp,
+        decision: Option<&Decision>,
+        store: &impl View,
+        env: &mut Env,
+    ) -> Option<Applied> {
+        if self.throttle.holds(id) {
+            return None;
+        }
+        let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
+        let known_bytes =
+            part.handling_bytes().max(LOGGING_FACTOR * decision.map_or(0, Decision::size_bytes));
+        let (window, view) = (proposed.window, self.overlay.over(store));
+        let run = || match decision {
+            Some(decision) => {
+                replay(allowance, proposed.own_verdict(decision), part, window, timestamp, &view)
+            }
+            None => run_within(env.cx.settings.limits.budget(allowance), part, window, timestamp, &view),
+        };
+        let applied = (known_bytes <= allowance).then(run).flatten();
+        let applied = applied.filter(|run| part.logging_bytes(&run.verdict) <= allowance);
+        if applied.is_none() {
+            self.throttle.charge_attempt(env.cx);
+            self.throttle.defer(id, None, decision.is_some() || known_bytes > allowance, env.cx);
+        }
+        applied
+    }
+
     /// The rest after expensive work counts from here, so that it is a rest however long the work took.
     pub fn begin_turn(&mut self, cx: &Context) {
         let throttle = &mut self.throttle;
@@ -204,14 +241,14 @@ impl Scheduler {
     }
 
     /// What the next piece of work may cost.
-    pub(super) fn allowance(&self, env: &Env) -> u64 {
+    pub(in crate::delivery) fn allowance(&self, env: &Env) -> u64 {
         let throttle = &self.throttle;
         let is_free = throttle.is_serving || (throttle.is_idle() && self.may_do_expensive_work(env));
         if is_free { u64::MAX } else { env.cx.settings.limits.cheap_bytes }
     }
 
     /// Serves the head of the queue, if it may. Returns whether it did.
-    pub(super) fn serve_throttled(&mut self, store: &impl View, env: &mut Env) -> bool {
+    pub(in crate::delivery) fn serve_throttled(&mut self, store: &impl View, env: &mut Env) -> bool {
         if self.throttle.is_idle() || !self.has_time(env.cx) || !self.may_do_expensive_work(env) {
             return false;
         }
@@ -228,7 +265,7 @@ impl Scheduler {
     }
 
     /// Everybody waits for a flush, and it for all before it. So those of them that wait here let go.
-    pub(super) fn clear_way_for_flush(&mut self, env: &mut Env) {
+    pub(in crate::delivery) fn clear_way_for_flush(&mut self, env: &mut Env) {
         let queued =
             self.throttle.queue.iter().take_while(|_| self.conflicts.has_flush()).map(|queued| queued.id);
         let in_the_way = queued.filter(|id| {
@@ -241,7 +278,7 @@ impl Scheduler {
 
     /// Sheds requests soon enough for those that are served to be answered before their delegates give up. A read is
     /// dropped, and its delegate asks again or refuses. Open transactions stay until they are abandoned as overdue.
-    pub(super) fn shed_throttled(&mut self, env: &mut Env) {
+    pub(in crate::delivery) fn shed_throttled(&mut self, env: &mut Env) {
         let before_us = env.cx.now_us.saturating_sub(env.cx.timing.refuse_us / 2);
         let mut shed = Vec::new();
         self.throttle.queue.retain_mut(|Queued { id, request, arrived_us }| {

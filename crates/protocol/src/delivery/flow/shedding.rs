@@ -4,7 +4,7 @@
 //! nothing may wait here for long. It waits at its delegate instead, where it holds nothing. Each sweep applies three rules:
 //!
 //! 1. A transaction is **stalled** if another of its shards has stopped answering. If it is in anybody's way and may be
-//!    [abandoned](super::abandoning), it is. If it may not be, it is **in doubt**.
+//!    [abandoned](crate::delivery::abandoning), it is. If it may not be, it is **in doubt**.
 //! 2. Whatever cannot pass a transaction in doubt is refused, as it arrives or wherever it stands in the queue.
 //! 3. A key is **congested** while some transaction has waited there too long. New ones are then let in with a warning, as
 //!    by TCP's explicit congestion notification, and refused only if the queue is far too old or too long. Those in the
@@ -16,9 +16,9 @@
 
 use skein_data::{Claim, Part, View};
 
-use super::overlay::RowId;
-use super::{Env, Open, Owner, Scheduler};
 use crate::context::Context;
+use crate::delivery::overlay::RowId;
+use crate::delivery::{Env, Open, Owner, Scheduler};
 use crate::{Contention, Mark, Message, PreparedPart, TxnId};
 
 /// How long a key's queue may be before it is congested, in [`StallTimeout`]s.
@@ -30,7 +30,7 @@ const CLOSING_WAIT: u64 = 9;
 /// How long another shard may take before it counts as not answering. It follows the time that timestamps have lately taken to
 /// become final, as TCP's timeout follows round trips, so that a cluster which is slow throughout blames nobody.
 #[derive(Clone, Debug, Default)]
-pub(super) struct StallTimeout {
+pub(in crate::delivery) struct StallTimeout {
     mean_us: f64,
     deviation_us: f64,
 }
@@ -49,7 +49,14 @@ impl StallTimeout {
         (factor * usual_us.min(timing.refuse_us / 8)).max(timing.patience_us)
     }
 
-    pub fn on_final(&mut self, took_us: u64, cx: &Context) {
+    /// Samples the time that `open` has taken to get its final timestamp. Call it before that is recorded.
+    pub fn on_final(&mut self, open: &Open, cx: &Context) {
+        if !open.is_final && !open.inherited && open.proposed.destinations.len() > 1 {
+            self.add_sample(cx.now_us - open.opened_us, cx);
+        }
+    }
+
+    fn add_sample(&mut self, took_us: u64, cx: &Context) {
         // What has waited out a failure says nothing of the usual time.
         let error_us = took_us.min(2 * self.us(cx)) as f64 - self.mean_us;
         self.mean_us += Self::GAIN * error_us;
@@ -59,7 +66,7 @@ impl StallTimeout {
 
 /// Why a request should not wait at a key.
 #[derive(Clone, Copy)]
-pub(super) struct Backpressure {
+pub(in crate::delivery) struct Backpressure {
     row: RowId,
     /// Since when a transaction in doubt has stood still there. `None` if the key is only congested.
     stalled_since_us: Option<u64>,
@@ -85,7 +92,7 @@ impl Open {
 
 impl Scheduler {
     /// What a part that has just come would have to wait for too long, if anything.
-    pub(super) fn backpressure(
+    pub(in crate::delivery) fn backpressure(
         &self,
         part: &PreparedPart,
         store: &impl View,
@@ -108,7 +115,7 @@ impl Scheduler {
         self.doubt_in_the_way(&claims, store).or_else(worst)
     }
 
-    pub(super) fn doubt_in_the_way(
+    pub(in crate::delivery) fn doubt_in_the_way(
         &self,
         claims: &[(RowId, Claim)],
         store: &impl View,
@@ -121,7 +128,7 @@ impl Scheduler {
 
     /// The same for reads of this shard alone, which are more patient. They hold nothing elsewhere, and those of a hot
     /// counter wait for hundreds of adds, of which one is nearly always late.
-    pub(super) fn doubt_before_reads(
+    pub(in crate::delivery) fn doubt_before_reads(
         &self,
         claims: &[(RowId, Claim)],
         store: &impl View,
@@ -132,14 +139,20 @@ impl Scheduler {
     }
 
     /// Tells a request's delegate which of its keys is the trouble.
-    pub(super) fn report(&self, id: TxnId, part: &Part, backpressure: Backpressure, cx: &mut Context) {
+    pub(in crate::delivery) fn report(
+        &self,
+        id: TxnId,
+        part: &Part,
+        backpressure: Backpressure,
+        cx: &mut Context,
+    ) {
         let key = self.overlay.key(backpressure.row);
         let at = part.steps.iter().position(|step| step.key == *key).unwrap_or(part.steps.len()) as u32;
         let stalled_us = backpressure.stalled_since_us.map(|since_us| cx.now_us - since_us);
         cx.send(id.delegate, Message::Contended(id, Contention { at, stalled_us }));
     }
 
-    pub(super) fn shed(&mut self, store: &impl View, env: &mut Env) {
+    pub(in crate::delivery) fn shed(&mut self, store: &impl View, env: &mut Env) {
         let patience_us = self.stall_timeout.us(env.cx);
         self.let_go_of_stalled(patience_us, env);
         self.refuse_waiters(LONGEST_WAIT * patience_us, store, env);
@@ -155,7 +168,7 @@ impl Scheduler {
                 in_the_way.push(id);
                 // If the other shards answer it is only slow, and leaving it out would make them all seem quicker.
                 if !open.misses_a_shard(patience_us, env) {
-                    self.stall_timeout.on_final(2 * patience_us, env.cx);
+                    self.stall_timeout.add_sample(2 * patience_us, env.cx);
                 }
             }
         }

@@ -1,0 +1,75 @@
+//! Flow control at a leader. It delays or refuses work, and never changes a verdict or the order of transactions.
+//!
+//! This file decides whether an arriving part is proposed at all. [`throttle`] keeps expensive requests from delaying
+//! cheap ones, and [`shedding`] keeps the wait at each key short.
+
+mod shedding;
+mod throttle;
+
+use std::sync::Arc;
+
+use skein_data::View;
+
+pub(super) use self::shedding::{Backpressure, StallTimeout};
+pub(super) use self::throttle::{LOGGING_FACTOR, Throttle};
+use super::{Env, Scheduler};
+use crate::{Destinations, Mark, Message, PreparedPart, Request, TxnId};
+
+impl Scheduler {
+    /// Proposes a new part, unless a full disk, overload or a congested key makes the leader defer or reject it.
+    pub(super) fn admit(
+        &mut self,
+        id: TxnId,
+        destinations: Destinations,
+        part: Arc<PreparedPart>,
+        store: &impl View,
+        env: &mut Env,
+    ) {
+        if env.cx.full_disks.stop_growth(env.group, env.cx) && !part.is_allowed_when_full() {
+            env.cx.send(id.delegate, Message::ShardFull);
+            return self.reject(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
+        }
+        let (allowance, handling_bytes) = (self.allowance(env), part.handling_bytes());
+        if self.is_overloaded(env) {
+            return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
+        }
+        if handling_bytes > allowance || env.cx.full_disks.pause_log(env.group, env.cx) {
+            return self.defer_part(id, destinations, part, env);
+        }
+        self.throttle.charge(handling_bytes, env.cx);
+        if let Some(backpressure) = self.backpressure(&part, store, env.cx) {
+            self.report(id, &part, backpressure, env.cx);
+            if backpressure.refuses {
+                return self.reject(id, id.delegate, &destinations, backpressure.mark(), env);
+            }
+        }
+        self.on_admitted(id, destinations, part, allowance, store, env);
+    }
+
+    /// Has a part wait for the throttle, if there is room.
+    pub(super) fn defer_part(
+        &mut self,
+        id: TxnId,
+        destinations: Destinations,
+        part: Arc<PreparedPart>,
+        env: &mut Env,
+    ) {
+        if !self.throttle.has_room(env.cx) {
+            return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
+        }
+        // A flush holds up all the other shards meanwhile.
+        let goes_first = part.flushes();
+        self.throttle.defer(
+            id,
+            Some(Request::Part { id, destinations, part, origin: Some(env.cx.origin()) }),
+            goes_first,
+            env.cx,
+        );
+    }
+
+    pub fn is_overloaded(&self, env: &Env) -> bool {
+        self.open.len() >= env.cx.settings.limits.open
+            || env.group.is_backlogged(env.cx)
+            || self.throttle.is_overloaded(env.cx)
+    }
+}

@@ -1,0 +1,60 @@
+//! Sending proposals, votes and outcomes to the nodes that learn a transaction's outcome.
+//!
+//! A busy leader has three things to tell each of them: its proposal, its vote, and a summary of its replicas' acks.
+//! A learner needs all three, so they share packets wherever that does not delay the client. Only the proposals for
+//! leaders other than the delegate are sent alone, because the votes that the delegate needs depend on them.
+
+use skein_data::{ShardId, Timestamp};
+use smallvec::SmallVec;
+
+use super::Env;
+use crate::{Evidence, Index, NodeId, QuorumAck, TxnId};
+
+impl Env<'_> {
+    /// The other nodes that draw conclusions about a transaction: its delegate, and its other leaders.
+    pub(super) fn audience(&self, id: TxnId, destinations: &[ShardId]) -> SmallVec<[NodeId; 4]> {
+        let others = destinations.iter().filter(|&&shard| shard != self.cx.me.shard);
+        let mut audience: SmallVec<_> = others.map(|&shard| self.directory.leader(shard)).collect();
+        if id.delegate != self.cx.me && !audience.contains(&id.delegate) {
+            audience.push(id.delegate);
+        }
+        audience
+    }
+
+    /// Has the replicas save a clock of at least `timestamp` and ack it to the audience. Returns that clock.
+    pub(super) fn reserve(&mut self, timestamp: Timestamp, audience: &[NodeId]) -> u64 {
+        let clock = timestamp.counter + self.cx.settings.reservation_us;
+        self.group.reserve(clock, audience);
+        clock
+    }
+
+    /// Gives evidence to the audience, and to this node's own learner.
+    pub(super) fn publish(&mut self, audience: &[NodeId], evidence: Evidence) {
+        audience.iter().for_each(|&to| self.cx.send(to, evidence.clone()));
+        self.learner.hear(self.cx.me.shard, evidence, self.cx);
+    }
+
+    /// The same for evidence about the block at `index`. Those who `can_wait` get it with the summary of that.
+    pub(super) fn publish_with_summary(
+        &mut self,
+        audience: &[NodeId],
+        evidence: Evidence,
+        index: Index,
+        can_wait: impl Fn(NodeId) -> bool,
+    ) {
+        for &to in audience {
+            if self.group.is_busy() && can_wait(to) && self.group.owes(to, index) {
+                self.cx.send_with_next(to, evidence.clone());
+            } else {
+                self.cx.send(to, evidence.clone());
+            }
+        }
+        self.publish(&[], evidence);
+    }
+
+    /// Sends the summary that was withheld from `audience`, or has it sent when there is one.
+    pub(super) fn release_summary(&mut self, needed: QuorumAck, audience: &[NodeId]) {
+        self.group.promise_summary(needed, audience);
+        self.group.relay(self.learner.held(self.cx.me.shard), self.cx);
+    }
+}

@@ -1,0 +1,119 @@
+//! Status queries, which finish a transaction whose messages were lost or whose delegate has died.
+//!
+//! A leader that has waited too long for a transaction sends the other destinations all that it knows of it, and asks
+//! for the same. A leader that is asked about a part that it never received [abandons](super::abandoning) it.
+
+use super::{Ending, Env, Open, Scheduler};
+use crate::context::Context;
+use crate::time::most_urgent;
+use crate::{Destinations, Evidence, Mark, NodeId, QuorumAck, Request, TxnId};
+use skein_data::ShardId;
+
+/// The most transactions that one sweep abandons as overdue. Those behind a hot key all fall overdue together.
+const OVERDUE_PER_SWEEP: usize = 512;
+
+/// Messages are seldom lost. When many transactions are late a leader is slow, and chasing would only add to its work.
+const QUERIES_PER_SWEEP: usize = 8;
+
+impl Scheduler {
+    /// Tells the other destinations how a transaction stands here, and asks how it stands there.
+    pub(super) fn query_status(&mut self, id: TxnId, env: &mut Env) {
+        // The learner drops evidence that has lain idle, this node's own included.
+        self.send_status(id, env.cx.me, env);
+        for shard in self.open[&id].others().collect::<Destinations>() {
+            if env.directory.suspected_us(shard, env.cx).is_none() {
+                self.send_status(id, env.directory.leader(shard), env);
+                env.directory.ask(shard, Request::QueryStatus(id), env.cx);
+                env.cx.mark(Mark::StatusQueried);
+            }
+        }
+    }
+
+    /// Chases at once whatever involves a shard whose leader has just been found.
+    pub fn on_leader_found(&mut self, shard: ShardId, env: &mut Env) {
+        env.cx.count_steps(self.open.len());
+        let waits = |open: &Open| open.outcome.is_none() && open.others().any(|other| other == shard);
+        let ids: Vec<_> = self.open.iter().filter(|(_, open)| waits(open)).map(|(&id, _)| id).collect();
+        ids.into_iter().for_each(|id| self.query_status(id, env));
+    }
+
+    pub(super) fn on_status_query(&mut self, from: NodeId, id: TxnId, env: &mut Env) {
+        if self.has_record(id, env) {
+            self.send_status(id, from, env);
+        } else if env.txn_table.is_released(id) {
+            env.cx.send(from, Request::TooOld(id));
+        } else if !self.throttle.holds(id) {
+            // The delegate may have died before it sent this shard's part, and nothing must depend on it.
+            self.reject(id, from, &[], Mark::AbandonedUnknown, env);
+        }
+        if matches!(self.ending.get(&id), Some(Ending::OnCommit(_))) && !self.open.contains_key(&id) {
+            self.queriers.entry(id).or_default().insert(from);
+        }
+    }
+
+    pub(super) fn query_overdue(&mut self, env: &mut Env) {
+        let (now_us, refuse_us) = (env.cx.now_us, env.cx.timing.refuse_us);
+        let (mut due, mut to_abandon) = (Vec::new(), Vec::new());
+        env.cx.count_steps(self.open.len());
+        for (&id, open) in &self.open {
+            if to_abandon.len() == OVERDUE_PER_SWEEP {
+                break;
+            } else if open.may_be_abandoned() && now_us - open.opened_us > refuse_us {
+                to_abandon.push(id);
+            } else if open.is_final && self.conflicts.waits_for(open.lock).is_some() {
+                // It needs nothing from the others until its turn comes.
+            } else if open.outcome.is_none() && !open.is_ending {
+                // A shard in doubt is chased when its leader is found, or answers again.
+                let is_doubted = |shard| env.directory.suspected_us(shard, env.cx).is_some();
+                let can_ask = |_: &_| open.others().next().is_none() || !open.others().all(is_doubted);
+                due.extend(open.next_query.urgency(now_us).filter(can_ask).map(|urgency| (urgency, id)));
+            }
+        }
+        for id in most_urgent(due, QUERIES_PER_SWEEP) {
+            self.open.get_mut(&id).expect("it was just seen").next_query.fire(now_us);
+            self.query_status(id, env);
+        }
+        to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, env));
+    }
+
+    pub(super) fn has_record(&self, id: TxnId, env: &Env) -> bool {
+        self.open.contains_key(&id) || self.ending.contains_key(&id) || env.txn_table.ended.get(id).is_some()
+    }
+
+    /// Tells `to` all that this shard can say about a transaction.
+    pub(super) fn send_status(&mut self, id: TxnId, to: NodeId, env: &mut Env) {
+        let open = self.open.get(&id);
+        let mut may_send = |bytes, cx: &Context| to == cx.me || self.throttle.may_resend(bytes, cx);
+        let (outcome, ended) = match self.ending.get(&id) {
+            Some(Ending::Proven(outcome)) => (Some(outcome), None),
+            Some(Ending::OnCommit(_)) => (None, None),
+            None => (open.and_then(|open| open.outcome.as_ref()), env.txn_table.ended.get(id)),
+        };
+        if let Some(outcome) = outcome {
+            if may_send(outcome.size_bytes(), env.cx) {
+                env.cx.send(to, Evidence::Outcome(id, outcome.clone()));
+            }
+        } else if let Some(ended) = ended {
+            if may_send(ended.size_bytes(), env.cx) {
+                env.cx.send(to, Evidence::Outcome(id, ended.outcome()));
+            }
+        } else if let Some(open) = open {
+            env.cx.send(to, open.proposal(id, self.ballot));
+            env.cx.send(to, Evidence::QuorumAck(env.learner.held(env.cx.me.shard)));
+            if let Some(vote) =
+                open.vote.as_ref().filter(|vote| may_send(vote.verdict.size_bytes() as u64, env.cx))
+            {
+                env.cx.send(to, Evidence::Vote(vote.clone()));
+            }
+            if to != env.cx.me {
+                // The acks that are still to come may be addressed to somebody else.
+                env.group.reserve(open.reserved, &[to]);
+                // Nor need a majority's acks get through to it, if some of the replicas are out of its reach.
+                let needed = QuorumAck { ballot: self.ballot, index: open.index, clock: open.reserved };
+                if !env.learner.held(env.cx.me.shard).covers(needed) {
+                    env.group.owe_summary(needed, &[to]);
+                }
+            }
+        }
+    }
+}
