@@ -1,14 +1,14 @@
-//! Where clients' requests wait for the event loop, or are refused.
+//! Admission control: the queues in which clients' requests wait for the event loop, or are refused.
 //!
-//! The event loop serves other nodes first, and takes only so many new requests in a turn. So when it has too much
-//! to do, the excess gathers here, where it has cost almost nothing yet, and what was admitted finishes at full speed.
+//! The event loop serves other nodes first, and takes a limited number of new requests in each turn. Under overload the
+//! excess therefore waits here, where it has cost almost nothing, and admitted work finishes at full speed.
 //!
-//! Each shard has a [`queue`](mod@queue) of its own, and the queues take turns. So it is the work for a hot shard that waits and is
-//! refused, and not whatever else comes through the same node. A request that touches the node's own shard stands in that
-//! shard's queue, since it costs the most there; any other in that of its first shard.
+//! Each shard has its own [`queue`](mod@queue), and the queues are served round-robin, so an overloaded shard does not
+//! delay requests for others. A request that touches the node's own shard joins that shard's queue, since it costs the
+//! most there. Any other joins that of its first shard.
 //!
-//! [Sparse](Prepared::mark_sparse) requests have queues apart. The other queues also stand still while the replica has enough under way
-//! at a shard that they need. So a client that floods a node queues here, behind itself.
+//! [Sparse](Prepared::mark_sparse) requests have separate queues. The other queues pause while the replica has enough
+//! in flight at a shard that they need, so a client that floods a node delays only itself.
 
 mod queue;
 
@@ -27,7 +27,7 @@ const TURN_REFUSALS: usize = 16 * TURN_REQUESTS;
 /// The queues never hold more than this together, and none gets more while it has more than is free.
 const MAX_BYTES: usize = 128 << 20;
 
-/// Except that a queue for sparse requests may always have this much. A flood overshoots by what is still being fetched for.
+/// A queue of sparse requests may always hold this much, because a flood can overshoot the limit above.
 const SPARSE_BYTES: usize = 64 << 10;
 
 /// A shard, and whether the queue is for sparse requests.
@@ -75,7 +75,7 @@ impl Admission {
         }
     }
 
-    /// Gives up one turn's requests.
+    /// Passes one turn's requests to `take`.
     pub fn take(
         &mut self,
         now_us: u64,
@@ -98,7 +98,7 @@ impl Admission {
         }
     }
 
-    /// Takes out some of the requests that have waited for too long in their queuess that stand still.
+    /// Removes a bounded number of overdue requests from the queues that are paused.
     pub fn expire(&mut self, is_saturated: impl Fn(ShardId) -> bool, now_us: u64) -> Vec<Ticket> {
         let Self { by_shard, turns, bytes, .. } = self;
         let mut expired = Vec::new();
@@ -115,7 +115,7 @@ impl Admission {
         expired
     }
 
-    /// Whether [`take`](Self::take) would give up any.
+    /// Whether [`take`](Self::take) would return any request.
     pub fn has_more(&self, is_saturated: impl Fn(ShardId) -> bool) -> bool {
         self.turns.iter().any(|id| may_move(&self.by_shard[id], &is_saturated))
     }

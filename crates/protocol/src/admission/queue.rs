@@ -1,7 +1,7 @@
 //! One shard's queue of requests.
 //!
-//! A long queue is no reason to refuse: it may be a burst, such as all that gathered during a failover, and those
-//! clients would rather wait. It is full only when its first request has missed its deadline, or for want of memory.
+//! A long queue is no reason to refuse: it may be a burst after a failover, whose clients would rather wait. It is full
+//! only when its first request has missed its deadline, or when it uses too much memory.
 
 use std::collections::VecDeque;
 

@@ -1,7 +1,7 @@
 //! Requests that take more than one transaction or read.
 //!
-//! An attempt that is postponed has changed nothing, and is made again once its retry reason is removed. A walk goes on chunk
-//! after chunk, and reads the keys that a chunk has found due. The client hears only of the end.
+//! A postponed attempt has changed nothing, and is repeated once the reason for it is removed. A walk continues chunk
+//! by chunk, and reads the keys that a chunk found expired. The client gets one reply, at the end.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ pub(super) enum Requester {
     Walker(Box<Walker>),
     /// The job expires keys, so that this other one can run.
     Postponed(Box<Job>),
-    /// The job expires keys that nobody has touched.
+    /// The job deletes expired keys in the background.
     ActiveExpiry,
 }
 
@@ -43,14 +43,14 @@ impl Job {
         }
     }
 
-    /// Whether it does not matter what becomes of an attempt: nobody can tell when exactly a due key is deleted.
+    /// Whether an attempt may be given up without knowing its outcome: it only reads, or deletes expired keys.
     pub(super) fn is_harmless(&self) -> bool {
         !self.writes || matches!(self.requester, Requester::Postponed(_) | Requester::ActiveExpiry)
     }
 }
 
 impl Delegate {
-    /// Whether the last [`Delegate::reap`] is still under way.
+    /// Whether the last [`Delegate::reap`] is still in flight.
     pub fn is_reaping(&self) -> bool {
         self.reaping
     }
@@ -72,7 +72,7 @@ impl Delegate {
         self.resumed = true;
     }
 
-    /// Acts on what an attempt has come to.
+    /// Replies to a decided attempt's requester, or continues its request.
     #[inline]
     pub(super) fn conclude(&mut self, job: Job, answer: Answer, cx: &mut Context) {
         match (answer, &job.requester) {

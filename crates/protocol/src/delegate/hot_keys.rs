@@ -1,4 +1,4 @@
-//! How much a delegate may have under way for a key of which a leader has complained.
+//! How much a delegate may have in flight for a key of which a leader has complained.
 //!
 //! A leader [refuses](crate::delivery) what would wait too long at a key, but even a refused attempt costs log entries, and
 //! holds its other keys for a round trip. So the delegate gives such a key a **window**, for the [`Class`] of request that was

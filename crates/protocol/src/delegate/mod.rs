@@ -1,11 +1,11 @@
-//! The replica that a client is connected to: it sends each part of a transaction to its shard, and
-//! waits for the outcome.
+//! The delegate (coordinator): the replica that a client is connected to. It sends each part of a transaction to its
+//! shard's leader, and waits for the outcome.
 //!
-//! It never guesses. A transaction that has been sent is refused only when a shard has refused it, or when one
-//! of its parts provably never left this node. Until then the delegate asks again, for as long as it takes.
-//! What it can do for a client whose shard is down is not to send at all: it **holds** the request for as long
-//! as a failover takes, and then refuses it. Requests also wait here for the windows of their shards ([`shard_windows`]) and of
-//! their [`hot_keys`], because here they hold nothing. [`waiting`] has all the reasons to wait, and the deadline.
+//! It never guesses an outcome. A write that has been sent is refused only if a shard has refused it, or if one of its
+//! parts provably never left this node. Until then the delegate keeps asking. So it avoids sending what would get
+//! stuck: it **holds** a request for a failed shard for as long as a failover takes, and then refuses it. Requests also
+//! wait here for the windows of their shards ([`shard_windows`]) and of their [`hot_keys`], because here they hold no
+//! locks. [`waiting`] lists all the reasons to wait, and the deadline.
 
 mod continuations;
 mod hot_keys;
@@ -48,36 +48,36 @@ pub(crate) struct Delegate {
     /// `None` while the replica is recovering.
     incarnation: Option<u32>,
     next_sequence: u64,
-    /// The attempts under way, by sequence number.
+    /// The attempts in flight, by sequence number.
     sent: Map<u64, Attempt>,
     windows: ShardWindows,
     hot_keys: HotKeys,
     queues: Queues,
     /// Requests that wait for anything but a window. Each sweep looks at them again.
     held: Vec<Job>,
-    /// One of those can go at once.
+    /// Some held request may be ready, so they are looked at before the next sweep.
     resumed: bool,
     reaping: bool,
     quotas: Quotas,
     refusals: Refusals,
-    /// The shards that remember transactions which this delegate is done with.
+    /// The shards that should be sent a new horizon.
     to_release: BTreeSet<ShardId>,
     unreleased: u64,
     release_us: u64,
 }
 
-/// A request.
+/// A request, from its arrival until its reply. It may take several attempts.
 #[derive(Clone, Debug)]
 struct Job {
     requester: Requester,
     parts: SmallVec<[(ShardId, Arc<PreparedPart>); 2]>,
     writes: bool,
     footprint: Footprint,
-    /// Its client waits for nothing else.
+    /// No other command of its client waits behind it.
     is_last: bool,
     /// When it reached this node.
     arrived_us: u64,
-    /// After this it is not kept waiting or sent, but refused.
+    /// After this time it is refused, unless an attempt is in flight.
     deadline_us: u64,
     /// It is not sent before then.
     not_before_us: u64,
@@ -97,11 +97,11 @@ struct Attempt {
     stranded: bool,
     /// The hot keys in whose windows it counts.
     hot_keys: Vec<KeyClass>,
-    /// A leader has complained of one of its keys.
+    /// A leader has warned that one of its keys is congested.
     contended: bool,
     /// For a read of several shards, the verdict of each part whose shard has replied. Empty until any has.
     replies: Vec<Option<Verdict>>,
-    /// Such a read is known to have been decided, so a reply that is long missing was lost.
+    /// The read is known to be decided, so a reply that is long overdue was lost.
     is_decided: bool,
 }
 
@@ -144,7 +144,7 @@ impl Job {
         self.shards().map(Wait::Shard).chain(hot_keys.iter().cloned().map(Wait::Key))
     }
 
-    /// Whether it is harmless, or all its shards are known to have leaders. Those that are not are all asked at once.
+    /// Whether it is harmless, or all its shards are known to have leaders. The others are asked who leads.
     fn may_be_sent(&self, directory: &mut Directory, cx: &mut Context) -> bool {
         self.is_harmless() || self.shards().filter(|&shard| !directory.verify(shard, cx)).count() == 0
     }
@@ -154,8 +154,8 @@ impl Job {
         self.shards().any(|shard| directory.silent_us(shard, cx) > cx.timing.patience_us)
     }
 
-    /// Fails with a full shard that would turn it away. But if its token is there it may have been answered before, and
-    /// it becomes a read of that token.
+    /// Fails with a full shard that would reject the request. If its token is on such a shard, it may have been
+    /// answered before, so it becomes a read of that token instead.
     fn fit_full_shards(&mut self, directory: &Directory, cx: &Context) -> Result<(), ShardId> {
         let full = || self.parts.iter().filter(|(shard, _)| directory.is_full(*shard, cx));
         let refusing = full().find(|(_, part)| !self.is_read() && !part.is_allowed_when_full());
@@ -166,8 +166,8 @@ impl Job {
         Ok(())
     }
 
-    /// The shard that has been in doubt for longest.
-    fn doubted(&self, directory: &Directory, cx: &Context) -> Option<ShardId> {
+    /// The shard whose leader has been suspected for longest.
+    fn suspected(&self, directory: &Directory, cx: &Context) -> Option<ShardId> {
         self.shards()
             .filter_map(|shard| Some((directory.suspected_us(shard, cx)?, shard)))
             .max()
@@ -191,7 +191,8 @@ impl Attempt {
                 let request = match self.job.is_read() {
                     true => Request::Read(id, part.clone()),
                     false => {
-                        // Only one copy may go to whichever history gets it. The others can only ask how that has fared.
+                        // Only the first copy may be accepted by any origin. Later ones can only get the first one's
+                        // status.
                         let origin = origin.or((*copies > 0).then(OriginTag::default));
                         Request::Part {
                             id,
@@ -213,7 +214,7 @@ impl Delegate {
         self.sent.len() + self.held.len() + self.queues.len + self.refusals.waiting()
     }
 
-    /// The attempts under way for requests that came before `before_us`.
+    /// The attempts in flight for requests that came before `before_us`.
     pub fn pending(&self, before_us: u64, cx: &Context) -> impl Iterator<Item = Pending> {
         let old = self.sent.iter().filter(move |(_, attempt)| attempt.job.arrived_us < before_us);
         old.map(|(&sequence, Attempt { job, .. })| Pending {
@@ -234,8 +235,8 @@ impl Delegate {
     }
 
     pub fn set_incarnation(&mut self, incarnation: Option<u32>, cx: &Context) {
-        // Two sets of a shard's disks know nothing of each other, and may come to the same incarnation within seconds.
-        // So the count starts from the wall clock, which runs faster than any delegate counts.
+        // Two origins of a shard know nothing of each other, and may reach the same incarnation within seconds. So
+        // sequence numbers start from the wall clock, which advances faster than any delegate counts.
         if incarnation != self.incarnation {
             self.next_sequence = self.next_sequence.max(cx.wall_us / SEQUENCE_STEP_US * SEQUENCE_STEP_US);
         }
@@ -329,7 +330,7 @@ impl Delegate {
         for (&sequence, attempt) in &mut self.sent {
             let id = TxnId { sequence, ..first };
             let is_old = !attempt.stranded && cx.now_us - attempt.sent_us > cx.timing.patience_us;
-            if is_old && attempt.job.doubted(directory, cx).is_some() {
+            if is_old && attempt.job.suspected(directory, cx).is_some() {
                 attempt.stranded = true;
                 attempt
                     .job
@@ -377,7 +378,7 @@ impl Delegate {
         self.to_release.extend(self.incarnation.map(|_| shard));
     }
 
-    /// Tells each shard what it may forget.
+    /// Sends each shard a horizon, which lets it forget the transactions that this delegate is done with.
     fn release(&mut self, directory: &Directory, cx: &mut Context) {
         let next = self.id(self.next_sequence, cx);
         let reachable = self.to_release.extract_if(.., |&shard| directory.suspected_us(shard, cx).is_none());

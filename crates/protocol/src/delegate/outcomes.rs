@@ -9,7 +9,7 @@ use crate::time::Backoff;
 use crate::{Contention, Decision, Mark, Outcome, Refusal, TxnId};
 
 impl Delegate {
-    /// Ends the attempt `id`, if it is one of this delegate's and still under way.
+    /// Ends the attempt `id`, if it is one of this delegate's and still in flight.
     pub(super) fn finish(&mut self, id: TxnId, answered: bool, cx: &Context) -> Option<Job> {
         if id != self.id(id.sequence, cx) {
             return None;
@@ -37,7 +37,7 @@ impl Delegate {
 
     pub fn on_read_reply(&mut self, id: TxnId, shard: ShardId, verdict: Verdict, cx: &mut Context) {
         let Some(Attempt { job, replies, .. }) = self.attempt_mut(id, cx) else { return };
-        // A saved answer never changes, so a read may tell it. Anything else about a token is final only once logged.
+        // A token's saved answer never changes, so a read may return it. Any other result for a token must be logged.
         let is_saved =
             matches!(&verdict, Verdict::DecidedByToken(answer) if **answer != Answer::TokenExpired);
         let is_unknown_token = job.parts[0].1.token.is_some() && !is_saved;
@@ -82,7 +82,7 @@ impl Delegate {
             // The key's window says when to try again.
             Outcome::Refused if is_contended => self.held.push(job),
             Outcome::Refused => {
-                // Whatever was in its way is likely still there, so each retry waits twice as long as the last.
+                // The cause is likely to persist, so retries back off exponentially.
                 let pause_us = cx.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
                 (job.not_before_us, job.refusals) = (cx.now_us + pause_us, job.refusals + 1);
                 cx.mark(Mark::Retried);
@@ -95,7 +95,7 @@ impl Delegate {
         let Some(Attempt { job, contended, resend, .. }) = self.attempt_mut(id, cx) else { return };
         let Some((_, part)) = job.parts.iter().find(|(other, _)| *other == shard).cloned() else { return };
         let (is_read, width) = (job.is_read(), job.parts.len());
-        // It has arrived, and is known to take long.
+        // The part has arrived and will take long, so it is not resent soon.
         (*contended, *resend) = (true, Backoff::new(cx.now_us, cx.timing.failover_us()));
         let sequences = [id.sequence, self.next_sequence];
         self.hot_keys.on_congestion(&part, width, contention, sequences, &self.queues, cx);

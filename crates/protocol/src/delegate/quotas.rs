@@ -1,9 +1,9 @@
-//! How a delegate's room for requests is shared out.
+//! Quotas on the number and the size of a delegate's requests.
 //!
-//! Requests for a shard that is slow or down stay long, and would in time fill any room that all have in common. So they
-//! are counted by **route**, the set of shards that a request touches, and a route gets more only while it has less than
-//! is free. One that is stuck ends up with half of the room, two with a third each, and something is always left for the
-//! rest. Counting by shard would not do: a sound shard would be charged for all that it shares with the stuck one.
+//! Requests for a slow or failed shard stay long, and would fill a single shared quota. So they are counted by
+//! **route**, the set of shards that a request touches, and a route gets more only while it uses less than is free. One
+//! stuck route ends up with half of the quota, two with a third each, and some is always left for the others. Counting
+//! by shard would charge a healthy shard for all the requests that it shares with a stuck one.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use crate::Limits;
 /// A request larger than this is **bulky**.
 const BULKY_BYTES: usize = 4 << 10;
 
-/// What one request takes up.
+/// What one request counts as in quotas and windows.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Footprint {
     /// Exact for up to four shards. Longer routes that end alike count as one.

@@ -1,8 +1,8 @@
-//! How quickly a delegate refuses.
+//! Rate-limiting refusals, to prevent retry storms.
 //!
-//! A refused client comes back within milliseconds, so during an outage quick refusals multiply the traffic, until parsing and
-//! refusing it takes the processor from everybody else. So only a few go out at once. The others are kept until their
-//! requests are [`HOLD_US`] old, which bounds how often one connection can ask.
+//! A refused client retries within milliseconds, so during an outage quick refusals multiply the traffic until it takes
+//! the processor from other clients. So only a few are sent at once. The others are delayed until their requests are
+//! [`HOLD_US`] old, which bounds how often one connection can retry.
 
 use std::collections::BTreeMap;
 
@@ -13,13 +13,13 @@ use crate::{Mark, Refusal};
 /// Short enough for a client's timeout and its pool of connections, and several times its pause before it asks again.
 pub(super) const HOLD_US: u64 = 150_000;
 
-/// One refusal goes out at once in this time, and after a quiet spell this many.
+/// A token bucket for immediate refusals: one token in each interval, and at most this many.
 const INTERVAL_US: u64 = 20_000;
 const BURST: u64 = 16;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Refusals {
-    /// When the allowance that has been used is earned back.
+    /// When the bucket will be full again.
     earned_us: u64,
     /// By the time at which each is due, and a serial number.
     delayed: BTreeMap<(u64, u64), (Job, Refusal)>,
@@ -31,7 +31,7 @@ impl Refusals {
         self.delayed.len()
     }
 
-    /// Never if the client has other commands, whose replies would be held up too.
+    /// Whether to delay a refusal. It is never delayed if that would hold up replies to the client's other commands.
     pub fn must_delay(&mut self, job: &Job, cx: &Context) -> bool {
         if !job.is_last || cx.now_us >= job.arrived_us + HOLD_US {
             return false;

@@ -1,4 +1,4 @@
-//! How much a delegate may have under way at each shard.
+//! How much a delegate may have in flight at each shard.
 //!
 //! A node's own admission control notices only when that node is the bottleneck. If another shard, a disk or the network
 //! is, work piles up behind it until all of it is overdue, is abandoned and comes back as retries, and nothing ever
@@ -25,7 +25,7 @@ use crate::Mark;
 use crate::context::Context;
 use crate::multicast::Directory;
 
-/// No bulky request is sent to a shard while this much of them is under way there.
+/// No bulky request is sent to a shard while this much of them is in flight there.
 const BULK_BYTES: usize = 2 << 20;
 
 /// This much keeps the fastest leader busy. More would only queue on the link and at the leader, in front of everybody.
@@ -48,7 +48,7 @@ struct ShardWindow {
     in_flight: usize,
     small_bytes: usize,
     bulk_bytes: usize,
-    /// The most that has lately been under way.
+    /// The most that has lately been in flight.
     peak: usize,
     /// What an attempt takes that meets no queue. It creeps up, so as to follow a disk or a network that has slowed.
     base_us: Option<u64>,
@@ -142,7 +142,7 @@ impl ShardWindows {
 
     /// An attempt that was refused, or given up, is no `sample`.
     pub fn on_ended(&mut self, shard: ShardId, footprint: Footprint, sample: Option<Sample>, cx: &Context) {
-        let window = self.shards.get_mut(&shard).expect("an attempt under way keeps its windows");
+        let window = self.shards.get_mut(&shard).expect("an attempt in flight keeps its windows");
         window.in_flight -= footprint.width;
         window.small_bytes -= footprint.small_bytes();
         window.bulk_bytes -= footprint.bulk_bytes();

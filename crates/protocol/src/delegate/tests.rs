@@ -77,7 +77,7 @@ impl Rig {
     }
 
     fn id(&self, ticket: Ticket) -> TxnId {
-        self.attempts().into_iter().find(|(_, other)| *other == ticket).expect("it is under way").0
+        self.attempts().into_iter().find(|(_, other)| *other == ticket).expect("it is in flight").0
     }
 
     fn complain(&mut self, ticket: Ticket, stalled_us: Option<u64>) {

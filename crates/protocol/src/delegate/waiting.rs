@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::multicast::Directory;
 use crate::time::RecentCount;
 
-/// A queue is overloaded at this many times what it can serve by the deadline. Its rate escrow bounds as its window does, and a
+/// A queue is overloaded at this many times what it can serve by the deadline. Its rate varies as its window does, and a
 /// fixed crowd that is served newest first starves its oldest.
 const OVERLOAD_FACTOR: u64 = 2;
 
@@ -35,7 +35,7 @@ pub(super) enum Wait {
     Leaders,
     /// The end of its pause after a refused attempt, and word from all its shards.
     Backoff,
-    /// Fewer bytes of bulky requests to be under way.
+    /// Fewer bytes of bulky requests to be in flight.
     Bytes,
     /// Room in a [hot key's window](super::hot_keys).
     Key(KeyClass),
@@ -56,7 +56,7 @@ impl Wait {
 }
 
 impl Delegate {
-    /// Sends, keeps or refuses a request of which no attempt is under way.
+    /// Sends, keeps or refuses a request of which no attempt is in flight.
     pub(super) fn dispatch(&mut self, mut job: Job, directory: &mut Directory, cx: &mut Context) {
         if let Err(shard) = job.fit_full_shards(directory, cx) {
             return self.reply(job, Err(Refusal::DiskFull(shard)), cx);
@@ -82,7 +82,7 @@ impl Delegate {
         if self.incarnation.is_none() {
             return Err(Wait::Recovery);
         }
-        if let Some(shard) = job.doubted(directory, cx) {
+        if let Some(shard) = job.suspected(directory, cx) {
             return Err(Wait::Failover(shard));
         }
         // A retry that went to a silent shard could not be refused until a leader gave it up.

@@ -1,14 +1,15 @@
-//! Transactions that make no progress: chasing them, and abandoning them.
+//! Abandoning (aborting) a transaction that is not decided yet.
 //!
-//! A leader may abandon a transaction that it did not inherit and has never voted on, because without this
-//! shard's vote it cannot have been decided. Once a majority holds the abandon, no later leader will vote on it
-//! either, so it is refused everywhere. A refusal costs only a retry, which the delegate makes by itself. That
-//! is what frees keys from a transaction whose other shard is down; [`shedding`](super::shedding) says when.
+//! A leader may abandon a transaction that it did not inherit and has never voted on, because without this shard's vote
+//! it cannot have been decided. Once the abandon entry has committed, no later leader will vote on it either, so it is
+//! refused everywhere. The delegate then retries it. This is how keys are freed from a transaction whose other shard is
+//! down; [`flow`](super::flow) decides when.
 //!
-//! A transaction that only reads may be abandoned even after the vote, so that it never leaves a key in doubt. Its shards
-//! may then disagree on its outcome, which changes nothing there. But its delegate does not conclude from the votes. It needs
-//! each shard's word that it learned of all the votes while its own still stood, for then at the last vote they all did.
-//! A leader gives that word only once its proposal is committed. Until then it may have a successor, whose vote is the one that counted.
+//! A read-only transaction may be abandoned even after the vote, so that it never leaves a key in doubt. Its shards may
+//! then disagree on its outcome, which is harmless because it writes nothing. But its delegate cannot conclude from the
+//! votes. Each leader must confirm that it learned of all the votes while its own still stood, which shows that all
+//! stood at the time of the last one. A leader confirms this only after its proposal has committed, because until then
+//! the vote that counted may be a successor's.
 
 use skein_data::ShardId;
 
@@ -33,16 +34,16 @@ impl Open {
 }
 
 impl Scheduler {
-    /// The other shard either never saw the transaction, or has forgotten it. It forgets a decision only once
-    /// this shard holds its end, so if a majority takes this abandon, there was no decision.
+    /// Handles another shard's reply that it never saw the transaction, or has forgotten it. A shard forgets a decision
+    /// only after this shard has committed its end. So if this abandon entry commits, there was no decision.
     pub(super) fn on_too_old(&mut self, id: TxnId, env: &mut Env) {
         if self.open.get(&id).is_some_and(|open| open.outcome.is_none() && !open.is_ending) {
             self.abandon(id, Mark::AbandonedTooOld, env);
         }
     }
 
-    /// Abandons a transaction that was never proposed here, if the log has room. If not, the asker is to act as
-    /// if the shard had no leader: it holds or refuses new work, and asks again as soon as there is room.
+    /// Abandons a transaction that was never proposed here. If the log is full, `asker` is told that the shard has no
+    /// leader instead, so that it holds new work and asks again later.
     pub(super) fn reject(
         &mut self,
         id: TxnId,
@@ -55,7 +56,7 @@ impl Scheduler {
             env.cx.mark(Mark::LogFull);
             env.cx.send(asker, Message::NotLeader(None));
         } else {
-            // The other destinations have most likely proposed it, and it holds up their queues until they hear.
+            // The other destinations have probably proposed it, and it blocks their keys until they are told.
             self.queriers.entry(id).or_default().extend(env.audience(id, destinations));
             self.abandon(id, why, env);
         }

@@ -1,7 +1,7 @@
-//! Feeding the committed log to the transaction table and the store, at the pace that the store can take.
+//! Passing the committed log to the transaction table and the store, as fast as the store can apply it.
 //!
-//! A short entry can make the store read and write megabytes. So both that pace and the checkpoints, which free the
-//! store's memory and bound the replay after a restart, go by what deliveries cost as well as by the size of the log.
+//! A short entry can make the store read and write megabytes. So the pace, and the interval between checkpoints, depend
+//! on the cost of the deliveries as well as on the size of the log.
 
 use std::collections::VecDeque;
 
@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::{Checkpoint, Effect, Event, Index, Position, TimeReading};
 
-/// The entries that the present leader has logged, and that the transaction table has yet to take in.
+/// The entries that this leader has logged and the transaction table has not applied yet, already decoded.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LoggedEntries(VecDeque<(Position, Entry)>);
 
@@ -60,7 +60,7 @@ impl ApplyQueue {
         &self.txn_table
     }
 
-    /// How much of the log the store reflects. Blocks without deliveries count as soon as their turn comes.
+    /// The applied index. Blocks without deliveries count as applied once all earlier blocks are.
     pub fn applied(&self) -> Index {
         if self.applied >= self.handed { self.txn_table.position.index } else { self.applied }
     }
@@ -75,7 +75,7 @@ impl ApplyQueue {
         self.unapplied.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    /// Tells the group how the store gets on.
+    /// Reports the store's progress to the group's health check.
     pub fn report_progress(&self, group: &mut Group, cx: &Context) {
         let is_checkpointing = self.checkpoint > group.checkpointed();
         group.watch_store(self.applied(), self.applied < self.handed, is_checkpointing, cx);
@@ -118,7 +118,7 @@ impl ApplyQueue {
             }
             cost_bytes += deliveries[first..].iter().map(|delivery| delivery.cost_bytes).sum::<u64>();
         }
-        // Not when it is logged: a deposed leader's data may contradict any decision, but its entries never commit.
+        // This is reported at commit, because a deposed leader's data may contradict any decision.
         skipped.into_iter().for_each(|(id, shards)| cx.report(Event::Skipped(id, shards)));
         let limits = &cx.settings.limits;
         if let Some(time) = self.txn_table.time().filter(|&time| self.time.replace(time) != Some(time)) {
@@ -127,7 +127,8 @@ impl ApplyQueue {
             let now = cx.shard_clock.read(cx.monotonic_us).unwrap_or(time);
             let TxnTable { token_history, window, position, .. } = &mut self.txn_table;
             let now_ms = window.now_ms.max(now.time_us / 1_000);
-            // After a power cut that time leaps on as the blocks of earlier leaders are replayed, which would age a sample.
+            // After a power cut the time jumps as earlier leaders' blocks are replayed, which would make a sample look
+            // too old.
             if position.ballot == group.promised() {
                 token_history.record(now_ms, window.token_clock_ms, cx.settings.keep_tokens_ms);
             }

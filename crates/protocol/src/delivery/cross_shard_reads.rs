@@ -9,8 +9,8 @@ use super::{Env, Scheduler};
 use crate::context::Context;
 use crate::{Decision, Mark, PreparedPart, QuorumAck, TxnId};
 
-/// The verdict to vote, and the full one if that differs. Only the delegate needs the values that a read of several shards
-/// finds, and it gets them from each leader. So unless they are tiny, votes and logs carry only their sizes.
+/// Returns the verdict to vote, and the full verdict if that differs. Only the delegate needs the values of a read, so
+/// unless they are tiny, votes and log entries carry only their sizes.
 pub(super) fn withhold(
     part: &PreparedPart,
     verdict: Verdict,

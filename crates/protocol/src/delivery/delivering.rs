@@ -13,7 +13,8 @@ use super::{Ending, Entry, Env, Open, Scheduler};
 use crate::{Decision, Event, Evidence, Index, Outcome, PreparedPart, TxnId};
 
 impl Scheduler {
-    /// Nobody waits for this entry: the proposals that a majority holds already determine the outcome.
+    /// Delivers a decided transaction. Nobody waits for the entry, because the committed proposals determine the
+    /// outcome.
     pub(super) fn deliver(&mut self, id: TxnId, decision: Arc<Decision>, store: &impl View, env: &mut Env) {
         let Some(mut applied) = self.run_or_defer(id, decision.timestamp, Some(&decision), store, env) else {
             return;
@@ -21,7 +22,8 @@ impl Scheduler {
         let Open { ref proposed, ref part, lock, timestamp, is_final, .. } = self.open[&id];
         assert!(is_final && timestamp == Some(decision.timestamp), "{id:?} is delivered out of its turn");
         assert!(decision.timestamp.counter <= self.clock, "{id:?} is delivered above the clock");
-        // Any other contradiction means that data is wrong, and stops each replica that finds it as it applies the entry.
+        // A vote from before an unsafe recovery may contradict this shard's data, and the part is then skipped. Any
+        // other contradiction is corruption, and stops each replica that finds it when it applies the entry.
         let spans_origins = decision.spans_origins || proposed.origin != env.cx.origin();
         if spans_origins && applied.verdict != *proposed.own_verdict(&decision) {
             self.close(id);
@@ -64,9 +66,9 @@ impl Scheduler {
         Some(applied)
     }
 
-    /// Delivers a transaction without a vote, mostly in the same breath as it is proposed, while all that it touches is
-    /// still in the processor's cache. No other shard can move its timestamp, and it waits for nobody, so nothing can come
-    /// before it unless this leader is deposed. Whatever is proposed after it lies behind it in the log, and falls with it.
+    /// Delivers a transaction of this shard alone without a vote, usually right after its proposal. No other shard can
+    /// move its timestamp and it waits for no lock, so only a change of leader can put anything before it. Then its
+    /// entry is lost, and so are all later proposals, which follow it in the log.
     pub(super) fn deliver_alone(
         &mut self,
         id: TxnId,
@@ -122,7 +124,7 @@ impl Scheduler {
         index
     }
 
-    /// Tells of an outcome that this shard's log has settled alone.
+    /// Publishes an outcome whose entry has committed, and releases the transaction's lock.
     pub(super) fn announce(&mut self, id: TxnId, outcome: Outcome, env: &mut Env) {
         if let Outcome::Decided(decision) = &outcome {
             env.cx.trace(|| Event::Delivered(id, decision.timestamp));

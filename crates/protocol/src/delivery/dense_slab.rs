@@ -1,7 +1,7 @@
-//! Numbered slots, filled from the lowest that is vacant.
+//! A slab that always fills its lowest vacant slot.
 //!
-//! A slab hands out whichever slot was vacated last, and so in time scatters what is inserted together all over its
-//! memory. Here such items are neighbours, which the processor fetches ahead, and which share a page.
+//! An ordinary slab reuses the slot that was freed last, which over time scatters items that are inserted together.
+//! Here they are adjacent in memory, which suits the cache and the prefetcher.
 
 use std::ops::{Index, IndexMut};
 

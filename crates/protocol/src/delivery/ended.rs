@@ -14,9 +14,9 @@ use crate::{Destinations, Outcome, TxnId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ended {
-    /// Encoded, and so nearly always inline: every checkpoint goes through them all.
+    /// Kept encoded, and so nearly always inline, because every checkpoint copies all of them.
     outcome: Blob,
-    /// The other destinations, for as long as any of them might still chase it.
+    /// The other destinations, until all are known to have committed the transaction's end.
     pub others: Destinations,
 }
 

@@ -1,13 +1,14 @@
-//! Forgetting ended transactions, without trusting any clock.
+//! Garbage collection of ended transactions, without relying on any clock.
 //!
-//! A shard remembers how a transaction ended for two kinds of asker, and forgets when both are done:
+//! A shard remembers a transaction's outcome until nobody can ask for it any more:
 //!
-//! - **The delegate** says from time to time what it is done with, as a [`Horizon`]. The horizon is logged, and
-//!   from then on a part behind it is ignored, so a late duplicate cannot run twice. A delegate that was paused
-//!   for an hour has not moved its horizon, and still gets its answer.
-//! - **The other destinations** are asked whether their majority holds the end. Until then they might chase it.
+//! - **The delegate** periodically reports what it is done with, as a [`Horizon`]. The horizon is logged, and from then
+//!   on a part behind it is ignored, so a late duplicate cannot run twice. A delegate that was paused for an hour has
+//!   not moved its horizon, and still gets its answer.
+//! - **The other destinations** are asked whether they have committed the end. Until then they may query its status.
 //!
-//! Both lists name only what is outstanding, so one shard that is down does not keep the rest from being forgotten.
+//! Both lists name only what is outstanding, so a shard that is down does not keep other transactions from being
+//! forgotten.
 
 use std::collections::BTreeMap;
 
@@ -18,8 +19,8 @@ use super::{Entry, Env, TxnTable};
 use crate::context::Context;
 use crate::{Destinations, Horizon, Message, NodeId, Request, TxnId};
 
-/// How far the logged time may lag on an idle shard, if none of its keys has a deadline. Otherwise every sweep logs it,
-/// for that is where the time goes on if all replicas restart together.
+/// How far the logged time may lag on an idle shard whose keys have no expiry times. With any, every sweep logs the
+/// time, because the shard's clock resumes from there if all replicas restart together.
 const LOG_TIME_MS: u64 = 30_000;
 
 #[derive(Clone, Debug)]
@@ -49,7 +50,7 @@ impl Forgetting {
         }
     }
 
-    /// Whether the transaction's delegate is done with it, be that logged yet or not.
+    /// Whether the transaction's delegate is done with it, even if that is not logged yet.
     pub fn is_released(&self, id: TxnId, txn_table: &TxnTable) -> bool {
         self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id)) || txn_table.is_released(id)
     }
@@ -102,7 +103,7 @@ impl Forgetting {
         let horizons: Vec<_> =
             self.unlogged.drain(..).map(|delegate| self.horizons[&delegate].clone()).collect();
         let window = timekeeper.window(env.cx);
-        // A replica drops log that its store has saved only with its next save, which a full disk cannot wait long for.
+        // A replica truncates its log only with its next save, so a full disk needs an entry soon.
         let needs_save = env.cx.full_disks.stop_growth(env.group, env.cx);
         let idle =
             self.has_deadlines || needs_save || window.now_ms >= env.txn_table.window.now_ms + LOG_TIME_MS;
@@ -111,7 +112,7 @@ impl Forgetting {
         }
     }
 
-    /// A delegate's last word may have been lost, or it may have restarted, and have no more dealings here.
+    /// Asks delegates for their horizons. The last one may have been lost, or the delegate may have restarted.
     fn remind_delegates(&self, env: &mut Env) {
         let mut settled = None;
         for &(id, _) in env.txn_table.ended.iter() {

@@ -1,10 +1,10 @@
-//! Saying what a leader's transactions are waiting for. Nothing is kept for this: it is worked out when asked.
+//! Reports what a leader's open transactions are waiting for. It is computed on demand.
 
 use super::{Open, Owner, Scheduler};
 use crate::{Pending, WaitReason};
 
 impl Scheduler {
-    /// Its open transactions that were proposed, or inherited, before `before_us`.
+    /// The open transactions that were proposed, or inherited, before `before_us`.
     pub fn pending(&self, before_us: u64) -> impl Iterator<Item = Pending> {
         self.open.iter().filter(move |(_, open)| open.opened_us < before_us).map(|(&id, open)| Pending {
             id,

@@ -1,25 +1,26 @@
-//! What a shard does with its part of a transaction.
+//! Ordering, certifying and applying a shard's part of a transaction.
 //!
-//! The leader's [`Scheduler`] takes a part through three steps:
+//! The leader's [`Scheduler`] takes a part through three steps. Read them in this order:
 //!
-//! 1. It **proposes** a timestamp above its clock, to its followers and the other destinations at once
-//!    ([`proposing`]).
-//! 2. With a proposal from every destination, it waits for the conflicting transactions that may come first
-//!    ([`conflicts`], `conflicts::escrow`), certifies the part, and **votes** ([`voting`]).
-//! 3. With the outcome, it **delivers**: it logs the decision, and acts on it at once ([`overlay`]).
+//! 1. [`proposing`]: it proposes a timestamp above its clock, to its followers and to the other destinations.
+//! 2. [`voting`]: once it has every destination's proposal, it waits in the lock table ([`conflicts`]) for the
+//!    transactions that may come first, certifies the part, and votes.
+//! 3. [`delivering`]: once it knows the outcome, it logs the decision and puts the writes in its [`overlay`].
 //!
-//! A transaction of this shard alone, from the leader's own client and in nobody's way, takes all three at once.
-//! So does a script of this shard alone, from any client ([`scripts`]).
+//! This is strictly serializable for the same reason as two-phase locking. A vote keeps conflicting transactions from
+//! voting until it is delivered, so at its last vote a transaction holds all its keys, and that moment lies between the
+//! client's request and the reply. The timestamps make all shards grant their locks in one order, so there is no
+//! deadlock to detect.
 //!
-//! Every replica then applies the deliveries in the order of the log ([`txn_table`], [`applying`]). A transaction
-//! that makes no progress is chased or abandoned ([`abandoning`]), and no key's queue grows long ([`shedding`]); one that has ended is in time forgotten
-//! ([`forgetting`]). What time each sees is fixed as it is proposed ([`timekeeping`]).
-//! Reads of one shard bypass the log ([`reads`]), and so do [`walks`]. Expensive work is rate-limited ([`throttle`]).
+//! The other modules build on those three:
 //!
-//! This is strictly serializable for the reason that two-phase locking is. A vote keeps conflicting
-//! transactions from voting until it is delivered, so at the moment of a transaction's last vote it holds all
-//! its keys, and that moment lies between the client's request and the answer. The timestamps only see to it that
-//! all shards grant their votes in one order, so there is no deadlock to detect.
+//! - Replication: every replica applies the committed entries ([`txn_table`], [`applying`]), and in time drops the
+//!   records of ended transactions ([`forgetting`]).
+//! - Failures: a transaction that makes no progress gets a [`status`] query, or is abandoned ([`abandoning`]).
+//! - Other kinds of request: [`reads`] and [`walks`] of one shard bypass the log. See also [`cross_shard_reads`] and
+//!   [`scripts`].
+//! - Time: [`timekeeping`] fixes the time that a transaction sees, for expiry and for tokens.
+//! - Overload and full disks: [`flow`] delays or refuses work. No safety rule depends on it.
 
 mod abandoning;
 mod applying;
@@ -74,23 +75,23 @@ pub(crate) struct Env<'a> {
     pub cx: &'a mut Context,
 }
 
-/// Decides when each part votes and is delivered. A replica has one while it leads, from the time that a majority holds
-/// its start and its store has caught up with that. All of this is lost when it steps down; its successor rebuilds what
-/// matters from the transaction table.
+/// Decides when each part is voted on and delivered. A leader creates it once its first entry has committed and its
+/// store has applied that. It is dropped when the leader steps down, and the next leader rebuilds what it needs from
+/// the transaction table.
 #[derive(Clone, Debug)]
 pub(crate) struct Scheduler {
     ballot: Ballot,
-    /// Its next proposal lies above this, and so above every timestamp that it has voted for.
+    /// The Lamport clock. The next proposal is above it, and so above every timestamp voted for.
     clock: u64,
     open: Map<TxnId, Open>,
     conflicts: Conflicts,
     overlay: Overlay,
-    /// Transactions whose end it has logged, until the transaction table has that too.
+    /// Transactions whose end is logged, but not yet in the transaction table.
     ending: Map<TxnId, Ending>,
     ending_in_order: VecDeque<(Index, TxnId)>,
-    /// How many at the front of that a majority holds.
+    /// How many entries at the front of `ending_in_order` have committed.
     ending_held: usize,
-    /// Who is to be told of those of them that were never proposed here.
+    /// The nodes to tell when a transaction that was rejected without a proposal has ended.
     queriers: Map<TxnId, BTreeSet<NodeId>>,
     reads: Reads,
     chunks: Vec<WaitingChunk>,
@@ -103,9 +104,9 @@ pub(crate) struct Scheduler {
 /// A logged end that the transaction table does not have yet.
 #[derive(Clone, Debug)]
 enum Ending {
-    /// The evidence proves it, whatever becomes of the entry, or else a majority holds that.
+    /// The outcome is certain: the votes prove it, or its entry has committed.
     Proven(Outcome),
-    /// The entry itself makes it so. Nobody is told before a majority holds that.
+    /// The outcome depends on the entry, so nobody is told before that has committed.
     OnCommit(Outcome),
 }
 
@@ -116,11 +117,11 @@ struct Open {
     part: Arc<PreparedPart>,
     /// The request, if it is a script that this leader may run again.
     program: Option<Arc<Transaction>>,
-    /// A prefix of the log that contains the proposal.
+    /// The log up to this index contains the proposal.
     index: Index,
     /// The clock that the replicas were told to save for it.
     reserved: u64,
-    /// The other leaders are not to be told that the majority holds it before their own proposals are in.
+    /// The summary of acks is not sent to the other leaders until their proposals have arrived.
     withholds_summary: bool,
     lock: LockId,
     /// An earlier leader proposed it, and may have voted on it.
@@ -132,7 +133,7 @@ struct Open {
     /// The verdict with its outputs, if the vote has only their sizes.
     withheld: Option<Verdict>,
     outcome: Option<Outcome>,
-    /// Its end is logged, and counts once a majority holds that. Until then it only keeps its place.
+    /// Its end is logged but has not committed. It keeps its lock until then.
     is_ending: bool,
     opened_us: u64,
     /// When it was last voted on, or else opened.
@@ -171,7 +172,7 @@ impl Scheduler {
         self.ballot
     }
 
-    /// The parts that it has proposed past `index`, as their delegates sent them.
+    /// The parts proposed after `index`, as their delegates sent them.
     pub fn parts_after(self, index: Index) -> impl Iterator<Item = (NodeId, Request)> {
         self.open.into_iter().filter(move |(_, open)| open.index > index).map(|(id, open)| {
             let Proposed { destinations, origin, .. } = open.proposed;
@@ -184,7 +185,7 @@ impl Scheduler {
         self.timekeeper.window(cx).now_ms
     }
 
-    /// Takes note of whether any key has a deadline.
+    /// Records whether any key has an expiry time.
     pub fn set_has_deadlines(&mut self, has_deadlines: bool) {
         self.forgetting.has_deadlines = has_deadlines;
     }
@@ -237,7 +238,7 @@ impl Scheduler {
         ran || self.serve_throttled(store, env)
     }
 
-    /// Acts on what the majority, the transaction table and the store have taken in since the last call.
+    /// Acts on the entries that have been committed or applied since the last call.
     pub fn catch_up(&mut self, applied: Index, env: &mut Env) {
         let absorbed = env.txn_table.position.index;
         self.overlay.prune(applied);
@@ -247,7 +248,7 @@ impl Scheduler {
                 self.announce(id, outcome, env);
             }
         }
-        // The transaction table goes at the pace of the store, and no client needs to wait for that.
+        // The transaction table advances only as fast as the store, so committed outcomes are announced ahead of it.
         while let Some(&(_, id)) =
             self.ending_in_order.get(self.ending_held).filter(|(index, _)| *index <= env.group.commit())
         {

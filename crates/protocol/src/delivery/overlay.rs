@@ -1,16 +1,17 @@
-//! The keys that a leader is working on, laid over its store.
+//! The leader's in-memory overlay on its store: locked keys, and writes that the store has not applied yet.
 //!
-//! A key has a **row** for as long as an undelivered transaction claims it, or a delivered write to it has not
-//! reached the store. So a key is looked up in the store once, however often it is certified, unless its record is too
-//! large to keep for every claim that may be waiting.
+//! A key has a **row** while an undelivered transaction claims it, or while a delivered write to it has not reached the
+//! store. So a key is looked up in the store once, however often it is certified, unless its record is too large to
+//! cache.
 //!
-//! A leader acts on a delivery at once, before a majority holds it. The rows are the only place where such writes
-//! live, so stepping down undoes them. They also let the store apply on another thread: any key that the store is
-//! about to change is still shadowed here.
+//! A leader acts on a delivery before its entry has committed. Such writes exist only here, so stepping down undoes
+//! them. The overlay also lets the store apply entries on another thread, because it shadows every key that the store
+//! is about to change.
 //!
-//! For the same reason, records that were [fetched](crate::prefetched) earlier are as good as the store, unless a write
-//! that they may have missed has since left the rows. So that this is rare, writes stay for as long as requests that
-//! were fetched before them keep coming. Otherwise a leader with a backlog would lose the short cut just when it needs it.
+//! For the same reason, [prefetched](crate::prefetched) records are as good as the store, unless a write that they may
+//! have missed has since left the overlay. To make that rare, writes are kept while requests that were prefetched
+//! before them still arrive. Otherwise a leader with a backlog would lose the benefit of prefetching when it needs it
+//! most.
 
 use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
@@ -25,7 +26,7 @@ use super::dense_slab::DenseSlab;
 use crate::prefetched::PrefetchedView;
 use crate::{Index, PreparedPart};
 
-/// Names a row. It is used again once the row is gone.
+/// Identifies a row. It is reused after the row is removed.
 pub(super) type RowId = usize;
 
 #[derive(Clone, Debug)]
@@ -38,13 +39,13 @@ pub(super) struct Overlay {
     written: VecDeque<(Index, RowId)>,
     /// The block of a flush that the store has yet to apply. Until it has, all that is left of the data is here.
     flushed: Option<Index>,
-    /// What every key rests on: the block of the last tentative flush.
+    /// The block of the last tentative flush, on which every key's value depends.
     all_rest_on: Index,
     /// How much of the log the store was last said to have applied.
     applied: Index,
     /// Every write after this block is still here.
     complete_after: Index,
-    /// The oldest fetch that was of use since the store last moved on.
+    /// The applied index of the oldest prefetch that was used since the last `prune`.
     oldest_fetch: Index,
 }
 
@@ -54,14 +55,15 @@ struct Row {
     hash: u64,
     /// The claims and the unapplied writes that keep it here.
     pins: u32,
-    /// Empty until somebody looks.
+    /// Loaded on first use.
     record: OnceCell<Option<Record>>,
-    /// Until a majority holds this block, the record shows a write that may yet come to nothing.
+    /// The record shows a tentative write until this block has committed.
     rests_on: Index,
 }
 
 impl Overlay {
-    /// For a leader whose log begins at `start`. Clients choose the keys, so they should not know the `seed`.
+    /// Creates the overlay of a leader whose first block is `start`. Clients choose the keys, so `seed` should be
+    /// secret.
     pub fn new(start: Index, seed: u64) -> Self {
         Self {
             rows: DenseSlab::new(),
@@ -142,7 +144,7 @@ impl Overlay {
         self.flushed.is_some() && key.space.is_flushed()
     }
 
-    /// Takes the writes of a delivery in the block `index`. Tentative ones count only if a majority comes to hold that.
+    /// Adds the writes of a delivery in the block `index`. Tentative writes count only if that block commits.
     pub fn write(&mut self, index: Index, writes: Vec<Write>, is_tentative: bool) {
         assert!(index >= self.last_written(), "writes are delivered in the order of the log");
         if writes.first().is_some_and(|(key, _)| key.space == Space::All) {
@@ -178,7 +180,7 @@ impl Overlay {
         self.written.back().map_or(0, |(index, _)| *index)
     }
 
-    /// Lets go of the writes that the store has, and that the next requests are likely to have fetched.
+    /// Drops the writes that the store has applied, and that the next requests are likely to have prefetched.
     pub fn prune(&mut self, applied: Index) {
         if applied <= self.applied {
             return;
@@ -192,14 +194,14 @@ impl Overlay {
         }
     }
 
-    /// The quickest way to what lies under the rows, for this share's keys.
+    /// A view of the store that uses the part's prefetched records, if they are still valid.
     pub fn shortcut<'a, V>(&mut self, share: &'a PreparedPart, store: &'a V) -> PrefetchedView<'a, V> {
         let fetched = share.fetched().filter(|fetched| fetched.applied >= self.complete_after);
         self.oldest_fetch = fetched.map_or(Index::MAX, |fetched| fetched.applied).min(self.oldest_fetch);
         PrefetchedView { part: share, fetched, store }
     }
 
-    /// Keeps what was fetched for a share that has claimed its rows, since it will not stay fresh.
+    /// Copies a locked part's prefetched records into its rows, before they can become stale.
     pub fn keep_fetched(&mut self, share: &PreparedPart, store: &impl View) {
         let shortcut = self.shortcut(share, store);
         for key in shortcut.fetched.iter().flat_map(|fetched| fetched.keys(share)) {
@@ -220,7 +222,7 @@ pub(super) struct Layered<'a, V> {
 }
 
 impl<V> Layered<'_, V> {
-    /// What it has shown so far is true once a majority holds this block.
+    /// The block that must commit before the records read through this view are certain.
     pub fn rests_on(&self) -> Index {
         self.rests_on.get()
     }
@@ -232,7 +234,7 @@ impl<V: View> Layered<'_, V> {
         self.overlay.record(row, self.store)
     }
 
-    /// `None` if it is for the store to say.
+    /// The key's record in the overlay, or `None` if the store must be asked.
     #[inline]
     fn shadowed(&self, key: &Key) -> Option<Option<Record>> {
         let Some(row) = self.overlay.find(key) else { return self.overlay.hides(key).then_some(None) };

@@ -1,8 +1,8 @@
-//! Proposing a timestamp, and telling everybody who needs to know how a transaction stands.
+//! Proposing a timestamp for a part: the first step of Skeen's algorithm.
 //!
-//! A busy leader has three things to tell each of them: its proposal, its vote, and a summary of its replicas' acks.
-//! None can conclude without all three, so they share packets wherever the client would not wait longer for it. Only the
-//! proposals for leaders other than the delegate go ahead alone, because the votes that the delegate needs depend on them.
+//! The leader logs the part with a timestamp above its clock, requests its lock at that timestamp, and publishes the
+//! proposal without waiting for the disk. A shard proposes at most once for each transaction: a duplicate gets the
+//! transaction's status, and a new leader repeats its predecessor's proposals unchanged.
 
 use std::sync::Arc;
 
@@ -51,7 +51,8 @@ impl Open {
 }
 
 impl Scheduler {
-    /// Whether a new part is meant for this history of the shard. If not, another may have proposed it, and it is refused.
+    /// Whether a new part is addressed to this shard's current origin. If it names another, it may have been proposed
+    /// before an unsafe recovery, so it is rejected.
     pub(super) fn is_addressed(
         &mut self,
         id: TxnId,
@@ -69,7 +70,10 @@ impl Scheduler {
         origin.is_none()
     }
 
-    /// Proposes a part that is new here, or else defers it or turns it away.
+    /// Proposes a part that flow control has admitted. `allowance` is the cost that running it now may have.
+    ///
+    /// A transaction of this shard alone that conflicts with nothing is delivered at once, if it comes from the
+    /// leader's own client or is a script.
     pub(super) fn on_admitted(
         &mut self,
         id: TxnId,
@@ -117,7 +121,7 @@ impl Scheduler {
         self.propose(id, Open { program, ..Open::new(proposed, part, index, lock, env.cx) }, env);
     }
 
-    /// Whether a part that has come may still be proposed. If it has been, its delegate is told how it stands.
+    /// Whether a part may still be proposed. If it already has been, its delegate is sent its status.
     pub(super) fn is_new(&mut self, id: TxnId, env: &mut Env) -> bool {
         if self.has_record(id, env) {
             self.send_status(id, id.delegate, env);
@@ -130,7 +134,7 @@ impl Scheduler {
         }
     }
 
-    /// Whether a part would wait for nobody at `timestamp`. Most keys are claimed by nobody else, and need no more than a look.
+    /// Whether a part would get its lock at once at `timestamp`. Only keys that others have claimed are examined.
     fn is_uncontended(
         &mut self,
         id: TxnId,
@@ -151,7 +155,7 @@ impl Scheduler {
         passes
     }
 
-    /// Stands by an earlier leader's proposal: the same timestamp, under this ballot.
+    /// Repeats an earlier leader's proposal: the same timestamp, under this ballot.
     pub(super) fn inherit(&mut self, id: TxnId, proposed: Proposed, start: Index, env: &mut Env) {
         if proposed.destinations.len() > 1 {
             env.cx.mark(Mark::Inherited);
@@ -198,7 +202,8 @@ impl Scheduler {
         assert_eq!(proposed.timestamp.shard, env.cx.me.shard, "{id:?} has another shard's proposal");
         assert!(proposed.timestamp.counter <= self.clock, "{id:?} is proposed above the clock");
         let audience = env.audience(id, &proposed.destinations);
-        // The others' proposals come to a delegate with their summaries, and so usually after its own is ready.
+        // A delegate receives the other proposals with their summaries, which is usually after its own summary is
+        // ready.
         open.withholds_summary = env.group.is_busy() && id.delegate == env.cx.me && !audience.is_empty();
         open.reserved = env.reserve(proposed.timestamp, if open.withholds_summary { &[] } else { &audience });
         for &shard in proposed.destinations.iter().filter(|&&shard| shard != proposed.timestamp.shard) {

@@ -11,7 +11,7 @@ use super::Env;
 use crate::{Evidence, Index, NodeId, QuorumAck, TxnId};
 
 impl Env<'_> {
-    /// The other nodes that draw conclusions about a transaction: its delegate, and its other leaders.
+    /// The other nodes that learn a transaction's outcome: its delegate, and the leaders of its other shards.
     pub(super) fn audience(&self, id: TxnId, destinations: &[ShardId]) -> SmallVec<[NodeId; 4]> {
         let others = destinations.iter().filter(|&&shard| shard != self.cx.me.shard);
         let mut audience: SmallVec<_> = others.map(|&shard| self.directory.leader(shard)).collect();
@@ -34,7 +34,8 @@ impl Env<'_> {
         self.learner.hear(self.cx.me.shard, evidence, self.cx);
     }
 
-    /// The same for evidence about the block at `index`. Those who `can_wait` get it with the summary of that.
+    /// Publishes evidence about the block at `index`. Nodes that `can_wait` receive it together with that block's
+    /// summary.
     pub(super) fn publish_with_summary(
         &mut self,
         audience: &[NodeId],
@@ -52,7 +53,7 @@ impl Env<'_> {
         self.publish(&[], evidence);
     }
 
-    /// Sends the summary that was withheld from `audience`, or has it sent when there is one.
+    /// Sends `audience` the summary that was withheld, now or as soon as a majority has acked `needed`.
     pub(super) fn release_summary(&mut self, needed: QuorumAck, audience: &[NodeId]) {
         self.group.promise_summary(needed, audience);
         self.group.relay(self.learner.held(self.cx.me.shard), self.cx);

@@ -1,17 +1,17 @@
 //! Reads of one shard, which write nothing to the log.
 //!
-//! A transaction can be acknowledged to its client as soon as this shard has voted on it, before the leader
-//! hears the outcome. So a read is evaluated at an instant when no writer of its keys has a vote out. If there is
-//! one, the read takes a place in the order like a transaction, and writers that come later wait for it, so it
-//! cannot starve. Reads of the same keys share a place: however many there are, a hot key's writers are held up
-//! once. And if any were, the next reads rest a little before they take a place, so that the writers can catch up.
+//! A transaction can be acknowledged to its client as soon as this shard has voted on it, before the leader learns the
+//! outcome. So a read is evaluated at an instant when no writer of its keys has a vote out. If one has, the read takes
+//! a lock like a transaction. Later writers wait for it, so it cannot starve. Reads of the same keys share one lock, so
+//! a hot key's writers wait once for all of them. If writers did wait, the next reads delay their lock briefly to let
+//! the writers catch up.
 //!
-//! A vote usually goes out before the disks have synced, so a hot counter has hundreds out, and one of those is always slow.
-//! Where reads have had to wait, writers therefore **vote late**, when their timestamp is final. That costs them a message delay,
-//! and leaves a read only a few votes to wait for, none of which waits for a disk.
+//! A vote usually goes out before the disks have synced, so a hot counter has hundreds out, and one of those is always
+//! slow. At keys where reads have had to wait, writers therefore **vote late**, once their timestamp is final. That
+//! costs them a message delay, and leaves a read only a few votes to wait for, none of which waits for a disk.
 //!
-//! Only *after* that does a majority confirm that the leader still leads. The other way round would not do: a
-//! deposed leader goes on learning outcomes from other shards, so what it has is not even an old truth.
+//! A majority confirms the leadership (read index) *after* the evaluation. The other order would be wrong: a deposed
+//! leader goes on learning outcomes from other shards, so its data may be a state that never existed.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -26,12 +26,12 @@ use crate::{Index, Mark, Message, PreparedPart, Request, TxnId};
 pub(super) struct Reads {
     /// Reads that wait for writers, by their sorted keys.
     waiting: Map<Vec<Key>, ReadBatch>,
-    /// The keys and the timestamp of each party that has a place.
+    /// The keys and the timestamp of each batch that has a lock.
     locked: Map<LockId, (Vec<Key>, Timestamp)>,
     waiting_count: usize,
     /// Evaluated reads, each with the poll that confirms it.
     evaluated: VecDeque<(u64, Evaluated)>,
-    /// Confirmed reads that have seen a write which no majority holds yet.
+    /// Confirmed reads that have seen a write which has not committed yet.
     confirmed: Vec<Evaluated>,
     /// The size of the verdicts in both.
     answer_bytes: u64,
@@ -41,16 +41,16 @@ pub(super) struct Reads {
 struct Evaluated {
     id: TxnId,
     verdict: Verdict,
-    /// The last block on which what it saw depends.
+    /// The last block that its result depends on.
     needs: Index,
 }
 
 /// The waiting reads of one set of keys.
 #[derive(Clone, Debug, Default)]
 struct ReadBatch {
-    /// Each with the time at which it came.
+    /// Each read, with its time of arrival.
     reads: Vec<(TxnId, Arc<PreparedPart>, u64)>,
-    /// It has no place for the writers' sake, and takes one at this time.
+    /// The batch has no lock, so that writers can pass, and takes one at this time.
     yielded_until_us: Option<u64>,
 }
 
@@ -104,7 +104,8 @@ impl Scheduler {
         self.reads.waiting_count += 1;
     }
 
-    /// The timestamp lies just above every vote that is out on these keys, and no writer above it votes before the reads are done.
+    /// Takes a lock for a batch, just above every vote that is out on its keys. No later writer votes before it is
+    /// released.
     fn lock_reads(&mut self, keys: Vec<Key>, is_sparse: bool, env: &mut Env) {
         let mut claims: Vec<_> = keys.iter().map(|key| (self.overlay.row(key), Claim::Read)).collect();
         claims.sort_unstable_by_key(|(row, _)| *row);
@@ -170,7 +171,7 @@ impl Scheduler {
         returning.into_iter().for_each(|(keys, is_sparse)| self.lock_reads(keys, is_sparse, env));
     }
 
-    /// When its turn comes it starts over, for there may be new writers by then.
+    /// Queues a read at the throttle. It starts over when it is served, because there may be new writers by then.
     fn defer_read(&mut self, id: TxnId, part: Arc<PreparedPart>, env: &mut Env) {
         if self.throttle.has_room(env.cx) {
             self.throttle.defer(id, Some(Request::Read(id, part)), false, env.cx);

@@ -30,11 +30,11 @@ use crate::{Mark, Prepared, PreparedPart, TxnId};
 /// A longer part is not searched for a value that it will write.
 const MAX_PREDICTED_STEPS: usize = 16;
 
-/// What came of making sure that a script's part is not stale.
+/// The result of checking that a script's part is not stale.
 pub(super) enum Refreshed {
-    /// This part is, and this is what it does.
+    /// A part that is not stale, and the result of running it.
     Fresh(Arc<PreparedPart>, Applied),
-    /// This part will be, once the writes that it must wait for are delivered.
+    /// A part that will be valid once the writes ahead of it are delivered.
     Predicted(Arc<PreparedPart>),
     /// The script needs another shard, the disk, or more time than a leader has. Its delegate must run it again.
     Stale(Applied),
@@ -51,7 +51,7 @@ enum NoRerun {
 /// The leader's data, as far as that is in memory.
 struct Cached<'a, V> {
     view: Layered<'a, V>,
-    /// If it is to show the values that waiting writes will leave.
+    /// Set if lookups should return the values that queued writes will leave.
     predictor: Option<&'a Scheduler>,
     slots: SlotMap,
     shard: ShardId,
@@ -222,7 +222,7 @@ impl Scheduler {
             (proposed.timestamp, window.token_clock_ms - proposed.window.token_clock_ms);
         let ran = match self.refresh(&part, &program, (window, timestamp), store, env) {
             Refreshed::Fresh(fresh, applied) if Arc::ptr_eq(&fresh, &part) => {
-                // A vote is quicker, and lets go of its keys sooner. But it may pass no script that is delivered.
+                // A vote is quicker and releases its keys sooner, but it may not pass a delivered script.
                 if self.conflicts.may_pass_as_plain(lock, &self.overlay.over(store), env.cx) {
                     self.open.get_mut(&id).expect("it was just seen").program = None;
                     return self.vote(id, timestamp, store, env);
@@ -247,7 +247,8 @@ impl Scheduler {
         open.lock = self.conflicts.keep_for_delivered_script(open.lock, &mut self.overlay);
     }
 
-    /// Whether a transaction's place covers all that `part` does, so that it has waited for all whom that must wait for.
+    /// Whether the transaction's lock covers every claim of `part`, so that it has waited for all that `part` conflicts
+    /// with.
     fn has_claimed(&self, id: TxnId, part: &PreparedPart) -> bool {
         let held = self.conflicts.claims(self.open[&id].lock);
         let covers = |row: RowId, needed: &Claim| {

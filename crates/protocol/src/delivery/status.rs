@@ -12,13 +12,13 @@ use skein_data::ShardId;
 /// The most transactions that one sweep abandons as overdue. Those behind a hot key all fall overdue together.
 const OVERDUE_PER_SWEEP: usize = 512;
 
-/// Messages are seldom lost. When many transactions are late a leader is slow, and chasing would only add to its work.
+/// Messages are seldom lost. If many transactions are late, a leader is slow, and more queries would add to its work.
 const QUERIES_PER_SWEEP: usize = 8;
 
 impl Scheduler {
-    /// Tells the other destinations how a transaction stands here, and asks how it stands there.
+    /// Sends the other destinations this shard's status of a transaction, and asks for theirs.
     pub(super) fn query_status(&mut self, id: TxnId, env: &mut Env) {
-        // The learner drops evidence that has lain idle, this node's own included.
+        // The learner drops old evidence, including this node's own.
         self.send_status(id, env.cx.me, env);
         for shard in self.open[&id].others().collect::<Destinations>() {
             if env.directory.suspected_us(shard, env.cx).is_none() {
@@ -29,7 +29,7 @@ impl Scheduler {
         }
     }
 
-    /// Chases at once whatever involves a shard whose leader has just been found.
+    /// Queries the status of every transaction that involves `shard`, whose leader has just been found.
     pub fn on_leader_found(&mut self, shard: ShardId, env: &mut Env) {
         env.cx.count_steps(self.open.len());
         let waits = |open: &Open| open.outcome.is_none() && open.others().any(|other| other == shard);
@@ -63,9 +63,9 @@ impl Scheduler {
             } else if open.is_final && self.conflicts.waits_for(open.lock).is_some() {
                 // It needs nothing from the others until its turn comes.
             } else if open.outcome.is_none() && !open.is_ending {
-                // A shard in doubt is chased when its leader is found, or answers again.
-                let is_doubted = |shard| env.directory.suspected_us(shard, env.cx).is_some();
-                let can_ask = |_: &_| open.others().next().is_none() || !open.others().all(is_doubted);
+                // A suspected shard is queried when its leader is found, or answers again.
+                let is_suspected = |shard| env.directory.suspected_us(shard, env.cx).is_some();
+                let can_ask = |_: &_| open.others().next().is_none() || !open.others().all(is_suspected);
                 due.extend(open.next_query.urgency(now_us).filter(can_ask).map(|urgency| (urgency, id)));
             }
         }
@@ -80,7 +80,7 @@ impl Scheduler {
         self.open.contains_key(&id) || self.ending.contains_key(&id) || env.txn_table.ended.get(id).is_some()
     }
 
-    /// Tells `to` all that this shard can say about a transaction.
+    /// Sends `to` a transaction's outcome, or else this shard's proposal, acks and vote.
     pub(super) fn send_status(&mut self, id: TxnId, to: NodeId, env: &mut Env) {
         let open = self.open.get(&id);
         let mut may_send = |bytes, cx: &Context| to == cx.me || self.throttle.may_resend(bytes, cx);
@@ -106,9 +106,9 @@ impl Scheduler {
                 env.cx.send(to, Evidence::Vote(vote.clone()));
             }
             if to != env.cx.me {
-                // The acks that are still to come may be addressed to somebody else.
+                // The remaining acks may be addressed to other nodes only.
                 env.group.reserve(open.reserved, &[to]);
-                // Nor need a majority's acks get through to it, if some of the replicas are out of its reach.
+                // It may also be unable to reach a majority of the replicas, so it gets a summary too.
                 let needed = QuorumAck { ballot: self.ballot, index: open.index, clock: open.reserved };
                 if !env.learner.held(env.cx.me.shard).covers(needed) {
                     env.group.owe_summary(needed, &[to]);

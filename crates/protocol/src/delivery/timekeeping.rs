@@ -1,14 +1,15 @@
-//! The times that a leader fixes for each transaction: the [shard's time](crate::shard_clock), and which tokens are kept.
+//! The times that a leader fixes for each transaction: the [shard's time](crate::shard_clock), and which tokens are
+//! kept.
 //!
-//! Two things must hold of a token, whatever the clocks say. It is kept for `keep_tokens_ms` of elapsed time after the
-//! entry that saves it has committed, however long its transaction was in doubt. And once it is
-//! forgotten, a resend with its `SENT` is told so for good, which needs a **floor** under `SENT` that never goes back.
-//! If that floor followed a wall clock, one that was a day ahead would shut out every new token for a day.
+//! Two guarantees about tokens must hold whatever the clocks say. A token is kept for `keep_tokens_ms` of elapsed time
+//! after its entry has committed, however long its transaction was in doubt. And once it is forgotten, every resend
+//! with its `SENT` time is told so, which needs a lower bound on `SENT`, the **floor**, that never decreases. If the
+//! floor followed a wall clock, a clock that was a day ahead would block every new token for a day.
 //!
-//! So tokens are dated by the **token clock**. It rises to a `SENT` as far as the leader's wall clock agrees, and otherwise
-//! only by a tick now and then. A token's date is the token clock at its delivery or its own `SENT`, whichever is later.
-//! The floor is a sample of the token clock that is `keep_tokens_ms` old in the shard's time, and tokens dated below it are
-//! forgotten. A sample is never above the date of a token that has yet to commit.
+//! So tokens are dated by the **token clock**. It advances to a request's `SENT`, but not beyond the leader's wall
+//! clock, and otherwise only by an occasional tick. A token's date is the later of its `SENT` and the token clock at
+//! its delivery. The floor is the value that the token clock had `keep_tokens_ms` ago in the shard's time, and tokens
+//! dated below it are forgotten. A sample is never above the date of a token that has yet to commit.
 
 use std::collections::VecDeque;
 
@@ -29,7 +30,7 @@ const MAX_SENT_AHEAD_MS: u64 = 7 * 24 * 3_600_000;
 /// The leader's offset from Unix time changes only by this much or more, so that equal Unix times give equal deadlines.
 const OFFSET_STEP_US: u64 = 2_000;
 
-/// What the token clock has been, as pairs of the shard's time and the token clock, the oldest first.
+/// Samples of the token clock, as pairs of the shard's time and the token clock, the oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TokenHistory(VecDeque<(u64, u64)>);
 
@@ -95,7 +96,7 @@ impl Timekeeper {
         self.window.token_clock_ms
     }
 
-    /// Takes note that a token with that date is in the block `index`.
+    /// Records that the block `index` holds a token with the current date.
     pub fn on_token_logged(&mut self, index: Index) {
         if self.uncommitted.back().is_none_or(|&(last, _)| last < index) {
             self.uncommitted.push_back((index, self.window.token_clock_ms));

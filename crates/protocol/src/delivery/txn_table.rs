@@ -1,5 +1,5 @@
-//! What the committed log says about transactions. Every replica keeps the same transaction table, and hands the
-//! deliveries in it to its store.
+//! The transaction table: which transactions the committed log leaves open, and how the others ended. Every replica
+//! keeps the same table, and passes the deliveries in the log to its store.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -141,7 +141,7 @@ pub(crate) struct TxnTable {
     /// The last times logged, and under which ballot.
     pub window: TokenWindow,
     window_ballot: Option<Ballot>,
-    /// Only advice for the next leader, so replicas need not have the same.
+    /// A hint for the next leader. It may differ between replicas.
     pub token_history: TokenHistory,
     /// The largest counter of any timestamp in the log.
     pub highest: u64,
@@ -174,7 +174,7 @@ impl TxnTable {
         self.horizons.get(&id.delegate).is_some_and(|horizon| horizon.covers(id))
     }
 
-    /// Takes in the log's next block.
+    /// Applies the log's next block to the table, and collects its deliveries and skipped parts.
     pub fn absorb(
         &mut self,
         position: Position,
@@ -185,7 +185,7 @@ impl TxnTable {
     ) {
         assert_eq!(position.index, self.position.index + 1, "blocks are applied in order, without gaps");
         self.position = position;
-        // A transaction that was run at once is delivered by the very next entry, and need not be filed in between.
+        // A transaction that ran at once is delivered by the very next entry, so it is not inserted into `open`.
         let mut latest = None;
         for entry in entries {
             let is_delivered =

@@ -1,9 +1,8 @@
-//! Chunks of walks over all keys, which the host reads from the store on a thread of its own.
+//! Chunks of walks over all keys (`SCAN`, `KEYS`), which the host reads from the store on another thread.
 //!
-//! A chunk is no snapshot, but it is fresh: it shows every commit that was acknowledged before it came. Such a
-//! transaction has been delivered by this leader, or else voted on or inherited. So a chunk waits until those are
-//! delivered, until the store has applied them, and until a majority has confirmed that no other leader knows more.
-//! It holds up nobody.
+//! A chunk is not a snapshot, but it shows every commit that was acknowledged before it arrived. This leader has
+//! delivered, voted on or inherited each such transaction. So a chunk waits until those are delivered and applied, and
+//! until a majority has confirmed the leadership. It takes no lock.
 
 use skein_data::{Walk, cursor_at};
 

@@ -1,5 +1,5 @@
-//! The keys at which a new transaction should not wait: those held by one in doubt, and those that are congested.
-//! [`shedding`](crate::delivery::shedding) acts on this.
+//! Tracks the keys at which a new transaction should not wait: those locked by a transaction in doubt, and those that
+//! are congested. [`flow`](crate::delivery::flow) acts on this.
 
 use skein_data::{Claim, View};
 
@@ -23,7 +23,7 @@ impl Conflicts {
         }
     }
 
-    /// Notes that a place which has just been entered is held by a transaction of several shards.
+    /// Marks a new lock as that of a transaction of several shards.
     pub fn note_cross_shard(&mut self, id: LockId) {
         self.locks[id].is_cross_shard = true;
         for (row, claim) in &self.locks[id].claims {
@@ -35,7 +35,7 @@ impl Conflicts {
         }
     }
 
-    /// Notes that a transaction has stood still since `since_us`, and cannot be got out of the way.
+    /// Marks a transaction as in doubt: it has made no progress since `since_us`, and cannot be abandoned.
     pub fn doubt(&mut self, id: LockId, since_us: u64) {
         let lock = &mut self.locks[id];
         if lock.in_doubt_since_us.replace(since_us).is_none() {
@@ -43,7 +43,7 @@ impl Conflicts {
         }
     }
 
-    /// Since when the transactions in doubt that `claim` can never pass have stood still, if there are any.
+    /// If `claim` would wait for a transaction in doubt, when that last made progress.
     pub fn in_doubt_since_us(
         &self,
         row: RowId,
@@ -66,7 +66,7 @@ impl Conflicts {
         locks.find(blocks)?.in_doubt_since_us
     }
 
-    /// Takes the waits that are now too long, each with its key.
+    /// Replaces the recorded long waits with `waits`.
     pub fn set_slow(&mut self, waits: Vec<(RowId, u64)>) {
         self.congested.retain(|&row, longest_us| {
             *longest_us = 0;
@@ -78,7 +78,7 @@ impl Conflicts {
         }
     }
 
-    /// The longest wait at the key when last looked at, if it was too long.
+    /// The longest wait at the key as of the last sweep, if it was too long.
     pub fn slow_us(&self, row: RowId) -> Option<u64> {
         self.congested.get(&row).copied().filter(|&waited_us| waited_us > 0 && self.queues[row].waiting > 0)
     }

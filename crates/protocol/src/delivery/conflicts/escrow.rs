@@ -10,14 +10,14 @@ use std::collections::btree_map::Entry;
 
 use skein_data::{EscrowBounds, Record};
 
-/// A set of adds to a counter that can only grow, and that knows whether it is settled.
+/// Checks incrementally whether a set of adds to a counter is settled.
 pub(super) struct Escrow {
-    /// `None` if it is no integer. Then all of them fail, and it stays as it is.
+    /// `None` if the value is not an integer. All adds then fail, and it does not change.
     value: Option<i128>,
-    /// Where all negative adds, and all positive ones, would take it.
+    /// The values after all negative adds, and after all positive ones.
     low: i128,
     high: i128,
-    /// How far those may go.
+    /// The range that `low` and `high` must stay within.
     least: i128,
     most: i128,
 }
@@ -45,13 +45,12 @@ impl Escrow {
     }
 }
 
-/// The sum of all the adds that wait at a counter. Far from any bound it shows that they are settled, without a look at
-/// each one.
+/// The totals of all pending adds to a counter. Far from any bound they prove in constant time that the set is settled.
 #[derive(Clone, Debug, Default)]
 pub(super) struct EscrowTotals {
     down: i128,
     up: i128,
-    /// Each with the number of escrow bounds that have it.
+    /// Each threshold, with the number of adds that test it.
     thresholds: BTreeMap<i128, u32>,
 }
 

@@ -1,4 +1,4 @@
-//! The claims on one key.
+//! The locks on one key.
 
 use skein_data::{Claim, Record};
 
@@ -6,28 +6,28 @@ use super::escrow::EscrowTotals;
 use super::lock_list::LockList;
 use crate::time::RecentCount;
 
-/// A key's queue is full if its transactions of several shards may have to go one after another this many times. Each turn
-/// takes a message delay, and a new leader could refuse none of them. But where this key is their only hot one, their other votes
-/// are in before their turn comes, and most are only being ordered. So the limit rises to what the key has lately delivered.
+/// The most cross-shard transactions that may queue at a key one behind another. Each can take a message delay, and a
+/// new leader could abandon none of them. They go much faster if this is their only hot key, so the limit rises to the
+/// number that the key has recently delivered.
 const LONGEST_CHAIN: u32 = 64;
 
-/// All claims on one key.
+/// The locks on one key, by kind of claim.
 #[derive(Clone, Debug, Default)]
 pub(super) struct KeyLocks {
     pub readers: LockList,
     pub counters: LockList,
     pub writers: LockList,
-    /// Of all the counters together, once there have been two at a time.
+    /// The combined escrow bounds of the pending adds. `None` until two overlap.
     pub totals: Option<Box<EscrowTotals>>,
     pub voted_writers: u32,
     /// How many of the readers are reads of this shard alone.
     pub waiting_reads: u32,
-    /// Its writers vote late until then, because such reads have had to wait for them.
+    /// Until this time the key's writers vote only on final timestamps, because reads have had to wait for them.
     pub late_votes_until_us: u64,
-    /// How many places wait at this key.
+    /// How many locks wait at this key.
     pub waiting: u32,
     pub cross_shard: ClaimCounts,
-    /// The writers of several shards that it has delivered.
+    /// The cross-shard writers that were recently delivered at this key.
     pub delivered: RecentCount,
 }
 
@@ -50,7 +50,8 @@ impl ClaimCounts {
 }
 
 impl KeyLocks {
-    /// Reads and adds go in batches, unless the adds are `near_a_bound`.
+    /// Whether the queue is over `times` its limit. Reads and adds proceed in batches, unless the adds are
+    /// `near_a_bound`.
     pub fn is_too_long(
         &self,
         times: u32,

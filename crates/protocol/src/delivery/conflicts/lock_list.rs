@@ -1,6 +1,6 @@
-//! The places that claim one key in one way, in the order of their floors.
+//! The locks with one kind of claim on one key, sorted by floor.
 //!
-//! Nearly every line has one place or a few. A hot key's can have many thousands, which leave in any order.
+//! Nearly every list is short. A hot key's can hold many thousands, which are released in any order.
 
 use std::collections::BTreeSet;
 
@@ -9,10 +9,10 @@ use smallvec::SmallVec;
 
 use super::LockId;
 
-/// A line that grows longer than this becomes a tree, until it is empty again.
+/// A list that grows longer than this becomes a tree, until it is empty again.
 const MAX_FEW: usize = 64;
 
-/// One of the two is empty.
+/// A vector while it is short, and a tree otherwise.
 #[derive(Clone, Debug, Default)]
 pub(super) struct LockList {
     few: SmallVec<[(Timestamp, LockId); 1]>,
@@ -40,11 +40,11 @@ impl LockList {
     pub fn remove(&mut self, entry: (Timestamp, LockId)) {
         let is_spent = match &mut self.many {
             Some(many) => {
-                assert!(many.remove(&entry), "a lock stands in its lines");
+                assert!(many.remove(&entry), "a lock is in its lists");
                 many.is_empty()
             }
             None => {
-                self.few.remove(self.few.binary_search(&entry).expect("a lock stands in its lines"));
+                self.few.remove(self.few.binary_search(&entry).expect("a lock is in its lists"));
                 self.few.is_empty() && self.few.spilled()
             }
         };
@@ -53,12 +53,12 @@ impl LockList {
         }
     }
 
-    /// All of them, the earliest first.
+    /// All locks, the earliest first.
     pub fn locks(&self) -> impl Iterator<Item = LockId> {
         self.few.iter().chain(self.many.iter().flat_map(|many| many.iter())).map(|(_, lock)| *lock)
     }
 
-    /// Those not known to come after `timestamp`, the latest first.
+    /// The locks whose floors are at or below `timestamp`, the latest first.
     pub fn up_to(&self, timestamp: Timestamp) -> impl Iterator<Item = LockId> {
         let few = self.few[..self.few.partition_point(|(floor, _)| *floor <= timestamp)].iter().rev();
         let many = self.many.iter().flat_map(move |many| many.range(..=(timestamp, LockId::MAX)).rev());
@@ -71,7 +71,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_line_keeps_its_order_at_any_length() {
+    fn a_list_keeps_its_order_at_any_length() {
         let entry = |lock: LockId| (Timestamp { counter: lock as u64 / 2, shard: 0 }, lock);
         for length in [3, MAX_FEW, MAX_FEW + 1, 3 * MAX_FEW] {
             let mut list = LockList::default();

@@ -1,12 +1,12 @@
-//! Who must wait for whom.
+//! The lock table, which grants locks in timestamp order.
 //!
-//! Every undelivered transaction, and every read that has to wait, has a **place**: its claims, and a **floor**
-//! below which its final timestamp cannot lie. The floor is this shard's proposal until the final timestamp is known.
-//! (The largest proposal heard so far would not do: a new leader elsewhere can lower it.) A transaction may go
-//! ahead at timestamp S once no conflicting claim has a floor at or below S.
+//! Every undelivered transaction, and every read that has to wait, has a [`Lock`]: its claims on keys, and a **floor**,
+//! which is a lower bound on its final timestamp. The floor is this shard's proposal until the final timestamp is
+//! known. (The largest proposal heard so far is no bound, because a new leader elsewhere can lower it.) A transaction
+//! may proceed at timestamp S once no conflicting lock has a floor at or below S.
 //!
-//! Each key keeps its claims sorted by floor, and one that must wait is woken only by the claim that it waits
-//! for, or by an add that lets it pass. So the work for a transaction does not depend on how many others are stuck.
+//! Each key keeps its locks sorted by floor. A waiting lock is woken only by the lock that it waits for, or by an add
+//! that lets it pass, so the work for a transaction does not depend on how many others are blocked.
 
 mod congestion;
 mod escrow;
@@ -25,13 +25,13 @@ use crate::context::Context;
 use crate::lanes::Lanes;
 use crate::{Mark, Order, TxnId};
 
-/// Names a place. It is used again once the place is given up.
+/// Identifies a lock. It is reused after the lock is released.
 pub(super) type LockId = usize;
 
-/// An add behind more counters than this does not look at each of them, for then a long line would cost its square.
+/// The most adds that an escrow check examines one by one. Without a limit, a long queue would cost quadratic time.
 const MAX_SUMMED_COUNTERS: usize = 256;
 
-/// Whose place it is.
+/// The owner of a lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Owner {
     Transaction(TxnId),
@@ -44,21 +44,22 @@ struct Lock {
     /// Sorted by row.
     claims: Vec<(RowId, Claim)>,
     floor: Timestamp,
-    /// It may have committed already, for all that this leader knows, at a timestamp up to this clock.
+    /// Set once a vote may be out, for a timestamp up to this counter. The transaction may then have committed.
     voted_up_to: Option<u64>,
     flushes: bool,
     is_cross_shard: bool,
     is_sparse: bool,
-    /// It is a script that never gets a vote, and one that has been delivered; see [`scripts`](super::scripts).
+    /// Whether it is a script that is delivered without a vote, and whether it has been; see
+    /// [`scripts`](super::scripts).
     is_script: bool,
     is_delivered: bool,
-    /// Since when it has stood still, if it is [in doubt](super::shedding).
+    /// When it last made progress, if it is [in doubt](super::flow).
     in_doubt_since_us: Option<u64>,
     blocker: Option<Blocker>,
     waiters: Vec<LockId>,
 }
 
-/// What a place waits for.
+/// What a lock waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Blocker {
     lock: LockId,
@@ -71,15 +72,15 @@ pub(super) struct Conflicts {
     locks: Slab<Lock>,
     /// One for each row of the overlay.
     queues: Vec<KeyLocks>,
-    /// Under total order, the one line in which all transactions stand.
+    /// Under total order, the single list that holds every transaction's lock.
     everyone: Option<LockList>,
-    /// Those that conflict with all others.
+    /// The locks of flushes, which conflict with all others.
     flushes: LockList,
-    /// Places to be looked at again.
+    /// The locks whose owners may be able to take their next step.
     woken: Lanes<LockId>,
-    /// The counters at which an add has left or moved back, so that some of those that wait may now pass.
+    /// The counters at which an add was released or moved, so that some waiting adds may now pass.
     changed_counters: Vec<RowId>,
-    /// The places in doubt that claim each key.
+    /// For each key, the locks of the transactions in doubt that claim it.
     in_doubt: Map<RowId, Vec<LockId>>,
     /// The keys that may be congested, and for each the longest wait there, if that is too long.
     congested: Map<RowId, u64>,
@@ -144,26 +145,26 @@ impl Conflicts {
         })
     }
 
-    /// Makes a place that has just been entered conflict with every other.
+    /// Makes a new lock conflict with every other.
     pub fn claim_everything(&mut self, id: LockId) {
         self.locks[id].flushes = true;
         self.flushes.insert((self.locks[id].floor, id));
     }
 
-    /// Lets a place that has just been entered pass the scripts that are delivered.
+    /// Marks a new lock as a script's, which lets it pass delivered scripts.
     pub fn note_script(&mut self, id: LockId) {
         self.locks[id].is_script = true;
     }
 
-    /// Makes a script's place one like any other, if that could go ahead too.
+    /// Turns a script's lock into an ordinary one, if that would be granted too. Returns whether it did.
     pub fn may_pass_as_plain(&mut self, id: LockId, data: &Layered<impl View>, cx: &mut Context) -> bool {
         self.locks[id].is_script = false;
         self.locks[id].is_script = self.find_blocker(id, self.locks[id].floor, data, cx).is_some();
         !self.locks[id].is_script
     }
 
-    /// Swaps a script's place for one that only other scripts may pass. Not even an add may, for the counter that it would
-    /// be judged by already shows the script's own.
+    /// Replaces a delivered script's lock with one that only other scripts may pass. Adds may not, because the value
+    /// that their escrow check would use already includes the script's add.
     pub fn keep_for_delivered_script(&mut self, id: LockId, overlay: &mut Overlay) -> LockId {
         let Lock { owner, ref claims, floor, is_sparse, .. } = self.locks[id];
         let exclusive = |claim: &Claim| match claim {
@@ -227,7 +228,7 @@ impl Conflicts {
         self.release_waiters(id);
     }
 
-    /// Who stands last among those that write a key.
+    /// The owner of the last write lock on a key.
     pub fn last_writer(&self, row: RowId) -> Option<Owner> {
         let last = Timestamp { counter: u64::MAX, shard: ShardId::MAX };
         self.queues.get(row)?.writers.up_to(last).next().map(|id| self.owner(id))
@@ -243,7 +244,7 @@ impl Conflicts {
         })
     }
 
-    /// Whether the place's holder may go ahead at `timestamp`. If not, it is woken when that may have changed.
+    /// Whether the lock's owner may proceed at `timestamp`. If not, it is woken when that may have changed.
     pub fn may_pass(
         &mut self,
         id: LockId,
@@ -261,7 +262,7 @@ impl Conflicts {
         blocker.is_none()
     }
 
-    /// Returns the one that it had.
+    /// Returns the previous blocker.
     #[inline]
     fn set_blocker(&mut self, id: LockId, blocker: Option<Blocker>) -> Option<Blocker> {
         let old = std::mem::replace(&mut self.locks[id].blocker, blocker);
@@ -270,7 +271,7 @@ impl Conflicts {
         old
     }
 
-    /// Waiting for the latest of those ahead makes a queue of n cost n wake-ups, not n².
+    /// Finds the latest conflicting lock ahead. Waiting for the latest makes a queue of n cost n wake-ups, not n².
     fn find_blocker(
         &self,
         id: LockId,
@@ -362,7 +363,7 @@ impl Conflicts {
         self.woken.push(id, self.locks[id].is_sparse);
     }
 
-    /// The next place to be looked at again. Looking at one too often does no harm.
+    /// The next woken lock. Spurious wake-ups are harmless.
     pub fn poll_woken(
         &mut self,
         overlay: &Overlay,
@@ -387,7 +388,7 @@ impl Conflicts {
         !self.locks[id].waiters.is_empty()
     }
 
-    /// Whether anybody waits for it, or at one of its keys.
+    /// Whether any lock waits for this one, or at one of its keys.
     pub fn is_in_the_way(&self, id: LockId) -> bool {
         self.has_waiters(id) || self.claims(id).iter().any(|(row, _)| self.queues[*row].waiting > 0)
     }
@@ -396,7 +397,7 @@ impl Conflicts {
         &self.locks[id].claims
     }
 
-    /// Every place that waits at a key, and that key.
+    /// Every lock that waits at a key, with that key.
     pub fn waiters(&self) -> Vec<(LockId, RowId)> {
         self.locks.iter().filter_map(|(id, lock)| Some((id, lock.blocker?.row?))).collect()
     }
@@ -409,7 +410,7 @@ impl Lock {
 
     fn bounds(&self, row: RowId) -> &EscrowBounds {
         let Some(Claim::Count(bounds)) = self.claim(row) else {
-            unreachable!("only counters stand in that list")
+            unreachable!("only counters are in that list")
         };
         bounds
     }

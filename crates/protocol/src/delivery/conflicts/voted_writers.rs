@@ -1,6 +1,7 @@
 //! Which writers the [reads](crate::delivery::reads) of one shard must wait for.
 //!
-//! A transaction is **exposed** from this shard's vote until its delivery: it may commit without another word from this leader.
+//! From this shard's vote until its delivery, a writer may commit without another message from this leader. An
+//! inherited transaction counts as voted, because an earlier leader may have voted on it.
 
 use skein_data::{Claim, Key};
 
@@ -24,7 +25,8 @@ impl Conflicts {
         lock.voted_up_to = lock.voted_up_to.max(Some(clock));
     }
 
-    /// Reads go ahead of everybody else when a key's last exposed writer leaves, for the next may be about to vote.
+    /// Undoes `mark_voted`. When a key's last voted writer leaves, its reads are woken first, before another writer can
+    /// vote.
     pub(super) fn clear_voted(&mut self, id: LockId) {
         let lock = &self.locks[id];
         for row in lock.written_rows().filter(|_| lock.voted_up_to.is_some()) {
@@ -46,7 +48,7 @@ impl Conflicts {
             || self.flushes.locks().any(|flush| self.has_voted(flush))
     }
 
-    /// The highest clock at which an exposed writer of these keys has voted or stands.
+    /// The highest timestamp counter among the votes and floors of these keys' voted writers.
     pub fn highest_voted(&self, rows: impl Iterator<Item = RowId>) -> Option<u64> {
         let queues = rows.filter_map(|row| self.queues.get(row));
         let writers = queues.flat_map(|queue| queue.counters.locks().chain(queue.writers.locks()));

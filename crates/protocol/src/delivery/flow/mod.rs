@@ -46,7 +46,7 @@ impl Scheduler {
         self.on_admitted(id, destinations, part, allowance, store, env);
     }
 
-    /// Has a part wait for the throttle, if there is room.
+    /// Queues a part at the throttle, or rejects it if that queue is full.
     pub(super) fn defer_part(
         &mut self,
         id: TxnId,

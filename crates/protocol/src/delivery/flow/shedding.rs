@@ -1,18 +1,18 @@
-//! Keeping the queue at every key short in time, so that no wait spreads and no backlog forms at a leader.
+//! Load shedding, which keeps the wait at every key short so that no backlog forms at a leader.
 //!
-//! A transaction that waits at one key holds its others, on other shards too, and whoever needs those waits in turn. So
-//! nothing may wait here for long. It waits at its delegate instead, where it holds nothing. Each sweep applies three rules:
+//! A transaction that waits at one key holds its other keys, on other shards too, so waits spread. Requests should wait
+//! at their delegates instead, where they hold nothing. Each sweep applies three rules:
 //!
-//! 1. A transaction is **stalled** if another of its shards has stopped answering. If it is in anybody's way and may be
-//!    [abandoned](crate::delivery::abandoning), it is. If it may not be, it is **in doubt**.
-//! 2. Whatever cannot pass a transaction in doubt is refused, as it arrives or wherever it stands in the queue.
-//! 3. A key is **congested** while some transaction has waited there too long. New ones are then let in with a warning, as
-//!    by TCP's explicit congestion notification, and refused only if the queue is far too old or too long. Those in the
-//!    queue stay, for the first have votes on other shards, and refusing them would leave those keys idle.
-//!    An **urgent** one, which is halfway to its deadline, gets no warning, and is refused only at twice those limits.
-//!    So the delegates whose clients have waited least are the ones that slow down.
+//! 1. A transaction is **stalled** if another of its shards has stopped answering. If it blocks others it is
+//!    [abandoned](crate::delivery::abandoning). If it cannot be abandoned, it is **in doubt**.
+//! 2. A request that would wait for a transaction in doubt is refused, on arrival or while it waits.
+//! 3. A key is **congested** while some transaction has waited there too long. New ones are then admitted with a
+//!    warning, like TCP's explicit congestion notification, and refused only if the queue is far too old or too long.
+//!    Queued ones stay, because the first of them hold votes on other shards. An **urgent** request, which is halfway
+//!    to its deadline, gets no warning and has higher limits, so the delegates whose clients have waited least slow
+//!    down.
 //!
-//! With each warning or refusal the delegate is told the key, and then [limits](crate::delegate) what it sends for that.
+//! Each warning or refusal names the key, and the [delegate](crate::delegate) then limits what it sends for that key.
 
 use skein_data::{Claim, Part, View};
 
@@ -21,14 +21,14 @@ use crate::delivery::overlay::RowId;
 use crate::delivery::{Env, Open, Owner, Scheduler};
 use crate::{Contention, Mark, Message, PreparedPart, TxnId};
 
-/// How long a key's queue may be before it is congested, in [`StallTimeout`]s.
+/// The wait at which a key is congested, in multiples of the [`StallTimeout`].
 const LONGEST_WAIT: u64 = 3;
 
-/// And before it takes no more.
+/// The wait at which a key refuses new transactions, in the same unit.
 const CLOSING_WAIT: u64 = 9;
 
-/// How long another shard may take before it counts as not answering. It follows the time that timestamps have lately taken to
-/// become final, as TCP's timeout follows round trips, so that a cluster which is slow throughout blames nobody.
+/// How long another shard may take before it counts as stalled. Like TCP's retransmission timeout it adapts, here to
+/// the time that timestamps take to become final, so that a uniformly slow cluster abandons nothing.
 #[derive(Clone, Debug, Default)]
 pub(in crate::delivery) struct StallTimeout {
     mean_us: f64,
@@ -43,7 +43,7 @@ impl StallTimeout {
         self.times_us(1, cx)
     }
 
-    /// The same, for one who allows this many times the usual.
+    /// The timeout with its adaptive part multiplied by `factor`.
     fn times_us(&self, factor: u64, cx: &Context) -> u64 {
         let (timing, usual_us) = (&cx.timing, (self.mean_us + 4.0 * self.deviation_us) as u64);
         (factor * usual_us.min(timing.refuse_us / 8)).max(timing.patience_us)
@@ -57,7 +57,7 @@ impl StallTimeout {
     }
 
     fn add_sample(&mut self, took_us: u64, cx: &Context) {
-        // What has waited out a failure says nothing of the usual time.
+        // Outliers are clamped, because a wait for a failover says nothing about the usual time.
         let error_us = took_us.min(2 * self.us(cx)) as f64 - self.mean_us;
         self.mean_us += Self::GAIN * error_us;
         self.deviation_us += Self::GAIN * (error_us.abs() - self.deviation_us);
@@ -68,9 +68,9 @@ impl StallTimeout {
 #[derive(Clone, Copy)]
 pub(in crate::delivery) struct Backpressure {
     row: RowId,
-    /// Since when a transaction in doubt has stood still there. `None` if the key is only congested.
+    /// When the transaction in doubt at the key last made progress. `None` if the key is only congested.
     stalled_since_us: Option<u64>,
-    /// Otherwise the request may wait all the same, and its delegate is only warned.
+    /// If false, the request is admitted and its delegate is only warned.
     pub refuses: bool,
 }
 
@@ -91,7 +91,7 @@ impl Open {
 }
 
 impl Scheduler {
-    /// What a part that has just come would have to wait for too long, if anything.
+    /// The key at which an arriving part would wait too long, if any.
     pub(in crate::delivery) fn backpressure(
         &self,
         part: &PreparedPart,
@@ -126,8 +126,8 @@ impl Scheduler {
         })
     }
 
-    /// The same for reads of this shard alone, which are more patient. They hold nothing elsewhere, and those of a hot
-    /// counter wait for hundreds of adds, of which one is nearly always late.
+    /// Like `doubt_in_the_way`, for reads of one shard, which may wait longer. They hold nothing elsewhere, and a read
+    /// of a hot counter waits for hundreds of adds, of which one is nearly always late.
     pub(in crate::delivery) fn doubt_before_reads(
         &self,
         claims: &[(RowId, Claim)],
@@ -138,7 +138,7 @@ impl Scheduler {
         self.doubt_in_the_way(claims, store).filter(|doubt| doubt.stalled_since_us.is_some_and(is_old))
     }
 
-    /// Tells a request's delegate which of its keys is the trouble.
+    /// Tells a request's delegate which of its keys is congested or in doubt.
     pub(in crate::delivery) fn report(
         &self,
         id: TxnId,
@@ -166,7 +166,7 @@ impl Scheduler {
                 self.conflicts.doubt(open.lock, open.progress_us);
             } else if self.conflicts.is_in_the_way(open.lock) {
                 in_the_way.push(id);
-                // If the other shards answer it is only slow, and leaving it out would make them all seem quicker.
+                // If the other shards answer, it is only slow. Omitting its sample would bias the timeout downwards.
                 if !open.misses_a_shard(patience_us, env) {
                     self.stall_timeout.add_sample(2 * patience_us, env.cx);
                 }
@@ -195,7 +195,7 @@ impl Scheduler {
                 .waits_for(lock)
                 .is_some_and(|by| self.conflicts.owner(by) == Owner::Reads)
             {
-                // All that wait for reads go on together, however many they are.
+                // Transactions that wait for reads are all released together, so their wait is not congestion.
             } else if !open.is_ending && env.cx.now_us - open.opened_us > longest_us {
                 slow.push((row, env.cx.now_us - open.opened_us));
             }

@@ -1,15 +1,15 @@
-//! Keeping expensive requests from holding up cheap ones, and from filling memory.
+//! Rate-limiting expensive requests, so that they do not delay cheap ones or fill memory.
 //!
-//! A request of a few bytes can read or write megabytes, and only running it shows which. So the leader runs each with an
-//! **allowance**. As a rule that is the whole cost limit. But expensive work is rate-limited: after some, the leader
-//! rests from it in proportion, and it does none while the log, the store or the answers to reads have a backlog.
-//! Meanwhile the allowance is small. Whatever needs more stops early, having changed nothing, and waits in a queue, which
-//! cheap requests pass. What waits there for too long is refused.
+//! A request of a few bytes can read or write megabytes, and only running it shows its cost. So the leader runs each
+//! with an **allowance**, which is usually unlimited. After expensive work the leader pauses such work for a
+//! proportional time, and it does none while the log, the store or the replies to reads have a backlog. During a pause
+//! the allowance is small. A request that needs more stops early without changing anything, and waits in a queue that
+//! cheap requests bypass. One that waits there too long is refused.
 //!
-//! Outputs are work too, and a short request can name one record many times. They count once for each run that makes them,
-//! and again for each node that they are sent to or logged by.
+//! Outputs count as work too, because a short request can name one record many times. They are charged once for each
+//! run, and again for each node that receives or logs them.
 //!
-//! None of this can change a verdict. It only delays steps that the scheduler was free to delay.
+//! None of this can change a verdict. It only delays steps that the scheduler is free to delay.
 
 use std::collections::VecDeque;
 
@@ -20,7 +20,7 @@ use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::delivery::{Env, Open, Scheduler};
 use crate::{Decision, Index, Mark, PreparedPart, Request, TxnId};
 
-/// What a flush is taken to cost. It goes through all rows in memory, and sets off a checkpoint.
+/// The assumed cost of a flush, which visits all rows in memory and triggers a checkpoint.
 const FLUSH_BYTES: u64 = 256 << 10;
 
 /// What goes into the log is sent and synced by every replica, which costs far more than reading as many bytes.
@@ -29,7 +29,7 @@ pub(in crate::delivery) const LOGGING_FACTOR: u64 = 3;
 #[derive(Clone, Debug, Default)]
 pub(in crate::delivery) struct Throttle {
     queue: VecDeque<Queued>,
-    /// What each of those takes of memory, if it is a request. A delegate's resend is not queued again.
+    /// The memory used by each queued item. A delegate's resend is not queued again.
     queued: Map<TxnId, u64>,
     queued_bytes: u64,
     /// The head of the queue is being served.
@@ -54,20 +54,20 @@ struct Queued {
 }
 
 impl PreparedPart {
-    /// The least that it costs a leader to take the part in, before anything is read.
+    /// The fixed cost of handling the part, before any record is read.
     #[inline]
     pub(crate) fn handling_bytes(&self) -> u64 {
         let flush_bytes = if self.flushes() { FLUSH_BYTES } else { 0 };
         LOGGING_FACTOR * self.packed().len() as u64 + self.memory_bytes() + flush_bytes
     }
 
-    /// What a run of the part has taken. Its [`Cost`] counts a record once, however many steps use it or output it.
+    /// The cost of a finished run. Its [`Cost`] counts a record only once, however many steps use or output it.
     #[inline]
     pub(in crate::delivery) fn run_bytes(&self, run: &Applied) -> u64 {
         run.cost.total_bytes().max(run.output_bytes).max(self.steps.len() as u64 * RECORD_COST_BYTES)
     }
 
-    /// What it will take to log the part's verdict. A read of several shards logs none of its values.
+    /// The cost of logging the part's verdict. A read of several shards logs none of its values.
     #[inline]
     pub(in crate::delivery) fn logging_bytes(&self, verdict: &Verdict) -> u64 {
         let is_withheld = self.is_cross_shard_read && matches!(verdict, Verdict::Yes(_));
@@ -101,13 +101,13 @@ impl Throttle {
         self.charge((verdict.size_bytes() * recipients) as u64, cx);
     }
 
-    /// Notes a run that gave up. Most do so early, at their first large record.
+    /// Charges for a run that exceeded its allowance. Most do so early, at their first large record.
     pub fn charge_attempt(&mut self, cx: &Context) {
         self.charge(cx.settings.limits.cheap_bytes / 8, cx);
     }
 
-    /// Whether a vote or an outcome of this size may be sent again now. Most who ask for a large one have only not got it
-    /// yet, so those are repeated no faster than a slow link would carry them. Whoever is passed over asks again.
+    /// Whether a vote or an outcome of this size may be sent again now. A large one is usually still in transit, so
+    /// those are repeated no faster than a slow link could carry them. A node that is skipped asks again.
     pub fn may_resend(&mut self, bytes: u64, cx: &Context) -> bool {
         if bytes <= cx.settings.limits.cheap_bytes {
             self.charge(bytes, cx);
@@ -166,7 +166,7 @@ impl Throttle {
 }
 
 impl Scheduler {
-    /// Runs an open transaction's part, for its vote or else for its decision, unless the throttle makes it wait.
+    /// Certifies an open transaction's part, or replays it if there is a `decision`. Returns `None` if it is throttled.
     pub(in crate::delivery) fn run_or_defer(
         &mut self,
         id: TxnId,
@@ -197,12 +197,12 @@ impl Scheduler {
         applied
     }
 
-    /// The rest after expensive work counts from here, so that it is a rest however long the work took.
+    /// Starts a turn of the event loop. The pause after expensive work is counted from here, when that work is over.
     pub fn begin_turn(&mut self, cx: &Context) {
         let throttle = &mut self.throttle;
         let rest_us =
             std::mem::take(&mut throttle.expensive_bytes) / cx.settings.limits.expensive_bytes_per_us;
-        // The next request must not be refused for the rest alone.
+        // The pause alone must not make the next request miss its deadline.
         let rest_us = rest_us.min(cx.timing.refuse_us / 8);
         (throttle.rest_until_us, throttle.cheap_bytes) = (throttle.rest_until_us.max(cx.now_us + rest_us), 0);
     }
@@ -212,12 +212,12 @@ impl Scheduler {
         self.throttle.cheap_bytes < cx.settings.limits.turn_bytes
     }
 
-    /// Whether this turn may take in more. Half of it is kept for finishing what was taken in before.
+    /// Whether this turn may accept more requests. Half of its budget is reserved for finishing earlier ones.
     pub fn takes_requests(&self, cx: &Context) -> bool {
         2 * self.throttle.cheap_bytes < cx.settings.limits.turn_bytes
     }
 
-    /// When it wants another turn, if nothing comes in before. Backlogs are looked at again with the next sweep.
+    /// When the scheduler needs its next turn if no input arrives. Backlogs are checked again at the next sweep.
     pub fn wake_us(&self, cx: &Context) -> u64 {
         let throttle = &self.throttle;
         if !self.takes_requests(cx) || throttle.expensive_bytes > 0 {
@@ -264,7 +264,7 @@ impl Scheduler {
         true
     }
 
-    /// Everybody waits for a flush, and it for all before it. So those of them that wait here let go.
+    /// Abandons throttled transactions while a flush is open, because it waits for them and all others wait for it.
     pub(in crate::delivery) fn clear_way_for_flush(&mut self, env: &mut Env) {
         let queued =
             self.throttle.queue.iter().take_while(|_| self.conflicts.has_flush()).map(|queued| queued.id);
