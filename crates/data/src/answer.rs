@@ -2,130 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{FIELD_OVERHEAD_BYTES, MAX_OUTPUT_BYTES};
-use crate::script::{Cause, ScriptFailure, Snapshot};
-use crate::{Blob, Due, Fields, Guess, ValueType, Version, WalkResult};
-
-/// What a step found.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Output {
-    /// The key does not exist.
-    Nil,
-    /// A count, a length or a sum.
-    Integer(i64),
-    /// A string.
-    String(Blob),
-    /// A key's version; `None` if it does not exist.
-    Version(Option<Version>),
-    /// The type of a key's value.
-    Type(ValueType),
-    /// Some or all of a hash.
-    Fields {
-        /// The cursor from which to go on, or 0 at the end.
-        next: u32,
-        /// The fields.
-        fields: Fields,
-    },
-    /// What a walk has found.
-    Walked(Box<WalkResult>),
-}
-
-/// About what an output takes besides its strings.
-const OUTPUT_BYTES: usize = 8;
-
-impl Output {
-    pub(crate) fn size_bytes_of(outputs: &[(u32, Self)]) -> usize {
-        let size_bytes = |output: &Self| match output {
-            Self::Walked(walked) => walked.keys.iter().map(|(name, _)| OUTPUT_BYTES + name.len()).sum(),
-            other => other.payload_bytes(),
-        };
-        outputs.iter().map(|(_, output)| OUTPUT_BYTES + size_bytes(output)).sum()
-    }
-
-    pub(crate) fn payload_bytes(&self) -> usize {
-        match self {
-            Self::String(value) => value.len(),
-            Self::Fields { fields, .. } => {
-                fields.iter().map(|(name, value)| name.len() + value.len() + FIELD_OVERHEAD_BYTES).sum()
-            }
-            _ => 0,
-        }
-    }
-}
-
-/// Why a step could not run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum StepError {
-    /// The key holds another type of value.
-    WrongType,
-    /// The value does not spell a 64-bit integer.
-    NotAnInteger,
-    /// The sum does not fit in 64 bits.
-    Overflow,
-    /// The value would grow past [`MAX_VALUE_BYTES`](crate::limits::MAX_VALUE_BYTES).
-    ValueTooLarge,
-    /// The outputs would pass [`MAX_OUTPUT_BYTES`].
-    OutputTooLarge,
-    /// The field does not spell a 64-bit integer.
-    FieldNotAnInteger,
-    /// The part would cost more than [`MAX_COST_BYTES`](crate::limits::MAX_COST_BYTES).
-    TooExpensive,
-    /// A hash has too many fields whose names were chosen to hash alike.
-    FieldsCollide,
-    /// A script's node does not have a page of a hash. No shard says this.
-    PageUnknown,
-}
-
-/// Why a transaction changed nothing. Of several reasons the client is told the least, in this order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Rejection {
-    /// A guard was false, or the token had been closed.
-    Conflict,
-    /// A requirement was false.
-    Declined {
-        /// The requirement's step.
-        position: u32,
-    },
-    /// A step could not run.
-    Failed {
-        /// The step.
-        position: u32,
-        /// What was wrong.
-        error: StepError,
-    },
-}
-
-/// How a transaction ended.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Answer {
-    /// It took effect. The outputs are sorted by the position of their steps.
-    Committed(Vec<(u32, Output)>),
-    /// It changed nothing.
-    Rejected(Rejection),
-    /// Its token had been used for other commands.
-    TokenMisused,
-    /// Its token is too old for the shard to know whether it was used.
-    TokenExpired,
-    /// It changed nothing, not even its token. The delegate removes the retry reason and tries again; no client sees this.
-    Postponed(Box<RetryReason>),
-    /// Its token is not known, and has a `SENT` far in the future. The token is not saved.
-    SentInFuture,
-    /// It changed nothing, because one of its scripts failed.
-    ScriptFailed(Box<ScriptFailure>),
-    /// It changed nothing, not even its token. Its scripts are to run again, on these records; no client sees this.
-    Stale(Box<[Snapshot]>),
-}
-
-/// Why an attempt could not be judged.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum RetryReason {
-    /// These keys must be expired first.
-    Due(Vec<Due>),
-    /// The outputs fit the limit, but not the parts' quotas. These, one for each part, would do.
-    OutputQuotas(Vec<u32>),
-    /// Some guesses were wrong, and these are better. They are sorted, and no two are for one command.
-    Guesses(Vec<Guess>),
-}
+use crate::failure::ScriptFailure;
+use crate::limits::MAX_OUTPUT_BYTES;
+use crate::output::OUTPUT_BYTES;
+use crate::record::Snapshot;
+use crate::{Answer, Due, Guess, Output, Rejection, RetryReason, StepError};
 
 /// One shard's judgement of its part.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -185,12 +66,6 @@ impl Verdict {
     /// The size of the values that the part outputs, whether they are shown or not.
     pub fn output_bytes(&self) -> usize {
         self.sizes().map(|(_, bytes)| bytes).sum()
-    }
-}
-
-impl ScriptFailure {
-    fn size_bytes(&self) -> usize {
-        if let Cause::Error(text) = &self.cause { text.len() } else { 0 }
     }
 }
 

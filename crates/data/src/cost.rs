@@ -8,11 +8,9 @@
 
 use std::ops::{Add, AddAssign};
 
-use crate::limits::{MAX_COST_BYTES, RECORD_COST_BYTES};
+use crate::limits::{MAX_COST_BYTES, MAX_INTEGER_BYTES, RECORD_COST_BYTES};
+use crate::record::Snapshot;
 use crate::{Key, Record, Value};
-
-/// The length of the longest 64-bit integer in decimal.
-pub(crate) const MAX_INTEGER_BYTES: usize = 20;
 
 /// What one run of a part may cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,5 +75,17 @@ impl Record {
             Value::LargeField(field) => field.0.len() + field.1.len(),
             Value::FreeSlot(_) => 0,
         }
+    }
+}
+
+impl Snapshot {
+    /// About what it takes in a message or in memory.
+    pub fn size_bytes(&self) -> usize {
+        self.records.iter().map(|(key, record)| Self::bytes_of(key, record.as_ref())).sum()
+    }
+
+    pub(crate) fn bytes_of(key: &Key, record: Option<&Record>) -> usize {
+        const OVERHEAD_BYTES: usize = 64;
+        Cost::of(key, record).bytes as usize + OVERHEAD_BYTES
     }
 }

@@ -3,31 +3,8 @@
 use crate::executor::{Executor, look};
 use crate::script::{Cause, ScriptFailure, Snapshot};
 use crate::{
-    Answer, Budget, Cost, Key, Op, Output, Part, Record, Rejection, Step, Timestamp, TokenWindow, Verdict,
+    Answer, Budget, Cost, Op, Output, Part, Rejection, Step, Timestamp, TokenWindow, Verdict, View, Write,
 };
-
-/// A shard's data at one point in its history.
-pub trait View {
-    /// Whether it may lack records that exist. Only a script's first guess at the data does.
-    const IS_PARTIAL: bool = false;
-
-    /// What is stored under `key`.
-    fn get(&self, key: &Key) -> Option<Record>;
-
-    /// The same, except that it may give up instead of copying a record larger than
-    /// [`CHEAP_COST_BYTES`](crate::limits::CHEAP_COST_BYTES).
-    fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
-        Some(self.get(key))
-    }
-
-    /// The same, except that it may also give up instead of waiting for a disk.
-    fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
-        self.get_if_small(key)
-    }
-}
-
-/// A key and its new record; `None` removes it. To remove [`Key::all`] is to flush the shard.
-pub type Write = (Key, Option<Record>);
 
 /// What came of applying a part.
 #[derive(Debug)]

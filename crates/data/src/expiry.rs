@@ -12,25 +12,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::executor::Executor;
-use crate::{Blob, Condition, Key, Op, Output, Space, Step, StepError, Transaction, Value, View};
-
-/// A shard's time, as one transaction sees it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ShardTime {
-    /// In milliseconds.
-    pub now_ms: u64,
-    /// What turns a client's Unix time into the shard's time, by its leader's wall clock.
-    pub offset_ms: i64,
-}
-
-/// When a key is to end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Deadline {
-    /// This many milliseconds after the transaction's time.
-    In(u64),
-    /// At this Unix time, in milliseconds.
-    At(u64),
-}
+use crate::{Blob, Condition, Deadline, Due, Key, Output, StepError, Value, View};
 
 /// Which of a key's present deadlines may be replaced. Having none counts as having the latest of all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -63,47 +45,6 @@ pub enum ExpiryOp {
     /// Outputs 1 if it deleted the key, else 0. It does nothing, and outputs `Nil`, if the steps before it have used half
     /// of the cost limit.
     Expire(u64),
-}
-
-impl From<ExpiryOp> for Op {
-    fn from(op: ExpiryOp) -> Self {
-        Self::Expiry(Box::new(op))
-    }
-}
-
-/// A key, and a deadline that it was given.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Due {
-    /// In the shard's time.
-    pub deadline_ms: u64,
-    /// The key's name.
-    pub name: Blob,
-}
-
-impl Due {
-    /// Its entry in the expiry index. The entries' names sort by deadline.
-    pub fn entry(&self) -> Key {
-        Key {
-            space: Space::Deadline,
-            name: [&self.deadline_ms.to_be_bytes()[..], &self.name].concat().into(),
-        }
-    }
-
-    /// The deadline and the key's name in the name of an entry.
-    pub fn in_entry(name: &[u8]) -> (u64, &[u8]) {
-        let (deadline_ms, name) = name.split_first_chunk().expect("an entry begins with its deadline");
-        (u64::from_be_bytes(*deadline_ms), name)
-    }
-
-    /// The transaction that expires these keys.
-    pub fn expire(all: impl IntoIterator<Item = Self>) -> Transaction {
-        let step = |(Self { deadline_ms, name }, position)| Step {
-            position,
-            key: Key::data(name),
-            op: ExpiryOp::Expire(deadline_ms).into(),
-        };
-        Transaction { steps: all.into_iter().zip(0..).map(step).collect(), token: None }
-    }
 }
 
 impl ExpireIf {

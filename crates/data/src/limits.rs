@@ -21,3 +21,5 @@ pub const MAX_COST_BYTES: u64 = 32 << 20;
 pub const RECORD_COST_BYTES: u64 = 256;
 /// Work up to this cost is cheap enough to do on any thread at any time, and a record up to this size is *small*.
 pub const CHEAP_COST_BYTES: u64 = 16 << 10;
+/// The length of the longest 64-bit integer in decimal.
+pub(crate) const MAX_INTEGER_BYTES: usize = 20;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::executor::Executor;
 use crate::guess::Guess;
-use crate::{Blob, Key, Op, Output, Part, StepError, Value, View};
+use crate::{Blob, Key, Output, StepError, Value, View};
 
 /// One step of such a command.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,29 +28,23 @@ enum Action {
 
 impl MsetnxOp {
     /// The steps that set all of `pairs` or none. No other command of the transaction may have the same number.
-    pub fn steps<K: Clone>(command: u32, pairs: &[(K, Blob)]) -> impl Iterator<Item = (K, Op)> {
-        let op = move |action| Op::Msetnx(Box::new(Self { guess: Guess { command, taken: None }, action }));
+    pub fn steps<K: Clone>(command: u32, pairs: &[(K, Blob)]) -> impl Iterator<Item = (K, Self)> {
+        let op = move |action| Self { guess: Guess { command, taken: None }, action };
         let looks =
             pairs.iter().zip(0..).map(move |((key, _), number)| (key.clone(), op(Action::Look(number))));
         looks.chain(pairs.iter().map(move |(key, value)| (key.clone(), op(Action::Set(value.clone())))))
     }
 
+    /// Adopts the corrected guess for its command, if `guesses` has one. They must be sorted.
+    pub(crate) fn correct(&mut self, guesses: &[Guess]) {
+        if let Ok(at) = guesses.binary_search_by_key(&self.guess.command, |guess| guess.command) {
+            self.guess = guesses[at];
+        }
+    }
+
     /// The value that it may write.
     pub(crate) fn value(&self) -> Option<&Blob> {
         if let Action::Set(value) = &self.action { Some(value) } else { None }
-    }
-}
-
-impl Part {
-    /// Takes on better guesses, which are sorted.
-    pub fn correct(&mut self, guesses: &[Guess]) {
-        for step in &mut self.steps {
-            if let Op::Msetnx(op) = &mut step.op
-                && let Ok(at) = guesses.binary_search_by_key(&op.guess.command, |guess| guess.command)
-            {
-                op.guess = guesses[at];
-            }
-        }
     }
 }
 

@@ -2,42 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{counter, string};
-use crate::script::{Eval, Expected};
-use crate::{Blob, ExpiryOp, HashOp, MsetnxOp, Record, StepError, Version, Walk};
-
-/// A test of one key.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Condition {
-    /// The key exists.
-    Exists,
-    /// The key does not exist.
-    Absent,
-    /// The key exists and has this value.
-    Equals(Blob),
-    /// The key is missing or has another value.
-    Differs(Blob),
-    /// The key, or 0 if it is missing, is at least this.
-    AtLeast(i64),
-    /// The key, or 0 if it is missing, is at most this.
-    AtMost(i64),
-    /// The key still has the version that [`Op::Version`] saw.
-    Unchanged(Option<Version>),
-}
-
-impl Condition {
-    pub(crate) fn holds(&self, record: Option<&Record>) -> Result<bool, StepError> {
-        Ok(match self {
-            Self::Exists => record.is_some(),
-            Self::Absent => record.is_none(),
-            Self::Equals(value) => string(record)? == Some(value),
-            Self::Differs(value) => string(record)? != Some(value),
-            Self::AtLeast(bound) => counter(record)? >= *bound,
-            Self::AtMost(bound) => counter(record)? <= *bound,
-            Self::Unchanged(version) => record.map(|record| record.version) == *version,
-        })
-    }
-}
+use crate::eval::Eval;
+use crate::expected::Expected;
+use crate::{Blob, Condition, ExpiryOp, HashOp, MsetnxOp, Walk};
 
 /// One operation. This is a stored format: add variants only at the end.
 ///
@@ -150,5 +117,23 @@ impl Op {
             Self::Msetnx(op) => op.value().map_or(0, |value| value.len()),
             _ => 0,
         }
+    }
+}
+
+impl From<ExpiryOp> for Op {
+    fn from(op: ExpiryOp) -> Self {
+        Self::Expiry(Box::new(op))
+    }
+}
+
+impl From<HashOp> for Op {
+    fn from(op: HashOp) -> Self {
+        Self::Hash(Box::new(op))
+    }
+}
+
+impl From<MsetnxOp> for Op {
+    fn from(op: MsetnxOp) -> Self {
+        Self::Msetnx(Box::new(op))
     }
 }

@@ -1,42 +1,17 @@
 //! What is stored under a key.
+//!
+//! [`Answer`] is defined here too, because the types are mutually recursive: a token's record stores an answer, and an answer
+//! can carry records.
 
-use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cost::MAX_INTEGER_BYTES;
-use crate::{Blob, Hash, Page, ShardId, StepError, TokenRecord};
-
-/// A place in the one agreed order. The shard makes timestamps from different shards distinct.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Timestamp {
-    /// The proposing shard's clock.
-    pub counter: u64,
-    /// The proposing shard.
-    pub shard: ShardId,
-}
-
-impl fmt::Debug for Timestamp {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}", self.counter, self.shard)
-    }
-}
-
-/// What `WATCH` compares. It changes with every write.
-///
-/// Adds are counted, not named, because they commute: a new leader may deliver them in another order and
-/// must still arrive at the same version. Overwrites are named, so that they need not read the old record.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Version {
-    /// The final timestamp of the last transaction that did anything but add to the key.
-    pub overwritten: Timestamp,
-    /// The adds since then.
-    pub adds: u64,
-    /// Their sum, wrapping. A key that is deleted and then made anew by adds has no overwrite to name it, and
-    /// can reach its old count again; with the sum, an equal version still means an equal value.
-    pub added: i64,
-}
+use crate::failure::ScriptFailure;
+use crate::limits::MAX_INTEGER_BYTES;
+use crate::{
+    Blob, Hash, Key, Output, Page, Rejection, RetryReason, ShardTime, StepError, ValueType, Version,
+};
 
 /// A value with its type. This is a stored format: add variants only at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,15 +28,6 @@ pub enum Value {
     LargeField(Box<(Blob, Blob)>),
     /// An overflow record of a hash that is not in use, and the next such.
     FreeSlot(Option<u32>),
-}
-
-/// The types of value that clients know.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum ValueType {
-    /// A string.
-    String,
-    /// A hash.
-    Hash,
 }
 
 impl Value {
@@ -86,6 +52,47 @@ pub struct Record {
     /// The shard's time at which the key is due to be expired. For a token, its date:
     /// once a [`TokenWindow`](crate::TokenWindow) has left this behind, the store may drop it.
     pub deadline_ms: Option<u64>,
+}
+
+/// What is stored under a token.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TokenRecord {
+    /// The commands that it was used for; `None` if it was closed unused.
+    pub fingerprint: Option<u64>,
+    /// The answer that every resend gets.
+    pub answer: Answer,
+}
+
+/// How a transaction ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Answer {
+    /// It took effect. The outputs are sorted by the position of their steps.
+    Committed(Vec<(u32, Output)>),
+    /// It changed nothing.
+    Rejected(Rejection),
+    /// Its token had been used for other commands.
+    TokenMisused,
+    /// Its token is too old for the shard to know whether it was used.
+    TokenExpired,
+    /// It changed nothing, not even its token. The delegate removes the retry reason and tries again; no client sees this.
+    Postponed(Box<RetryReason>),
+    /// Its token is not known, and has a `SENT` far in the future. The token is not saved.
+    SentInFuture,
+    /// It changed nothing, because one of its scripts failed.
+    ScriptFailed(Box<ScriptFailure>),
+    /// It changed nothing, not even its token. Its scripts are to run again, on these records; no client sees this.
+    Stale(Box<[Snapshot]>),
+}
+
+/// Some of a shard's records, as they were at a stale transaction's place in the order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The transaction's time on that shard.
+    pub time: ShardTime,
+    /// The pages of a hash come after its key.
+    pub records: Vec<(Key, Option<Record>)>,
+    /// A key that has not been dealt with in full, because of the shard's quota or the cost limit.
+    pub truncated_at: Option<Key>,
 }
 
 impl Record {

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Key, Record, Rejection, ShardTime, Value, Verdict, Version};
+use crate::{Answer, Key, Record, Rejection, ShardTime, TokenRecord, Value, Verdict, Version};
 
 /// A token, as it travels in a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,15 +28,6 @@ pub enum TokenUse {
     },
     /// `OUTCOME`: answer as the token's transaction was answered, or else close the token with a conflict.
     Outcome,
-}
-
-/// What is stored under a token.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TokenRecord {
-    /// The commands that it was used for; `None` if it was closed unused.
-    pub fingerprint: Option<u64>,
-    /// The answer that every resend gets.
-    pub answer: Answer,
 }
 
 /// The time as a transaction sees it. The leader fixes it in the log, so that no replica reads a clock.

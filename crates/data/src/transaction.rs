@@ -5,26 +5,15 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::eval::Eval;
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_PART_WHEN_FULL_BYTES};
-use crate::script::Eval;
-use crate::{ExpiryOp, Key, Op, ShardId, SlotMap, Space, Token};
-
-/// One operation on one key.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Step {
-    /// Names the step in outputs and rejections. Of several rejections, the lowest position is reported.
-    pub position: u32,
-    /// The key.
-    pub key: Key,
-    /// The operation.
-    pub op: Op,
-}
+use crate::{ExpiryOp, Guess, Key, Op, ShardId, SlotMap, Space, Step, Token};
 
 /// What a client asks for, to be done atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Transaction {
     /// The steps, in the order in which they run.
-    #[serde(with = "crate::step_encoding")]
+    #[serde(with = "crate::step")]
     pub steps: Vec<Step>,
     /// The token under which the answer is saved, or whose answer is asked for.
     pub token: Option<Token>,
@@ -34,7 +23,7 @@ pub struct Transaction {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Part {
     /// The steps on this shard's keys.
-    #[serde(with = "crate::step_encoding")]
+    #[serde(with = "crate::step")]
     pub steps: Vec<Step>,
     /// The token, if it lives on this shard.
     pub token: Option<Token>,
@@ -80,6 +69,15 @@ impl Part {
             && self.output_quota_bytes.is_none_or(|bytes| bytes == 0)
             && self.steps.iter().all(|step| step.op.moves_no_value())
             && sizes.sum::<usize>() <= MAX_PART_WHEN_FULL_BYTES
+    }
+
+    /// Adopts corrected guesses for its `MSETNX` commands. They must be sorted.
+    pub fn correct(&mut self, guesses: &[Guess]) {
+        for step in &mut self.steps {
+            if let Op::Msetnx(op) = &mut step.op {
+                op.correct(guesses);
+            }
+        }
     }
 
     /// Whether it removes all of its shard's keys, and so conflicts with everything there.

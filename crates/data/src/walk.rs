@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Key, Op, Output, Part, SLOTS, Step, Transaction, ValueType};
+use crate::{Output, SLOTS, WalkResult};
 
 /// A cursor's bits below its slot, whose meaning is up to the store. With these, a cursor fits in the 53 bits that
 /// survive in clients whose numbers are floats.
@@ -32,29 +32,10 @@ pub struct Walk {
     pub names_wanted: Option<u32>,
 }
 
-/// What some legs of a walk have found.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct WalkResult {
-    /// Where the next leg would begin.
-    pub next: u64,
-    /// How many keys there were.
-    pub count: u64,
-    /// The keys, if their names were wanted.
-    pub keys: Vec<(Blob, ValueType)>,
-    /// The keys that were past their deadlines, which are not among the above.
-    pub due: Vec<Blob>,
-}
-
 impl Walk {
     /// The slot in which the next leg begins.
     pub fn slot(&self) -> u16 {
         (self.cursor >> CURSOR_BITS_IN_SLOT).min(u64::from(SLOTS) - 1) as u16
-    }
-
-    /// The request for this walk.
-    pub fn request(self) -> Transaction {
-        let step = Step { position: 0, key: Key::all(), op: Op::Walk(Box::new(self)) };
-        Transaction { steps: vec![step], token: None }
     }
 
     /// What is left of it after it has found this much.
@@ -73,14 +54,6 @@ impl WalkResult {
         self.due.extend(leg.due);
     }
 
-    /// The read that tells what has become of the due keys, if there are any.
-    pub fn read_due(&self) -> Option<Transaction> {
-        let step =
-            |(name, position): (&Blob, _)| Step { position, key: Key::data(name.clone()), op: Op::Type };
-        let steps: Vec<_> = self.due.iter().zip(0..).map(step).collect();
-        (!steps.is_empty()).then_some(Transaction { steps, token: None })
-    }
-
     /// Takes in the outputs of that read. A key that is still there has been renewed meanwhile.
     pub fn settle_due(&mut self, walk: &Walk, outputs: Vec<(u32, Output)>) {
         for (name, (_, output)) in self.due.drain(..).zip(outputs) {
@@ -89,12 +62,5 @@ impl WalkResult {
                 self.keys.extend(walk.names_wanted.map(|_| (name, kind)));
             }
         }
-    }
-}
-
-impl Part {
-    /// The walk, if the part is a leg of one.
-    pub fn walk(&self) -> Option<&Walk> {
-        if let [Step { op: Op::Walk(walk), .. }] = &self.steps[..] { Some(walk) } else { None }
     }
 }

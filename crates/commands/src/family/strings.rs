@@ -116,7 +116,7 @@ pub fn msetnx(plan: &mut Plan, args: Args) -> Planned {
     let pairs = pairs("msetnx", args)?;
     if plan.is_block {
         let pairs: Vec<_> = pairs.iter().map(|&[key, new]| (key, value(new))).collect();
-        MsetnxOp::steps(plan.command_number(), &pairs).try_for_each(|(key, op)| plan.push(key, op))?;
+        MsetnxOp::steps(plan.command_number(), &pairs).try_for_each(|(key, op)| plan.push(key, op.into()))?;
         return Ok(Shape::First);
     }
     // Alone it needs no guess, and so never a second attempt.

@@ -16,10 +16,7 @@ pub use self::table::Hash;
 use self::table::OpenHash;
 use crate::executor::{Executor, format_integer};
 use crate::limits::MAX_OUTPUT_BYTES;
-use crate::{Blob, Key, Op, Output, Record, StepError, Value, View, parse_integer};
-
-/// Fields and their values, in the order of their names.
-pub type Fields = Vec<(Blob, Blob)>;
+use crate::{Blob, Key, Output, Record, StepError, Value, View, parse_integer};
 
 /// An operation on a hash. A missing key counts as an empty hash, and a hash that is emptied is deleted. This is a
 /// stored format: add variants only at the end.
@@ -52,12 +49,6 @@ pub enum HashOp {
 
 /// A scan stops at the end of the field that takes it past this.
 const SCAN_BYTES: usize = 256 << 10;
-
-impl From<HashOp> for Op {
-    fn from(op: HashOp) -> Self {
-        Self::Hash(Box::new(op))
-    }
-}
 
 impl HashOp {
     pub(crate) fn writes(&self) -> bool {

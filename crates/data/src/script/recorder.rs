@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Expected;
 use crate::executor::Executor;
+use crate::expected::Expected;
 use crate::limits::{MAX_COST_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
-use crate::{Budget, ExpiryOp, Key, Op, Output, Record, ShardTime, Step, StepError, Timestamp, View};
+use crate::{
+    Budget, ExpiryOp, Key, Op, Output, Record, ShardTime, Step, StepError, Timestamp, Transaction, View,
+};
 
 /// What a node knows or guesses of the data. It may be out of date in any way, but the pages of a hash must be from the same
 /// instant as its key.
@@ -15,6 +17,18 @@ pub trait Source {
 
     /// The time on the key's shard, at some instant since the request came.
     fn time(&self, key: &Key) -> Option<ShardTime>;
+}
+
+/// Runs a request's scripts on a source, at a Unix time in microseconds, with an allowance of work. A host gives this to its
+/// replica, which so needs no interpreter of its own. It must depend on its arguments alone.
+pub type RunScripts = fn(&Transaction, &dyn Source, u64, u64) -> Rerun;
+
+/// What came of [`RunScripts`].
+pub struct Rerun {
+    /// `None` if the scripts need more than the allowance, or more than a leader can ever spare.
+    pub steps: Option<Vec<Step>>,
+    /// The work done, as a [cost](crate::Cost).
+    pub work_bytes: u64,
 }
 
 /// Collects the steps of one run.

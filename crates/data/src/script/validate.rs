@@ -3,9 +3,11 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Expected, Recorder, Snapshot};
+use super::recorder::Recorder;
 use crate::executor::Executor;
+use crate::expected::Expected;
 use crate::limits::MAX_OUTPUT_BYTES;
+use crate::record::Snapshot;
 use crate::{Budget, Cost, ExpiryOp, Key, Op, Output, Part, Record, Rejection, Space, StepError, Timestamp};
 use crate::{ShardTime, Step, View};
 

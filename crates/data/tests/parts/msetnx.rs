@@ -16,7 +16,7 @@ fn any_block() -> impl Strategy<Value = Transaction> {
     ];
     prop::collection::vec(command, 1..=MAX_COMMANDS).prop_map(|commands| {
         transaction(commands.into_iter().zip(0..).flat_map(|(command, number)| match command {
-            Ok(pairs) => MsetnxOp::steps(number, &pairs).collect(),
+            Ok(pairs) => MsetnxOp::steps(number, &pairs).map(|(key, op)| (key, op.into())).collect(),
             Err(step) => vec![step],
         }))
     })

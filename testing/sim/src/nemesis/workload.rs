@@ -380,7 +380,7 @@ fn jointly(mut steps: Vec<(Key, Op)>, number: usize, rng: &mut Rng) -> Vec<(Key,
     let pairs: Vec<_> = steps.iter().map(|(key, _)| (key.clone(), number.to_string().into())).collect();
     steps.truncate(rng.pick(&[0, 1]));
     steps.extend(pairs.iter().filter(|_| rng.percent(50)).map(|(key, _)| (key.clone(), Op::Delete)));
-    MsetnxOp::steps(0, &pairs).chain(steps).collect()
+    MsetnxOp::steps(0, &pairs).map(|(key, op)| (key, op.into())).chain(steps).collect()
 }
 
 pub(crate) fn transaction(steps: impl IntoIterator<Item = (Key, Op)>) -> Transaction {

@@ -1,4 +1,4 @@
-//! How a part's steps are encoded.
+//! One operation on one key, and how a sequence of them is encoded.
 //!
 //! A command on a hash has a step for each field. WriteSet out with each, a long key would turn a command of kilobytes into
 //! megabytes on the links and in the log. So a run of steps on one long key names it once.
@@ -7,7 +7,18 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{Blob, Key, Op, Space, Step};
+use crate::{Blob, Key, Op, Space};
+
+/// One operation on one key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Step {
+    /// Names the step in outputs and rejections. Of several rejections, the lowest position is reported.
+    pub position: u32,
+    /// The key.
+    pub key: Key,
+    /// The operation.
+    pub op: Op,
+}
 
 /// Shorter keys are written out, unless their step only comments on the one before it.
 const LONG_KEY_BYTES: usize = 64;

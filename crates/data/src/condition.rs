@@ -1,0 +1,39 @@
+//! The tests that `REQUIRE`, `WATCH` and conditional writes make.
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::{counter, string};
+use crate::{Blob, Record, StepError, Version};
+
+/// A test of one key.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Condition {
+    /// The key exists.
+    Exists,
+    /// The key does not exist.
+    Absent,
+    /// The key exists and has this value.
+    Equals(Blob),
+    /// The key is missing or has another value.
+    Differs(Blob),
+    /// The key, or 0 if it is missing, is at least this.
+    AtLeast(i64),
+    /// The key, or 0 if it is missing, is at most this.
+    AtMost(i64),
+    /// The key still has the version that [`Op::Version`] saw.
+    Unchanged(Option<Version>),
+}
+
+impl Condition {
+    pub(crate) fn holds(&self, record: Option<&Record>) -> Result<bool, StepError> {
+        Ok(match self {
+            Self::Exists => record.is_some(),
+            Self::Absent => record.is_none(),
+            Self::Equals(value) => string(record)? == Some(value),
+            Self::Differs(value) => string(record)? != Some(value),
+            Self::AtLeast(bound) => counter(record)? >= *bound,
+            Self::AtMost(bound) => counter(record)? <= *bound,
+            Self::Unchanged(version) => record.map(|record| record.version) == *version,
+        })
+    }
+}

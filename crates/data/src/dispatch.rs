@@ -1,0 +1,123 @@
+//! Runs a part's steps in order, and dispatches each to the code for its operation.
+
+use crate::executor::{Executor, WriteSet, format_integer};
+use crate::limits::{MAX_COST_BYTES, MAX_OUTPUT_BYTES};
+use crate::record::{counter, string};
+use crate::{ExpiryOp, Key, Op, Output, Part, Rejection, Step, StepError, Value, View};
+
+/// A run of a script has half of the cost limit, and so may see as much as a plain transaction may output.
+const SEEN_FACTOR: u64 = MAX_COST_BYTES / 2 / MAX_OUTPUT_BYTES as u64;
+
+impl<V: View> Executor<'_, V> {
+    /// Runs the steps other than conditions, as far as the first that fails.
+    pub fn run(&mut self, part: &Part) -> Result<Vec<(u32, Output)>, Rejection> {
+        let writing = part.steps.iter().filter(|step| step.op.writes()).count();
+        self.written.writes.reserve_exact(writing + usize::from(part.token.is_some()));
+        self.guess_check.is_whole = part.output_quota_bytes.is_none();
+        if part.has_expectations() {
+            return self.validate(&part.steps);
+        }
+        let mut outputs = Vec::new();
+        for Step { position, key, op } in &part.steps {
+            let failed = |error| Rejection::Failed { position: *position, error };
+            let output = match self.skips(op, outputs.len()) {
+                true => Some(Output::Nil),
+                false => self.step(key, op).map_err(failed)?,
+            };
+            self.afford(0).map_err(failed)?;
+            if let Some(output) = output {
+                self.keep(*position, output, &mut outputs).map_err(failed)?;
+            }
+        }
+        Ok(outputs)
+    }
+
+    #[inline]
+    pub fn keep(
+        &mut self,
+        position: u32,
+        output: Output,
+        outputs: &mut Vec<(u32, Output)>,
+    ) -> Result<(), StepError> {
+        self.output_bytes += output.payload_bytes();
+        if self.output_bytes > MAX_OUTPUT_BYTES {
+            return Err(StepError::OutputTooLarge);
+        }
+        // One small record can be output many times. That is no part of the cost, but it is work.
+        if self.output_bytes as u64 > self.allowance_bytes && self.allowance_bytes < self.limit_bytes {
+            self.is_exhausted = true;
+            return Err(StepError::TooExpensive);
+        }
+        outputs.push((position, output));
+        Ok(())
+    }
+
+    /// A batch of large keys to expire must not fail as a whole, again and again. So it stops at half of the limit, and
+    /// what is left stays due. A replay stops where the vote did. `earlier` is the number of outputs so far.
+    #[inline]
+    fn skips(&self, op: &Op, earlier: usize) -> bool {
+        matches!(op, Op::Expiry(op) if matches!(**op, ExpiryOp::Expire(_)))
+            && match self.voted {
+                Some(voted) => matches!(voted.get(earlier), Some((_, Output::Nil))),
+                None => self.cost().total_bytes() >= self.limit_bytes / 2,
+            }
+    }
+
+    /// Runs a step whose output goes to a script, and so is under no limit on outputs. A record is paid for only once, but
+    /// each output of it is made and hashed anew. So the cost is at least a multiple of those outputs.
+    pub fn observed_step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, StepError> {
+        let output = self.step(key, op)?;
+        self.seen_bytes += output.as_ref().map_or(0, Output::payload_bytes) as u64;
+        self.spent.bytes = self.spent.bytes.max(SEEN_FACTOR * self.seen_bytes);
+        self.afford(0).map(|()| output)
+    }
+
+    pub fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, StepError> {
+        Ok(Some(match op {
+            Op::Guard(_) | Op::Require(_) | Op::Expect(_) | Op::Fail(_) => return Ok(None),
+            Op::Return(reply) => Output::String(reply.clone()),
+            Op::Eval(_) => unreachable!("a script is run before its transaction is sent"),
+            Op::Get => string(self.get(key)?.as_ref())?.cloned().map_or(Output::Nil, Output::String),
+            Op::GetIfString => match self.get(key)?.map(|record| record.value) {
+                Some(Value::String(value)) => Output::String(value),
+                _ => Output::Nil,
+            },
+            Op::Exists => Output::Integer(self.get(key)?.is_some().into()),
+            Op::Type => self.get(key)?.map_or(Output::Nil, |record| Output::Type(record.value.kind())),
+            Op::Length => Output::Integer(string(self.get(key)?.as_ref())?.map_or(0, |s| s.len() as i64)),
+            Op::Version => Output::Version(self.get_before(key)?.map(|record| record.version)),
+            Op::Set(value) => {
+                self.overwrite(key, Value::String(value.clone()), None);
+                return Ok(None);
+            }
+            Op::SetIf(condition, value) => {
+                let holds = condition.holds(self.get(key)?.as_ref())?;
+                if holds {
+                    self.overwrite(key, Value::String(value.clone()), None);
+                }
+                Output::Integer(holds.into())
+            }
+            Op::Delete => Output::Integer(self.get(key)?.map(|old| self.delete(key, &old)).is_some().into()),
+            Op::Append(tail) => Output::Integer(self.append(key, tail)? as i64),
+            Op::Increment(n) => {
+                let old = self.get(key)?;
+                let sum = counter(old.as_ref())?.checked_add(*n).ok_or(StepError::Overflow)?;
+                self.overwrite(key, Value::String(format_integer(sum)), old.and_then(|old| old.deadline_ms));
+                Output::Integer(sum)
+            }
+            Op::Add(n) => {
+                self.add(key, *n)?;
+                return Ok(None);
+            }
+            Op::Expiry(op) => self.expiry_step(key, op)?,
+            Op::Hash(op) => self.hash_step(key, op)?,
+            Op::Msetnx(op) => return self.msetnx_step(key, op),
+            Op::Flush => {
+                (self.flushed, self.spent, self.written) = (true, self.cost(), WriteSet::default());
+                self.written.insert(key, None);
+                return Ok(None);
+            }
+            Op::Walk(_) => unreachable!("a walk is for the store, and is no step of a transaction"),
+        }))
+    }
+}

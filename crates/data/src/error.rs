@@ -1,0 +1,45 @@
+//! Why a step fails, and why a transaction is rejected.
+
+use serde::{Deserialize, Serialize};
+
+/// Why a step could not run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum StepError {
+    /// The key holds another type of value.
+    WrongType,
+    /// The value does not spell a 64-bit integer.
+    NotAnInteger,
+    /// The sum does not fit in 64 bits.
+    Overflow,
+    /// The value would grow past [`MAX_VALUE_BYTES`](crate::limits::MAX_VALUE_BYTES).
+    ValueTooLarge,
+    /// The outputs would pass [`MAX_OUTPUT_BYTES`].
+    OutputTooLarge,
+    /// The field does not spell a 64-bit integer.
+    FieldNotAnInteger,
+    /// The part would cost more than [`MAX_COST_BYTES`](crate::limits::MAX_COST_BYTES).
+    TooExpensive,
+    /// A hash has too many fields whose names were chosen to hash alike.
+    FieldsCollide,
+    /// A script's node does not have a page of a hash. No shard says this.
+    PageUnknown,
+}
+
+/// Why a transaction changed nothing. Of several reasons the client is told the least, in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Rejection {
+    /// A guard was false, or the token had been closed.
+    Conflict,
+    /// A requirement was false.
+    Declined {
+        /// The requirement's step.
+        position: u32,
+    },
+    /// A step could not run.
+    Failed {
+        /// The step.
+        position: u32,
+        /// What was wrong.
+        error: StepError,
+    },
+}

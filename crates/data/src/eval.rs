@@ -1,0 +1,38 @@
+//! A call of a script, as the client sent it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, Rights};
+
+/// A call of a script. It stands among a client's steps until it has been run, and is never logged.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Eval {
+    /// The SHA-1 of the source.
+    pub sha1: [u8; 20],
+    /// `None` if the client named a script that its node does not have.
+    pub source: Option<Blob>,
+    /// `KEYS`, followed by `ARGV`.
+    pub words: Vec<Blob>,
+    /// How many of the words are keys.
+    pub keys: usize,
+    /// What its user may do.
+    pub rights: Rights,
+    /// It may not write, whatever its user may.
+    pub is_read_only: bool,
+    /// It shares its transaction with other requests of a pipeline, so the state before that is not the state before it.
+    pub is_merged: bool,
+    /// Its node has seen it write before. This only chooses the quicker way to run it.
+    pub has_written: bool,
+}
+
+impl Eval {
+    /// The [cost](crate::Cost) that takes about as long as this many steps of the interpreter.
+    pub const fn work_bytes(steps: u64) -> u64 {
+        4 * steps
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.words.iter().chain(&self.source).map(|word| word.len()).sum::<usize>()
+            + size_of_val(&self.words[..])
+    }
+}

@@ -1,0 +1,40 @@
+//! The transactions that a node makes for itself: expiring keys, and the batches of a [`Walk`].
+
+use crate::{Blob, Due, ExpiryOp, Key, Op, Part, Step, Transaction, Walk, WalkResult};
+
+impl Due {
+    /// The transaction that expires these keys.
+    pub fn expire(all: impl IntoIterator<Item = Self>) -> Transaction {
+        let step = |(Self { deadline_ms, name }, position)| Step {
+            position,
+            key: Key::data(name),
+            op: ExpiryOp::Expire(deadline_ms).into(),
+        };
+        Transaction { steps: all.into_iter().zip(0..).map(step).collect(), token: None }
+    }
+}
+
+impl Walk {
+    /// The request for this walk.
+    pub fn request(self) -> Transaction {
+        let step = Step { position: 0, key: Key::all(), op: Op::Walk(Box::new(self)) };
+        Transaction { steps: vec![step], token: None }
+    }
+}
+
+impl WalkResult {
+    /// The read that tells what has become of the due keys, if there are any.
+    pub fn read_due(&self) -> Option<Transaction> {
+        let step =
+            |(name, position): (&Blob, _)| Step { position, key: Key::data(name.clone()), op: Op::Type };
+        let steps: Vec<_> = self.due.iter().zip(0..).map(step).collect();
+        (!steps.is_empty()).then_some(Transaction { steps, token: None })
+    }
+}
+
+impl Part {
+    /// The walk, if the part is a leg of one.
+    pub fn walk(&self) -> Option<&Walk> {
+        if let [Step { op: Op::Walk(walk), .. }] = &self.steps[..] { Some(walk) } else { None }
+    }
+}

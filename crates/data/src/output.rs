@@ -1,0 +1,78 @@
+//! The result of one step.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::FIELD_OVERHEAD_BYTES;
+use crate::{Blob, Version};
+
+/// The types of value that clients know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ValueType {
+    /// A string.
+    String,
+    /// A hash.
+    Hash,
+}
+
+/// Fields and their values, in the order of their names.
+pub type Fields = Vec<(Blob, Blob)>;
+
+/// What a step found.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Output {
+    /// The key does not exist.
+    Nil,
+    /// A count, a length or a sum.
+    Integer(i64),
+    /// A string.
+    String(Blob),
+    /// A key's version; `None` if it does not exist.
+    Version(Option<Version>),
+    /// The type of a key's value.
+    Type(ValueType),
+    /// Some or all of a hash.
+    Fields {
+        /// The cursor from which to go on, or 0 at the end.
+        next: u32,
+        /// The fields.
+        fields: Fields,
+    },
+    /// What a walk has found.
+    Walked(Box<WalkResult>),
+}
+
+/// What some legs of a walk have found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WalkResult {
+    /// Where the next leg would begin.
+    pub next: u64,
+    /// How many keys there were.
+    pub count: u64,
+    /// The keys, if their names were wanted.
+    pub keys: Vec<(Blob, ValueType)>,
+    /// The keys that were past their deadlines, which are not among the above.
+    pub due: Vec<Blob>,
+}
+
+/// About what an output takes besides its strings.
+pub(crate) const OUTPUT_BYTES: usize = 8;
+
+impl Output {
+    pub(crate) fn size_bytes_of(outputs: &[(u32, Self)]) -> usize {
+        let size_bytes = |output: &Self| match output {
+            Self::Walked(walked) => walked.keys.iter().map(|(name, _)| OUTPUT_BYTES + name.len()).sum(),
+            other => other.payload_bytes(),
+        };
+        outputs.iter().map(|(_, output)| OUTPUT_BYTES + size_bytes(output)).sum()
+    }
+
+    pub(crate) fn payload_bytes(&self) -> usize {
+        match self {
+            Self::String(value) => value.len(),
+            Self::Fields { fields, .. } => {
+                fields.iter().map(|(name, value)| name.len() + value.len() + FIELD_OVERHEAD_BYTES).sum()
+            }
+            _ => 0,
+        }
+    }
+}
