@@ -1,4 +1,4 @@
-//! What one shard says of its part, and what all of them together say to the client.
+//! A shard's verdict on its part, and how the verdicts of all shards combine into the client's answer.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,14 +8,14 @@ use crate::output::OUTPUT_BYTES;
 use crate::record::Snapshot;
 use crate::{Answer, Due, Guess, Output, Rejection, RetryReason, StepError};
 
-/// One shard's judgement of its part.
+/// The result of certifying one shard's part.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Verdict {
     /// The part can commit, with these outputs.
     Yes(Vec<(u32, Output)>),
     /// The part cannot commit.
     No(Rejection),
-    /// The token settles the matter, whatever the other shards say: no step runs, and this is the answer.
+    /// The token decides the answer, whatever the other shards say. No step runs.
     DecidedByToken(Box<Answer>),
     /// The part has met keys that are past their deadlines.
     Due(Box<[Due]>),
@@ -104,7 +104,7 @@ impl Answer {
                 Verdict::ScriptFailed(failed) => failure = Some(failed.clone()),
             }
         }
-        // A part without a verdict might have had a lesser rejection than the others have.
+        // Expiry comes first: a part that met a due key might have a rejection that outranks those of the other parts.
         if !due.is_empty() {
             return Self::Postponed(Box::new(RetryReason::Due(due)));
         }
@@ -113,7 +113,7 @@ impl Answer {
             guesses.dedup_by_key(|guess| guess.command);
             return Self::Postponed(Box::new(RetryReason::Guesses(guesses)));
         }
-        // Whatever else a stale run did or failed to do, it might not have on fresh data.
+        // Staleness outranks any failure, because the script might not have failed on fresh data.
         if !snapshots.is_empty() {
             return Self::Stale(snapshots.into());
         }
@@ -136,7 +136,7 @@ impl Answer {
     }
 }
 
-/// Blames the step with which the outputs pass the limit.
+/// The rejection that names the step at which the outputs exceed the limit.
 fn too_large(verdicts: &[Verdict]) -> Rejection {
     let mut sizes: Vec<_> = verdicts.iter().flat_map(Verdict::sizes).collect();
     sizes.sort_unstable();

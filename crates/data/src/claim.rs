@@ -1,4 +1,4 @@
-//! How a part uses each of its keys, which decides whom it must wait for.
+//! How a part uses each of its keys, which determines the transactions that it conflicts with.
 
 use smallvec::SmallVec;
 
@@ -7,18 +7,19 @@ use crate::{Condition, Key, Op, Part};
 /// A leader keeps the thresholds of all pending claims on a key in one sorted list, so a part may add only a few.
 const MAX_THRESHOLDS: usize = 4;
 
-/// What a part does to one key, as far as other transactions can tell.
+/// The lock mode that a part needs on one key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Claim {
-    /// It only reads. Readers pass each other.
+    /// It only reads. Reads do not conflict with each other.
     Read,
-    /// It only adds, and tests bounds. Such claims pass each other while no test's answer can change.
+    /// It only adds and tests bounds. Such claims commute as long as no test's result can change (escrow).
     Count(EscrowBounds),
-    /// Anything else. It passes nobody.
+    /// Anything else. It conflicts with every other claim.
     Write,
 }
 
-/// How far a part can move a counter, and where its verdict depends on the counter.
+/// The escrow bounds of a part on one counter: how far it can move the counter, and the values at which its verdict
+/// changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EscrowBounds {
     /// The sum of its negative adds.
@@ -66,7 +67,7 @@ impl Part {
         self.claims_by(|key| Some(key.clone()))
     }
 
-    /// The same, under whatever short names the caller has for the keys. Keys that it gives no name are left out.
+    /// Like [`Part::claims`], with each key mapped by `name`. Keys that map to `None` are left out.
     pub fn claims_by<N: Ord>(&self, mut name: impl FnMut(&Key) -> Option<N>) -> Vec<(N, Claim)> {
         let mut claims = Vec::with_capacity(self.steps.len() + 1);
         let steps = self.steps.iter().filter(|step| step.op.uses_key());

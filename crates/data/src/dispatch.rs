@@ -43,7 +43,8 @@ impl<V: View> Executor<'_, V> {
         if self.output_bytes > MAX_OUTPUT_BYTES {
             return Err(StepError::OutputTooLarge);
         }
-        // One small record can be output many times. That is no part of the cost, but it is work.
+        // A small record can be output many times. Outputs do not count toward the cost limit, but do toward the
+        // allowance.
         if self.output_bytes as u64 > self.allowance_bytes && self.allowance_bytes < self.limit_bytes {
             self.is_exhausted = true;
             return Err(StepError::TooExpensive);

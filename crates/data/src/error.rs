@@ -21,11 +21,11 @@ pub enum StepError {
     TooExpensive,
     /// A hash has too many fields whose names were chosen to hash alike.
     FieldsCollide,
-    /// A script's node does not have a page of a hash. No shard says this.
+    /// The node that runs a script lacks a page of a collection. Shards never report this.
     PageUnknown,
 }
 
-/// Why a transaction changed nothing. Of several reasons the client is told the least, in this order.
+/// Why a transaction changed nothing. If there are several reasons, the client is told the first in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Rejection {
     /// A guard was false, or the token had been closed.

@@ -6,7 +6,7 @@ use crate::{
     Answer, Budget, Cost, Op, Output, Part, Rejection, Step, Timestamp, TokenWindow, Verdict, View, Write,
 };
 
-/// What came of applying a part.
+/// The result of running a part.
 #[derive(Debug)]
 pub struct Applied {
     /// The verdict that the part gets now.
@@ -19,7 +19,7 @@ pub struct Applied {
     pub output_bytes: u64,
 }
 
-/// Judges a part against `view`, and changes nothing.
+/// Computes a part's verdict on `view`, without changing anything.
 pub fn certify(part: &Part, window: TokenWindow, view: &impl View) -> Verdict {
     run(part, window, Timestamp::default(), view).verdict
 }
@@ -159,7 +159,7 @@ fn execute(
             Err(executor.run(part).err().map_or(failure, |own| own.min(failure)))
         }
         Some(rejection) => {
-            // A condition that a stale run has set says nothing.
+            // A stale run's conditions mean nothing, so its expectations must be checked too.
             _ = part.has_expectations().then(|| executor.run(part));
             Err(rejection)
         }
@@ -195,7 +195,7 @@ fn conclude(
         due.dedup();
         return without_effect(Verdict::Due(due.into()));
     }
-    // Even a failure may be only the fault of a wrong guess.
+    // Even a failure may be caused by a wrong guess.
     if let Some(guesses) = executor.guess_check.wrong_guesses() {
         return without_effect(Verdict::WrongGuess(guesses));
     }

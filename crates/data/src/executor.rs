@@ -1,4 +1,4 @@
-//! A part's steps, run one after another on a view with their own writes laid over it.
+//! The state of a running part: its uncommitted writes over a [`View`], and its cost so far.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,35 +18,36 @@ pub(crate) struct Executor<'a, V> {
     pub timestamp: Timestamp,
     pub time: ShardTime,
     pub written: WriteSet,
-    /// The costlier keys that were looked up, found or not. Clients choose the keys, so this is no hash table.
+    /// Caches the lookups of large keys and records, hits and misses alike. Clients choose the keys, so this is not a
+    /// hash table.
     read: BTreeMap<Key, Option<Record>>,
-    /// Of the reads, and of the writes that a flush has discarded.
+    /// The cost of the reads, and of any writes that a flush has discarded.
     pub spent: Cost,
     /// A step fails once the cost passes this.
     pub allowance_bytes: u64,
     pub limit_bytes: u64,
-    /// A step has failed for that reason.
+    /// A step has failed because the cost exceeded the allowance. Every later step fails too.
     pub is_exhausted: bool,
-    /// A step has removed all that the view holds.
+    /// A `FLUSHALL` step has run, so the view no longer counts.
     pub flushed: bool,
-    /// The keys that were found past their deadlines. If there are any, nothing else that was found counts.
+    /// The keys that were found to be past their deadlines. If there are any, the run has no verdict.
     pub due: Vec<Due>,
     pub guess_check: GuessCheck,
     /// The keys on which a script saw other results.
     pub stale: BTreeSet<Key>,
     pub output_bytes: usize,
-    /// Of the outputs that only a script sees.
+    /// The size of the outputs that go to a script and not to the client.
     pub seen_bytes: u64,
     /// The outputs that the shard has voted, if this is a replay.
     pub voted: Option<&'a [(u32, Output)]>,
 }
 
-/// A part's writes, one for each key. A few are found fastest by looking at each; many need an index.
+/// A part's writes, one for each key. A few are searched linearly, and many get an index.
 #[derive(Default)]
 pub(crate) struct WriteSet {
     pub writes: Vec<Write>,
     index: Option<BTreeMap<Key, usize>>,
-    /// Of their keys and values.
+    /// The total size of their keys and values.
     bytes: u64,
 }
 
@@ -81,7 +82,7 @@ impl WriteSet {
     }
 }
 
-/// Looks up a key, unless its record is large and the allowance is not.
+/// Looks up a key. With a small allowance it returns `None` instead of copying a large record.
 #[inline]
 pub(crate) fn look(view: &impl View, key: &Key, allowance_bytes: u64) -> Option<Option<Record>> {
     if allowance_bytes <= CHEAP_COST_BYTES { view.get_if_small(key) } else { Some(view.get(key)) }
@@ -181,7 +182,7 @@ impl<'a, V: View> Executor<'a, V> {
         self.written.insert(key, Some(Record { value, version, deadline_ms }));
     }
 
-    /// A hash's pages are left behind, for the store to find and drop.
+    /// Deletes a key. A collection's pages stay, and the store drops them during compaction.
     pub fn delete(&mut self, key: &Key, old: &Record) {
         self.written.insert(key, None);
         self.reschedule(key, old.deadline_ms, None);

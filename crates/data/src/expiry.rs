@@ -1,4 +1,4 @@
-//! Keys that end at a deadline.
+//! Key expiry.
 //!
 //! Each transaction has its own time, fixed when it was proposed, and transactions do not take effect in the order of
 //! those times. If one took a key past its deadline to be absent, the next might find it alive. So a key is absent
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::executor::Executor;
 use crate::{Blob, Condition, Deadline, Due, Key, Output, StepError, Value, View};
 
-/// Which of a key's present deadlines may be replaced. Having none counts as having the latest of all.
+/// The `NX`, `XX`, `GT` and `LT` options of `EXPIRE`. A key without a deadline counts as having an infinite one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ExpireIf {
     /// Only if it has one, or only if it has none.
@@ -34,16 +34,16 @@ pub enum ExpiryOp {
         value: Blob,
         /// `None` always holds.
         condition: Option<Condition>,
-        /// `None` keeps the one that the key has.
+        /// The new deadline. `None` keeps the key's current deadline.
         deadline: Option<Deadline>,
     },
     /// Gives the key a deadline, or deletes it if that has passed. Outputs 1 if it did, else 0.
     Limit(Deadline, ExpireIf),
     /// Takes the key's deadline away. Outputs 1 if it had one, else 0.
     Persist,
-    /// Strikes this deadline, once it has passed, from the expiry index, and deletes the key if it still has it.
-    /// Outputs 1 if it deleted the key, else 0. It does nothing, and outputs `Nil`, if the steps before it have used half
-    /// of the cost limit.
+    /// Once this deadline has passed, removes it from the expiry index, and deletes the key if that still has this
+    /// deadline. Outputs 1 if it deleted the key, else 0. It does nothing, and outputs `Nil`, if the earlier steps have
+    /// used half of the cost limit.
     Expire(u64),
 }
 
@@ -67,7 +67,7 @@ impl<V: View> Executor<'_, V> {
                 return Ok(Output::Integer(old.map_or(-2, |old| old.deadline_ms.map_or(-1, left))));
             }
             ExpiryOp::Set { ref value, ref condition, deadline } => {
-                // If nothing of the old record is to count, it does not matter whether it is due.
+                // A blind write does not depend on the old record, so that need not be expired first.
                 let is_blind = condition.is_none() && deadline.is_some();
                 let old = if is_blind { self.stored(key)? } else { self.get(key)? };
                 let holds = condition.as_ref().map_or(Ok(true), |condition| condition.holds(old.as_ref()))?;

@@ -1,21 +1,21 @@
-//! What the steps of a [`MSETNX`](crate::msetnx) command suppose of each other's keys, and what a shard finds instead.
+//! The assumptions that the shards of an [`MSETNX`](crate::msetnx) make about each other's keys.
 
 use serde::{Deserialize, Serialize};
 
-/// What is supposed of the keys of one command.
+/// An assumption about which keys of one `MSETNX` exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Guess {
-    /// Tells the command from others in its transaction.
+    /// Identifies the command within its transaction.
     pub command: u32,
     /// The number of a key that exists, or `None` if none does.
     pub taken: Option<u32>,
 }
 
-/// What a executor has found out about guesses.
+/// The result of checking a part's guesses.
 #[derive(Default)]
 pub(crate) struct GuessCheck {
     pub is_whole: bool,
-    /// A better guess for each that was wrong. In a whole transaction it is the truth, and is acted on at once.
+    /// A correction for each wrong guess. If the part is the whole transaction, the correction takes effect at once.
     pub corrections: Vec<Guess>,
 }
 

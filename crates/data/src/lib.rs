@@ -1,9 +1,9 @@
 //! What Skein stores, and what a transaction does to it.
 //!
-//! A [`Transaction`] is a list of [`Step`]s, each one operation on one key. It is cut into a [`Part`] for
-//! each shard that it touches. A shard [`certify`]s its part and arrives at a [`Verdict`]; the verdicts of
-//! all shards combine into the client's [`Answer`]; and each shard then [`replay`]s its part in the light of
-//! that answer.
+//! A [`Transaction`] is a list of [`Step`]s, each one operation on one key. It is split into a [`Part`] for each shard
+//! that it touches. Each shard runs [`certify`] on its part to get a [`Verdict`]. The verdicts of all shards combine into
+//! the client's [`Answer`]. Each shard then runs [`replay`] to compute its writes, which it keeps if the transaction
+//! committed.
 //!
 //! Everything here is a pure function of its arguments, which is what lets every replica reach the same
 //! state from the same log.

@@ -1,4 +1,4 @@
-//! How large things may be. The door refuses anything larger, so the floors below need not check.
+//! Size limits. The frontend rejects larger requests, so the layers below it need not check.
 
 /// The longest key or token.
 pub const MAX_KEY_BYTES: usize = 4 << 10;
@@ -8,7 +8,7 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_STEPS: usize = 10_000;
 /// The most bytes of keys and values in one transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 8 << 20;
-/// The same on one shard, while its disks are full.
+/// The most bytes of keys and values that a part may have while its shard's disks are full.
 pub const MAX_PART_WHEN_FULL_BYTES: usize = 512 << 10;
 /// The most bytes of values that a transaction may read.
 pub const MAX_OUTPUT_BYTES: usize = 8 << 20;

@@ -1,4 +1,4 @@
-//! A store that is one map: what the real store must agree with, and what simulations and tests run on.
+//! An in-memory store. It is the reference model for the real store, and what simulations and tests run on.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

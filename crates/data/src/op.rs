@@ -46,13 +46,14 @@ pub enum Op {
     Hash(Box<HashOp>),
     /// Removes all keys. Its own key is [`Key::all`](crate::Key::all), and it goes to every shard. No output.
     Flush,
-    /// A leg of a walk, which stands alone; see [`Walk::request`].
+    /// One batch of a walk over all keys. It is the only step of its request; see [`Walk::request`].
     Walk(Box<Walk>),
     /// One step of a command that sets several keys if none of them exists.
     Msetnx(Box<MsetnxOp>),
     /// A [script](crate::script). A run of it replaces this step, which no shard is sent.
     Eval(Box<Eval>),
-    /// Takes the result of the step before it, which has the same key. If that is another, the transaction is stale.
+    /// Compares the result of the previous step, which has the same key, with what a script saw. If they differ, the
+    /// transaction is stale.
     Expect(Expected),
     /// Outputs a script's reply. Its key only says which shard does that.
     Return(Blob),

@@ -17,7 +17,7 @@ pub enum ValueType {
 /// Fields and their values, in the order of their names.
 pub type Fields = Vec<(Blob, Blob)>;
 
-/// What a step found.
+/// The result of a step.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Output {
     /// The key does not exist.

@@ -18,7 +18,7 @@ use crate::{
 pub enum Value {
     /// A Redis string, which may spell an integer.
     String(Blob),
-    /// What a token stands for.
+    /// The saved answer of a `ONCE` token.
     Token(Box<TokenRecord>),
     /// A Redis hash.
     Hash(Arc<Hash>),
@@ -36,7 +36,7 @@ impl Value {
         if matches!(self, Self::Hash(_)) { ValueType::Hash } else { ValueType::String }
     }
 
-    /// A record that serves another, whose version and deadline count for both.
+    /// An auxiliary record, such as a page. The version and the deadline of its owning key apply to it.
     pub(crate) fn unversioned(self) -> Record {
         Record { value: self, version: Version::default(), deadline_ms: None }
     }
@@ -74,9 +74,9 @@ pub enum Answer {
     TokenMisused,
     /// Its token is too old for the shard to know whether it was used.
     TokenExpired,
-    /// It changed nothing, not even its token. The delegate removes the retry reason and tries again; no client sees this.
+    /// It changed nothing, not even its token. The delegate deals with the reason and retries. No client sees this.
     Postponed(Box<RetryReason>),
-    /// Its token is not known, and has a `SENT` far in the future. The token is not saved.
+    /// Its token is new, and its `SENT` is far in the future. The token is not saved.
     SentInFuture,
     /// It changed nothing, because one of its scripts failed.
     ScriptFailed(Box<ScriptFailure>),
@@ -91,7 +91,7 @@ pub struct Snapshot {
     pub time: ShardTime,
     /// The pages of a hash come after its key.
     pub records: Vec<(Key, Option<Record>)>,
-    /// A key that has not been dealt with in full, because of the shard's quota or the cost limit.
+    /// The first key whose records are incomplete, because of the shard's output quota or the cost limit.
     pub truncated_at: Option<Key>,
 }
 

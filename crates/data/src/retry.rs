@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Due, Guess};
 
-/// Why an attempt could not be judged.
+/// Why an attempt could not be certified, and must be retried.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RetryReason {
     /// These keys must be expired first.

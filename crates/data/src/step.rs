@@ -20,7 +20,7 @@ pub struct Step {
     pub op: Op,
 }
 
-/// Shorter keys are written out, unless their step only comments on the one before it.
+/// Shorter keys are always written out, except in steps that do not use their key, such as expectations.
 const LONG_KEY_BYTES: usize = 64;
 
 #[derive(Serialize, Deserialize)]

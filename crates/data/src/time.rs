@@ -9,11 +9,11 @@ use crate::{Blob, Key, Space};
 pub struct ShardTime {
     /// In milliseconds.
     pub now_ms: u64,
-    /// What turns a client's Unix time into the shard's time, by its leader's wall clock.
+    /// The offset from Unix time to the shard's time, according to the leader's wall clock.
     pub offset_ms: i64,
 }
 
-/// When a key is to end.
+/// When a key expires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Deadline {
     /// This many milliseconds after the transaction's time.
@@ -22,7 +22,7 @@ pub enum Deadline {
     At(u64),
 }
 
-/// A key, and a deadline that it was given.
+/// A key and a deadline that was set on it. A key is *due* once its deadline has passed and until it is deleted.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Due {
     /// In the shard's time.

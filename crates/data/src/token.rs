@@ -1,7 +1,7 @@
 //! Tokens, which make a transaction safe to send again.
 //!
-//! A token is one more written key, with two differences: it is written however the transaction ends, and
-//! if it is already there it overrules every verdict.
+//! A token is like another written key, with two differences: it is written however the transaction ends, and if it
+//! already exists, its saved answer replaces every verdict.
 
 use serde::{Deserialize, Serialize};
 

@@ -41,7 +41,7 @@ impl From<Transaction> for Part {
 }
 
 impl Part {
-    /// The keys that running it looks up, each with its place for [`Part::key`]. An overwrite does not look.
+    /// The keys that running the part reads, each with its index for [`Part::key`]. A plain overwrite reads nothing.
     pub fn lookups(&self) -> impl Iterator<Item = (usize, &Key)> {
         let looks = |(_, step): &(usize, &Step)| {
             step.op.uses_key() && !matches!(step.op, Op::Set(_) | Op::Flush | Op::Walk(_))
@@ -50,7 +50,7 @@ impl Part {
         steps.chain(self.token.iter().map(|token| (self.steps.len(), &token.key)))
     }
 
-    /// The key of the step at this place, or the token's after the last.
+    /// The key of the step at this index. The index after the last step stands for the token.
     #[inline]
     pub fn key(&self, at: usize) -> &Key {
         match self.steps.get(at) {
@@ -118,7 +118,7 @@ impl Transaction {
         size_of::<Self>() + size_of_val(&self.steps[..]) + payloads.sum::<usize>()
     }
 
-    /// Cuts the transaction into one part for each shard that it touches, in shard order.
+    /// Splits the transaction into one part for each shard that it touches, in shard order.
     pub fn split(self, slots: &SlotMap) -> SmallVec<[(ShardId, Part); 2]> {
         let mut parts = SmallVec::new();
         let mut steps = self.steps;

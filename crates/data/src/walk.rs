@@ -28,7 +28,7 @@ pub const fn cursor_at(slot: u16) -> u64 {
 pub struct Walk {
     /// Where the next leg begins.
     pub cursor: u64,
-    /// It ends with the leg that finds this many names. `None` names no key, and counts to the end.
+    /// The walk ends once it has found this many names. With `None` it only counts keys, to the end of the key space.
     pub names_wanted: Option<u32>,
 }
 
@@ -38,7 +38,7 @@ impl Walk {
         (self.cursor >> CURSOR_BITS_IN_SLOT).min(u64::from(SLOTS) - 1) as u16
     }
 
-    /// What is left of it after it has found this much.
+    /// The rest of the walk after this result, or `None` if it is complete.
     pub fn after(&self, walked: &WalkResult) -> Option<Self> {
         let has_enough = self.names_wanted.is_some_and(|wanted| walked.count >= wanted.into())
             || walked.keys.iter().map(|(name, _)| name.len()).sum::<usize>() >= ENOUGH_NAME_BYTES;

@@ -6,8 +6,9 @@ use std::rc::Rc;
 
 use foldhash::HashMap;
 
-use crate::library::{self, Buffers, RunState};
+use crate::library;
 use crate::resp::{self, error_text};
+use crate::run_state::{Buffers, RunState};
 use crate::vm::{Function, Raise, Result, Slot, Snapshot, Stack, Value, Vm};
 use crate::{Budget, Failure, Host, Invocation, source};
 

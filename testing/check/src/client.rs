@@ -1,7 +1,7 @@
 //! Clients that talk to arbitrary nodes, and write everything down.
 //!
-//! They have none of a real client's good sense. They never look for a leader or avoid a sick node, and some
-//! give up on a reply within milliseconds, so that resends race with the attempts that they replace.
+//! They are deliberately naive. They never look for a leader or avoid a failed node, and some time out within
+//! milliseconds, so that resends race with the attempts that they replace.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, PoisonError, RwLock};
@@ -74,9 +74,9 @@ impl<'a> Client<'a> {
         self.operations
     }
 
-    /// Reads one node's own shard from it, whatever befalls it. Roaming clients get stuck on a node as soon
-    /// as it is paused or cut off. But a read can be provably stale only if it is sent later, when a new leader
-    /// has committed something; so this one asks again and again, and at times waits for the node to return.
+    /// Reads one node's own shard from that node, whatever happens to it. Other clients block on a node as soon as it is
+    /// paused or partitioned. But a read is provably stale only if it was sent after a new leader committed something. So
+    /// this client keeps sending reads, and sometimes waits for the node to return.
     pub fn run_on_one_node(mut self, place: NodeId) -> Vec<Operation> {
         self.post = Some((place, self.context.holder(place)));
         while !self.context.winding_down.load(Relaxed) {
@@ -172,7 +172,7 @@ impl<'a> Client<'a> {
         operation.exchanges.push(exchange);
     }
 
-    /// A run_on_one_node stays with a node that has been replaced for as long as that takes connections.
+    /// A pinned client stays with a replaced node for as long as that accepts connections.
     fn connect(&mut self) -> Option<(NodeConfig, Connection)> {
         let node = match &self.post {
             Some((_, node)) => node.clone(),

@@ -1,4 +1,4 @@
-//! What clients sent and got, and what that told them.
+//! The history: what clients sent and received, and what each reply means.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
@@ -26,7 +26,7 @@ impl Clock {
     }
 }
 
-/// One thing that a client wanted, and all that passed between it and any node about that.
+/// One client operation, with all its attempts.
 #[derive(Clone, Debug, Serialize)]
 pub struct Operation {
     pub id: u64,
@@ -72,7 +72,7 @@ pub enum Answer<'a> {
 }
 
 impl Answer<'_> {
-    /// Whether it says for good how a transaction ended.
+    /// Whether it is a transaction's final outcome.
     pub fn is_verdict(self) -> bool {
         matches!(
             self,
@@ -132,7 +132,7 @@ impl Exchange {
 pub enum Ending {
     /// It took effect, or as a plain read was answered, between its beginning and its end.
     Done,
-    /// It was told for good that it took no effect.
+    /// It was definitely not applied.
     Rejected,
     /// Every attempt was refused, or it got no further than reading.
     Dropped,
@@ -145,7 +145,7 @@ impl Operation {
         self.exchanges.iter().map(Exchange::answer)
     }
 
-    /// The first exchange that said for good how it ended.
+    /// The first exchange that returned the final outcome.
     fn decisive(&self) -> Option<&Exchange> {
         let only_reads = matches!(
             self.intent,

@@ -1,24 +1,28 @@
-//! Faults against real processes, and what clients saw checked against the promises.
+//! Injects faults into real processes, and checks the clients' history against the promises.
 //!
-//! One [`Round`] starts a fresh cluster. Clients append to lists, book and hold seats and fill hashes over plain
-//! connections to arbitrary nodes, and write down all that they send and get. Meanwhile a nemesis kills, pauses and
-//! cuts off nodes, and wipes, ages and damages their disks. Halfway it gives way to scripted scenarios: long
-//! outages, and several bad disks at once. Last comes a calm, in which the cluster must heal, every
-//! open question must get its answer, and everything is read back.
+//! One [`Round`] starts a fresh cluster. Clients run a mixed workload over plain connections to arbitrary
+//! nodes, and record everything that they send and receive. Meanwhile a nemesis kills, pauses and partitions nodes, and
+//! wipes, rolls back and corrupts their disks. Halfway through it pauses for scripted scenarios: long outages, and
+//! several bad disks at once. Last comes the liveness phase, in which the cluster must heal, every transaction must get
+//! its outcome, and all data is read back.
 //!
-//! The checkers see only the record. They know nothing of the protocol, and the one that decides on strict
-//! serializability is not ours: it is the `adya` crate, an implementation of Jepsen's Elle.
+//! The checkers see only the history and know nothing of the protocol. Strict serializability is checked by the `adya`
+//! crate, an implementation of Jepsen's Elle.
 //!
-//! [`Fuzz`] breaks nothing, but sends legal commands of extreme sizes, and watches what they do to the nodes and to others.
+//! [`Fuzz`] injects no faults. It sends legal commands of extreme sizes, and watches their effect on the nodes and on
+//! other clients.
 
 mod checker;
 mod client;
 pub mod disk;
+mod error;
 mod evidence;
+mod fault_log;
 mod fuzz;
 mod history;
 mod load;
 mod nemesis;
+mod report;
 mod round;
 mod scenario;
 mod scripts;
@@ -27,13 +31,15 @@ mod timeline;
 mod workload;
 
 pub use checker::Violation;
+pub use error::Error;
+pub use fault_log::{FaultKind, InjectedFault};
 pub use fuzz::{AttackKind, Fuzz, FuzzReport, Waits};
 pub use load::Load;
-pub use nemesis::{FaultKind, InjectedFault};
-pub use round::{Error, Progress, Round, RoundReport};
+pub use report::RoundReport;
+pub use round::{Progress, Round};
 pub use stats::Stats;
 
-/// A thread's result. Its panic becomes ours.
+/// Returns a thread's result, or resumes its panic.
 fn joined<T>(result: std::thread::Result<T>) -> T {
     result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

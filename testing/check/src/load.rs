@@ -56,7 +56,7 @@ impl Load {
         self.context.commits.load(Relaxed)
     }
 
-    /// Lets the clients finish, reads everything back, and checkers the record. The cluster must be serving.
+    /// Lets the clients finish, reads everything back, and checks the history. The cluster must be serving.
     pub fn audit(mut self, timeout: Duration) -> Vec<Violation> {
         let deadline = Instant::now() + timeout;
         let finishes = |load: &Self| {

@@ -1,4 +1,5 @@
-//! One cluster's life: the storm with the scenarios in its middle, the calm, and the judgement.
+//! One round on one cluster: random faults with the scenarios in their middle, then the liveness phase, then the
+//! checkers.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
@@ -9,23 +10,11 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use skein_cluster::{ClusterStatus, LocalCluster, Ports, ShardStatus, Spec};
 
+use crate::error::{Error, Halt, LIVENESS_TIMEOUT, TICK};
 use crate::nemesis::{MAX_REPLACEMENTS, Nemesis};
+use crate::report::RoundReport;
 use crate::scenario::{ScenarioLog, Scenarios};
 use crate::{Load, Stats, Violation, checker, evidence, timeline};
-
-/// How long the calm may take over any one thing before the cluster counts as stuck.
-pub(crate) const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
-pub(crate) const TICK: Duration = Duration::from_millis(20);
-
-/// Why a round could not be run. What it finds wrong with the cluster is a [`Violation`] instead.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages are the documentation")]
-pub enum Error {
-    #[error(transparent)]
-    Cluster(#[from] skein_cluster::Error),
-    #[error("cannot work on the check's files: {0}; see that the disk has room")]
-    Files(#[from] std::io::Error),
-}
 
 /// What to run.
 #[derive(Clone, Debug)]
@@ -48,18 +37,8 @@ pub struct Progress {
     pub elapsed: Duration,
     /// Transactions acknowledged.
     pub commits: u64,
-    /// Nodes hurt.
+    /// Faults injected.
     pub faults: usize,
-}
-
-/// What a round found.
-pub struct RoundReport {
-    /// The promises broken; none, if all is well.
-    pub violations: Vec<Violation>,
-    /// How much was tried.
-    pub stats: Stats,
-    /// Faults and waits over time, as a self-contained HTML page.
-    pub timeline: String,
 }
 
 impl Round {
@@ -113,19 +92,6 @@ impl Round {
             evidence::keep(&self.dir, &findings, &operations, &fault_log, &last_status)?;
         }
         Ok(findings)
-    }
-}
-
-/// Why a round ended early. Unless the user asked for that, its record is checked all the same.
-pub(crate) enum Halt {
-    Failed(Error),
-    Stuck(String),
-    Interrupted,
-}
-
-impl<E: Into<Error>> From<E> for Halt {
-    fn from(error: E) -> Self {
-        Self::Failed(error.into())
     }
 }
 
@@ -191,8 +157,8 @@ impl RunningRound<'_> {
         result
     }
 
-    /// Everything must now finish. The data is read twice, the second time from other replicas, as a follower
-    /// whose copy has gone wrong shows it only when it leads.
+    /// Heals all faults, after which everything must finish. The data is read twice, the second time from other leaders,
+    /// because a follower's wrong data shows only when it leads.
     fn liveness_phase(&mut self) -> Result<(), Halt> {
         self.nemesis.heal_all()?;
         self.wait_for("every node to take part again", |_, status| status.is_healthy())?;

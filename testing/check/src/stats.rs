@@ -1,4 +1,4 @@
-//! Counts that show how much a clean result is worth.
+//! Counts of what a round exercised.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,7 +6,7 @@ use crate::history::{Answer, Ending, Operation};
 use crate::workload::{Booking, Intent};
 use crate::{FaultKind, InjectedFault};
 
-/// How much was tried.
+/// What a round exercised.
 #[derive(Clone, Debug, Default)]
 pub struct Stats {
     /// Faults of each kind. A kill of all nodes is one fault.

@@ -12,18 +12,18 @@ use crate::{
 /// What a node knows or guesses of the data. It may be out of date in any way, but the pages of a hash must be from the same
 /// instant as its key.
 pub trait Source {
-    /// What is stored under `key`, unless it has no idea.
+    /// What is stored under `key`, or `None` if that is unknown.
     fn lookup(&self, key: &Key) -> Option<Option<Record>>;
 
     /// The time on the key's shard, at some instant since the request came.
     fn time(&self, key: &Key) -> Option<ShardTime>;
 }
 
-/// Runs a request's scripts on a source, at a Unix time in microseconds, with an allowance of work. A host gives this to its
-/// replica, which so needs no interpreter of its own. It must depend on its arguments alone.
+/// Runs a request's scripts on a source, given a Unix time in microseconds and an allowance of work. The host passes this
+/// function to its replica, so that the protocol does not depend on Lua. It must be deterministic.
 pub type RunScripts = fn(&Transaction, &dyn Source, u64, u64) -> Rerun;
 
-/// What came of [`RunScripts`].
+/// The result of [`RunScripts`].
 pub struct Rerun {
     /// `None` if the scripts need more than the allowance, or more than a leader can ever spare.
     pub steps: Option<Vec<Step>>,
@@ -149,7 +149,7 @@ impl<'a> Recorder<'a> {
         result
     }
 
-    /// Whether the script was told something for which a page or a shard's time was lacking.
+    /// Whether any result was a guess, because a page or a shard's time was unknown.
     pub fn has_missed(&self) -> bool {
         self.has_missed
     }

@@ -37,7 +37,7 @@ impl Part {
         budget: Budget,
         view: &impl View,
     ) -> Option<(Snapshot, Cost)> {
-        // A script could not get any further with them.
+        // More than a script may read would be of no use to it.
         let budget = Budget { limit_bytes: budget.limit_bytes.min(Recorder::MAX_COST_BYTES), ..budget };
         let view = RecordingView { view, seen: RefCell::default() };
         let mut executor = Executor::new(&view, Timestamp::default(), time, budget);
@@ -72,7 +72,7 @@ impl Part {
     }
 }
 
-/// A view that remembers what it has shown.
+/// A view that records every key that was read through it.
 struct RecordingView<'a, V> {
     view: &'a V,
     seen: RefCell<BTreeMap<Key, Option<Record>>>,

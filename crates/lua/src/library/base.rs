@@ -1,8 +1,8 @@
 //! The global functions.
 
-use super::{
-    LUA_DIGITS, Library, Output, charge_argument, charge_arguments, open_named, push_proxied,
-    require_writable,
+use super::open_named;
+use super::support::{
+    LUA_DIGITS, Library, Output, charge_argument, charge_arguments, push_proxied, require_writable,
 };
 use crate::vm::Function::{InPlace, Metered, Native, Stock};
 use crate::vm::{Raise, Result, Slot, Stack, Value};

@@ -1,6 +1,6 @@
 //! The `bit` library: operations on signed 32-bit integers.
 
-use super::{Library, return_bytes, return_number};
+use super::support::{Library, return_bytes, return_number};
 use crate::vm::Function::Native;
 use crate::vm::{Result, Slot, Stack};
 

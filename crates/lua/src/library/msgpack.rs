@@ -2,7 +2,7 @@
 
 use rmp::{Marker, encode};
 
-use super::{Library, Output, array_shape, return_bytes};
+use super::support::{Library, Output, array_shape, return_bytes};
 use crate::number::truncate;
 use crate::vm::Function::Native;
 use crate::vm::{Raise, Result, Slot, Stack, Value};

@@ -2,11 +2,12 @@
 
 use smallvec::SmallVec;
 
-use super::{Buffers, Library};
+use super::support::Library;
 use crate::Stop;
 use crate::meter::{Abort, steps_for_bytes};
 use crate::number::write_general;
 use crate::resp::{push_reply, push_tagged};
+use crate::run_state::Buffers;
 use crate::vm::Function::Native;
 use crate::vm::{Raise, Result, Stack, Value};
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::pattern::{Capture, MAX_CAPTURES, Matcher, until_zero};
-use super::{Library, Output, charge_argument, charge_arguments, return_bytes};
+use super::support::{Library, Output, charge_argument, charge_arguments, return_bytes};
 use crate::meter::steps_for_bytes;
 use crate::vm::Function::{Metered, Native, Stock};
 use crate::vm::{Raise, Result, Stack, Value};

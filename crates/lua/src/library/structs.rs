@@ -1,6 +1,6 @@
 //! The `struct` library, which packs values into binary strings.
 
-use super::{Library, Output, return_bytes, return_number};
+use super::support::{Library, Output, return_bytes, return_number};
 use crate::meter::steps_for_bytes;
 use crate::number::truncate;
 use crate::vm::Function::Native;

@@ -1,6 +1,6 @@
 //! The `table` library.
 
-use super::{Library, Output, charge_arguments, require_writable, return_bytes, return_number};
+use super::support::{Library, Output, charge_arguments, require_writable, return_bytes, return_number};
 use crate::meter::steps_for_bytes;
 use crate::vm::Function::{Metered, Native, Stock};
 use crate::vm::{Raise, Result, Stack, Value};

@@ -1,13 +1,29 @@
 //! Making and calling functions.
 
 use std::collections::BTreeMap;
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, c_int, c_void};
 use std::ptr;
 use std::sync::LazyLock;
 
 use mlua_sys as ffi;
 
-use super::{Function, Raise, Result, Slot, Stack, dispatch};
+use super::context::Context;
+use super::stack::{Raise, Result, Slot, Stack};
+
+const CALL_STEPS: u64 = 6;
+
+/// How a library function is implemented.
+#[derive(Clone, Copy)]
+pub enum Function {
+    /// In Rust. It returns how many values at the top of the stack are its results.
+    Native(fn(&mut Stack) -> Result<usize>),
+    /// As `Native`, but it may move its arguments, so it gets them as ordinary values. It charges for itself.
+    InPlace(fn(&mut Stack) -> Result<usize>),
+    /// By Lua's own function of that name, which takes constant time.
+    Stock,
+    /// By Lua's own function, after this one has checked the arguments and charged for the work.
+    Metered(fn(&mut Stack) -> Result<()>),
+}
 
 /// A C function, and the one that `pairs` and `ipairs` keep as an upvalue.
 type Stock = (ffi::lua_CFunction, Option<ffi::lua_CFunction>);
@@ -158,4 +174,43 @@ impl Stack<'_> {
         self.charge(8)?;
         if status == ffi::LUA_OK { Ok(()) } else { Err(Raise::Top) }
     }
+}
+
+/// The C function behind every function but the `Stock` ones. Its first upvalue points to the [`Function`].
+/// The second points to a `Metered` function's stock function, or is a closure's own value.
+unsafe extern "C-unwind" fn dispatch(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: The `function` module set the upvalues, and scripts cannot reach them. This frame owns
+    // nothing when it calls a stock function or raises an error.
+    unsafe {
+        let function = *ffi::lua_touserdata(state, ffi::lua_upvalueindex(1)).cast::<Function>();
+        match (call_function(state, function), function) {
+            (None, _) => ffi::lua_error(state),
+            (Some(results), Function::Native(_) | Function::InPlace(_)) => results,
+            (Some(_), _) => {
+                let stock = ffi::lua_touserdata(state, ffi::lua_upvalueindex(2));
+                std::mem::transmute::<*mut c_void, ffi::lua_CFunction>(stock)(state)
+            }
+        }
+    }
+}
+
+/// Returns the number of results, or `None` with an error at the top of the stack.
+///
+/// # Safety
+/// Lua must just have called a C function on `state`.
+#[inline(never)]
+unsafe fn call_function(state: *mut ffi::lua_State, function: Function) -> Option<c_int> {
+    // SAFETY: the caller's promise. Lua code runs only within `Vm::enter`, so there is a run state.
+    let (context, mut stack) =
+        unsafe { (Context::of(state), Stack::of_call(state, matches!(function, Function::InPlace(_)))) };
+    context.may_throw.set(false);
+    let result = match function {
+        Function::Native(native) => stack.charge(CALL_STEPS).and_then(|()| native(&mut stack)),
+        Function::InPlace(native) => native(&mut stack),
+        Function::Metered(check) => stack.charge(CALL_STEPS).and_then(|()| check(&mut stack)).map(|()| 0),
+        Function::Stock => Ok(0),
+    };
+    let results = stack.finish(result);
+    context.may_throw.set(true);
+    results
 }

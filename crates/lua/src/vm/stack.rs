@@ -10,10 +10,10 @@ use std::ptr;
 
 use mlua_sys as ffi;
 
-use super::Context;
-use crate::library::RunState;
+use super::context::Context;
 use crate::meter::{Abort, Meter, steps_for_bytes};
 use crate::number::truncate;
+use crate::run_state::RunState;
 
 /// A position on the stack, from 1. A call's arguments come first.
 pub type Slot = usize;
@@ -101,7 +101,7 @@ pub struct Stack<'a> {
 
 impl<'a> Stack<'a> {
     /// # Safety
-    /// No function may be running, and the context's run_state must outlive the stack.
+    /// No function may be running, and the context's run state must outlive the stack.
     pub(super) unsafe fn outermost(context: &'a Context) -> Self {
         let state = context.state.get();
         // SAFETY: the state is live. Its outermost level has as many slots as a call.
@@ -188,7 +188,7 @@ impl<'a> Stack<'a> {
 
     #[inline]
     pub fn run_state(&self) -> RefMut<'a, RunState<'a>> {
-        // SAFETY: `Vm::enter` keeps the run_state alive for longer than any stack.
+        // SAFETY: `Vm::enter` keeps the run state alive for longer than any stack.
         unsafe { &*self.context.run_state.get().cast::<RefCell<RunState>>() }.borrow_mut()
     }
 

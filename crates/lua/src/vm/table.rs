@@ -4,7 +4,7 @@ use std::ffi::c_int;
 
 use mlua_sys as ffi;
 
-use super::{Result, Slot, Stack, Value};
+use super::stack::{Result, Slot, Stack, Value};
 
 // SAFETY, for each call: `table_index` checks the table, and `consume` that the operands are there.
 impl Stack<'_> {

@@ -2,7 +2,7 @@
 
 use skein_cluster::resp::Reply;
 
-use super::Violation;
+use super::violation::Violation;
 use crate::history::{Answer, Ending, Operation};
 use crate::scripts::ListScript;
 use crate::workload::Intent;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use skein_cluster::resp::Reply;
 
-use super::Violation;
+use super::violation::Violation;
 use crate::history::{Answer, Ending, Operation};
 use crate::workload::{Booking, CREDIT, Intent, SEAT_CONDITION, SEATS, WALLET_CONDITION, WALLETS};
 

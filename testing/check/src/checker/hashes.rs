@@ -1,13 +1,13 @@
 //! A hash keeps every field that was acknowledged and no other, while it grows from one record to many pages.
 //!
-//! Each addition is told how many the hash had with it. So they have an order, and a read of the hash must show
-//! the first so many.
+//! Each addition is told the hash's length after it. That orders the additions, and a read of the hash must show a prefix
+//! of that order.
 
 use std::collections::BTreeMap;
 
 use skein_cluster::resp::Reply;
 
-use super::Violation;
+use super::violation::Violation;
 use crate::history::{Ending, Operation};
 use crate::workload::Intent;
 
@@ -32,7 +32,7 @@ pub fn check(operations: &[Operation]) -> Vec<Violation> {
     operations.iter().filter_map(violation).collect()
 }
 
-/// How many fields the hash had with this addition, if its client heard that.
+/// The hash's length after this addition, if its client received the reply.
 fn place(addition: &Operation) -> Option<usize> {
     let [_, Reply::Integer(length)] = addition.results()? else { return Some(0) };
     Some(*length as usize)

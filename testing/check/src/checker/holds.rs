@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use skein_cluster::resp::Reply;
 
-use super::Violation;
+use super::violation::Violation;
 use crate::history::{Answer, Ending, Operation};
 use crate::workload::{HOLD_MS, Intent};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use skein_cluster::resp::Reply;
 
-use super::Violation;
+use super::violation::Violation;
 use crate::history::{Answer, Ending, Operation};
 use crate::workload::{Intent, Step};
 

@@ -1,6 +1,6 @@
 //! Failures that clients cannot see, because the other replicas cover for them.
 
-use super::Violation;
+use super::violation::Violation;
 use crate::{FaultKind, InjectedFault};
 
 /// A node must never panic. Nor may it find its data damaged more often than we damaged it: it would rebuild

@@ -1,5 +1,4 @@
-//! A check that cannot fail proves nothing. Each test here doctors an honest record with one lie that a
-//! broken cluster might tell, and expects the checkers to name it.
+//! Each test here changes one thing in a valid history, as a broken cluster might, and expects the checkers to report it.
 
 use skein_cluster::resp::Reply;
 use skein_data::SlotMap;

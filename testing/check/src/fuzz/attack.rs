@@ -9,7 +9,8 @@ use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
 
 use super::flood::Flood;
 use super::grammar::{COMMANDS, CONDITIONS, FLUSH, Grammar, LONE_COMMANDS, LONG_REPLIES};
-use super::{ATTACK_TIME, FuzzReport};
+use super::report::FuzzReport;
+use super::timeouts::ATTACK_TIME;
 
 /// A script ends once it is this long, or has this many units. A connection then starts it again.
 const SCRIPT_BYTES: usize = 8 << 20;

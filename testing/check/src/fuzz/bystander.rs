@@ -14,7 +14,7 @@ use std::{fmt, io};
 use skein_cluster::LocalCluster;
 use skein_cluster::resp::{Connection, Reply};
 
-use super::PATIENCE;
+use super::timeouts::PATIENCE;
 use crate::Violation;
 
 const PAUSE: Duration = Duration::from_millis(5);

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use skein_cluster::Address;
 use skein_cluster::resp::{Connection, Reply};
 
-use super::{FuzzReport, PATIENCE};
+use super::report::FuzzReport;
+use super::timeouts::PATIENCE;
 
 pub(super) struct Client {
     connection: Connection,

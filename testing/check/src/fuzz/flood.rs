@@ -7,7 +7,7 @@ use std::{fmt, thread};
 
 use skein_cluster::Address;
 
-use super::FuzzReport;
+use super::report::FuzzReport;
 use crate::Violation;
 
 const CHUNK_BYTES: usize = 256 << 10;

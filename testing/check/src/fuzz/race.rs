@@ -17,7 +17,8 @@ use skein_data::limits::{
 
 use super::attack::{addresses, tag};
 use super::client::Client;
-use super::{ATTACK_TIME, FuzzReport};
+use super::report::FuzzReport;
+use super::timeouts::ATTACK_TIME;
 use crate::{Violation, joined};
 
 /// These pass each other on one key, even between a vote and its delivery.

@@ -8,7 +8,8 @@ use skein_cluster::Config;
 use super::attack::{addresses, send_once, tag};
 use super::flood::Flood;
 use super::grammar::encode;
-use super::{ATTACK_TIME, FuzzReport};
+use super::report::FuzzReport;
+use super::timeouts::ATTACK_TIME;
 
 /// A connection sends this many calls, and then starts again.
 const UNITS: usize = 500;

@@ -12,7 +12,8 @@ use skein_cluster::{Address, Config};
 use super::attack::addresses;
 use super::client::Client;
 use super::race::block;
-use super::{ATTACK_TIME, FuzzReport};
+use super::report::FuzzReport;
+use super::timeouts::ATTACK_TIME;
 use crate::{Violation, joined};
 
 const TOKENS: usize = 200;

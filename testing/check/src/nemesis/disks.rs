@@ -2,17 +2,9 @@
 
 use skein_cluster::{Fault, NodeId};
 
-use super::{FaultKind, Nemesis};
+use super::state::{BadDisk, Nemesis};
+use crate::fault_log::FaultKind;
 use crate::{Error, disk};
-
-/// A shard's one bad disk.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum BadDisk {
-    /// Wiped or old. It is good again once the replica has recovered.
-    Behind(NodeId),
-    /// Damage can lie unread, and inject_random at any later time. So it counts as bad until we wipe it.
-    Damaged(NodeId),
-}
 
 impl Nemesis<'_> {
     /// Wipes the disks that may hold damage, so that all are sound once the nodes have caught up. All nodes must be up.
@@ -25,7 +17,7 @@ impl Nemesis<'_> {
         self.heal_all()
     }
 
-    /// Does a killed node's disk its fault, or else perhaps keeps a copy for later.
+    /// Applies the disk fault to a killed node, or else sometimes keeps a copy of its disk for a later rollback.
     pub(super) fn treat_disk(&mut self, place: NodeId, kind: FaultKind) -> Result<String, Error> {
         let id = &self.id(place);
         let (data, old) = (self.cluster.data_dir(id), self.old_disks.join(id));

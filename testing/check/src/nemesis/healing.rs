@@ -1,8 +1,9 @@
-//! Bringing nodes back: those that were hurt, and those that stopped by themselves.
+//! Restarts nodes: those with an injected fault, and those that stopped by themselves.
 
 use skein_cluster::Fault;
 
-use super::{BadDisk, FaultKind, Nemesis};
+use super::state::{BadDisk, Nemesis};
+use crate::fault_log::FaultKind;
 use crate::{Error, Violation};
 
 impl Nemesis<'_> {

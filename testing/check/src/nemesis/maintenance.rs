@@ -1,36 +1,21 @@
-//! What an operator does on purpose, in the midst of the storm: stopping nodes, and replacing them.
+//! Planned maintenance during the random faults: stopping and replacing nodes.
 //!
 //! A replaced node always comes back a little later, with its old disk and its old config. It must then end by itself.
 
 use std::sync::Arc;
 
 use fastrand::Rng;
-use skein_cluster::{Fault, LocalCluster, NodeId};
+use skein_cluster::{Fault, NodeId};
 
-use super::{BadDisk, FAULT_DURATION_US, FaultKind, InjectedFault, Nemesis, STATUS_PATIENCE};
+use super::state::{BadDisk, FAULT_DURATION_US, Maintenance, Nemesis, Predecessor, STATUS_PATIENCE};
 use crate::Error;
+use crate::fault_log::{FaultKind, InjectedFault};
 
 /// The time between two stops, and between two replacements.
 const GAP_US: u64 = 6_000_000;
 
 /// Each takes new ports.
 pub const MAX_REPLACEMENTS: usize = 20;
-
-pub(super) struct Maintenance {
-    /// Its own, so that a seed's faults do not depend on what is done here.
-    rng: Rng,
-    turns: u64,
-    due_us: u64,
-    predecessors: Vec<Predecessor>,
-}
-
-struct Predecessor {
-    /// As it was before the replacement.
-    cluster: Arc<LocalCluster>,
-    id: String,
-    /// What brings it back, and when, until that has been done.
-    remedy: Option<(Fault, u64)>,
-}
 
 impl Maintenance {
     pub fn new(storm: &Rng) -> Self {

@@ -1,53 +1,34 @@
-//! Hurts nodes at random, and heals each a little later.
+//! Injects random faults into nodes, and heals each a little later.
 //!
 //! Any number of nodes may be down, paused or cut off at once, and the next fault does not wait for a node to
 //! get over the last. The one limit is that each shard has at most one bad disk, so that it must heal by itself. The
 //! [scenarios](crate::scenario) go beyond that.
 //!
-//! This file picks and strikes the faults. [`disks`] has those that fault data, [`healing`] ends them all, and [`maintenance`] is
-//! what an operator does meanwhile.
+//! This file chooses and injects the faults. [`disks`] has the disk faults, [`healing`] ends all faults, and
+//! [`maintenance`] is what an operator does meanwhile.
 
 mod disks;
-mod fault_log;
 mod healing;
 mod maintenance;
+mod state;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
 
 use fastrand::Rng;
 use skein_cluster::{ClusterStatus, Fault, LocalCluster, NodeId};
 
-use self::disks::BadDisk;
-pub use self::fault_log::{FaultKind, InjectedFault};
 pub use self::maintenance::MAX_REPLACEMENTS;
-use self::maintenance::Maintenance;
+pub use self::state::Nemesis;
+use self::state::{BadDisk, Maintenance};
+use self::state::{FAULT_DURATION_US, STATUS_PATIENCE};
+use crate::Error;
+use crate::fault_log::{FaultKind, InjectedFault};
 use crate::history::Clock;
-use crate::{Error, Violation};
 
 /// The mean time between two faults to one shard.
 const MEAN_GAP_US: u64 = 2_000_000;
-const FAULT_DURATION_US: std::ops::Range<u64> = 50_000..2_000_000;
-const STATUS_PATIENCE: Duration = Duration::from_millis(100);
-
-pub struct Nemesis<'a> {
-    /// With every successor so far.
-    pub cluster: Arc<LocalCluster>,
-    maintenance: Maintenance,
-    clock: &'a Clock,
-    rng: Rng,
-    old_disks: PathBuf,
-    next_fault_us: u64,
-    /// For each shard.
-    bad_disks: Vec<Option<BadDisk>>,
-    /// The nodes that are hurt now, with their positions in `faults`.
-    faulty: Vec<(NodeId, usize)>,
-    pub fault_log: Vec<InjectedFault>,
-    /// Nodes that stopped with no reason to.
-    pub crashes: Vec<Violation>,
-}
 
 impl<'a> Nemesis<'a> {
     pub fn new(cluster: &LocalCluster, clock: &'a Clock, rng: Rng, old_disks: PathBuf) -> Self {

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 use skein_cluster::Fault;
 
-use super::Scenarios;
-use crate::round::Halt;
+use super::runner::Scenarios;
+use crate::error::Halt;
 use crate::{FaultKind, disk};
 
 /// What a node logs, and what it keeps in its folder. The manual names them too.

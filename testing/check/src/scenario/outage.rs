@@ -2,8 +2,8 @@
 
 use skein_cluster::Fault;
 
-use super::Scenarios;
-use crate::round::Halt;
+use super::runner::Scenarios;
+use crate::error::Halt;
 use crate::{FaultKind, disk};
 
 /// The promise holds once a replica has been gone for this long.

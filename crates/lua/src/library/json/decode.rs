@@ -1,10 +1,11 @@
 //! `cjson.decode`.
 
-use super::{MAX_DEPTH, Settings, Switch};
+use super::settings::settings;
+use crate::json_settings::{MAX_DEPTH, Settings, Switch};
 use crate::vm::{Raise, Result, Stack, Value};
 
 pub fn decode(stack: &mut Stack) -> Result<usize> {
-    let (settings, text) = (super::settings(stack)?, stack.string_argument(1)?);
+    let (settings, text) = (settings(stack)?, stack.string_argument(1)?);
     if let [0, _, ..] | [_, 0, ..] = text {
         return Err("JSON parser does not support UTF-16 or UTF-32".into());
     }

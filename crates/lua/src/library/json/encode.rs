@@ -1,11 +1,12 @@
 //! `cjson.encode`.
 
-use super::{MAX_DEPTH, Settings, Switch};
-use crate::library::{Output, array_shape, return_bytes};
+use super::settings::settings;
+use crate::json_settings::{MAX_DEPTH, Settings, Switch};
+use crate::library::support::{Output, array_shape, return_bytes};
 use crate::vm::{Raise, Result, Slot, Stack, Value};
 
 pub fn encode(stack: &mut Stack) -> Result<usize> {
-    let mut encoder = Encoder { settings: super::settings(stack)?, output: Output::default() };
+    let mut encoder = Encoder { settings: settings(stack)?, output: Output::default() };
     encoder.value(stack, 1, 0)?;
     return_bytes(stack, &encoder.output.0)
 }

@@ -5,10 +5,12 @@
 
 mod decode;
 mod encode;
+mod settings;
 
 use std::ops::RangeInclusive;
 
-use super::Library;
+use super::support::Library;
+use crate::json_settings::{Settings, Switch};
 use crate::vm::Function::Native;
 use crate::vm::{Raise, Result, Slot, Stack, Value};
 
@@ -33,47 +35,7 @@ pub const LIBRARY: Library = Library {
     ],
 };
 
-/// The default limit on nesting. A script may lower it. A higher one has no effect, to protect the stack.
-const MAX_DEPTH: i32 = 1000;
 const POSITIVE: RangeInclusive<i32> = 1..=i32::MAX;
-
-#[derive(Clone, Copy, PartialEq)]
-enum Switch {
-    Off,
-    On,
-    /// Encodes NaN and infinity as `null`.
-    Null,
-}
-
-/// They last for one run. In Redis they last until the server restarts, and affect everyone's scripts.
-#[derive(Clone, Copy)]
-pub struct Settings {
-    decode_invalid_numbers: Switch,
-    decode_max_depth: i32,
-    encode_invalid_numbers: Switch,
-    encode_keep_buffer: Switch,
-    encode_max_depth: i32,
-    precision: i32,
-    sparse_as_object: Switch,
-    sparse_ratio: i32,
-    sparse_safe: i32,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            decode_invalid_numbers: Switch::On,
-            decode_max_depth: MAX_DEPTH,
-            encode_invalid_numbers: Switch::Off,
-            encode_keep_buffer: Switch::On,
-            encode_max_depth: MAX_DEPTH,
-            precision: 14,
-            sparse_as_object: Switch::Off,
-            sparse_ratio: 2,
-            sparse_safe: 10,
-        }
-    }
-}
 
 /// Changes a setting to the argument in `slot` unless that is nil, and pushes the setting.
 fn integer(
@@ -91,7 +53,7 @@ fn integer(
         ));
     }
     *field(&mut stack.run_state().json) = value;
-    super::return_number(stack, value.into())
+    super::support::return_number(stack, value.into())
 }
 
 /// As [`integer`], for a setting that is on or off.
@@ -122,13 +84,5 @@ fn encode_sparse_array(stack: &mut Stack) -> Result<usize> {
 /// Returns a copy of the library, which shares the run's settings.
 fn new(stack: &mut Stack) -> Result<usize> {
     let table = stack.push_table(0, 16)?;
-    super::fill(stack, table, &LIBRARY).map(|()| 1)
-}
-
-/// The run's settings, for a call that must have one argument.
-fn settings(stack: &Stack) -> Result<Settings> {
-    if stack.arguments() != 1 {
-        return Err(Raise::Argument(1, "expected 1 argument".into()));
-    }
-    Ok(stack.run_state().json)
+    super::support::fill(stack, table, &LIBRARY).map(|()| 1)
 }

@@ -1,4 +1,4 @@
-//! The record of what the nemesis has done.
+//! The log of the faults that the nemesis has injected.
 
 use serde::Serialize;
 

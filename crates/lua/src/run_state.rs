@@ -1,8 +1,8 @@
 //! What a run keeps outside the Lua heap.
 
-use super::json;
-use super::math::Random;
 use crate::Host;
+use crate::json_settings::Settings;
+use crate::random::Random;
 
 /// A larger buffer is freed after a run.
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
@@ -11,8 +11,8 @@ const KEPT_BUFFER_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub struct Buffers {
     /// A command's number arguments as text, each followed by a space.
-    pub(super) numbers: Vec<u8>,
-    pub(super) reply: Vec<u8>,
+    pub numbers: Vec<u8>,
+    pub reply: Vec<u8>,
 }
 
 impl Buffers {
@@ -26,9 +26,9 @@ impl Buffers {
 #[derive(Default)]
 pub struct RunState<'a> {
     /// Absent while compiling.
-    pub(super) host: Option<(&'a mut dyn Host, &'a mut Buffers)>,
-    pub(super) random: Random,
-    pub(super) json: json::Settings,
+    pub host: Option<(&'a mut dyn Host, &'a mut Buffers)>,
+    pub random: Random,
+    pub json: Settings,
     pub resp3: bool,
     /// Where the error that ended the script was raised.
     pub error_line: Option<u32>,
