@@ -1,9 +1,9 @@
 //! The retry budget, which keeps retries from feeding an overload.
 //!
-//! Each shard has one. An answer earns a tenth of a retry for every shard that the request touched, and a
-//! retry must be paid for by every one of them. A refusal does not say which shard caused it, and this way
-//! it need not: a dead shard earns nothing, so its budget runs out, the requests that touch it are no longer
-//! retried, and they stop draining the budgets of the healthy shards that they also touch.
+//! Each shard has a token bucket. An answer earns a tenth of a retry for every shard that the request touched, and a
+//! retry is charged to all of them. A refusal does not say which shard caused it, and it need not: a dead shard earns
+//! nothing, so its budget runs out. Requests that touch it are then no longer retried, and stop draining the budgets of
+//! the healthy shards.
 
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;

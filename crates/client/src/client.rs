@@ -1,4 +1,4 @@
-//! The client: typed requests on top, retries below.
+//! The client's typed requests, and the retry loop behind them.
 
 use std::io::Write;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -48,7 +48,7 @@ struct Shard {
 }
 
 impl Client {
-    /// Learns the map from the first of `seeds` (client ports, as `host:port`) that answers.
+    /// Fetches the slot map from the first of `seeds` (client ports, as `host:port`) that answers.
     pub async fn connect(seeds: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Self, Error> {
         ClusterMap::fetch(seeds).await.map(Self::new)
     }

@@ -1,9 +1,9 @@
-//! Commands, and writing them onto the wire.
+//! Commands, and the slots of their keys.
 
-use bytes::BufMut;
 use skein_data::slot_of;
 use smallvec::SmallVec;
 
+use crate::encode::{put_length, put_word};
 use crate::script::{Script, ScriptEncoding};
 
 /// One command. The client knows no command's grammar: you tell it which arguments are keys.
@@ -69,17 +69,26 @@ impl Command {
         let head = self.script.as_ref().map_or(&[][..], |script| script.head(encoding));
         output.reserve(head.len() + self.encoded.len() + 16);
         put_length(output, b'*', self.words);
-        output.put_slice(head);
-        output.put_slice(&self.encoded);
+        output.extend_from_slice(head);
+        output.extend_from_slice(&self.encoded);
     }
 }
 
-/// Where a request's keys lie.
+impl Script {
+    /// Starts a call whose first `keys` arguments are the script's `KEYS`, and whose others are its `ARGV`.
+    ///
+    /// Append every key with [`Command::key`], even one that goes in `ARGV`, so that retries are charged to its shard.
+    pub fn call(&self, keys: usize) -> Command {
+        Command::calling(self.clone()).integer(keys as i64)
+    }
+}
+
+/// The slots of a request's keys.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct KeySlots {
     /// The keys' slots, the first key's first.
     pub slots: SmallVec<[u16; 8]>,
-    /// What places the first key, so that a token can be placed beside it.
+    /// The hash tag of the first key, so that a token can be put on the same shard.
     pub tag: SmallVec<[u8; 24]>,
 }
 
@@ -107,31 +116,5 @@ fn tag_of(key: &[u8]) -> &[u8] {
     match after_brace.iter().position(|&byte| byte == b'}') {
         Some(length) if length > 0 => &after_brace[..length],
         _ => key,
-    }
-}
-
-/// Encodes a whole command.
-pub(crate) fn put_command(output: &mut impl BufMut, words: &[&[u8]]) {
-    put_length(output, b'*', words.len());
-    words.iter().for_each(|word| put_word(output, word));
-}
-
-pub(crate) fn put_word(output: &mut impl BufMut, word: &[u8]) {
-    put_length(output, b'$', word.len());
-    output.put_slice(word);
-    output.put_slice(b"\r\n");
-}
-
-pub(crate) fn put_length(output: &mut impl BufMut, kind: u8, length: usize) {
-    // Nearly every length has one or two digits, and a copy of fixed size needs no call to memcpy.
-    let digit = |value: usize| b'0' + value as u8;
-    match length {
-        0..10 => output.put_slice(&[kind, digit(length), b'\r', b'\n']),
-        10..100 => output.put_slice(&[kind, digit(length / 10), digit(length % 10), b'\r', b'\n']),
-        _ => {
-            output.put_u8(kind);
-            output.put_slice(itoa::Buffer::new().format(length).as_bytes());
-            output.put_slice(b"\r\n");
-        }
     }
 }

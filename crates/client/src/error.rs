@@ -1,4 +1,6 @@
-//! What can go wrong.
+//! The errors of a request, and the conversions of replies that can fail with one.
+
+use bytes::Bytes;
 
 use crate::Reply;
 
@@ -37,13 +39,32 @@ impl Error {
         matches!(self, Self::Rejected(text) if text.starts_with("NOSCRIPT"))
     }
 
-    /// The meaning of a reply that is not the hoped-for one.
+    /// Converts an error reply, or a reply of the wrong type.
     pub(crate) fn of(reply: Reply) -> Self {
         match reply {
             Reply::Error(text) if text.starts_with("TRYAGAIN") => Self::Refused(text),
             Reply::Error(text) if text.starts_with("EXPIRED") => Self::Expired(text),
             Reply::Error(text) => Self::Rejected(text),
             other => Self::Unexpected(other),
+        }
+    }
+}
+
+impl Reply {
+    /// The reply to `GET`: a string, or nothing.
+    pub fn into_value(self) -> Result<Option<Bytes>, Error> {
+        match self {
+            Self::Nil => Ok(None),
+            Self::String(value) => Ok(Some(value)),
+            other => Err(Error::of(other)),
+        }
+    }
+
+    /// The reply to `MGET`: a string or nothing for each key.
+    pub fn into_values(self) -> Result<Vec<Option<Bytes>>, Error> {
+        match self {
+            Self::Array(values) => values.into_iter().map(Self::into_value).collect(),
+            other => Err(Error::of(other)),
         }
     }
 }

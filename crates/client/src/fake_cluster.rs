@@ -1,8 +1,8 @@
-//! A stand-in for a cluster, for tests of what talks to one.
+//! A fake cluster, for testing clients.
 //!
-//! Its nodes have real sockets, and the real door in front of one shared map in memory. There is no protocol
-//! behind them: the test says who leads and who is dead, and a hook decides what becomes of each transaction.
-//! So a test can lose exactly one reply, or plant a bug that no real cluster should ever have.
+//! Its nodes have real sockets and real sessions, in front of one shared map in memory. There is no replication: the
+//! test decides who leads and who is dead, and a hook decides the result of each transaction. So a test can drop
+//! exactly one reply, or inject a bug that no real cluster should have.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -53,7 +53,7 @@ pub enum Response {
     HangUp,
 }
 
-/// How a node is.
+/// The state of a fake node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
     /// It serves, and says that it leads under this ballot.
@@ -68,7 +68,7 @@ pub enum Health {
 
 type Hook = Box<dyn FnMut(usize, &mut Store, Transaction) -> Response + Send>;
 
-/// The running stand-in. It stops when it is dropped.
+/// A running fake cluster. It stops when it is dropped.
 pub struct FakeCluster {
     shared: Arc<Shared>,
     health: watch::Sender<Vec<Health>>,
@@ -115,7 +115,7 @@ impl FakeCluster {
         format!("127.0.0.1:{}", self.shared.ports[node])
     }
 
-    /// Changes how a node is.
+    /// Sets a node's state.
     pub fn set(&self, node: usize, health: Health) {
         self.health.send_modify(|nodes| nodes[node] = health);
     }
@@ -169,7 +169,7 @@ impl Node {
         Ok(())
     }
 
-    /// Runs all that can be run, and says whether there is anything to write.
+    /// Runs the session's pending requests, and returns whether there is output to write.
     fn work(&self, session: &mut Session) -> io::Result<bool> {
         while let Some((ticket, request)) = session.poll_request(self) {
             let transaction = match request {

@@ -49,6 +49,7 @@ mod budget;
 mod client;
 mod command;
 mod connection;
+mod encode;
 mod error;
 #[cfg(any(test, feature = "fake-cluster"))]
 pub mod fake_cluster;

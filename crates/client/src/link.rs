@@ -1,4 +1,4 @@
-//! A connection that carries many requests at once, and the signs of its health.
+//! A multiplexed connection to one node, and its health checks.
 //!
 //! Each request is preceded by `ASYNC <id>`, and its reply comes as the pair `[id, reply]` whenever it is
 //! ready. The only request without an id is an occasional `INFO`, which shows that the node is alive and
@@ -16,7 +16,7 @@ use tokio::io::AsyncWrite;
 use tokio_util::io::{poll_read_buf, poll_write_buf};
 
 use crate::Reply;
-use crate::command::put_command;
+use crate::encode::put_command;
 use crate::search::{Found, NodeStatus};
 
 const READ_BYTES: usize = 32 << 10;
@@ -31,7 +31,7 @@ const DEAD_AFTER: Duration = Duration::from_secs(2);
 pub(crate) struct Link {
     /// The replica at the other end.
     pub address: String,
-    /// What it last said of itself.
+    /// Its last reported status.
     pub status: NodeStatus,
     stream: Stream,
     input: BytesMut,
@@ -110,7 +110,7 @@ impl Link {
         }
     }
 
-    /// Asks the node how it stands, if it is time to. Returns false if the link seems dead.
+    /// Sends a health check if one is due. Returns false if the link seems dead.
     pub fn check(&mut self, now: Instant) -> bool {
         self.ask_if_due(now);
         !self.check_unanswered || now < self.heard_at.max(self.checked_at) + DEAD_AFTER

@@ -6,8 +6,6 @@ use bytes::{Buf, Bytes, BytesMut};
 use redis_protocol::resp2::decode::decode_range;
 use redis_protocol::resp2::types::RangeFrame;
 
-use crate::Error;
-
 /// What the server said.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
@@ -28,23 +26,6 @@ pub enum Reply {
 }
 
 impl Reply {
-    /// The reply to `GET`: a string, or nothing.
-    pub fn into_value(self) -> Result<Option<Bytes>, Error> {
-        match self {
-            Self::Nil => Ok(None),
-            Self::String(value) => Ok(Some(value)),
-            other => Err(Error::of(other)),
-        }
-    }
-
-    /// The reply to `MGET`: a string or nothing for each key.
-    pub fn into_values(self) -> Result<Vec<Option<Bytes>>, Error> {
-        match self {
-            Self::Array(values) => values.into_iter().map(Self::into_value).collect(),
-            other => Err(Error::of(other)),
-        }
-    }
-
     pub(crate) fn is_refusal(&self) -> bool {
         matches!(self, Self::Error(text) if text.starts_with("TRYAGAIN"))
     }

@@ -43,7 +43,7 @@ pub(crate) struct Request {
     pub deadline: Instant,
 }
 
-/// How an attempt ended.
+/// The result of one attempt.
 #[derive(Debug)]
 pub(crate) struct Response {
     pub reply: Reply,
@@ -124,8 +124,8 @@ struct RouteTask {
     /// The ids not yet queued on the present link, oldest first.
     unsent: VecDeque<u64>,
     next_id: u64,
-    /// Since when there has been something to answer and no real answer. Refusals do not count, as they are
-    /// all that a leader can say once it is cut off.
+    /// Since when requests have been pending without any answer. Refusals do not count, because a leader that is cut
+    /// off still sends those.
     waiting_since: Option<Instant>,
     used_at: Instant,
     /// How long that may last before a search starts.

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::Command;
-use crate::command::put_word;
+use crate::encode::put_word;
 
 /// A Lua script. Make it once, and [`call`](Self::call) it many times.
 ///
@@ -53,13 +52,6 @@ impl Script {
         };
         let digest = sha1_smol::Sha1::from(source).digest().to_string();
         Self(Arc::new(Heads { digest: head([by_digest, &digest]), source: head([by_source, source]) }))
-    }
-
-    /// Starts a call whose first `keys` arguments are the script's `KEYS`, and whose others are its `ARGV`.
-    ///
-    /// Append every key with [`Command::key`], even one that goes in `ARGV`, so that retries are charged to its shard.
-    pub fn call(&self, keys: usize) -> Command {
-        Command::calling(self.clone()).integer(keys as i64)
     }
 
     pub(crate) fn head(&self, encoding: ScriptEncoding) -> &[u8] {

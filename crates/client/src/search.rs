@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Command, Connection, Credentials, Reply};
 
-/// How long the leader that the map named is asked alone, to spare the followers a connection.
+/// The leader named by the map is asked alone for this long, to spare the followers a connection.
 const HEAD_START: Duration = Duration::from_millis(100);
 /// After this long with no leader in sight any replica will do: it may reach a leader that we cannot.
 const ANY_REPLICA_AFTER: Duration = Duration::from_millis(400);
@@ -21,7 +21,7 @@ const ANY_REPLICA_AFTER: Duration = Duration::from_millis(400);
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
-/// What a node says of itself.
+/// A node's role and ballot, from `INFO`.
 #[derive(Clone, Debug)]
 pub(crate) struct NodeStatus {
     pub leads: bool,
@@ -55,7 +55,7 @@ pub(crate) enum Goal {
 }
 
 impl Goal {
-    /// A closed connection is near proof of an election, and a quick one. Silence is often nothing.
+    /// A closed connection almost always means an election, which ends quickly. Silence is often a false alarm.
     fn shortest_pause(&self) -> Duration {
         Duration::from_millis(if matches!(self, Self::NewerLeader { .. }) { 10 } else { 3 })
     }
@@ -98,7 +98,7 @@ pub(crate) async fn search(replicas: Arc<[String]>, credentials: Option<Credenti
                 probes.spawn(probe(address.clone(), credentials.clone(), goal.clone(), tip.clone()));
             }
         }
-        // Nothing may ever come: if the shard has no other replica, or the runtime is shutting down.
+        // No result may ever arrive, if the shard has no other replica or the runtime is shutting down.
         listed = tokio::select! {
             Some(Ok(found)) = probes.join_next() => return found,
             Some(listed) = tips.recv() => listed,
@@ -106,7 +106,7 @@ pub(crate) async fn search(replicas: Arc<[String]>, credentials: Option<Credenti
     }
 }
 
-/// Passes on to `tip` which replicas the node knows of.
+/// Polls one replica, and reports the replicas that it knows of to `tip`.
 async fn probe(
     address: String,
     credentials: Option<Credentials>,
@@ -122,11 +122,11 @@ async fn probe(
             if goal.is_met_by(&status, began.elapsed()) {
                 return Found { status, connection };
             }
-            // One that finds no room is given again after the next answer.
+            // If the channel is full, the list is sent again after the next answer.
             status.replicas.into_iter().for_each(|replicas| _ = tip.try_send(replicas));
             kept = Some(connection);
         }
-        // Never adds more than a sixteenth to an outage, and dies down during a long one.
+        // The pause is at most a sixteenth of the outage so far, so polling slows down during a long one.
         sleep((began.elapsed() / 16).clamp(goal.shortest_pause(), LONGEST_PAUSE)).await;
     }
 }

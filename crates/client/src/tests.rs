@@ -1,4 +1,4 @@
-//! The client against a stand-in that fails on cue. With two shards, `{b}` lives on shard 0 and `{a}` on 1.
+//! The client against a fake cluster that fails on cue. With two shards, `{b}` lives on shard 0 and `{a}` on 1.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -79,7 +79,7 @@ async fn a_write_in_doubt_is_never_called_refused() {
     });
     let cluster = cluster.unwrap();
     let client = connect(&cluster).await;
-    // The link is made first, or so little retry_timeout could refuse the write before it is ever sent.
+    // The link is made first, or the zero timeout could refuse the write before it is ever sent.
     client.read(Command::new("PING")).await.unwrap();
     assert_eq!(count(&client.with_retry_timeout(Duration::ZERO), "n").await.unwrap(), Reply::Integer(1));
 }

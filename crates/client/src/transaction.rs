@@ -4,7 +4,8 @@ use std::time::SystemTime;
 
 use smallvec::SmallVec;
 
-use crate::command::{KeySlots, put_command, put_length};
+use crate::command::KeySlots;
+use crate::encode::{put_command, put_length};
 use crate::script::{Script, ScriptEncoding};
 use crate::{Command, Error, Reply};
 

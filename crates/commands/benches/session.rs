@@ -1,4 +1,4 @@
-//! What the door costs: `cargo bench -p skein-commands`. Answers are canned, so no shard's work is counted.
+//! What a session costs: `cargo bench -p skein-commands`. Answers are canned, so no shard's work is counted.
 
 use std::hint::black_box;
 use std::sync::LazyLock;

@@ -14,14 +14,14 @@ use crate::family::{conditions, scripts};
 use crate::plan::Plan;
 use crate::reply::{Queued, ReplyFormat, Shape};
 
-/// Enough for most blocks never to grow.
+/// The initial capacity of a block. Most blocks never need more.
 const USUAL_COMMANDS: usize = 10;
 
 pub(crate) struct Block {
     plan: Plan,
     queued: Vec<Queued>,
     fingerprint: u64,
-    /// The first error. Once there is one, nothing more is kept.
+    /// The first error, which `EXEC` will return. Once there is one, further commands are discarded.
     error: Option<Error>,
 }
 
@@ -40,7 +40,8 @@ impl Block {
         if self.error.is_some() {
             return;
         }
-        // Before planning, so that `ONCE` and its `SENT` stay out of the fingerprint.
+        // The fingerprint is updated before planning, when there is no token yet. That keeps `ONCE` and its `SENT` out
+        // of it.
         self.fingerprint(name, args);
         self.plan_next(plan);
     }

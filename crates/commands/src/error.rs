@@ -1,4 +1,4 @@
-//! Every error that a client can be told. Where Redis has the same error, the words are Redis's.
+//! Every error reply. Where Redis has the same error, the text is Redis's.
 
 use skein_data::limits::{
     MAX_COST_BYTES, MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES, MAX_VALUE_BYTES,
@@ -46,7 +46,7 @@ pub(crate) enum Error {
         "NOPERM this user has no permissions to run the '{command}' command; that takes the {needed} role"
     )]
     NoPermission { command: &'static str, needed: Rights },
-    /// A complaint that one command alone can make.
+    /// An error that is specific to one command.
     #[error("ERR {0}")]
     Invalid(&'static str),
 
@@ -143,12 +143,12 @@ pub(crate) enum ProtocolError {
 }
 
 impl Error {
-    /// The reply to an `EXEC` that this error has undone.
+    /// The reply to an `EXEC` that this error has aborted.
     pub fn aborts(self) -> Self {
         Self::Aborted(Box::new(self))
     }
 
-    /// Blames the queued command at `index`.
+    /// Attributes the error to the queued command at `index`.
     pub fn in_command(self, index: usize) -> Self {
         Self::InCommand { index, cause: Box::new(self) }
     }
@@ -181,7 +181,7 @@ impl From<StepError> for Error {
 
 const QUOTED_BYTES: usize = 128;
 
-/// As much of a client's word as an error may repeat.
+/// The prefix of an argument that an error may quote.
 pub(crate) fn quote(word: &[u8]) -> String {
     String::from_utf8_lossy(&word[..word.len().min(QUOTED_BYTES)]).into_owned()
 }

@@ -4,7 +4,7 @@ use skein_data::{Blob, ValueType};
 
 use crate::glob::Glob;
 
-/// Which of the names that a scan finds the client wants.
+/// The `MATCH` and `TYPE` options of a scan.
 #[derive(Default)]
 pub(crate) struct Filter {
     pub pattern: Option<Blob>,
@@ -12,7 +12,7 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    /// The test of a name and its type.
+    /// Returns a predicate on a name and its type.
     pub fn compile(&self) -> impl Fn(&[u8], ValueType) -> bool {
         let glob = self.pattern.as_deref().map(Glob::new);
         move |name, kind| {

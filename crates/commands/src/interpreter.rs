@@ -1,4 +1,4 @@
-//! Gives each request its meaning, in the light of those before it: `MULTI`, `ASYNC`, `HELLO`.
+//! Interprets each command according to the connection's state, which `MULTI`, `ASYNC` and `HELLO` change.
 //!
 //! Nothing here waits for an answer, so a whole pipeline can be interpreted while its first command runs.
 //! What does depend on answers, which is the watched keys, is left to the session.
@@ -19,26 +19,26 @@ use crate::resp::{Protocol, RawCommand, Writer};
 use crate::table::{self, Action, Command, Control, Local, Scope};
 use crate::{Args, NodeInfo};
 
-/// A reply, in RESP.
+/// A reply that is already encoded in RESP.
 pub(crate) type Encoded = Cow<'static, [u8]>;
 
 const OK: Encoded = Cow::Borrowed(b"+OK\r\n");
 const QUEUED: Encoded = Cow::Borrowed(b"+QUEUED\r\n");
 const RESET: Encoded = Cow::Borrowed(b"+RESET\r\n");
 
-/// What it takes to answer one request.
+/// The work that is needed to answer one request.
 pub(crate) enum Work {
     Reply(Encoded),
-    /// Forget the watched keys, and say this.
+    /// Clear the watched keys, and send this reply.
     Unwatch(Encoded),
     /// A `WATCH` was invalid, so the next `EXEC` must not run.
     FailWatch(Error),
     Run(Plan, ReplyFormat),
-    /// Have the node find the leaders, then draw this.
+    /// Have the node look up the shards' leaders, then reply with the slot map in this format.
     Topology(Topology),
-    /// Say this, and read no further.
+    /// Send this reply, and close the connection.
     Quit(Encoded),
-    /// Hang up without a word.
+    /// Close the connection without a reply.
     Drop,
 }
 
@@ -54,7 +54,7 @@ impl Work {
     }
 }
 
-/// Work, and how its reply is to be sent.
+/// One command or one whole `MULTI` block, with the encoding of its reply.
 pub(crate) struct Unit {
     pub work: Work,
     /// The id given with `ASYNC`.
@@ -68,7 +68,8 @@ pub(crate) struct Interpreter {
     /// The id of the `ASYNC` unit that is being read.
     tag: Option<u64>,
     commands_before_login: usize,
-    /// The size of the replies that it has written itself, since the session last took this.
+    /// The size of the replies that the interpreter has formatted itself. The session resets it, and charges it to its
+    /// budget.
     pub written_bytes: usize,
 }
 
@@ -106,7 +107,7 @@ impl Interpreter {
         }
         let permitted = match command {
             Some(command) => self.client.login.permits(command.name, command.needs),
-            // A stranger does not get to learn even that a name means nothing.
+            // An unauthenticated client is not even told which commands exist.
             None => self.client.login.check_done(),
         };
         let outcome = match (command, permitted.err().or(raw.oversized)) {
@@ -126,7 +127,7 @@ impl Interpreter {
         Some(Unit { work, tag: self.tag.take(), protocol: self.client.protocol })
     }
 
-    /// The last unit of a connection whose input makes no sense.
+    /// The final unit of a connection after a protocol error.
     pub fn protocol_error(&self, error: ProtocolError) -> Unit {
         self.untagged(Work::Quit(encode_error(&error.into())))
     }
@@ -236,13 +237,14 @@ impl Interpreter {
         }))
     }
 
-    /// An error that Redis lets a block survive. Under `ASYNC` it would go unseen, so there it is fatal.
+    /// An error that does not abort the open block in Redis. Under `ASYNC` the client would never see it, so there it
+    /// does.
     fn non_fatal_error(&self, message: &'static str) -> Result<Work, Error> {
         let error = Error::Invalid(message);
         if self.tag.is_some() { Err(error) } else { Ok(Work::Reply(encode_error(&error))) }
     }
 
-    /// Answers a request that was turned away, and sees to it that what depends on it does not run.
+    /// Answers an invalid command, and makes the block or the `EXEC` that depends on it fail.
     fn fail(&mut self, command: Option<&Command>, error: Error) -> Option<Work> {
         let action = command.map(|command| command.action);
         Some(match &mut self.block {
@@ -259,7 +261,7 @@ impl Interpreter {
                 Work::Reply(encode_error(&error))
             }
             None => match (action, &error) {
-                // A `WATCH` without keys was to guard nothing.
+                // A `WATCH` without keys guards nothing, so the next `EXEC` may run.
                 (Some(Action::Control(Control::Watch)), error @ Error::Arity(_)) => {
                     Work::Reply(encode_error(error))
                 }

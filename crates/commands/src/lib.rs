@@ -1,13 +1,13 @@
-//! The door: Redis's protocol and commands, without any I/O.
+//! The command layer: Redis's protocol and commands, without any I/O.
 //!
 //! The node keeps one [`Session`] for each connection. Bytes go in and [`Request`]s come out; the node runs
 //! them and hands back their answers; bytes come out again. On the way a command passes through:
 //!
 //! 1. `resp`, which finds it in the stream;
 //! 2. `table`, which knows its name, arity, keys and rights, and `login`, which knows who is asking;
-//! 3. `interpreter`, which knows whether it stands alone, in a `MULTI` `block` or under `ASYNC`;
-//! 4. its `family`, which answers it on the spot or turns it into a `plan`: steps, and the shape of a reply;
-//! 5. `session`, which decides when it may run, and has `reply` pour its answer into that shape.
+//! 3. `interpreter`, which tracks `MULTI` blocks and `ASYNC`;
+//! 4. its `family`, which answers it locally or turns it into a `plan`: steps, and the shape of a reply;
+//! 5. `session`, which decides when it may run, and has `reply` format its answer.
 //!
 //! A request with `EVAL` in it then goes through [`script`], which runs it until it is a transaction that commits.
 //!
@@ -27,6 +27,7 @@ mod plan;
 mod reply;
 mod resp;
 pub mod script;
+mod script_cache;
 mod session;
 mod table;
 

@@ -1,4 +1,4 @@
-//! What one connection may make a node hold. The limits on data are in [`skein_data::limits`].
+//! Limits on the memory and work of one connection. The limits on data are in [`skein_data::limits`].
 
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
 
@@ -37,6 +37,9 @@ pub const MAX_UNREAD_OUTPUT_BYTES: usize = 128 << 20;
 pub const MAX_SCRIPT_BYTES: usize = 256 << 10;
 /// The most steps of one run of a transaction's scripts. A step is about one instruction, and this is about half a second.
 pub const MAX_SCRIPT_STEPS: u64 = 100_000_000;
+/// A few Lua instructions are thousands of times slower than others, so a run is charged at least this many steps for each
+/// microsecond of CPU time.
+pub(crate) const STEPS_PER_US: u64 = 50;
 /// The most memory of a script.
 pub const MAX_SCRIPT_MEMORY_BYTES: usize = 32 << 20;
 /// The most runs of one request. A script is run again for each round of keys that it must fetch from other shards.

@@ -1,4 +1,4 @@
-//! Who is at the other end of a connection, and so which commands it may send.
+//! A connection's authentication state, which decides the commands that it may send.
 
 use skein_data::Rights;
 
@@ -49,11 +49,11 @@ impl Login {
         Ok(())
     }
 
-    /// As on a new connection.
+    /// The state after `RESET`.
     pub fn reset(self) -> Self {
         if self == Self::Unneeded { self } else { Self::Awaited }
     }
 }
 
-/// Who `AUTH password` stands for.
+/// The user for `AUTH` with only a password.
 pub(crate) const DEFAULT_USER: &[u8] = b"default";

@@ -1,8 +1,8 @@
-//! What the door must know of the node behind it, for `AUTH`, `INFO` and `CLUSTER`.
+//! The interface through which commands such as `AUTH`, `INFO` and `CLUSTER` query the node.
 
-use skein_data::{Rights, ShardId};
+use skein_data::{Key, Record, Rights, ShardId, SlotMap};
 
-use crate::script::{ScriptCache, ScriptHost};
+use crate::script_cache::ScriptCache;
 
 /// One node, as clients reach it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,6 +13,22 @@ pub struct Member {
     pub host: String,
     /// The port of its client address.
     pub port: u16,
+}
+
+/// What a script needs of the node that runs it.
+pub trait ScriptHost {
+    /// Which shard owns which slots.
+    fn slot_map(&self) -> SlotMap;
+    /// The wall clock.
+    fn unix_us(&self) -> u64;
+    /// The CPU time that the calling thread has used. A host whose time is not real has none.
+    fn cpu_us(&self) -> u64 {
+        0
+    }
+    /// What the node's own store has under `key`, if that is its shard's and can be had at once. It may be out of date.
+    fn stored(&self, _key: &Key) -> Option<Option<Record>> {
+        None
+    }
 }
 
 /// The node that a session belongs to. None of this is asked for on behalf of a data command.

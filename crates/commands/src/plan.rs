@@ -1,4 +1,4 @@
-//! A transaction in the making, kept within the limits.
+//! Builds a transaction from commands, and enforces the size limits.
 
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{Blob, Key, Op, Step, Token, TokenUse, Transaction, parse_integer};
@@ -10,10 +10,11 @@ use crate::error::Error;
 #[derive(Default)]
 pub(crate) struct Plan {
     pub transaction: Transaction,
-    /// It is a `MULTI` block's, so no command may have the whole transaction rejected in order to say no.
+    /// The plan belongs to a `MULTI` block, so a command such as `MSETNX` must not reject the whole transaction just to
+    /// reply 0.
     pub is_block: bool,
     payload_bytes: usize,
-    /// Its commands' numbers begin here.
+    /// The offset of [`Plan::command_number`].
     first_number: u32,
 }
 
@@ -23,7 +24,7 @@ impl Plan {
         Self { transaction, is_block: true, payload_bytes: 0, first_number: 0 }
     }
 
-    /// Empties it for a script's next call, which comes after this many steps of its transaction.
+    /// Clears the plan for a script's next call, which follows `earlier_steps` steps of the same transaction.
     pub fn start_call(&mut self, earlier_steps: usize) {
         self.transaction.steps.clear();
         (self.payload_bytes, self.first_number) = (0, (MAX_STEPS + earlier_steps) as u32);
@@ -80,7 +81,7 @@ impl Plan {
         Ok(())
     }
 
-    /// Counts something against the limits, unless it would pass them.
+    /// Counts steps and bytes against the transaction's limits, or fails if they do not fit.
     pub fn reserve(&mut self, steps: usize, bytes: usize) -> Result<(), Error> {
         if self.steps().len() + steps > MAX_STEPS || self.payload_bytes + bytes > MAX_TRANSACTION_BYTES {
             return Err(Error::TransactionTooLarge);

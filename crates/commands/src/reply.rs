@@ -1,8 +1,7 @@
 //! Turns a transaction's answer into its reply.
 //!
-//! An answer holds outputs by position and knows nothing of commands or of RESP. That is what lets a saved
-//! answer be told again by another node, in another version of the protocol: the resent commands supply the
-//! shapes once more.
+//! An answer holds outputs by position and knows nothing of commands or of RESP. So another node can return a token's
+//! saved answer, even in the other version of RESP: the resent commands supply the shapes again.
 
 use skein_data::script::{Cause, ScriptFailure};
 use skein_data::{Answer, Blob, Key, Output, Rejection, SLOTS, ValueType, cursor_at};
@@ -45,7 +44,7 @@ pub(crate) enum Shape {
     Script,
 }
 
-/// What to tell of each field.
+/// Which parts of each field the reply includes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Columns {
     Names,

@@ -25,7 +25,7 @@ const CLUSTER: Subcommands = Subcommands {
     ],
 };
 
-/// A reply that names leaders, and so is worth a moment's wait for the node to find them.
+/// A request for the slot map. Its reply names leaders, so the node looks them up first.
 #[derive(Clone, Copy)]
 pub(crate) enum Topology {
     Slots,

@@ -86,7 +86,7 @@ pub fn client(Context { client, out, .. }: &mut Context, args: Args) -> Result<(
             client.name = client_name(name)?;
             out.ok()
         }
-        // Libraries announce themselves on every connection. Nothing here would show it.
+        // Client libraries send this on every connection. It is accepted and not stored.
         (b"setinfo", [_, _]) => out.ok(),
         _ => return CLIENT.fall_back(args[0], out),
     };
@@ -133,7 +133,7 @@ pub fn write_selected(database: &[u8], out: &mut Writer) -> Result<(), Error> {
     Ok(())
 }
 
-/// Agrees to something that is so already.
+/// Replies `OK` to a command that has nothing to change.
 pub fn accept(context: &mut Context, _: Args) -> Result<(), Error> {
     context.out.ok();
     Ok(())

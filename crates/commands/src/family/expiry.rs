@@ -1,4 +1,4 @@
-//! Deadlines.
+//! Commands that set or read a key's expiry.
 
 use skein_data::{Deadline, ExpireIf, ExpiryOp};
 
@@ -9,7 +9,7 @@ use crate::reply::Shape;
 
 type Planned = Result<Shape, Error>;
 
-/// One of the four ways to write a deadline.
+/// The unit and the base of an expiry time: `EX`, `PX`, `EXAT` or `PXAT`.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct ExpiryFormat {
     unit_ms: i64,
@@ -22,7 +22,7 @@ const EXAT: ExpiryFormat = ExpiryFormat { unit_ms: 1_000, is_unix_time: true };
 const PXAT: ExpiryFormat = ExpiryFormat { unit_ms: 1, is_unix_time: true };
 
 impl ExpiryFormat {
-    /// The one that an option of `SET` names.
+    /// The format that an option of `SET` names.
     pub fn named(option: &[u8]) -> Option<Self> {
         let all = [("EX", EX), ("PX", PX), ("EXAT", EXAT), ("PXAT", PXAT)];
         all.into_iter().find_map(|(name, format)| is(option, name).then_some(format))

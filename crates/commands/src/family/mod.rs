@@ -19,7 +19,7 @@ use crate::resp::{Protocol, Writer};
 /// The release of Redis whose replies Skein gives. Clients choose features by it.
 const REDIS_VERSION: &str = "7.0.15";
 
-/// What a client has said about its connection.
+/// The settings of a connection.
 pub(crate) struct Client {
     pub id: u64,
     pub protocol: Protocol,
@@ -33,12 +33,12 @@ impl Client {
     }
 }
 
-/// All that a command which needs no shard may touch.
+/// The state available to a command that the node answers locally.
 pub(crate) struct Context<'a> {
     pub client: &'a mut Client,
     pub node: &'a dyn NodeInfo,
     pub out: Writer<'a>,
-    /// The work that it has done besides writing its reply, as so many bytes written.
+    /// The work done besides writing the reply, as an equivalent number of bytes written.
     pub work_bytes: &'a mut usize,
 }
 
@@ -49,7 +49,7 @@ pub(crate) struct Subcommands {
 }
 
 impl Subcommands {
-    /// Answers what the command itself did not recognise: `HELP`, a wrong arity, or an unknown name.
+    /// Handles a subcommand that did not match: `HELP`, a wrong arity, or an unknown name.
     pub fn fall_back(&self, word: &[u8], out: &mut Writer) -> Result<(), Error> {
         let short = |name: &'static str| &name[self.parent.len() + 1..];
         if word.eq_ignore_ascii_case(b"help") {

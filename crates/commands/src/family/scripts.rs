@@ -7,10 +7,10 @@ use skein_lua::{Budget, Failure};
 use super::{Context, Subcommands};
 use crate::Args;
 use crate::error::Error;
-use crate::limits::MAX_SCRIPT_BYTES;
+use crate::limits::{MAX_SCRIPT_BYTES, STEPS_PER_US};
 use crate::plan::{Plan, integer, is};
 use crate::reply::Shape;
-use crate::script::{STEPS_PER_US, ScriptCache};
+use crate::script_cache::ScriptCache;
 
 const SCRIPT: Subcommands = Subcommands {
     parent: "SCRIPT",
@@ -92,7 +92,7 @@ pub fn script(Context { client, node, out, work_bytes }: &mut Context, args: Arg
             cache.clear();
             out.ok();
         }
-        // A script ends at its limits, and holds up nobody until then.
+        // A script stops at its limits and blocks no other client, so there is never one to kill.
         (b"kill", []) => return Err(Error::Script("NOTBUSY No scripts in execution right now.".into())),
         _ => return SCRIPT.fall_back(args[0], out),
     }

@@ -119,7 +119,7 @@ pub fn msetnx(plan: &mut Plan, args: Args) -> Planned {
         MsetnxOp::steps(plan.command_number(), &pairs).try_for_each(|(key, op)| plan.push(key, op.into()))?;
         return Ok(Shape::First);
     }
-    // Alone it needs no guess, and so never a second attempt.
+    // Outside a block, guards can reject the whole transaction, so it never needs a second attempt.
     for [key, new] in pairs {
         plan.push(key, Op::Guard(Condition::Absent))?;
         plan.push(key, Op::Set(value(new)))?;

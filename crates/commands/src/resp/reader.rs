@@ -14,12 +14,12 @@ use super::{Buffer, inline};
 use crate::error::{Error, ProtocolError};
 use crate::limits::{MAX_INLINE_BYTES, MAX_REQUEST_BYTES, MAX_WORDS};
 
-/// Lengths beyond these are taken for garbage, not for an honest request that is too large.
+/// Lengths beyond these are protocol errors. Smaller ones that pass Skein's limits get an ordinary error.
 const MAX_PLAUSIBLE_WORDS: i64 = 1 << 20;
 const MAX_PLAUSIBLE_BULK_BYTES: i64 = 512 << 20;
 /// Room for a marker, any credible length, and CRLF.
 const MAX_HEADER_BYTES: usize = 16;
-/// With fewer bytes than this in hand, more are welcome even if there is a request left to read.
+/// With less input than this buffered, the reader accepts more even if a complete request is waiting.
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
 /// Handling a word takes about as long as copying this many bytes a few times.
@@ -68,7 +68,7 @@ enum Found {
 pub(crate) struct Reader {
     /// Begins with the current request.
     input: Buffer,
-    /// How much of the input has been understood.
+    /// How much of the input has been parsed.
     cursor: usize,
     state: State,
     words: Vec<Range<usize>>,
@@ -95,7 +95,7 @@ impl Reader {
         self.input.unread().len()
     }
 
-    /// The next request, if all of it is here. After an error the stream makes no sense any more.
+    /// Returns the next request, if it is complete. After an error the stream cannot be parsed any further.
     pub fn next(&mut self) -> Result<Option<RawCommand<'_>>, ProtocolError> {
         let found = self.find()?;
         self.starved = found.is_none();
@@ -108,7 +108,7 @@ impl Reader {
         Ok(Some(RawCommand { words: self.words.iter().map(|word| &text[word.clone()]).collect(), oversized }))
     }
 
-    /// Has the request that was just found be found again.
+    /// Rewinds, so that [`next`](Self::next) returns the same request again.
     pub fn put_back(&mut self) {
         (self.cursor, self.state) = (0, State::BetweenRequests);
     }

@@ -5,7 +5,7 @@ use skein_data::script::{Eval, Recorder};
 use skein_data::{Op, Output, Step};
 use skein_lua::{Host, Stop};
 
-use super::run::call_position;
+use super::position::call_position;
 use crate::Args;
 use crate::error::Error;
 use crate::family::{connection, server};
@@ -21,7 +21,7 @@ pub(super) struct Calls<'r, 'a> {
     recorder: &'r mut Recorder<'a>,
     unix_us: u64,
     count: u32,
-    /// Both serve one call at a time, and are kept for their memory.
+    /// These two are scratch space for one call, reused to save allocations.
     plan: Plan,
     outputs: Vec<(u32, Output)>,
     /// The error that has stopped the script.
@@ -91,7 +91,8 @@ impl<'r, 'a> Calls<'r, 'a> {
         if !recorder.has_room(plan.steps()) {
             return Err(Error::TransactionTooLarge);
         }
-        // Its pipeline is then taken apart, and no client sees this error.
+        // `REQUIRE` would miss the writes of the scripts merged before this one. The error makes the pipeline run them
+        // separately, and no client sees it.
         if self.eval.is_merged && plan.steps().iter().any(|step| matches!(step.op, Op::Require(_))) {
             return Err(Error::TransactionTooLarge);
         }

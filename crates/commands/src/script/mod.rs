@@ -1,44 +1,29 @@
-//! Running a request's scripts until one run commits.
+//! Runs a request's scripts, again and again, until one run commits.
 //!
 //! [`run`] turns the scripts into steps, on what the node knows of the data, and [`skein_data::script`] says how shards
 //! validate those. An [`Execution`] repeats the two, and learns from each stale run. It has no I/O and no clock.
 
-mod cache;
 mod calls;
+mod position;
 mod read_cache;
 mod run;
 
 use std::sync::Arc;
 
 use skein_data::script::{Cause, Expected, ScriptFailure};
-use skein_data::{Answer, HashOp, Key, Op, Record, Rejection, SlotMap, Step, Transaction};
+use skein_data::{Answer, HashOp, Key, Op, Rejection, SlotMap, Step, Transaction};
 
-pub use self::cache::ScriptCache;
+use self::position::split_position;
 use self::read_cache::ReadCache;
-pub(crate) use self::run::STEPS_PER_US;
-use self::run::{Limits, Run, split_position};
+use self::run::{Limits, Run};
 pub use self::run::{rerun, rerun_by};
 use crate::error::Error;
 use crate::limits::{MAX_SCRIPT_FETCH_BYTES, MAX_SCRIPT_RUNS, SCRIPT_RETRY_US};
+pub use crate::node::ScriptHost;
+pub use crate::script_cache::ScriptCache;
 
-/// A run that takes long is still tried this often.
+/// A script is retried after at least this many conflicts, however long its runs take.
 const MIN_CONFLICTS: u32 = 3;
-
-/// What a script needs of the node that runs it.
-pub trait ScriptHost {
-    /// Which shard owns which slots.
-    fn slot_map(&self) -> SlotMap;
-    /// The wall clock.
-    fn unix_us(&self) -> u64;
-    /// The CPU time that the calling thread has used. A host whose time is not real has none.
-    fn cpu_us(&self) -> u64 {
-        0
-    }
-    /// What the node's own store has under `key`, if that is its shard's and can be had at once. It may be out of date.
-    fn stored(&self, _key: &Key) -> Option<Option<Record>> {
-        None
-    }
-}
 
 /// A request with scripts, from its first run to its answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,11 +31,11 @@ pub struct Execution {
     program: Arc<Transaction>,
     read_cache: ReadCache,
     runs: u32,
-    /// The stale runs that had nothing to fetch.
+    /// The number of stale runs that were caused by a changed key, and not by a key that had to be fetched.
     conflicts: u32,
     /// Whether the last run had to guess.
     has_guessed: bool,
-    /// It had to, and its answer has brought records that were unknown. A right guess brings none.
+    /// The last run had to guess, and its answer brought records that were unknown. A correct guess brings none.
     is_fetching: bool,
     /// See [`Progress::stuck_at`](read_cache::Progress::stuck_at).
     stuck_at: Option<Key>,
@@ -58,7 +43,7 @@ pub struct Execution {
     was_narrowed: bool,
     /// No run has passed the quick limits.
     is_quick: bool,
-    /// It takes too long for a thread that has others to serve.
+    /// The script is too slow for a frontend thread.
     is_slow: bool,
     began_us: u64,
     /// What `TIME` says. It stands still while keys are fetched, because their names may depend on it.
@@ -70,7 +55,7 @@ pub struct Execution {
 pub enum Next {
     /// Have this committed, and call [`Execution::on_answer`].
     Commit(Attempt),
-    /// Call [`Execution::run_slow`], on a thread that can take its time.
+    /// Call [`Execution::run_slow`] on a background thread.
     RunSlow,
     /// This is the answer. No shard need be asked.
     Answer(Answer),
@@ -81,7 +66,7 @@ pub enum Next {
 /// A transaction that is ready to be sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Attempt {
-    /// It has no scripts left.
+    /// The steps to run. Scripts have been replaced by the steps of their runs.
     pub transaction: Transaction,
     /// The request as it came. If there is one, the scripts read only one shard, whose leader may [`rerun`] them.
     pub program: Option<Arc<Transaction>>,
@@ -172,7 +157,8 @@ impl Execution {
             self.is_slow = true;
             return Next::RunSlow;
         };
-        // Expectations do not cover the sizes of records, so this error must not rest on the store's guess.
+        // Validation does not check the sizes of records, so this error must not depend on the local store, which may
+        // be stale.
         if run.is_too_expensive && source.has_used_store() {
             self.read_cache.ignores_store = true;
             return self.run_within(limits, host, work);

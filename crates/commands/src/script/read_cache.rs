@@ -1,4 +1,4 @@
-//! What the stale runs of one request have shown of the data.
+//! The records that shards have returned for the stale runs of one request.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -6,21 +6,21 @@ use std::collections::BTreeMap;
 use skein_data::script::{Snapshot, Source};
 use skein_data::{Cost, Key, Record, ShardTime, Space, Value};
 
-use super::ScriptHost;
+use crate::node::ScriptHost;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct ReadCache {
     /// Clients choose the keys, so this is no hash table.
     keys: BTreeMap<Key, CachedKey>,
-    /// How many answers it has learned from.
+    /// The number of answers inserted so far.
     answers: u32,
-    /// One of them has left some records out.
+    /// An answer has left some records out.
     pub is_truncated: bool,
     /// Runs are to use only what answers have shown.
     pub ignores_store: bool,
     /// A key has been seen to change.
     pub has_changed: bool,
-    /// The size of them all.
+    /// The total size of the records received.
     pub fetched_bytes: usize,
 }
 
@@ -35,7 +35,7 @@ struct CachedKey {
     answer: u32,
 }
 
-/// How far one answer has brought a request.
+/// What one answer has added to the cache.
 #[derive(Default)]
 pub(super) struct Progress {
     /// It has a key or a page that was unknown.
@@ -115,7 +115,8 @@ pub(super) struct LayeredSource<'a> {
 }
 
 impl LayeredSource<'_> {
-    /// Whether all that it has shown came with the last answer, and so held at one instant during the request.
+    /// Whether every record returned so far came with the last answer, so that all are from one instant during the
+    /// request.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed.get()
     }
@@ -124,7 +125,7 @@ impl LayeredSource<'_> {
         self.has_used_store.get()
     }
 
-    /// Whether it was asked for a record of which it had no idea.
+    /// Whether a lookup found its record neither in the cache nor in the store.
     pub fn has_missed(&self) -> bool {
         self.has_missed.get()
     }

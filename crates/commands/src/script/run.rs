@@ -8,31 +8,14 @@ use skein_data::{Answer, Blob, Key, Op, Output, SlotMap, Space, Step, StepError,
 use skein_lua::{Budget, Failure, Invocation};
 
 use super::calls::Calls;
+use super::position::CALL_BITS;
 use crate::error::Error;
-use crate::limits::{MAX_SCRIPT_MEMORY_BYTES, MAX_SCRIPT_STEPS};
-
-/// A run's positions have the request's own position in their high bits. The low bits count a script's calls from 1, and
-/// are 0 for its reply and for the other commands.
-const CALL_BITS: u32 = 14;
-const _: () = assert!(MAX_STEPS < 1 << CALL_BITS);
-
-/// A few instructions take thousands of times as long as others, so a run counts as at least this many steps for its CPU time.
-pub(crate) const STEPS_PER_US: u64 = 50;
+use crate::limits::{MAX_SCRIPT_MEMORY_BYTES, MAX_SCRIPT_STEPS, STEPS_PER_US};
 
 /// Reads the thread's CPU time, in microseconds.
 pub(super) type CpuClock<'a> = &'a dyn Fn() -> u64;
 
-/// The request's step, and the call of its script from 0.
-pub(super) fn split_position(position: u32) -> (u32, Option<u32>) {
-    (position >> CALL_BITS, (position % (1 << CALL_BITS)).checked_sub(1))
-}
-
-/// The position for a call of the script that stands at `script`. Calls beyond those that fit share the last.
-pub(super) fn call_position(script: u32, call: u32) -> u32 {
-    script + (call + 1).min((1 << CALL_BITS) - 1)
-}
-
-/// What a run may use.
+/// The resource limits of one run.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Limits {
     steps: u64,
@@ -43,9 +26,9 @@ pub(super) struct Limits {
 }
 
 impl Limits {
-    /// What a connection that asks for little gets of a turn.
+    /// The limits for a run in the frontend's queue of quiet connections.
     pub const QUICK: Self = Self { steps: 4_000, cost_bytes: 16 << 10, is_hurried: true, ..Self::INLINE };
-    /// About a millisecond's work. A run that needs more gives up, and is made again elsewhere.
+    /// About a millisecond's work. A run that needs more is stopped, and repeated on a background thread.
     pub const INLINE: Self =
         Self { steps: 150_000, memory_bytes: 1 << 20, cost_bytes: 512 << 10, is_hurried: false };
     /// A run that needs more fails.
@@ -57,7 +40,7 @@ impl Limits {
     };
 }
 
-/// What a run has left.
+/// The result of a run.
 #[derive(Default)]
 pub(super) struct Run {
     pub steps: Vec<Step>,
@@ -202,7 +185,7 @@ impl Run {
         Self { steps: vec![step], ..Self::default() }.with_reply_key(program.token.as_ref())
     }
 
-    /// Sends the replies and the error to a shard that the transaction needs anyway.
+    /// Assigns the steps that carry replies and errors to a shard that the transaction involves anyway.
     fn with_reply_key(mut self, token: Option<&Token>) -> Self {
         let used = self.steps.iter().rfind(|step| step.op.uses_key()).map(|step| &step.key);
         let name = used.or(token.map(|token| &token.key)).map(|key| key.name.clone());
@@ -248,7 +231,7 @@ impl Run {
         true
     }
 
-    /// Asks for what `read` finds of these keys as well, as far as there is room. The run is then stale.
+    /// Adds `read` steps that fetch these keys too, as far as the limits allow. The run is then certain to be stale.
     pub fn fetch(&mut self, read: Op, keys: impl IntoIterator<Item = Key>) {
         const MAX_NAME_BYTES: usize = 64 * MAX_KEY_BYTES;
         let (mut steps, mut name_bytes) = (Vec::new(), 0);

@@ -1,4 +1,4 @@
-//! One client's connection: what to run next, and when to stop reading.
+//! The state machine of one client connection: which request runs next, and when to stop reading.
 
 mod pipeline;
 mod scripts;
@@ -28,10 +28,10 @@ use crate::script::Attempt;
 /// Formatting a reply takes about as long as copying it this many times.
 const FORMATTING_FACTOR: usize = 4;
 
-/// No more output than this waits for an answer.
+/// At most this much output is held back to be written together with an awaited answer.
 const HELD_OUTPUT_BYTES: usize = 1 << 10;
 
-/// Room for more `ASYNC` units than this is given back once it is mostly unused.
+/// A map of requests with a larger capacity than this is shrunk once it is mostly empty.
 const KEPT_ASYNC_UNITS: usize = 256;
 
 /// Names a request within its session. A script uses one for each of its runs, in turn. No other is used twice.
@@ -43,10 +43,10 @@ pub struct RequestId(pub u64);
 pub enum Request {
     /// Run this transaction, which is never empty, and call [`Session::complete`].
     Run(Attempt),
-    /// Have a thread that can take its time [run](SlowScript::run) this, and call [`Session::slow_script_ran`]. Or else refuse
-    /// it with [`Session::complete`].
+    /// Have a background thread [run](SlowScript::run) the script, and call [`Session::slow_script_ran`]. Or refuse it
+    /// with [`Session::complete`].
     RunSlow(Box<SlowScript>),
-    /// Take a moment to learn who leads each shard, and call [`Session::leaders_found`].
+    /// Look up each shard's leader, and call [`Session::leaders_found`].
     FindLeaders,
 }
 
@@ -70,7 +70,7 @@ enum Phase {
     InputEnded,
     /// No more requests are read. Those before still run.
     Finishing,
-    /// Nothing more is run or said.
+    /// Nothing more is run or written.
     Dropped,
 }
 
@@ -88,7 +88,7 @@ pub struct Session {
     async_units: Map<RequestId, AsyncUnit>,
     async_bytes: usize,
     scripts: Scripts,
-    /// How many of the async_units wait for the map.
+    /// How many of the `ASYNC` units wait for the slot map.
     async_topology_queries: usize,
     ids_issued: u64,
     output: Buffer,
@@ -177,8 +177,8 @@ impl Session {
         self.output.unread()
     }
 
-    /// Whether the output had better be written together with the answer that is awaited. That is so for the `QUEUED`s of
-    /// a block that came at once, which would otherwise cost both sides a system call and a wake-up.
+    /// Whether the output should be held back and written together with the awaited answer. This saves both sides a
+    /// system call and a wake-up for the `QUEUED` replies of a block that arrived in one piece.
     pub fn output_can_wait(&self) -> bool {
         self.pipeline.runs_a_block()
             && self.async_units.is_empty()
@@ -203,8 +203,9 @@ impl Session {
         self.poll_request_within(node, &mut { isize::MAX })
     }
 
-    /// The same, for a caller that has others to serve. The work done, in bytes copied, is taken from `budget_bytes`,
-    /// and none is begun once that is used up. The caller must then poll again, with a new budget, whatever else happens.
+    /// Like [`poll_request`](Self::poll_request), but with a work budget, for a thread that serves many connections.
+    /// The work done, in bytes copied, is subtracted from `budget_bytes`. If that is used up, the caller must poll
+    /// again with a new budget, even if no new input arrives.
     pub fn poll_request_within(
         &mut self,
         node: &impl NodeInfo,
@@ -293,7 +294,7 @@ impl Session {
         });
     }
 
-    /// Has `answer` write the reply for a request: that of a unit, or else of the ordered commands.
+    /// Has `answer` write the reply to a request, which belongs to an `ASYNC` unit or else to the pipeline.
     fn finish_request(
         &mut self,
         id: RequestId,
@@ -390,7 +391,7 @@ impl Session {
         None
     }
 
-    /// Starts an `ASYNC` unit, which waits for nothing and has nothing to do with the watched keys.
+    /// Starts an `ASYNC` unit. It does not wait for the pipeline, and ignores the watched keys.
     fn start_async(&mut self, work: Work, tag: u64, protocol: Protocol) -> Option<(RequestId, Request)> {
         let size_bytes = work.size_bytes();
         let (request, awaited) = match work {

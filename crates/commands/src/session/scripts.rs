@@ -1,4 +1,4 @@
-//! A connection's requests that have scripts, between their runs.
+//! Schedules the runs of one connection's scripts.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,20 +11,21 @@ use crate::NodeInfo;
 use crate::error::Error;
 use crate::script::{Execution, Next, ScriptHost};
 
-/// With less than this left of its budget, a connection runs only quick scripts. For any other it uses the budget up, and so
-/// waits among the busy connections. Else each of thousands could take a millisecond in the queue of the quiet ones.
+/// With less than this left of its budget, a connection runs only quick scripts. A longer script uses the budget up,
+/// which moves the connection to the frontend's queue of busy ones. Otherwise thousands of connections could each take
+/// a millisecond in the queue of quiet ones.
 pub(super) const AMPLE_BUDGET_BYTES: isize = 64 << 10;
 
 const LARGE_RESULT_BYTES: usize = 32 << 10;
 
-/// A run that takes too long for a thread that has others to serve.
+/// A script run that is too long for a frontend thread.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SlowScript {
     execution: Execution,
     result: RunResult,
 }
 
-/// What a run has come to, and a permit that is given up once the session has acted on that.
+/// The result of a run, and a permit that is released once the session has consumed it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct RunResult {
     next: Next,
@@ -37,8 +38,8 @@ impl SlowScript {
         self.result.next = self.execution.run_slow(host);
     }
 
-    /// Holds a clone of `permits` until its session has taken its result, if that is large. A short request can leave megabytes,
-    /// and threads can leave them faster than a busy session takes them.
+    /// If the result is large, holds a clone of `permits` until the session has consumed it. This bounds memory: a
+    /// short request can produce megabytes, and faster than a busy session consumes them.
     pub fn take_permit(&mut self, permits: &Arc<()>) {
         let bytes = match &self.result.next {
             Next::Commit(attempt) => attempt.transaction.size_bytes(),
@@ -51,9 +52,9 @@ impl SlowScript {
 
 #[derive(Default)]
 pub(super) struct Scripts {
-    /// Those whose transactions the node is working on.
+    /// The scripts whose transactions the node is working on.
     committing: Map<RequestId, Execution>,
-    /// Those that are to run, and those that have.
+    /// The scripts that are ready to run, or have just come back from a slow run.
     ready: VecDeque<(RequestId, Execution, Option<RunResult>)>,
     /// A connection has one slow run at a time, so that it cannot take all the threads for those.
     slow: Option<RequestId>,

@@ -13,8 +13,8 @@ use crate::reply::Outputs;
 pub(super) struct Watches {
     versions: BTreeMap<Key, Option<Version>>,
     key_bytes: usize,
-    /// What the next `EXEC` is told, if a `WATCH` did not take. The client may have pipelined that `EXEC`
-    /// without seeing the error, and it must not run unguarded.
+    /// The reply to the next `EXEC`, if a `WATCH` has failed. The client may have pipelined that `EXEC` without seeing
+    /// the error, and it must not run unguarded.
     error: Option<Error>,
 }
 

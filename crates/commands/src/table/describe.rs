@@ -77,7 +77,8 @@ fn write_info(command: &Command, out: &mut Writer) {
         Keys::All => (1, -1, 1),
         Keys::Pairs => (1, -1, 2),
     };
-    // No ACL categories, tips, key specifications or subcommands: the three numbers say it all.
+    // There are no ACL categories, tips, key specifications or subcommands. Clients find the keys from the three
+    // numbers.
     out.integer(first).integer(last).integer(step).set(0).set(0).set(0).set(0);
 }
 

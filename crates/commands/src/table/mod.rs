@@ -41,7 +41,7 @@ pub(crate) enum Control {
     Quit,
 }
 
-/// Where a command may stand.
+/// Where a command is allowed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Scope {
     Anywhere,

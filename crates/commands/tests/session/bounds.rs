@@ -16,12 +16,12 @@ use crate::pipelines::encode;
 const READ_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
-struct Door {
+struct Client {
     memory: Memory,
     most_buffered_bytes: usize,
 }
 
-impl Door {
+impl Client {
     /// Sends `input` on a new connection, and returns the lines of the replies.
     fn ask(&mut self, input: &[u8]) -> Vec<String> {
         let mut session = Session::new(1);
@@ -35,9 +35,9 @@ impl Door {
 
     /// A database in which `big` has the largest value.
     fn with_big_value() -> Self {
-        let mut door = Self::default();
-        assert_eq!(door.ask(&set("big", MAX_VALUE_BYTES)), ["+OK"]);
-        door
+        let mut client = Self::default();
+        assert_eq!(client.ask(&set("big", MAX_VALUE_BYTES)), ["+OK"]);
+        client
     }
 }
 
@@ -69,39 +69,39 @@ fn flood(session: &mut Session, request: &[u8]) -> usize {
 
 #[test]
 fn an_oversized_value_is_skipped_unkept_and_the_connection_lives() {
-    let mut door = Door::default();
+    let mut client = Client::default();
     let input =
         [&encode(&["MSET", "a", &"x".repeat(MAX_VALUE_BYTES + 1), "b", "1"])[..], b"EXISTS a b\n"].concat();
-    assert_begin(&door.ask(&input), &["-ERR value is too large", ":0"]);
-    assert!(door.most_buffered_bytes < 2 * READ_BYTES);
+    assert_begin(&client.ask(&input), &["-ERR value is too large", ":0"]);
+    assert!(client.most_buffered_bytes < 2 * READ_BYTES);
 }
 
 #[test]
 fn an_oversized_command_undoes_its_block() {
     let input = [b"MULTI\nSET a 1\n", &set("b", MAX_VALUE_BYTES + 1)[..], b"EXEC\nEXISTS a\n"].concat();
-    assert_begin(&Door::default().ask(&input), &["+OK", "+QUEUED", "-ERR value is", "-EXECABORT", ":0"]);
+    assert_begin(&Client::default().ask(&input), &["+OK", "+QUEUED", "-ERR value is", "-EXECABORT", ":0"]);
 }
 
 #[test]
 fn keys_and_steps_are_accepted_up_to_their_limits() {
-    let mut door = Door::default();
-    assert_begin(&door.ask(&set(&"k".repeat(MAX_KEY_BYTES), 1)), &["+OK"]);
-    assert_begin(&door.ask(&set(&"k".repeat(MAX_KEY_BYTES + 1), 1)), &["-ERR key is too large"]);
-    assert_begin(&door.ask(&with_keys("DEL", 0..MAX_STEPS)), &[":0"]);
-    assert_begin(&door.ask(&with_keys("DEL", 0..MAX_STEPS + 1)), &["-ERR transaction is too large"]);
+    let mut client = Client::default();
+    assert_begin(&client.ask(&set(&"k".repeat(MAX_KEY_BYTES), 1)), &["+OK"]);
+    assert_begin(&client.ask(&set(&"k".repeat(MAX_KEY_BYTES + 1), 1)), &["-ERR key is too large"]);
+    assert_begin(&client.ask(&with_keys("DEL", 0..MAX_STEPS)), &[":0"]);
+    assert_begin(&client.ask(&with_keys("DEL", 0..MAX_STEPS + 1)), &["-ERR transaction is too large"]);
     let input = [&with_keys("DEL", 0..2 * MAX_WORDS)[..], b"PING\n"].concat();
-    assert_begin(&door.ask(&input), &["-ERR request is too large", "+PONG"]);
+    assert_begin(&client.ask(&input), &["-ERR request is too large", "+PONG"]);
 }
 
 #[test]
 fn a_block_that_passes_the_limit_stops_growing() {
-    let mut door = Door::default();
-    let replies = door.ask(&[b"MULTI\n", &set("a", MAX_VALUE_BYTES).repeat(20)[..], b"EXEC\n"].concat());
+    let mut client = Client::default();
+    let replies = client.ask(&[b"MULTI\n", &set("a", MAX_VALUE_BYTES).repeat(20)[..], b"EXEC\n"].concat());
     assert_begin(
         &replies[21..],
         &["-EXECABORT Transaction discarded because of: command 7 failed: transaction is"],
     );
-    let replies = door.ask(&[b"MULTI\n", &b"PING\n".repeat(MAX_STEPS + 1)[..], b"EXEC\n"].concat());
+    let replies = client.ask(&[b"MULTI\n", &b"PING\n".repeat(MAX_STEPS + 1)[..], b"EXEC\n"].concat());
     assert_begin(&replies[MAX_STEPS + 2..], &["-EXECABORT"]);
 }
 
@@ -112,7 +112,7 @@ fn a_watch_that_is_too_large_never_lets_exec_run_unguarded() {
     for watch in
         [too_long(MAX_KEY_BYTES), too_long(MAX_VALUE_BYTES), with_keys("WATCH", 0..MAX_STEPS), too_many]
     {
-        let replies = Door::default().ask(&[&watch[..], b"MULTI\nSET a 1\nEXEC\nEXISTS a\n"].concat());
+        let replies = Client::default().ask(&[&watch[..], b"MULTI\nSET a 1\nEXEC\nEXISTS a\n"].concat());
         assert_begin(&replies[replies.len() - 2..], &["-EXECABORT", ":0"]);
     }
 }
@@ -133,7 +133,7 @@ fn a_session_does_no_more_at_a_time_than_its_budget_allows() {
         assert!(turns >= 20, "it took only {turns} turns");
         assert_eq!(
             String::from_utf8_lossy(session.output()).lines().collect::<Vec<_>>(),
-            Door::default().ask(&input)
+            Client::default().ask(&input)
         );
     }
 }
@@ -147,24 +147,24 @@ fn waiting_scans_and_maps_count_toward_the_limits() {
 
 #[test]
 fn reads_that_are_too_large_only_when_merged_are_all_answered() {
-    let mut door = Door::with_big_value();
-    let replies = door.ask(&b"GET big\n".repeat(20));
+    let mut client = Client::with_big_value();
+    let replies = client.ask(&b"GET big\n".repeat(20));
     assert_eq!(replies.iter().filter(|line| line.len() == MAX_VALUE_BYTES).count(), 20);
-    assert_begin(&door.ask(format!("MGET{}\n", " big".repeat(9)).as_bytes()), &["-ERR reply is too large"]);
+    assert_begin(&client.ask(format!("MGET{}\n", " big".repeat(9)).as_bytes()), &["-ERR reply is too large"]);
 }
 
 #[test]
 fn a_long_pipeline_takes_few_transactions() {
-    let mut door = Door::default();
+    let mut client = Client::default();
     let commands = 8 * MAX_MERGED_COMMANDS;
     let sums: Vec<_> = (1..=commands).map(|sum| format!(":{sum}")).collect();
-    assert_eq!(door.ask(&b"INCR a\n".repeat(commands)), sums);
-    assert_eq!(door.memory.transactions, 8);
+    assert_eq!(client.ask(&b"INCR a\n".repeat(commands)), sums);
+    assert_eq!(client.memory.transactions, 8);
 }
 
 #[test]
 fn an_endless_line_ends_the_connection() {
-    let replies = Door::default().ask(&vec![b'x'; 2 * MAX_INLINE_BYTES]);
+    let replies = Client::default().ask(&vec![b'x'; 2 * MAX_INLINE_BYTES]);
     assert_eq!(replies, ["-ERR Protocol error: too big inline request"]);
 }
 
@@ -179,7 +179,7 @@ fn reading_pauses_while_too_much_is_pending() {
 
 #[test]
 fn a_client_that_does_not_read_is_paused_and_then_resumed() {
-    let (mut memory, mut session) = (Door::with_big_value().memory, Session::new(1));
+    let (mut memory, mut session) = (Client::with_big_value().memory, Session::new(1));
     session.receive(&b"GET big\n".repeat(100));
     let mut read_bytes = 0;
     memory.serve(&mut session);
@@ -196,7 +196,7 @@ fn a_client_that_does_not_read_is_paused_and_then_resumed() {
 
 #[test]
 fn a_client_that_lets_async_replies_pile_up_is_dropped() {
-    let (mut memory, mut session) = (Door::with_big_value().memory, Session::new(1));
+    let (mut memory, mut session) = (Client::with_big_value().memory, Session::new(1));
     session.receive(&b"ASYNC 1\nGET big\n".repeat(200));
     let requests: Vec<_> = std::iter::from_fn(|| session.poll_request(&memory)).collect();
     for (id, request) in requests {
@@ -250,11 +250,11 @@ fn a_small_budget_runs_only_quick_scripts() {
 
 #[test]
 fn a_script_pays_for_each_read_of_the_same_value() {
-    let mut door = Door::default();
-    door.ask(&encode(&["SET", "large", &"x".repeat(MAX_VALUE_BYTES)]));
+    let mut client = Client::default();
+    client.ask(&encode(&["SET", "large", &"x".repeat(MAX_VALUE_BYTES)]));
     let script = "for i = 1, ARGV[1] do redis.call('GET', 'large') end return redis.call('INCR', 'n')";
-    assert_eq!(door.ask(&encode(&["EVAL", script, "0", "7"])), [":1"]);
-    let reply = door.ask(&encode(&["EVAL", script, "0", "100"]));
+    assert_eq!(client.ask(&encode(&["EVAL", script, "0", "7"])), [":1"]);
+    let reply = client.ask(&encode(&["EVAL", script, "0", "100"]));
     assert!(reply[0].starts_with("-ERR script"), "{reply:?}");
 }
 
@@ -273,7 +273,7 @@ fn scripts_pay_for_their_time_however_few_their_steps() {
 fn the_scripts_of_a_block_share_their_time() {
     let memory = Memory { cpu_tick_us: 1_000_000, ..Memory::default() };
     let block = [encode(&["MULTI"]), encode(&["EVAL", "return 1", "0"]).repeat(10), encode(&["EXEC"])];
-    let reply = Door { memory, ..Door::default() }.ask(&block.concat()).pop().unwrap();
+    let reply = Client { memory, ..Client::default() }.ask(&block.concat()).pop().unwrap();
     assert!(reply.contains("command 2 failed: script ran for too long"), "{reply}");
 }
 
@@ -290,12 +290,12 @@ fn a_long_script_is_not_loaded_on_a_small_budget() {
 
 #[test]
 fn a_script_is_not_too_expensive_for_values_that_only_a_lagging_store_still_has() {
-    let mut door = Door::default();
-    (1..=20).for_each(|key| _ = door.ask(&set(&key.to_string(), MAX_VALUE_BYTES)));
-    door.memory.guesses = Some(door.memory.records.clone());
-    (1..=20).for_each(|key| _ = door.ask(&set(&key.to_string(), 1)));
+    let mut client = Client::default();
+    (1..=20).for_each(|key| _ = client.ask(&set(&key.to_string(), MAX_VALUE_BYTES)));
+    client.memory.guesses = Some(client.memory.records.clone());
+    (1..=20).for_each(|key| _ = client.ask(&set(&key.to_string(), 1)));
     let script = "for i = 1, 20 do redis.call('EXISTS', i) end return redis.call('INCR', 'n')";
-    assert_eq!(door.ask(&encode(&["EVAL", script, "0"])), [":1"]);
+    assert_eq!(client.ask(&encode(&["EVAL", script, "0"])), [":1"]);
 }
 
 #[test]

@@ -89,7 +89,7 @@ impl Memory {
 }
 
 fn assert_within_limits(Transaction { steps, token }: &Transaction) {
-    assert!(token.is_some() || !steps.is_empty(), "an empty transaction left the door");
+    assert!(token.is_some() || !steps.is_empty(), "an empty transaction left the session");
     assert!(steps.len() <= MAX_STEPS && steps.iter().all(|step| step.key.name.len() <= MAX_KEY_BYTES));
     let bytes: usize = steps.iter().map(|step| step.key.name.len() + step.op.payload_bytes()).sum();
     assert!(bytes <= MAX_TRANSACTION_BYTES);

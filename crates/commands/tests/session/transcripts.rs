@@ -8,7 +8,7 @@
 //! - `down SHARD`, `up SHARD`: refuse, or stop refusing, what touches a shard;
 //! - `clock NOW FLOOR`: set the shards' time, and the time from which tokens are kept;
 //! - `lock`: new connections must log in, as the name of a role and with the password `secret`;
-//! - `trace`: from now on, show each transaction that leaves the door;
+//! - `trace`: from now on, show each transaction that leaves the session;
 //! - `hold`: from now on, answer nothing until `name: release REQUEST`.
 
 use std::collections::BTreeMap;
