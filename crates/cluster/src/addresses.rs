@@ -1,6 +1,6 @@
 //! The names and ports that new nodes get.
 
-use skein_server::{Address, NodeConfig};
+use skein_config::{Address, NodeConfig};
 
 use crate::Error;
 

@@ -3,8 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use skein_config::{Address, ConfigError};
 use skein_data::ShardId;
-use skein_server::{Address, ConfigError};
 
 /// Why a cluster could not be reached, started or changed.
 #[derive(Debug, thiserror::Error)]

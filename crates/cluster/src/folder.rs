@@ -5,8 +5,8 @@ use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use skein_config::Config;
 use skein_data::Rights;
-use skein_server::Config;
 use skein_trust::{Authority, Credentials};
 
 use crate::Error;

@@ -10,7 +10,8 @@ use std::fs;
 use std::path::Path;
 
 use hyper::Method;
-use skein_server::{NodeId, NodeStatus, Origin};
+use skein_monitoring::{NodeStatus, Origin};
+use skein_protocol::NodeId;
 
 use crate::error::Context;
 use crate::remote::TIMEOUT;

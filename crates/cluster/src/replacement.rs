@@ -12,7 +12,8 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::time::SystemTime;
 
-use skein_server::{Config, Generation, NodeConfig};
+use skein_config::{Config, NodeConfig};
+use skein_protocol::Generation;
 
 use crate::error::Context;
 use crate::{Authority, CONFIG_FILE, Error, addresses, folder, issue_certificate};

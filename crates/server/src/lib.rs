@@ -21,10 +21,9 @@
 //! | `frontend`, `settings` | Client connections; the replica's timers and limits |
 //! | `net`, `replica_handle` | Sockets and peer links; how other threads reach the replica |
 //! | `worker`, `stats`, `membership`, `folder`, `security` | Polling threads; published counters; who is in the cluster |
-//! | `shutdown`, `error`, `config`, `clock` | Basics |
+//! | `shutdown`, `error`, `clock` | Basics |
 
 mod clock;
-mod config;
 mod disk_host;
 mod error;
 mod event_loop;
@@ -44,14 +43,8 @@ mod shutdown;
 mod stats;
 mod worker;
 
-pub use config::{Address, ClusterId, Config, ConfigError, NodeConfig, ShardConfig};
+use skein_config as config;
+
 pub use error::Error;
-pub use monitoring::origin::Origin;
-pub use monitoring::status::{Follower, NodeStatus, Recent};
-pub use monitoring::stuck::StuckTransaction;
 pub use run::run;
 pub use security::Security;
-pub use skein_protocol::Order;
-pub use skein_protocol::{Generation, NodeId, Role};
-pub use stats::hot_keys::HotKey;
-pub use stats::latency::LatencyHistogram;

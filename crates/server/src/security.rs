@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use skein_protocol::NodeId;
-use skein_trust::{Keys, PeerIdentity};
+use skein_trust::Keys;
 
 use crate::config::NodeConfig;
 use crate::error::Error;
@@ -34,17 +34,5 @@ impl Security {
             (_, None) => {}
         }
         Ok(None)
-    }
-}
-
-impl NodeConfig {
-    /// The hosts by which users reach it, and which its certificate must therefore name.
-    pub fn hosts(&self) -> [&str; 2] {
-        [&self.client.host, &self.http.host]
-    }
-
-    /// The identity that its certificate must show to peers, given its position in the config.
-    pub fn identity(&self, NodeId { shard, replica }: NodeId) -> PeerIdentity {
-        PeerIdentity { shard, replica, generation: self.generation }
     }
 }

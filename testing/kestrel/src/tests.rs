@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use skein_client::fake_cluster::{FakeCluster, REPLICAS, Response, Store};
 use skein_cluster::{Address, Config, NodeConfig, RemoteCluster, Target};
+use skein_config::{ClusterId, ShardConfig};
 use skein_data::{Answer, Condition, Op, Rejection, Step, Transaction};
-use skein_server::{ClusterId, ShardConfig};
 
 use crate::*;
 

@@ -7,7 +7,8 @@ use std::process::Command;
 
 use anyhow::Context;
 use nix::sys::socket::{Shutdown, shutdown};
-use skein_server::{Config, Security};
+use skein_cluster::Config;
+use skein_server::Security;
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]

@@ -110,5 +110,5 @@ fn the_status_shows_that_verdicts_are_not_checked() {
     let cluster = Cluster::start(1);
     fs::write(cluster.local.data_dir("s0b").join("force-apply"), "all\n").unwrap();
     cluster.fault(Fault::Restart, "s0b");
-    cluster.wait_until_status_says("s0b stops at no verdict mismatch");
+    cluster.wait_until_status_says("s0b has the check for verdict mismatches turned off");
 }

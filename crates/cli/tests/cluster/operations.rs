@@ -203,7 +203,7 @@ fn a_stuck_transaction_and_a_hot_key_can_be_asked_for() {
     assert!(cluster.log("s0b").contains("warning=\"stuck\""));
     shard.iter().for_each(|id| cluster.fault(Fault::Resume, id));
     eventually("it to be over", || {
-        say("stuck").contains("No transaction") && cluster.log("s0b").contains("is over")
+        say("stuck").contains("No transaction") && cluster.log("s0b").contains("cleared")
     });
 }
 

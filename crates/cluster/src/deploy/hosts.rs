@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use skein_server::Address;
+use skein_config::Address;
 
 use crate::Error;
 

@@ -7,7 +7,7 @@ use std::fmt::Write;
 use std::fs;
 use std::path::Path;
 
-use skein_server::{ClusterId, Config, ConfigError, ShardConfig};
+use skein_config::{ClusterId, Config, ConfigError, ShardConfig};
 
 pub use self::hosts::Host;
 use crate::error::Context;

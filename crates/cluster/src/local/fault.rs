@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use hyper::Method;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
-use skein_server::NodeConfig;
+use skein_config::NodeConfig;
 
 use super::LocalCluster;
 use super::lifecycle::STOP_TIMEOUT;

@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use skein_server::NodeConfig;
+use skein_config::NodeConfig;
 
 use super::process::create_with_folder;
 use super::{LOGS, LocalCluster, RUN, ports};

@@ -24,7 +24,7 @@ mod spec;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use skein_server::Config;
+use skein_config::Config;
 
 use crate::error::Context;
 use crate::{CONFIG_FILE, ClusterStatus, Credentials, Error, RemoteCluster, folder, origin, replacement};

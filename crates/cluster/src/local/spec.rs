@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use skein_server::{ClusterId, Config, ConfigError, Order, ShardConfig};
+use skein_config::{ClusterId, Config, ConfigError, ShardConfig};
+use skein_protocol::Order;
 
 use crate::{Error, addresses};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use skein_data::ShardId;
-use skein_server::{HotKey, StuckTransaction};
+use skein_monitoring::{HotKey, StuckTransaction};
 
 use super::RemoteCluster;
 use crate::Error;

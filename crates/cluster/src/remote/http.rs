@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
-use skein_server::Address;
+use skein_config::Address;
 use skein_trust::{Credentials, Stream};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};

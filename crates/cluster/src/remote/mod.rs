@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::Method;
-use skein_server::{Address, Config, NodeConfig};
+use skein_config::{Address, Config, NodeConfig};
 
 pub use self::diagnostics::{Answers, Stuck};
 use self::resp::{Connection, Reply};

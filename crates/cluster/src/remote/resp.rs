@@ -8,7 +8,7 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use skein_server::Address;
+use skein_config::Address;
 use skein_trust::{Channel, Credentials};
 
 /// One reply.

@@ -4,8 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Serialize, Serializer};
+use skein_config::{Address, ClusterId, Config, NodeConfig};
 use skein_data::ShardId;
-use skein_server::{Address, ClusterId, Config, NodeConfig, NodeId, NodeStatus, Role};
+use skein_monitoring::NodeStatus;
+use skein_protocol::{NodeId, Role};
 
 use super::RemoteCluster;
 use crate::Error;

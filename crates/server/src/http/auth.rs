@@ -1,7 +1,7 @@
-//! What stands before every route of the HTTP port: TLS, and a user's password as Basic authentication.
+//! TLS and Basic authentication for the HTTP port.
 //!
-//! The rule goes by method, so that a new route cannot be left unguarded: any user may look, and only an admin may
-//! change anything.
+//! Authorization goes by method, so that a new route cannot be left unprotected: any user may `GET`, and only an admin
+//! may `POST`.
 
 use std::sync::Arc;
 
@@ -48,10 +48,10 @@ async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Ne
             (StatusCode::UNAUTHORIZED, challenge, "give the name and password of a user\n").into_response()
         }
         Some(rights) if changes && rights < Rights::Admin => {
-            (StatusCode::FORBIDDEN, "that takes a user with the admin role\n").into_response()
+            (StatusCode::FORBIDDEN, "this needs a user with the admin role\n").into_response()
         }
         Some(_) if changes && is_from_another_site(headers) => {
-            (StatusCode::FORBIDDEN, "another site's page may not do that\n").into_response()
+            (StatusCode::FORBIDDEN, "cross-site requests are not allowed\n").into_response()
         }
         Some(_) => next.run(request).await,
     }
@@ -64,7 +64,7 @@ fn authenticate(keys: &Keys, headers: &HeaderMap) -> Option<Rights> {
     keys.authenticate(user.as_bytes(), password.as_bytes())
 }
 
-/// A browser adds the password that it remembers to a form that any page makes it post.
+/// Detects cross-site request forgery: a browser adds its stored password to a form that any page posts.
 fn is_from_another_site(headers: &HeaderMap) -> bool {
     headers.get(header::ORIGIN).is_some_and(|origin| {
         let host = origin.to_str().ok().and_then(|origin| Some(origin.split_once("://")?.1));

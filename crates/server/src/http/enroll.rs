@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use crate::monitoring::{Observer, overview};
 
-/// A node asks the replicas of its own shard and of the next ones, this many shards in all. Were every node to ask every
+/// A node asks the replicas of its own shard and of the next ones, this many shards in all. If every node asked every
 /// other, a large cluster would take a million connections to start. The command itself does look at them all.
 const SHARDS_ASKED: usize = 8;
 

@@ -1,4 +1,4 @@
-//! A node's numbers in Prometheus's words.
+//! `GET /metrics`, in Prometheus's text format.
 
 use std::fmt;
 use std::sync::Arc;
@@ -17,9 +17,9 @@ use prometheus_client::registry::Registry;
 use skein_protocol::{Role, Status};
 
 use crate::monitoring::overview::Overview;
-use crate::monitoring::status::Follower;
 use crate::monitoring::{MonitorReport, Observer};
 use crate::stats::{ClientTraffic, LoopStats, PeerTraffic};
+use skein_monitoring::Follower;
 
 pub(super) async fn serve(
     State(node): State<Arc<Observer>>,
@@ -53,16 +53,20 @@ impl Collector for Metrics {
             ConstGauge::new(value as i64).encode(gauge)?;
         }
         let times = [
-            ("skein_log_sync_seconds", "A recent log sync.", node.disk.save_us.load(Relaxed)),
-            ("skein_round_trip_seconds", "The least recent round trip to other nodes.", status.round_trip_us),
+            ("skein_log_sync_seconds", "The duration of a recent log sync.", node.disk.save_us.load(Relaxed)),
+            (
+                "skein_round_trip_seconds",
+                "The lowest recent round-trip time to other nodes.",
+                status.round_trip_us,
+            ),
             (
                 "skein_election_timeout_seconds",
-                "The silence after which this node gives up on a leader that is dead, paused or cut off.",
+                "How long this node waits for a silent leader before it starts an election.",
                 status.election_timeout_us,
             ),
             (
                 "skein_oldest_stuck_seconds",
-                "The longest wait of a stuck transaction.",
+                "The age of the oldest stuck transaction.",
                 report.oldest_stuck_us,
             ),
         ];
@@ -75,7 +79,7 @@ impl Collector for Metrics {
             ConstCounter::new(value).encode(counter)?;
         }
 
-        let help = "From a request's arrival to its answer or refusal.";
+        let help = "Request latency, from arrival to reply or refusal.";
         encoder
             .encode_descriptor("skein_request_duration_seconds", help, None, MetricType::Histogram)?
             .encode_histogram::<NoLabelSet>(
@@ -93,13 +97,23 @@ impl Collector for Metrics {
         }
 
         let received = peers.received.into_iter().map(|(kind, count)| (kind.to_owned(), count));
-        encode_kinds(&mut encoder, "skein_peer_messages_received", "Messages from other nodes.", received)?;
+        encode_kinds(
+            &mut encoder,
+            "skein_peer_messages_received",
+            "Messages received from other nodes, by kind.",
+            received,
+        )?;
         let marks = marks.into_iter().map(|(mark, count)| (format!("{mark:?}"), count));
-        encode_kinds(&mut encoder, "skein_protocol_events", "Uncommon steps of the protocol.", marks)
+        encode_kinds(
+            &mut encoder,
+            "skein_protocol_events",
+            "Uncommon events in the protocol, such as elections, by kind.",
+            marks,
+        )
     }
 }
 
-/// A name, its meaning and its value.
+/// A metric's name, help text and value.
 type Sample = (&'static str, &'static str, u64);
 
 fn gauges(
@@ -115,7 +129,7 @@ fn gauges(
     vec![
         ("skein_leader", "Whether this node leads its shard.", (role == Role::Leader).into()),
         ("skein_recovering", "Whether this node is still catching up.", (role == Role::Recovering).into()),
-        ("skein_event_loop_stalled", "Whether the event loop stands still.", report.stalled.into()),
+        ("skein_event_loop_stalled", "Whether the event loop is stalled.", report.stalled.into()),
         (
             "skein_disk_stalled",
             "Whether the log or the store makes no progress.",
@@ -123,35 +137,47 @@ fn gauges(
         ),
         (
             "skein_dashboard_polling",
-            "Whether it asks all nodes how they are, for a dashboard.",
+            "Whether this node polls the others for an open dashboard.",
             overview.is_watched().into(),
         ),
         (
             "skein_replicas",
-            "How many replicas each shard should have.",
+            "The configured number of replicas per shard.",
             node.membership.config.replicas() as u64,
         ),
         ("skein_followers_acking", "The followers that ack to this leader, and could take over.", acking),
-        ("skein_log_index", "The last block of the log.", status.log_index),
-        ("skein_applied_index", "The last block applied to the store.", status.applied_index),
-        ("skein_log_bytes", "The size of the log that is kept.", status.log_bytes),
+        ("skein_log_index", "The index of the last block in the log.", status.log_index),
+        ("skein_applied_index", "The index of the last block applied to the store.", status.applied_index),
+        ("skein_log_bytes", "The size of the retained log.", status.log_bytes),
         ("skein_store_bytes", "The size of the store on disk.", report.store_bytes),
-        ("skein_disk_free_bytes", "The room left on that disk.", report.disk_free_bytes),
+        ("skein_disk_free_bytes", "The free space on the data folder's disk.", report.disk_free_bytes),
         (
             "skein_disk_full",
-            "Whether that disk is down to its reserve.",
+            "Whether the disk is down to its reserve.",
             node.disk.space.is_full.load(Relaxed).into(),
         ),
-        ("skein_quarantined_copies", "Copies of its data in quarantine.", report.quarantined.len() as u64),
+        (
+            "skein_quarantined_copies",
+            "Copies of this node's data in quarantine.",
+            report.quarantined.len() as u64,
+        ),
         ("skein_damaged_tables", "Tables that are damaged and not yet replaced.", report.damaged_tables),
-        ("skein_open_transactions", "Proposed and not ended.", status.open_transactions as u64),
-        ("skein_stuck_transactions", "Under way for more than a second.", report.stuck_count),
-        ("skein_retained_transactions", "Ended and not forgotten.", status.remembered_transactions as u64),
+        (
+            "skein_open_transactions",
+            "Transactions that are proposed and not yet decided.",
+            status.open_transactions as u64,
+        ),
+        ("skein_stuck_transactions", "Transactions in flight for more than a second.", report.stuck_count),
+        (
+            "skein_retained_transactions",
+            "Finished transactions whose outcomes are still retained.",
+            status.remembered_transactions as u64,
+        ),
         ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
         ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
         (
             "skein_frontends",
-            "The threads that serve those connections.",
+            "Threads that serve client connections.",
             node.frontends.frontends_in_use() as u64,
         ),
         ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
@@ -181,10 +207,14 @@ fn counters(node: &Observer, clients: &ClientTraffic, peers: &PeerTraffic) -> Ve
         ),
         (
             "skein_repair_fetched_bytes",
-            "Bytes fetched from peers for that.",
+            "Bytes fetched from peers to repair tables.",
             node.disk.repair.fetched_bytes.load(Relaxed),
         ),
-        ("skein_clients_dropped", "Clients that did not log in, stalled or held too much.", clients.dropped),
+        (
+            "skein_clients_dropped",
+            "Clients disconnected for not logging in, not reading, or using too much memory.",
+            clients.dropped,
+        ),
         ("skein_clients_moved", "Connections handed from one thread to another.", clients.moved),
         (
             "skein_cross_shard_messages_received",

@@ -1,4 +1,4 @@
-//! The port for operators and their tools.
+//! The HTTP port, for operators and their tools.
 
 mod auth;
 mod dashboard;
@@ -41,10 +41,10 @@ pub(crate) async fn serve(node: Arc<Observer>, keys: Option<Arc<Keys>>, listener
 }
 
 async fn health(State(node): State<Arc<Observer>>) -> impl IntoResponse {
-    let stands_still = node.report.lock().stays_stalled;
+    let is_stalled = node.report.lock().stays_stalled;
     let problem = match &node.stats.loop_stats.lock().status {
         _ if node.shutdown.is_draining() => "stopping".to_owned(),
-        _ if stands_still => "its event loop stands still".to_owned(),
+        _ if is_stalled => "its event loop is stalled".to_owned(),
         None => "starting".to_owned(),
         Some(Status { stall: Some(stall), .. }) => stall.to_string(),
         Some(Status { waiting: Some(waiting), .. }) => node.membership.explain(waiting),

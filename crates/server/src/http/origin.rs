@@ -1,4 +1,4 @@
-//! The requests with which an operator starts a history of the shard.
+//! The requests that give a shard a new origin: bootstrap and unsafe recovery.
 
 use std::sync::Arc;
 
@@ -9,15 +9,18 @@ use tokio::sync::oneshot;
 
 use super::enroll::{self, NotEnrolled};
 use crate::monitoring::Observer;
-use crate::monitoring::origin::Origin;
 use crate::replica_handle::Mail;
+use skein_monitoring::Origin;
 
 /// The first phase of a new cluster's bootstrap.
 pub(super) async fn enroll(State(node): State<Arc<Observer>>) -> Result<(), (StatusCode, String)> {
     enroll::enroll(&node).await.map_err(|why| match why {
         NotEnrolled::Initialized(id) => {
             tracing::warn!("refused a bootstrap, because {id} has been initialized already");
-            (StatusCode::CONFLICT, format!("this cluster is not new, for {id} has been initialized already"))
+            (
+                StatusCode::CONFLICT,
+                format!("this cluster is not new, because {id} has been initialized already"),
+            )
         }
         NotEnrolled::Unknown(why) => (StatusCode::SERVICE_UNAVAILABLE, why),
     })
@@ -31,7 +34,7 @@ pub(super) async fn initialize(
     if !node.enrollment.is_enrolled() {
         return Err((
             StatusCode::CONFLICT,
-            "its data folder was not enrolled in a new cluster, and may stand for lost data",
+            "its data folder was not enrolled in a new cluster, and may be in place of lost data",
         ));
     }
     reinitialize(node, origin).await

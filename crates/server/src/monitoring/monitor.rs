@@ -1,4 +1,4 @@
-//! The task that looks a node over twice a second.
+//! The task that checks a node twice a second, and raises warnings.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -11,22 +11,22 @@ use skein_storage::{Quarantine, Quarantined, Reader};
 use tokio::time::{sleep, timeout};
 
 use super::observer::{MonitorReport, Observer};
-use super::status::{Follower, Recent};
 use super::stuck;
-use super::warnings::{LogEvent, Warning, WarningTracker};
 use crate::clock;
 use crate::folder::DataFolder;
 use crate::stats::ClientTraffic;
+use skein_monitoring::warnings::{LogEvent, Warning, WarningTracker};
+use skein_monitoring::{Follower, Recent};
 
 const ROUND: Duration = Duration::from_millis(500);
 
-/// Far longer than a failover takes.
+/// A transaction counts as stuck after this long, which is far longer than a failover takes.
 const STUCK_US: u64 = 1_000_000;
 
-/// Several seconds of a busy shard's log.
+/// A follower lags beyond this, which is several seconds of a busy shard's log.
 const LAGGING_BLOCKS: u64 = 5_000;
 
-/// Such syncs leave little of a wait of 50 ms.
+/// Slower syncs use up most of a latency budget of 50 ms.
 const SLOW_SAVE_US: u64 = 25_000;
 
 /// Compaction needs room in proportion to the store.
@@ -91,7 +91,7 @@ impl Monitor {
         for event in events {
             match event {
                 LogEvent::Raised(warning, text) => tracing::warn!(warning, "{text}"),
-                LogEvent::Cleared(warning) => tracing::info!(warning, "that is over"),
+                LogEvent::Cleared(warning) => tracing::info!(warning, "cleared"),
             }
         }
         report.stays_stalled = lasting.iter().any(|warning| warning.kind == "stalled");
@@ -123,7 +123,7 @@ impl Monitor {
     }
 }
 
-/// A disk that cannot even be asked has no room.
+/// A disk that cannot be queried counts as full.
 fn free_bytes(folder: &Path) -> u64 {
     rustix::fs::statvfs(folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
@@ -134,7 +134,7 @@ fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     match node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.waiting.as_ref()) {
         Some(waiting) => note("recovering", node.membership.explain(waiting)),
         _ if report.has_leader => {}
-        _ => note("no_leader", "hears no leader; check its network, and that most of its shard is up".into()),
+        _ => note("no_leader", "has no leader; check its network, and that most of its shard is up".into()),
     }
     let names = |is_bad: fn(&Follower) -> bool| {
         let bad = report.followers.iter().filter(|follower| is_bad(follower));
@@ -143,7 +143,7 @@ fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     if let Some(who) = names(|follower| !follower.is_acking()) {
         note(
             "follower_silent",
-            format!("gets no acks from {who}; restart, reconnect or replace what is down"),
+            format!("gets no acks from {who}; restart, reconnect or replace the nodes that are down"),
         );
     }
     if let Some(who) = names(|it| it.is_acking() && it.lag_blocks > Some(LAGGING_BLOCKS)) {
@@ -153,13 +153,15 @@ fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
         let (count, oldest_s) = (report.stuck_count, report.oldest_stuck_us / 1_000_000);
         note(
             "stuck",
-            format!("has transactions stuck, {count} for up to {oldest_s} s; `skein stuck` says on what"),
+            format!(
+                "has transactions stuck: {count}, the oldest for {oldest_s} s; `skein stuck` shows what they wait for"
+            ),
         );
     }
     let Recent { answered_per_s, refused_per_s, .. } = report.recent;
     if refused_per_s > answered_per_s / 100 {
-        let advice = "if every shard serves it is overloaded, see `skein hot`";
-        note("refusing", format!("refuses {refused_per_s} requests a second; {advice}"));
+        let advice = "if all shards are available, it is overloaded: see `skein hot`";
+        note("refusing", format!("refuses {refused_per_s} requests/s; {advice}"));
     }
     warnings
 }
@@ -168,7 +170,7 @@ fn of_machine(node: &Observer, folder: &DataFolder, report: &MonitorReport) -> V
     let mut warnings = Vec::new();
     let mut note = |kind, text| warnings.push(Warning { kind, text });
     if report.stalled {
-        note("stalled", "its event loop stands still; check the machine's disk, memory and load".into());
+        note("stalled", "its event loop is stalled; check the machine's disk, memory and load".into());
     }
     if let Some(stall) = node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.stall) {
         note(if stall == Stall::Log { "log_stalled" } else { "store_stalled" }, stall.to_string());
@@ -177,11 +179,11 @@ fn of_machine(node: &Observer, folder: &DataFolder, report: &MonitorReport) -> V
         let path = folder.path.display();
         let what =
             "its own has been mounted over, moved or deleted; restart it once the right folder is there";
-        note("folder_displaced", format!("does not run on the folder that is now at {path}, for {what}"));
+        note("folder_displaced", format!("does not run on the folder that is now at {path}, because {what}"));
     }
     if node.disk.forces_all.load(Relaxed) {
         let advice = "once its shard serves, take `all` out of its `force-apply` file, and restart it";
-        note("verdicts_unchecked", format!("stops at no verdict mismatch; {advice}"));
+        note("verdicts_unchecked", format!("has the check for verdict mismatches turned off; {advice}"));
     }
     // An idle node's last saves may be long past.
     let save_us = node.disk.save_us.load(Relaxed);
@@ -190,7 +192,7 @@ fn of_machine(node: &Observer, folder: &DataFolder, report: &MonitorReport) -> V
     }
     if node.disk.space.is_full.load(Relaxed) {
         let advice = "its shard refuses new data unless most replicas have room; delete keys or add space";
-        note("disk_full", format!("has a full disk, and lives on its reserve; {advice}"));
+        note("disk_full", format!("has a full disk, and is using its reserve; {advice}"));
     } else if report.disk_free_bytes < LEAST_FREE_BYTES.max(report.store_bytes / LEAST_FREE_SHARE_OF_STORE) {
         let free = ByteSize(report.disk_free_bytes);
         note(
@@ -220,7 +222,7 @@ fn of_machine(node: &Observer, folder: &DataFolder, report: &MonitorReport) -> V
         } else if report.quarantined.iter().any(|copy| copy.is_kept) {
             "what ends in `.keep` may hold commits that the shard lacks, and stays until you delete it"
         } else {
-            "it goes once the node has a verified copy from its peers"
+            "it is deleted once the node has a verified copy from its peers"
         };
         note("quarantine", format!("has data in quarantine, in {}; {fate}", paths.join(" and ")));
     }

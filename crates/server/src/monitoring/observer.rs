@@ -10,8 +10,6 @@ use skein_storage::Quarantined;
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::enrollment::Enrollment;
-use super::origin::Origin;
-use super::status::{Follower, NodeStatus, Recent};
 use crate::frontend::Frontends;
 use crate::membership::Membership;
 use crate::net::connector::Connector;
@@ -19,6 +17,8 @@ use crate::replica_handle::Mail;
 use crate::shutdown::Shutdown;
 use crate::stats::Stats;
 use crate::worker::Mailbox;
+use skein_monitoring::Origin;
+use skein_monitoring::{Follower, NodeStatus, Recent};
 
 pub(crate) struct Observer {
     pub membership: Arc<Membership>,
@@ -32,15 +32,15 @@ pub(crate) struct Observer {
     pub report: Mutex<MonitorReport>,
 }
 
-/// What the last round found.
+/// The result of the monitor's last check.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct MonitorReport {
     pub recent: Recent,
     pub followers: Vec<Follower>,
     pub has_leader: bool,
-    /// The event loop has not answered for a whole round. What only it knows is then out of date.
+    /// The event loop has not answered for a whole round. The fields that come from it are then stale.
     pub stalled: bool,
-    /// That has lasted, so it is more than a long turn.
+    /// The stall has lasted for a second, so it is not just a long turn.
     pub stays_stalled: bool,
     pub stuck_count: u64,
     pub oldest_stuck_us: u64,
@@ -52,7 +52,7 @@ pub(crate) struct MonitorReport {
 }
 
 impl Observer {
-    /// The node as it is now.
+    /// The node's current status.
     pub fn status(&self) -> NodeStatus {
         let report = self.report.lock().clone();
         let status = NodeStatus {

@@ -1,7 +1,7 @@
 //! Every node's status in one answer, for the dashboard.
 //!
-//! A browser may be able to reach only this node, and has a password only for this one. So this node asks the others,
-//! on their peer ports. It does so only while somebody watches, and once however many do.
+//! A browser may be able to reach only this node, and has a password only for this one. So this node polls the others,
+//! on their peer ports. It polls only while a dashboard is open, and all open dashboards share the results.
 
 use std::collections::HashMap;
 use std::io;
@@ -16,17 +16,17 @@ use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::observer::Observer;
-use super::status::NodeStatus;
 use crate::net::connector::Purpose;
 use crate::net::length_prefix;
 use crate::stats::latency::LatencyHistogram;
+use skein_monitoring::NodeStatus;
 
 const INTERVAL: Duration = Duration::from_millis(400);
 
 /// A node that takes longer to answer is shown as down.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The asking ends this long after the last look.
+/// Polling stops this long after the last request from a dashboard.
 const LINGER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -35,7 +35,7 @@ pub(crate) struct Overview(Mutex<Watch>);
 #[derive(Default)]
 struct Watch {
     looked: Option<Instant>,
-    /// One entry for each node that is being asked.
+    /// One entry for each node that is being polled.
     last_heard: HashMap<NodeId, LastHeard>,
 }
 
@@ -53,7 +53,7 @@ impl Overview {
 
 pub(crate) async fn look(node: &Arc<Observer>, overview: &Arc<Overview>) -> Value {
     let began = Instant::now();
-    keep_asking(node, overview);
+    keep_polling(node, overview);
     let is_awaited = |heard: &LastHeard| matches!(heard, LastHeard::Awaited);
     while began.elapsed() < TIMEOUT && overview.0.lock().last_heard.values().any(is_awaited) {
         sleep(Duration::from_millis(10)).await;
@@ -61,7 +61,7 @@ pub(crate) async fn look(node: &Arc<Observer>, overview: &Arc<Overview>) -> Valu
     describe(node, overview)
 }
 
-fn keep_asking(node: &Arc<Observer>, overview: &Arc<Overview>) {
+fn keep_polling(node: &Arc<Observer>, overview: &Arc<Overview>) {
     let mut watch = overview.0.lock();
     watch.looked = Some(Instant::now());
     for other in node.membership.config.nodes().map(|(place, _)| place) {
@@ -110,7 +110,7 @@ pub(crate) async fn ask(
     Ok(status)
 }
 
-/// The other end: answers each byte with this node's status.
+/// The polled node's side: answers each byte with this node's status.
 pub(crate) async fn answer(node: Arc<Observer>, mut stream: Stream) -> io::Result<()> {
     loop {
         timeout(2 * LINGER, stream.read_u8()).await??;

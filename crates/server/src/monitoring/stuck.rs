@@ -1,7 +1,6 @@
-//! Which transactions have waited for long, and for what.
+//! Lists the transactions that have waited for long, and what they wait for.
 
-use serde::{Deserialize, Serialize};
-use skein_data::ShardId;
+use skein_monitoring::StuckTransaction;
 use skein_protocol::Inspection;
 use tokio::sync::oneshot;
 
@@ -12,31 +11,14 @@ use crate::stats::hot_keys;
 /// A transaction is listed once it has waited this long.
 const LISTED_US: u64 = 100_000;
 
-/// A transaction that has waited for long at one node.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct StuckTransaction {
-    /// The same on every node that has it.
-    pub id: String,
-    /// For how long this node has had it.
-    pub age_us: u64,
-    /// Its shards.
-    pub shards: Vec<ShardId>,
-    /// Those of them that do not answer this node.
-    pub silent: Vec<ShardId>,
-    /// One of its keys.
-    pub key: Option<String>,
-    /// What it waits for.
-    pub awaits: String,
-}
-
-/// Has the event loop look for transactions that have waited for over `patience_us`.
+/// Asks the event loop for the transactions that have waited for over `patience_us`.
 pub(super) fn inspect(node: &Observer, patience_us: u64) -> oneshot::Receiver<Inspection> {
     let (reply, inspection) = oneshot::channel();
     node.event_loop.post(Mail::Inspect { patience_us, reply });
     inspection
 }
 
-/// The oldest, oldest first.
+/// The longest-waiting transactions, the oldest first.
 pub(crate) async fn list(node: &Observer) -> Vec<StuckTransaction> {
     let inspection = inspect(node, LISTED_US + 5 * node.stats.round_trip_us()).await.unwrap_or_default();
     let listed = inspection.stuck.into_iter().map(|stuck| StuckTransaction {

@@ -1,13 +1,12 @@
 //! The numbers that a node's threads publish, so that reading them never waits for the event loop.
 
-pub(crate) mod hot_keys;
-pub(crate) mod latency;
 mod loop_stats;
 mod traffic;
 
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
+pub(crate) use skein_monitoring::{hot_keys, latency};
 
 pub(crate) use self::loop_stats::LoopStats;
 pub(crate) use self::traffic::{ClientTraffic, PeerTraffic};

@@ -71,8 +71,8 @@ function drawTiles(latency) {
   const [answered, refused] = [total("answered_per_s"), total("refused_per_s")];
   const able = sum(shards, (shard) => shard.able.length);
   drawTile("rate", count(answered), "reads and commits", answered, 10);
-  drawTile("latency", millis(latency.p99_us), `half within ${millis(latency.p50_us)}`, latency.p99_us ?? 0, SLOW_US);
-  drawTile("refused", count(refused), "told to try again", refused, 10);
+  drawTile("latency", millis(latency.p99_us), `p50 ${millis(latency.p50_us)}`, latency.p99_us ?? 0, SLOW_US);
+  drawTile("refused", count(refused), "answered TRYAGAIN", refused, 10);
   drawTile("nodes", `${able} of ${nodes.length}`, `in ${shards.length} ${shards.length > 1 ? "shards" : "shard"}`, able, nodes.length);
 }
 
@@ -93,7 +93,7 @@ function drawCard(shard, busiest) {
   shard.nodes.forEach(({ id, client, role }, replica) => {
     Object.assign(find(".chips", card).children[replica], { className: `chip ${role}`, title: `${id} at ${client}: ${role}` });
   });
-  find(".rate", card).textContent = shard.serves ? `${count(shard.rate)}/s` : "not serving";
+  find(".rate", card).textContent = shard.serves ? `${count(shard.rate)}/s` : "unavailable";
   find(".wait", card).textContent = millis(shard.latency.p99_us);
   find(".wait", card).classList.toggle("warn", shard.latency.p99_us > SLOW_US);
   find(".lag", card).textContent = shard.lag == null ? "" : `lag ${count(shard.lag)}`;
@@ -136,11 +136,11 @@ function drawVerdict() {
   const trouble = shards.flatMap((shard) => shard.nodes).flatMap(troubleOf);
   find("#trouble ul").replaceChildren(...trouble);
   find("#trouble").hidden = trouble.length === 0;
-  if (stalled.length > 5) say("bad", `${stalled.length} of ${shards.length} shards are not serving`);
-  else if (stalled.length > 0) say("bad", `Not serving: shard ${stalled.join(", ")}`);
-  else if (absent > 0) say("warn", `Every shard serves, but ${absent} ${absent > 1 ? "nodes take" : "node takes"} no part`);
-  else if (trouble.length > 0) say("warn", "Every shard serves, but something needs attention");
-  else say("good", "Every shard serves, with all of its replicas");
+  if (stalled.length > 5) say("bad", `Unavailable: ${stalled.length} of ${shards.length} shards`);
+  else if (stalled.length > 0) say("bad", `Unavailable: shard ${stalled.join(", ")}`);
+  else if (absent > 0) say("warn", `Degraded: ${absent} of ${sum(shards, (shard) => shard.nodes.length)} nodes down or recovering. All shards are available.`);
+  else if (trouble.length > 0) say("warn", "All shards are available, with warnings");
+  else say("good", "Healthy: all shards are available");
 }
 
 function say(severity, verdict) {
@@ -153,8 +153,8 @@ function changeOf(before, now, shard) {
   if (before.role === now.role) return null;
   if (now.role === "down") return ["bad", before.role === "leader" ? `is down, and led shard ${shard}` : "is down"];
   if (now.role === "leader") return ["good", `now leads shard ${shard}`];
-  if (now.role === "recovering") return ["warn", "is catching up"];
-  return before.role === "leader" ? null : ["good", "takes part again"];
+  if (now.role === "recovering") return ["warn", "is recovering"];
+  return before.role === "leader" ? null : ["good", "is active again"];
 }
 
 function noteChanges(earlier) {
@@ -162,7 +162,7 @@ function noteChanges(earlier) {
   const changes = earlier.flatMap(({ id, nodes }) =>
     nodes.map((before, replica) => [shards[id].nodes[replica], changeOf(before, shards[id].nodes[replica], id)]),
   );
-  // Within one poll, a leader's end came before its successor's start.
+  // Within one poll, the old leader went down before the new one was elected.
   changes.sort(([one], [other]) => (one.role === "leader") - (other.role === "leader"));
   for (const [node, [severity, text]] of changes.filter(([, change]) => change)) {
     list.prepend(make("li", severity, make("time", "", new Date().toLocaleTimeString("en-GB")), make("b", "", node.id), " ", text));
@@ -193,7 +193,7 @@ async function fetchOverview() {
   }
 }
 
-/** A tab that nobody sees asks nothing, and so the node stops asking too. */
+/** A hidden tab does not poll, so the node stops polling its peers too. */
 async function poll() {
   if (!document.hidden) {
     const overview = await fetchOverview();

@@ -1,17 +1,17 @@
-//! The id of a history of a shard, as operators see it.
+//! A shard's origin, as operators see it.
 
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// Names one history of a shard. It is written in hexadecimal.
+/// Identifies one history of a shard, which an initialization or an unsafe recovery starts. It is written in hexadecimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct Origin(pub(crate) skein_protocol::Origin);
+pub struct Origin(pub skein_protocol::Origin);
 
 impl Origin {
-    /// One that no history has.
+    /// A new origin.
     pub fn random() -> Self {
         Self(fastrand::u64(..))
     }

@@ -1,12 +1,12 @@
-//! What a node says about itself at `GET /status`.
+//! The bodies of `GET /status` and `GET /stuck`.
 
 use serde::{Deserialize, Serialize};
+use skein_config::ClusterId;
 use skein_data::ShardId;
 use skein_protocol::Role;
 
-use super::origin::Origin;
-use crate::config::ClusterId;
-use crate::stats::latency::LatencyHistogram;
+use crate::latency::LatencyHistogram;
+use crate::origin::Origin;
 
 /// One node's view of itself. Missing fields take their defaults, so that tools and nodes of different
 /// versions understand each other.
@@ -19,13 +19,13 @@ pub struct NodeStatus {
     pub id: String,
     /// The shard that it is a replica of.
     pub shard: ShardId,
-    /// The part that it plays there.
+    /// Its role in that shard.
     pub role: Role,
     /// The ballot that it has promised. Of two nodes that claim to lead a shard, the higher one is right.
     pub ballot: u64,
     /// Why it is still recovering, in words for an operator.
     pub waiting: Option<String>,
-    /// Which of its disk work has long made no progress, in words for an operator.
+    /// Which disk operation has stalled, in words for an operator.
     pub stall: Option<String>,
     /// The history of the shard that its disk belongs to. An empty disk has none.
     pub origin: Option<Origin>,
@@ -47,9 +47,9 @@ pub struct NodeStatus {
     pub applied_index: u64,
     /// Transactions in its log that have not ended yet.
     pub open_transactions: u64,
-    /// Elections that it has stood in since it started.
+    /// Elections that it has started since it started.
     pub elections: u64,
-    /// How often it has passed on the lead with nothing wrong: to the shard's first node, or to one on a quicker machine.
+    /// How often it has transferred leadership without a failure: to the preferred leader, or to a faster machine.
     pub handovers: u64,
     /// Processor time that the process has used so far.
     pub cpu_us: u64,
@@ -63,7 +63,7 @@ pub struct NodeStatus {
     pub memory_bytes: u64,
     /// The size of its store on disk.
     pub store_bytes: u64,
-    /// The room left on that disk.
+    /// The free space on that disk.
     pub disk_free_bytes: u64,
     /// The folders of its quarantined copies.
     pub quarantined: Vec<String>,
@@ -73,9 +73,9 @@ pub struct NodeStatus {
     pub repaired_tables: u64,
     /// Its work in the last half second.
     pub recent: Recent,
-    /// If it leads, how the others keep up.
+    /// Its followers' progress, if it leads.
     pub followers: Vec<Follower>,
-    /// What has been wrong for a second or more, and what to do about it.
+    /// The problems that have lasted for a second or more, each with what to do about it.
     pub warnings: Vec<String>,
 }
 
@@ -94,9 +94,9 @@ pub struct Recent {
     pub answered_per_s: u64,
     /// Those that got `TRYAGAIN`.
     pub refused_per_s: u64,
-    /// Its shard's transactions, whoever's clients sent them. Reads of one shard are not among them.
+    /// Its shard's transactions, from the clients of any node. Reads of one shard are not among them.
     pub applied_per_s: u64,
-    /// How long its clients waited.
+    /// The latency of those requests.
     pub latency: LatencyHistogram,
 }
 
@@ -108,7 +108,7 @@ pub struct Follower {
     pub id: String,
     /// The committed blocks that it has not acked. `None` if it has acked nothing to this leader.
     pub lag_blocks: Option<u64>,
-    /// For how long it has said nothing.
+    /// The time since the leader last heard from it.
     pub silent_us: u64,
     /// It acks, but could not take over: its store makes no progress, or it is stopping.
     pub is_unfit: bool,
@@ -119,4 +119,21 @@ impl Follower {
     pub fn is_acking(&self) -> bool {
         self.silent_us < 500_000
     }
+}
+
+/// A transaction that has waited for long at one node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StuckTransaction {
+    /// Its id, which is the same on every node.
+    pub id: String,
+    /// For how long this node has had it.
+    pub age_us: u64,
+    /// Its shards.
+    pub shards: Vec<ShardId>,
+    /// Those of them that do not answer this node.
+    pub silent: Vec<ShardId>,
+    /// One of its keys.
+    pub key: Option<String>,
+    /// What it waits for.
+    pub awaits: String,
 }

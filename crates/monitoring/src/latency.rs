@@ -1,4 +1,4 @@
-//! A histogram of request latency, as the frontends measure it.
+//! Request latency, from a request's arrival at the frontend to its reply.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +8,7 @@ const BOUNDS_US: [u64; 15] = [
     5_000_000,
 ];
 
-/// A histogram. Unlike percentiles, these can be added up over nodes.
+/// A histogram of request latencies. Unlike percentiles, histograms can be summed over nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatencyHistogram {
     counts: [u64; BOUNDS_US.len() + 1],
@@ -16,27 +16,30 @@ pub struct LatencyHistogram {
 }
 
 impl LatencyHistogram {
-    pub(crate) fn record(&mut self, wait_us: u64) {
-        self.counts[BOUNDS_US.partition_point(|&bound_us| bound_us < wait_us)] += 1;
-        self.sum_us += wait_us;
+    /// Adds a sample.
+    pub fn record(&mut self, latency_us: u64) {
+        self.counts[BOUNDS_US.partition_point(|&bound_us| bound_us < latency_us)] += 1;
+        self.sum_us += latency_us;
     }
 
     /// What was recorded after `earlier` was copied.
-    pub(crate) fn since(&self, earlier: &Self) -> Self {
+    pub fn since(&self, earlier: &Self) -> Self {
         let counts = std::array::from_fn(|at| self.counts[at] - earlier.counts[at]);
         Self { counts, sum_us: self.sum_us - earlier.sum_us }
     }
 
-    pub(crate) fn count(&self) -> u64 {
+    /// The number of samples.
+    pub fn count(&self) -> u64 {
         self.counts.iter().sum()
     }
 
-    pub(crate) fn sum_s(&self) -> f64 {
+    /// The sum of the samples, in seconds.
+    pub fn sum_s(&self) -> f64 {
         self.sum_us as f64 / 1e6
     }
 
     /// Each bucket's bound in seconds, and its own count.
-    pub(crate) fn buckets(&self) -> Vec<(f64, u64)> {
+    pub fn buckets(&self) -> Vec<(f64, u64)> {
         let bounds_s = BOUNDS_US.iter().map(|&bound_us| bound_us as f64 / 1e6).chain([f64::INFINITY]);
         bounds_s.zip(self.counts).collect()
     }

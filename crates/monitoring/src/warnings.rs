@@ -1,16 +1,16 @@
-//! What is wrong with a node, and when to say so.
+//! Debounces and rate-limits a node's warnings.
 //!
-//! A failover is routine, so nothing counts before it has lasted a while. Then it is logged once, again every minute,
-//! and once more when it is over. Something that comes and goes is logged no more often than something that stays.
+//! A failover is routine, so a warning is raised only after it has lasted a second. It is then logged every minute,
+//! and once more when it clears. A warning that flaps is logged no more often than one that persists.
 
 use std::collections::BTreeMap;
 
 const MIN_DURATION_US: u64 = 1_000_000;
 const REPEAT_US: u64 = 60_000_000;
 
-/// One thing that is wrong at this moment.
-pub(super) struct Warning {
-    /// For filtering logs.
+/// A problem that a node has at this moment.
+pub struct Warning {
+    /// A stable name, for filtering logs.
     pub kind: &'static str,
     /// What is wrong, and what to do.
     pub text: String,
@@ -18,37 +18,40 @@ pub(super) struct Warning {
 
 /// A line for the log.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum LogEvent {
+pub enum LogEvent {
+    /// The warning of this kind is present, with this text.
     Raised(&'static str, String),
+    /// The warning of this kind has gone.
     Cleared(&'static str),
 }
 
+/// Remembers since when each kind of warning has been present, and when it was logged.
 #[derive(Default)]
-pub(super) struct WarningTracker(BTreeMap<&'static str, WarningState>);
+pub struct WarningTracker(BTreeMap<&'static str, WarningState>);
 
 #[derive(Default)]
 struct WarningState {
     since_us: Option<u64>,
     quiet_until_us: u64,
-    /// The log's last word is that it is wrong.
-    told: bool,
+    /// It has been logged as raised, and not yet as cleared.
+    is_logged: bool,
 }
 
 impl WarningTracker {
-    /// Takes all that is wrong now, at most one of each kind. Returns what has lasted, and what to log.
+    /// Takes the present warnings, at most one of each kind. Returns those that have lasted, and what to log.
     pub fn update(&mut self, mut present: Vec<Warning>, now_us: u64) -> (Vec<Warning>, Vec<LogEvent>) {
         let mut events = Vec::new();
         for (&kind, state) in &mut self.0 {
             if present.iter().all(|warning| warning.kind != kind) {
                 state.since_us = None;
-                events.extend(std::mem::take(&mut state.told).then_some(LogEvent::Cleared(kind)));
+                events.extend(std::mem::take(&mut state.is_logged).then_some(LogEvent::Cleared(kind)));
             }
         }
         present.retain(|Warning { kind, text }| {
             let state = self.0.entry(kind).or_default();
             let has_lasted = now_us - *state.since_us.get_or_insert(now_us) >= MIN_DURATION_US;
             if has_lasted && now_us >= state.quiet_until_us {
-                (state.quiet_until_us, state.told) = (now_us + REPEAT_US, true);
+                (state.quiet_until_us, state.is_logged) = (now_us + REPEAT_US, true);
                 events.push(LogEvent::Raised(kind, text.clone()));
             }
             has_lasted

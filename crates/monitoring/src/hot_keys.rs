@@ -1,4 +1,4 @@
-//! Which keys a node's clients ask for most.
+//! Estimates which keys a node's clients request most.
 //!
 //! Frontends record the keys of a random sample of requests. They are counted only when an operator asks.
 
@@ -15,16 +15,16 @@ const ONE_IN: u32 = 32;
 const WINDOW_US: u64 = 10_000_000;
 const MAX_SAMPLES: usize = 8_192;
 
-/// Of a large transaction only so many steps are looked at.
+/// Only this many steps of a large transaction are sampled.
 const MAX_STEPS: usize = 16;
 
 const MAX_NAME_BYTES: usize = 200;
 
 /// A key needs this many samples to be listed, since any key can get one or two by chance.
-const FEWEST_SIGHTINGS: u32 = 3;
+const MIN_SAMPLES: u32 = 3;
 const MAX_SHOWN: usize = 100;
 
-/// A key that is asked for often, by estimate.
+/// A frequently requested key, with its estimated rates.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HotKey {
     /// Its name, escaped, and cut short if it is long.
@@ -37,8 +37,9 @@ pub struct HotKey {
     pub writes_per_s: f64,
 }
 
+/// The keys of the recently sampled requests.
 #[derive(Default)]
-pub(crate) struct Samples(Mutex<VecDeque<Sample>>);
+pub struct Samples(Mutex<VecDeque<Sample>>);
 
 struct Sample {
     at_us: u64,
@@ -49,11 +50,12 @@ struct Sample {
 
 /// Picks requests at random intervals. A fixed interval would be biased: a client may alternate reads and writes.
 #[derive(Default)]
-pub(crate) struct Sampler {
+pub struct Sampler {
     skips: u32,
 }
 
 impl Sampler {
+    /// Whether to sample the next request.
     pub fn picks(&mut self) -> bool {
         let picks = self.skips == 0;
         self.skips = if picks { fastrand::u32(..2 * ONE_IN - 1) } else { self.skips - 1 };
@@ -66,11 +68,12 @@ fn shortened(key: &Key) -> &[u8] {
 }
 
 /// A key's name as it is shown to an operator.
-pub(crate) fn show(key: &Key) -> String {
+pub fn show(key: &Key) -> String {
     shortened(key).escape_ascii().to_string()
 }
 
 impl Samples {
+    /// Records the keys of a sampled request.
     pub fn note(&self, transaction: &Transaction, slots: SlotMap, at_us: u64) {
         let steps = &transaction.steps[..transaction.steps.len().min(MAX_STEPS)];
         let mut samples = self.0.lock();
@@ -85,7 +88,7 @@ impl Samples {
         samples.drain(..excess);
     }
 
-    /// The hottest first.
+    /// The hot keys, the hottest first.
     pub fn hottest(&self, now_us: u64) -> Vec<HotKey> {
         let mut samples = self.0.lock();
         while samples.pop_front_if(|sample| sample.at_us + WINDOW_US < now_us).is_some() {}
@@ -96,7 +99,7 @@ impl Samples {
             counts.entry((name, *shard)).or_default()[usize::from(*writes)] += 1;
         }
         let mut counts: Vec<_> =
-            counts.into_iter().filter(|(_, [reads, writes])| reads + writes >= FEWEST_SIGHTINGS).collect();
+            counts.into_iter().filter(|(_, [reads, writes])| reads + writes >= MIN_SAMPLES).collect();
         counts.sort_unstable_by_key(|(_, [reads, writes])| std::cmp::Reverse(reads + writes));
         let hot = counts.into_iter().take(MAX_SHOWN).map(|((name, shard), [reads, writes])| HotKey {
             key: name.escape_ascii().to_string(),

@@ -1,4 +1,4 @@
-//! The page at `/`. It is built into the binary, and the browser is told to load nothing from anywhere else.
+//! Serves the dashboard at `/`. Its content security policy forbids loading anything from elsewhere.
 
 use std::sync::Arc;
 
@@ -6,17 +6,12 @@ use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
+use skein_monitoring::dashboard::FILES;
 
 use crate::monitoring::Observer;
 use crate::monitoring::overview::{self, Overview};
 
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
-
-const FILES: [(&str, &str, &str); 3] = [
-    ("/", "text/html; charset=utf-8", include_str!("page.html")),
-    ("/dashboard.css", "text/css; charset=utf-8", include_str!("page.css")),
-    ("/dashboard.js", "text/javascript; charset=utf-8", include_str!("page.js")),
-];
 
 pub(super) fn routes() -> Router<Arc<Observer>> {
     let data = Router::new().route("/overview", get(look));

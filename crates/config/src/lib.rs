@@ -28,6 +28,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use skein_data::{SLOTS, ShardId, SlotMap};
 use skein_protocol::{Generation, NodeId, Order};
+use skein_trust::PeerIdentity;
 
 pub use address::Address;
 pub use cluster_id::ClusterId;
@@ -88,6 +89,18 @@ pub struct NodeConfig {
     /// Set by `skein replace`, to distinguish this server from the ones that it replaced.
     #[serde(default, with = "generation", skip_serializing_if = "generation::is_first")]
     pub generation: Generation,
+}
+
+impl NodeConfig {
+    /// The hosts by which users reach it, and which its certificate must therefore name.
+    pub fn hosts(&self) -> [&str; 2] {
+        [&self.client.host, &self.http.host]
+    }
+
+    /// The identity that its certificate must show to peers, given its position in the config.
+    pub fn identity(&self, NodeId { shard, replica }: NodeId) -> PeerIdentity {
+        PeerIdentity { shard, replica, generation: self.generation }
+    }
 }
 
 /// Why a config cannot be used.

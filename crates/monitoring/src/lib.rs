@@ -1,0 +1,15 @@
+//! What a node reports to operators. The server fills these types in, and the tools read them.
+//!
+//! There is no I/O here, so a tool can use this crate without the server.
+
+pub mod dashboard;
+pub mod hot_keys;
+pub mod latency;
+mod origin;
+mod status;
+pub mod warnings;
+
+pub use hot_keys::HotKey;
+pub use latency::LatencyHistogram;
+pub use origin::Origin;
+pub use status::{Follower, NodeStatus, Recent, StuckTransaction};
