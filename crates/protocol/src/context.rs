@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use skein_data::ShardId;
 
-use crate::full_disks::FullDisks;
 use crate::measurements::Measurements;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
@@ -30,7 +29,6 @@ pub(crate) struct Context {
     pub monotonic_us: u64,
     pub wall_us: u64,
     pub shard_clock: ShardClock,
-    pub full_disks: FullDisks,
     pub stalls: ProcessStalls,
     /// A copy of the epochs and the origin in the hard state, for the messages that go out.
     pub header: GroupHeader,
@@ -64,7 +62,6 @@ impl Context {
             monotonic_us: now.monotonic_us,
             wall_us: now.wall_us,
             shard_clock: ShardClock::default(),
-            full_disks: FullDisks::default(),
             stalls: ProcessStalls::default(),
             header,
             leaving,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Epochs, Membership, Message, NodeId, Origin, Position};
+use crate::{Ballot, Epochs, Membership, Origin, Position};
 
 /// The few numbers that a replica must not forget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -43,43 +43,6 @@ pub struct Stored {
     /// The blocks, in order.
     pub blocks: Vec<Block>,
 }
-
-/// One atomic, durable change to the log. A replica has at most one under way.
-///
-/// The acks and promises that depend on it travel inside it, and the replica gets them back only through
-/// [`Save::done`]. So "save before you send" cannot be got wrong by reordering calls.
-#[derive(Clone, Debug)]
-#[must_use = "the replica stands still until its save is done"]
-pub struct Save {
-    /// The new hard state.
-    pub hard: HardState,
-    /// Blocks up to here are no longer needed.
-    pub base: Position,
-    /// Every block after this position is to be dropped, before `blocks` are appended.
-    pub after: Position,
-    /// The blocks to append.
-    pub blocks: Vec<Block>,
-    /// The old log is to be dropped altogether; the new one starts at `base`, which then equals `after`.
-    pub reset: bool,
-    pub(crate) receipt: Receipt,
-}
-
-impl Save {
-    /// A save on which no message depends, for tests of a disk.
-    pub fn new(hard: HardState, base: Position, after: Position, blocks: Vec<Block>, reset: bool) -> Self {
-        Self { hard, base, after, blocks, reset, receipt: Receipt(Vec::new()) }
-    }
-
-    /// Declares that the change is durable.
-    pub fn done(self) -> Receipt {
-        self.receipt
-    }
-}
-
-/// Proof that a [`Save`] is durable.
-#[derive(Clone, Debug)]
-#[must_use = "the replica stands still until it is handed its receipt"]
-pub struct Receipt(pub(crate) Vec<(NodeId, Message)>);
 
 /// What the store saves atomically with the data, so that the log before it can go.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

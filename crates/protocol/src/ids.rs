@@ -5,6 +5,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
 
+/// The most replicas that a shard can have.
+pub const MAX_REPLICAS: usize = 5;
+
 /// One replica of one shard.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId {
@@ -43,7 +46,7 @@ pub(crate) struct Epoch {
 
 /// The highest known epoch of each replica of a shard. An epoch orders the processes that have been that replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Epochs([Epoch; crate::MAX_REPLICAS]);
+pub struct Epochs([Epoch; MAX_REPLICAS]);
 
 impl Epochs {
     pub(crate) fn of(self, node: NodeId) -> Epoch {
@@ -86,7 +89,7 @@ impl Replicas {
 
     /// Their numbers, in order.
     pub fn iter(self) -> impl Iterator<Item = u8> {
-        (0..crate::MAX_REPLICAS as u8).filter(move |replica| self.0 >> replica & 1 == 1)
+        (0..MAX_REPLICAS as u8).filter(move |replica| self.0 >> replica & 1 == 1)
     }
 
     pub(crate) fn with(self, replica: u8) -> Self {

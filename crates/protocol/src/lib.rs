@@ -22,7 +22,6 @@
 //! - `delegate` sends out the parts that `prepared` has cut a client's transaction into, and waits for its outcome.
 //! - `measurements` derives the timers from round trips and sync times.
 //! - `shard_clock` keeps the time by which keys expire, through failovers and restarts.
-//! - `full_disks` says when a shard must take no more data.
 //! - `active_expiry` has the delegate expire keys that nobody touches.
 //! - `gossip` spreads who leads each shard while clients ask for the slot map.
 //! - `replica` wires them together.
@@ -30,12 +29,12 @@
 
 mod active_expiry;
 mod admission;
+mod committed;
 mod context;
 mod delegate;
 mod delivery;
 mod disk;
 mod effect;
-mod full_disks;
 mod gossip;
 mod group;
 mod ids;
@@ -43,36 +42,40 @@ mod inspection;
 mod lanes;
 mod mark;
 mod measurements;
+mod membership;
 mod message;
 mod multicast;
 mod outbox;
 mod prefetched;
 mod prepared;
 mod replica;
+mod save;
 mod settings;
 mod shard_clock;
 mod status;
 mod time;
 
 pub use admission::{Admission, TURN_REQUESTS};
-pub use delivery::{Delivery, Entry, Proposed, VerdictMismatch};
-pub use disk::{Block, Checkpoint, HardState, Receipt, Save, Stored};
+pub use committed::{Delivery, Proposed, VerdictMismatch};
+pub use delivery::Entry;
+pub use disk::{Block, Checkpoint, HardState, Stored};
 pub use effect::{Effect, Event, Refusal, ScanChunk, Ticket};
-pub use gossip::LeaderMap;
-pub use group::Membership;
 pub use ids::{
-    Ballot, BootId, Epochs, Generation, Index, NodeId, Origin, OriginTag, Position, Replicas, TxnId,
+    Ballot, BootId, Epochs, Generation, Index, MAX_REPLICAS, NodeId, Origin, OriginTag, Position, Replicas,
+    TxnId,
 };
 use inspection::Pending;
 pub use inspection::{Inspection, Lag, Stuck, WaitReason};
 pub use mark::Mark;
+pub use membership::Membership;
 pub use message::{
     Ack, Append, Complaint, Contention, Decision, Destinations, Evidence, Fitness, GroupHeader, GroupMessage,
-    Horizon, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Request, Vote,
+    Horizon, LeaderMap, Message, Outcome, PeerState, Promise, Proposal, QuorumAck, Request, Vote,
 };
 pub use prepared::{Packed, Prepared, PreparedPart};
 pub use replica::Replica;
-pub use settings::{Limits, MAX_REPLICAS, Order, Settings, Timing};
+pub use save::{Receipt, Save};
+pub use settings::{Limits, Order, Settings, Timing};
 pub use shard_clock::TimeReading;
 pub use status::{Role, Stall, Status, Waiting};
 pub use time::Now;

@@ -5,10 +5,7 @@ use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES};
 use skein_data::script::RunScripts;
 use skein_data::{Budget, SlotMap};
 
-use crate::Generation;
-
-/// The most replicas that a shard can have.
-pub const MAX_REPLICAS: usize = 5;
+use crate::{Generation, MAX_REPLICAS};
 
 const MS: u64 = 1_000;
 

@@ -139,7 +139,7 @@ impl ApplyQueue {
             || self.unsaved_bytes >= 3 * limits.checkpoint_bytes
             || log.bytes_between(self.checkpoint, index) >= limits.checkpoint_bytes
             || group.owes_checkpoint(self.checkpoint, index)
-            || cx.full_disks.need_checkpoint(self.checkpoint, index, group, cx);
+            || group.full_disks_need_checkpoint(self.checkpoint, index, cx);
         if !deliveries.is_empty() {
             (self.applied, self.handed) = (applied, index);
             self.unapplied.push_back((index, cost_bytes));

@@ -104,7 +104,7 @@ impl Forgetting {
             self.unlogged.drain(..).map(|delegate| self.horizons[&delegate].clone()).collect();
         let window = timekeeper.window(env.cx);
         // A replica truncates its log only with its next save, so a full disk needs an entry soon.
-        let needs_save = env.cx.full_disks.stop_growth(env.group, env.cx);
+        let needs_save = env.group.must_stop_growth(env.cx);
         let idle =
             self.has_deadlines || needs_save || window.now_ms >= env.txn_table.window.now_ms + LOG_TIME_MS;
         if idle || !horizons.is_empty() || !ended_everywhere.is_empty() {

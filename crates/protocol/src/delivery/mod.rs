@@ -49,8 +49,8 @@ use std::sync::Arc;
 pub(crate) use applying::{ApplyQueue, LoggedEntries};
 use skein_data::limits::RECORD_COST_BYTES;
 use skein_data::{Map, Timestamp, Transaction, Verdict, View};
+pub use txn_table::Entry;
 pub(crate) use txn_table::TxnTable;
-pub use txn_table::{Delivery, Entry, Proposed, VerdictMismatch};
 
 use self::conflicts::{Conflicts, LockId, Owner};
 use self::flow::{StallTimeout, Throttle};
@@ -63,7 +63,7 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::multicast::{Directory, Learner};
 use crate::time::Backoff;
-use crate::{Ballot, Index, NodeId, Outcome, PreparedPart, Request, TxnId, Vote};
+use crate::{Ballot, Index, NodeId, Outcome, PreparedPart, Proposed, Request, TxnId, Vote};
 
 /// A scheduler's environment: the rest of its replica.
 pub(crate) struct Env<'a> {

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Part, ShardId, Timestamp, TokenWindow, Verdict, View, Write, replay};
+use skein_data::{ShardId, TokenWindow};
 
 use super::ended::{Ended, EndedTxns};
 use super::timekeeping::TokenHistory;
 use crate::{
-    Ballot, Block, Checkpoint, Decision, Destinations, Horizon, NodeId, OriginTag, Outcome, Packed, Position,
-    TimeReading, TxnId,
+    Ballot, Block, Checkpoint, Decision, Delivery, Destinations, Horizon, NodeId, Outcome, Packed, Position,
+    Proposed, TimeReading, TxnId,
 };
 
 /// About what the transaction table keeps of a transaction besides its part.
@@ -63,71 +63,6 @@ impl Entry {
             (entry, rest) = postcard::take_from_bytes(rest).expect("a checksummed block holds whole entries");
             Some(entry)
         })
-    }
-}
-
-/// A part, and what its shard's leader fixed for it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Proposed {
-    /// The shard's bid.
-    pub timestamp: Timestamp,
-    /// All the transaction's shards.
-    pub destinations: Destinations,
-    /// This shard's share.
-    pub part: Packed,
-    /// The time that the part sees.
-    pub window: TokenWindow,
-    /// The shard's origin at the time.
-    pub origin: OriginTag,
-}
-
-impl Proposed {
-    /// What this shard voted.
-    pub fn own_verdict<'a>(&self, decision: &'a Decision) -> &'a Verdict {
-        let own = self.destinations.iter().position(|&shard| shard == self.timestamp.shard);
-        &decision.verdicts[own.expect("only a destination proposes")]
-    }
-}
-
-/// A committed delivery, for the store.
-#[derive(Clone, Debug)]
-pub struct Delivery {
-    /// The transaction.
-    pub id: TxnId,
-    /// What was proposed for it here, but with the token clock of its delivery.
-    pub proposed: Proposed,
-    /// What was decided.
-    pub decision: Arc<Decision>,
-    /// About how much applying it reads and writes.
-    pub cost_bytes: u64,
-}
-
-/// A shard has voted yes on a transaction, and this replica's data gives another verdict.
-#[derive(Clone, Debug)]
-pub struct VerdictMismatch {
-    /// The verdict that this replica finds.
-    pub found: Verdict,
-    /// What it writes if an operator has it apply the transaction all the same; see [`replay`].
-    pub forced_writes: Vec<Write>,
-}
-
-impl Delivery {
-    /// [Replays](replay) the part against a store that has all earlier deliveries, and returns its writes.
-    pub fn apply(&self, store: &impl View) -> Result<Vec<Write>, VerdictMismatch> {
-        self.apply_unpacked(&self.proposed.part.unpack(), store)
-    }
-
-    /// As [`apply`](Self::apply), for a host that has unpacked the part already.
-    pub fn apply_unpacked(&self, part: &Part, store: &impl View) -> Result<Vec<Write>, VerdictMismatch> {
-        let Self { proposed, decision, .. } = self;
-        let voted = proposed.own_verdict(decision);
-        let mut applied = replay(u64::MAX, voted, part, proposed.window, decision.timestamp, store)
-            .expect("a part with the full allowance has a verdict");
-        applied.settle(part, proposed.window, &decision.verdicts);
-        if applied.verdict != *voted {
-            return Err(VerdictMismatch { found: applied.verdict, forced_writes: applied.writes });
-        }
-        Ok(applied.writes)
     }
 }
 

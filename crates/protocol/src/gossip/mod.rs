@@ -17,24 +17,15 @@ mod tests;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
 
 use crate::context::Context;
-use crate::{Ballot, Message, NodeId, Now};
+use crate::{Ballot, LeaderMap, Message, NodeId, Now};
 
 /// The least time between waves.
 const WAVE_US: u64 = 1_000_000;
 /// For how long after a wave a node announces changes.
 const ACTIVE_US: u64 = 3 * WAVE_US;
-
-/// What nodes tell their neighbours.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LeaderMap {
-    wave: u64,
-    /// For each shard.
-    ballots: Vec<Ballot>,
-}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Gossip {

@@ -139,7 +139,7 @@ impl Group {
         for (&index, spanned) in self.checkpoints.iter().zip((1..=self.checkpoints.len() as u64).rev()) {
             if self.log.bytes_after(unneeded) > stretch * limits.retained_bytes
                 || spanned > stretch * limits.retained_checkpoints
-                || cx.full_disks.cannot_keep_log(unneeded, self)
+                || self.cannot_keep_log(unneeded)
             {
                 unneeded = unneeded.max(index);
             }

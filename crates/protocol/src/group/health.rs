@@ -42,7 +42,7 @@ impl Group {
     /// Takes note that the store has come to `applied`, and what it has been given and has yet to finish.
     pub fn watch_store(&mut self, applied: Index, is_applying: bool, is_checkpointing: bool, cx: &Context) {
         // Otherwise checkpoints are paced, and may rightly take minutes.
-        let needs_checkpoint = is_checkpointing && (cx.full_disks.own || self.is_paused(cx));
+        let needs_checkpoint = is_checkpointing && (self.full_disks.own || self.is_paused(cx));
         let is_blocked = needs_checkpoint || self.is_congested(cx);
         let store = &mut self.store;
         let has_advanced = std::mem::replace(&mut store.applied, applied) != applied;
@@ -64,7 +64,7 @@ impl Group {
     }
 
     fn is_paused(&self, cx: &Context) -> bool {
-        self.start().is_some() && cx.full_disks.pause_log(self, cx)
+        self.start().is_some() && self.must_pause_log(cx)
     }
 
     fn store_wait_us(&self, cx: &Context) -> u64 {
@@ -97,7 +97,7 @@ impl Group {
             Fitness::Unfit
         } else if cx.store_lags || self.is_congested(cx) {
             Fitness::Behind
-        } else if !cx.stalls.is_rare() || cx.full_disks.own || cx.is_in_cooldown() {
+        } else if !cx.stalls.is_rare() || self.full_disks.own || cx.is_in_cooldown() {
             Fitness::Able
         } else {
             Fitness::Ready

@@ -20,49 +20,9 @@
 //! The leader changes the members by standing for election again. It readmits a replica as soon as that answers,
 //! however far behind it is. The price is that until then the replica cannot stand in for a member that fails.
 
-use serde::{Deserialize, Serialize};
-
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, MAX_REPLICAS, Mark, NodeId, Replicas};
-
-/// What one disk knows of who may have been part of a quorum. It only grows, so those of several disks can be merged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Membership {
-    /// The highest ballot that excludes somebody and is known to be established.
-    established: Ballot,
-    /// For each replica, the highest promised ballot of which it is a member.
-    included: [Ballot; MAX_REPLICAS],
-}
-
-impl Membership {
-    /// The replicas that, as far as this shows, have been in no quorum since an established ballot.
-    pub fn excluded(&self) -> Replicas {
-        let stays_out = |&replica: &u8| self.included[usize::from(replica)] < self.established;
-        self.established.excluded.iter().filter(stays_out).collect()
-    }
-
-    pub(super) fn on_promised(&mut self, ballot: Ballot) {
-        for (replica, included) in (0..).zip(&mut self.included) {
-            if ballot.includes(replica) {
-                *included = ballot.max(*included);
-            }
-        }
-    }
-
-    pub(super) fn on_established(&mut self, ballot: Ballot) {
-        if !ballot.excluded.is_empty() {
-            self.established = self.established.max(ballot);
-        }
-    }
-
-    pub(super) fn merged(self, other: Self) -> Self {
-        Self {
-            established: self.established.max(other.established),
-            included: std::array::from_fn(|replica| self.included[replica].max(other.included[replica])),
-        }
-    }
-}
 
 /// For how long each replica has left its leaders' appends unanswered. Only a leader can count that, for a follower hears no
 /// other follower. It passes the counts on in its appends, so that a lead which moves does not keep a dead peer in. A leader's

@@ -22,6 +22,7 @@ mod detector;
 mod election;
 mod epochs;
 mod follow;
+mod full_disks;
 mod health;
 mod lead;
 mod log;
@@ -39,10 +40,10 @@ use self::complaints::Complaints;
 use self::detector::CheckLateness;
 use self::election::Candidate;
 use self::follow::Follower;
+use self::full_disks::FullDisks;
 use self::health::StoreProgress;
 use self::lead::Leader;
 pub(crate) use self::log::Log;
-pub use self::membership::Membership;
 use self::membership::Silences;
 use self::preferred_leader::PreferredLeader;
 use self::recovery::Recovery;
@@ -60,6 +61,7 @@ pub(crate) struct Group {
     phase: Phase,
     saving: Saving,
     store: StoreProgress,
+    full_disks: FullDisks,
     /// A majority holds the log up to here.
     commit: Index,
     /// Every replica does up to here, as far as the leader has said.
@@ -110,6 +112,7 @@ impl Group {
             hard: stored.hard,
             saving: Saving::new(&log, stored.hard),
             store: StoreProgress::default(),
+            full_disks: FullDisks::default(),
             log,
             phase: Phase::Recovering(Box::new(Recovery::new(nonce))),
             commit: 0,

@@ -95,7 +95,7 @@ impl Group {
             messages.drain(..).for_each(|(to, message)| cx.send(to, message));
         }
         // A full disk is known to be in trouble, and needs what room it has for deletes.
-        let needs_probe = cx.now_us - saving.idle_since_us >= cx.timing.quorum_us && !cx.full_disks.own;
+        let needs_probe = cx.now_us - saving.idle_since_us >= cx.timing.quorum_us && !self.full_disks.own;
         if changed || needs_probe {
             cx.emit(Effect::Save(Save {
                 hard: self.hard,

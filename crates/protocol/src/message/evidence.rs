@@ -77,6 +77,13 @@ pub struct QuorumAck {
     pub clock: u64,
 }
 
+impl QuorumAck {
+    /// Whether a majority that holds this holds `needed` too.
+    pub(crate) fn covers(self, needed: Self) -> bool {
+        self.ballot == needed.ballot && self.index >= needed.index && self.clock >= needed.clock
+    }
+}
+
 /// How a transaction ended. All who know it know the same.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {

@@ -12,7 +12,7 @@ use skein_data::Verdict;
 pub use self::evidence::{Decision, Destinations, Evidence, Outcome, Proposal, QuorumAck, Vote};
 pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, PeerState, Promise};
 pub use self::request::{Contention, Horizon, Request};
-use crate::{Ballot, Epochs, LeaderMap, Origin, OriginTag, Position, TimeReading, TxnId};
+use crate::{Ballot, Epochs, Origin, OriginTag, Position, TimeReading, TxnId};
 
 /// A message, sorted by who acts on it. Any message may be lost, delayed, reordered or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,6 +66,14 @@ pub struct GroupHeader {
     pub origin: Option<Origin>,
     /// The shard's time, as the sender knows it.
     pub time: Option<TimeReading>,
+}
+
+/// The gossiped state: who leads each shard.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LeaderMap {
+    pub(crate) wave: u64,
+    /// For each shard, the highest ballot that is known to have had a leader.
+    pub(crate) ballots: Vec<Ballot>,
 }
 
 impl Message {

@@ -81,13 +81,6 @@ impl TxnEvidence {
     }
 }
 
-impl QuorumAck {
-    /// Whether a majority that holds this holds `needed` too.
-    pub(crate) fn covers(self, needed: Self) -> bool {
-        self.ballot == needed.ballot && self.index >= needed.index && self.clock >= needed.clock
-    }
-}
-
 impl Learner {
     pub fn new(shards: u16) -> Self {
         Self {

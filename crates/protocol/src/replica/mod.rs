@@ -10,7 +10,6 @@ use crate::active_expiry::ActiveExpiry;
 use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::delivery::{ApplyQueue, LoggedEntries, Scheduler};
-use crate::full_disks::FullDisks;
 use crate::gossip::Gossip;
 use crate::group::Group;
 use crate::lanes::Lanes;
@@ -174,7 +173,7 @@ impl Replica {
 
     /// Says whether the disk is down to its reserve, which must be kept for deleting data.
     pub fn set_disk_full(&mut self, is_full: bool) {
-        self.cx.full_disks.own = is_full;
+        self.group.set_disk_full(is_full);
     }
 
     /// Says whether the host's reads of the store, which requests wait for, have stopped making progress.
@@ -184,7 +183,7 @@ impl Replica {
 
     /// Whether most of its shard's disks are full.
     pub fn is_shard_full(&self) -> bool {
-        self.cx.full_disks.are_most_full(&self.cx)
+        self.group.is_shard_full(&self.cx)
     }
 
     /// Passes the lead to a follower. False if it does not lead, or no follower can take over.
@@ -229,7 +228,7 @@ impl Replica {
         while let Some(input) = self.inbox.pop_front() {
             self.take_in(input, store);
         }
-        FullDisks::advance(&mut self.cx);
+        self.group.announce_full_disk(&mut self.cx);
         self.group.tick(&mut self.cx);
         self.work(store);
         if self.cx.now_us >= self.sweep_us {

@@ -4,7 +4,6 @@ use skein_data::View;
 
 use super::{Input, Replica};
 use crate::delivery::{Env, Scheduler};
-use crate::full_disks::FullDisks;
 use crate::multicast::Learned;
 use crate::{GroupHeader, GroupMessage, Message, NodeId, Request};
 
@@ -62,7 +61,7 @@ impl Replica {
         let is_peer = from.shard == cx.me.shard;
         match message {
             Message::Group(header, message) if is_peer => self.receive_from_peer(from, header, message),
-            Message::DiskFull if is_peer => FullDisks::hear(from, cx),
+            Message::DiskFull if is_peer => self.group.on_disk_full(from, cx),
             Message::Group(..) | Message::DiskFull => {}
             Message::Ack(ack) => {
                 if is_peer {

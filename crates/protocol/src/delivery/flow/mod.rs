@@ -25,7 +25,7 @@ impl Scheduler {
         store: &impl View,
         env: &mut Env,
     ) {
-        if env.cx.full_disks.stop_growth(env.group, env.cx) && !part.is_allowed_when_full() {
+        if env.group.must_stop_growth(env.cx) && !part.is_allowed_when_full() {
             env.cx.send(id.delegate, Message::ShardFull);
             return self.reject(id, id.delegate, &destinations, Mark::AbandonedDiskFull, env);
         }
@@ -33,7 +33,7 @@ impl Scheduler {
         if self.is_overloaded(env) {
             return self.reject(id, id.delegate, &destinations, Mark::AbandonedOverloaded, env);
         }
-        if handling_bytes > allowance || env.cx.full_disks.pause_log(env.group, env.cx) {
+        if handling_bytes > allowance || env.group.must_pause_log(env.cx) {
             return self.defer_part(id, destinations, part, env);
         }
         self.throttle.charge(handling_bytes, env.cx);

@@ -237,7 +237,7 @@ impl Scheduler {
             // Cheap writes queue behind these in the log, and heartbeats behind both on the links.
             && log.bytes_after(env.group.commit()) <= limits.backlog_bytes / 32
             && self.reads.answer_bytes() <= limits.backlog_bytes / 32
-            && !env.cx.full_disks.pause_log(env.group, env.cx)
+            && !env.group.must_pause_log(env.cx)
     }
 
     /// What the next piece of work may cost.

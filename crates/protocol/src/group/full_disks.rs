@@ -8,8 +8,8 @@
 //!
 //! One full disk among three stops nothing. That replica acks until its reserve is used up, and is then left behind.
 
+use super::Group;
 use crate::context::Context;
-use crate::group::Group;
 use crate::{Index, MAX_REPLICAS, Message, NodeId};
 
 /// A replica says that its disk is full this many times in each `quorum_us`, and is believed for one.
@@ -21,60 +21,62 @@ const LOG_BYTES: u64 = 1 << 20;
 /// What a block may take on the disk besides its contents, for a save fills whole pages.
 const PAGE_BYTES: u64 = 4 << 10;
 
-fn disk_bytes(after: Index, to: Index, group: &Group) -> u64 {
-    group.log().bytes_between(after, to) + to.saturating_sub(after) * PAGE_BYTES
-}
-
 #[derive(Clone, Debug, Default)]
-pub(crate) struct FullDisks {
+pub(super) struct FullDisks {
     pub own: bool,
     tell_us: u64,
     /// Until when each replica's disk counts as full.
     until_us: [u64; MAX_REPLICAS],
 }
 
-impl FullDisks {
+impl Group {
+    pub fn set_disk_full(&mut self, is_full: bool) {
+        self.full_disks.own = is_full;
+    }
+
+    fn disk_bytes(&self, after: Index, to: Index) -> u64 {
+        self.log.bytes_between(after, to) + to.saturating_sub(after) * PAGE_BYTES
+    }
+
     /// Tells the peers if this replica's disk is full.
-    pub fn advance(cx: &mut Context) {
-        if cx.full_disks.own && cx.now_us >= cx.full_disks.tell_us {
-            cx.full_disks.tell_us = cx.now_us + cx.timing.quorum_us / REPEATS;
+    pub fn announce_full_disk(&mut self, cx: &mut Context) {
+        if self.full_disks.own && cx.now_us >= self.full_disks.tell_us {
+            self.full_disks.tell_us = cx.now_us + cx.timing.quorum_us / REPEATS;
             cx.replicas_of(cx.me.shard).for_each(|replica| cx.send(replica, Message::DiskFull));
         }
     }
 
-    pub fn hear(from: NodeId, cx: &mut Context) {
-        cx.full_disks.until_us[usize::from(from.replica)] = cx.now_us + cx.timing.quorum_us;
+    pub fn on_disk_full(&mut self, from: NodeId, cx: &mut Context) {
+        self.full_disks.until_us[usize::from(from.replica)] = cx.now_us + cx.timing.quorum_us;
     }
 
-    pub fn are_most_full(&self, cx: &Context) -> bool {
-        self.until_us.iter().filter(|&&until_us| cx.now_us < until_us).count() >= cx.settings.majority()
+    pub fn is_shard_full(&self, cx: &Context) -> bool {
+        self.full_disks.until_us.iter().filter(|&&until_us| cx.now_us < until_us).count()
+            >= cx.settings.majority()
     }
 
     /// Whether the shard that this replica leads must log no new part until its store has saved more.
-    pub fn pause_log(&self, group: &Group, cx: &Context) -> bool {
-        self.stop_growth(group, cx)
-            && disk_bytes(group.checkpointed(), group.log().tail().index, group) > LOG_BYTES
+    pub fn must_pause_log(&self, cx: &Context) -> bool {
+        self.must_stop_growth(cx) && self.disk_bytes(self.checkpointed, self.log.tail().index) > LOG_BYTES
     }
 
     /// Whether this replica's reserve has no room for the log after `base`, which it would keep for a peer that lags.
-    pub fn cannot_keep_log(&self, base: Index, group: &Group) -> bool {
-        self.own && disk_bytes(base, group.log().tail().index, group) > LOG_BYTES
+    pub(super) fn cannot_keep_log(&self, base: Index) -> bool {
+        self.full_disks.own && self.disk_bytes(base, self.log.tail().index) > LOG_BYTES
     }
 
     /// Whether a leader that last asked for a checkpoint at `last` must do so again at `index`, for such a pause to end.
-    pub fn need_checkpoint(&self, last: Index, index: Index, group: &Group, cx: &Context) -> bool {
-        group.start().is_some()
-            && self.stop_growth(group, cx)
-            && disk_bytes(last, index, group) > LOG_BYTES / 2
+    pub fn full_disks_need_checkpoint(&self, last: Index, index: Index, cx: &Context) -> bool {
+        self.start().is_some() && self.must_stop_growth(cx) && self.disk_bytes(last, index) > LOG_BYTES / 2
     }
 
     /// Whether the shard that this replica leads must take no more data.
-    pub fn stop_growth(&self, group: &Group, cx: &Context) -> bool {
-        if self.until_us.iter().all(|&until_us| cx.now_us >= until_us) {
+    pub fn must_stop_growth(&self, cx: &Context) -> bool {
+        if self.full_disks.until_us.iter().all(|&until_us| cx.now_us >= until_us) {
             return false;
         }
-        let is_full = |node: NodeId| cx.now_us < self.until_us[usize::from(node.replica)];
-        let up = group.lags(cx).into_iter().filter(|lag| lag.silent_us < cx.timing.quorum_us);
+        let is_full = |node: NodeId| cx.now_us < self.full_disks.until_us[usize::from(node.replica)];
+        let up = self.lags(cx).into_iter().filter(|lag| lag.silent_us < cx.timing.quorum_us);
         up.map(|lag| lag.node).chain([cx.me]).filter(|&node| !is_full(node)).count() < cx.settings.majority()
     }
 }
