@@ -120,6 +120,8 @@ impl Group {
     }
 
     pub(super) fn campaign_excluding(&mut self, excluded: Replicas, cx: &mut Context) {
+        assert!(self.incarnation.is_some(), "a replica campaigns before it has recovered");
+        assert!(!self.awaiting_snapshot, "a replica campaigns while its log may be replaced");
         cx.mark(Mark::Campaigned);
         self.hard.promised = self.hard.promised.next_for(cx.me.replica, excluded);
         self.hard.membership.on_promised(self.hard.promised);

@@ -232,7 +232,27 @@ impl Group {
     /// Sends and saves whatever has gathered.
     pub fn flush(&mut self, cx: &mut Context) {
         self.replicate(cx);
+        self.assert_invariants(cx);
         self.save(cx);
+    }
+
+    /// Checks the state before any of it is saved or acked. A replica that stops here costs a failover, and one that went
+    /// on could lose commits.
+    fn assert_invariants(&self, cx: &Context) {
+        let (base, tail, promised) = (self.log.base(), self.log.tail(), self.hard.promised);
+        assert!(base.index <= self.checkpointed, "the log was trimmed past the store's checkpoint");
+        assert!(self.checkpointed <= self.commit, "the store has saved an uncommitted block");
+        assert!(self.commit <= tail.index, "the log has lost a committed block");
+        if !matches!(self.phase, Phase::Recovering(_)) {
+            assert!(self.saved().complete, "a replica takes part with an incomplete disk");
+            assert!(tail.ballot <= promised, "the log has a block from a ballot above the promised one");
+        }
+        if self.leads_or_campaigns() {
+            assert_eq!(promised.owner, Some(cx.me.replica), "a replica leads under another's ballot");
+        }
+        if let Some(start) = self.start() {
+            assert!(start <= tail.index && tail.ballot == promised, "a leader has lost its own blocks");
+        }
     }
 
     /// When [`Group::tick`] or [`Group::flush`] next has something to do.

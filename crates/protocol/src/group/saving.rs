@@ -97,6 +97,8 @@ impl Group {
         // A full disk is known to be in trouble, and needs what room it has for deletes.
         let needs_probe = cx.now_us - saving.idle_since_us >= cx.timing.quorum_us && !self.full_disks.own;
         if changed || needs_probe {
+            assert!(self.hard.promised >= saving.hard.promised, "the promised ballot has gone back");
+            assert!(self.hard.clock >= saving.hard.clock, "the clock has gone back");
             cx.emit(Effect::Save(Save {
                 hard: self.hard,
                 base: self.log.base(),

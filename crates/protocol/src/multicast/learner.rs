@@ -180,6 +180,12 @@ impl Learner {
             self.learned.push_back((id, Learned::Final(timestamp)));
         }
         if txn.all_votes_count(timestamp) {
+            assert!(txn.is_final, "a transaction is decided before its timestamp is final");
+            assert_eq!(
+                txn.sides.len(),
+                txn.destinations,
+                "a transaction is decided without every shard's vote"
+            );
             let spans_origins = txn.sides.iter().flat_map(|side| &side.vote).any(|vote| vote.spans_origins);
             let verdicts =
                 txn.sides.drain(..).filter_map(|side| side.vote).map(|vote| vote.verdict).collect();

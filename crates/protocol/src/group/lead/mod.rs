@@ -101,6 +101,8 @@ impl Leader {
 
 impl Group {
     pub(super) fn lead(&mut self, cx: &mut Context) {
+        assert_eq!(self.saved().promised, self.hard.promised, "a replica leads before its ballot is saved");
+        assert!(self.log.tail().ballot < self.hard.promised, "a replica leads twice under one ballot");
         let sent = self.log.tail().index;
         self.log.push(Block { ballot: self.hard.promised, payload: Default::default() });
         self.phase = Phase::Leader(Box::new(Leader {
