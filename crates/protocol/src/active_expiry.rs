@@ -1,8 +1,8 @@
-//! Expiring the keys that nobody touches, so that their space comes back.
+//! Active expiry: deleting expired keys that no request touches, to reclaim their space.
 //!
-//! A leader now and then asks its store for the part of the expiry index that has passed, and has its own delegate
-//! expire those keys, a few at a time. It is a client like any other. What it has read may be stale, and it may be
-//! deposed at any moment: an expiry that is not due, or has been done already, changes nothing.
+//! A leader periodically reads the due entries of its store's expiry index, and has its own delegate expire those
+//! keys in small transactions, like any client. What it read may be stale, and it may be deposed at any moment. That
+//! is harmless, because an expiry that is not due, or has already happened, changes nothing.
 
 use std::collections::VecDeque;
 

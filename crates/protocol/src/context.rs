@@ -1,4 +1,4 @@
-//! What every phase of the protocol may see and do: read the time and the settings, and ask for effects.
+//! The state that all parts of the protocol share: the time, the settings, and the queue of effects for the host.
 
 use std::collections::VecDeque;
 
@@ -10,10 +10,10 @@ use crate::shard_clock::ShardClock;
 use crate::time::ProcessStalls;
 use crate::{Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Settings, Timing};
 
-/// Nothing large is taken to be lost or late before a link this slow would have carried it.
+/// A large message is not considered lost or late until a link of this speed could have carried it.
 pub(crate) const SLOW_LINK_BYTES_PER_US: u64 = 32;
 
-/// Blocks are cut well below this, unless a single request is that large.
+/// Blocks are much smaller than this, unless they hold a single request of that size.
 const LARGE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug)]
@@ -23,7 +23,7 @@ pub(crate) struct Context {
     /// The timers in force, which follow the measurements. Every rule reads them here, and not from the settings.
     pub timing: Timing,
     pub measurements: Measurements,
-    /// The time awake; see [`Stopwatch`](crate::time::Stopwatch).
+    /// The time for timers, which leaves out pauses of the process; see [`Stopwatch`](crate::time::Stopwatch).
     pub now_us: u64,
     /// The host's monotonic clock, which also counts the time that the process was paused.
     pub monotonic_us: u64,
@@ -34,11 +34,11 @@ pub(crate) struct Context {
     pub header: GroupHeader,
     /// The node is about to stop, and should not lead.
     pub leaving: bool,
-    /// Its store is well behind its log, and its shard would stand still while that caught up for it to lead.
+    /// The store is far behind the log. If this replica were elected, the shard would wait for the store to catch up.
     pub store_lags: bool,
-    /// Until then it should not be offered the lead, because other shards could not reach it when it led.
+    /// The end of the cooldown after a complaint: until then this replica is not offered the leadership.
     pub cooldown_until_us: u64,
-    /// Until then its leader may be silent because it is moving a large request, and is not missed.
+    /// Until then the leader may be busy with a large request, so its silence does not start an election.
     pub bulk_until_us: u64,
     pub effects: VecDeque<Effect>,
     /// Messages to itself, such as a part for a destination that the delegate happens to lead.
@@ -80,7 +80,7 @@ impl Context {
         self.now_us < self.cooldown_until_us
     }
 
-    /// Notes a request or a block that its leader has to move. One of megabytes takes a long turn, and fresh memory.
+    /// Allows the leader extra time for a request or block of megabytes, which takes a long turn of its event loop.
     pub fn note_bulk(&mut self, bytes: usize) {
         if bytes >= LARGE_BYTES {
             self.bulk_until_us = self.bulk_until_us.max(self.now_us + bytes as u64 / SLOW_LINK_BYTES_PER_US);
@@ -107,7 +107,7 @@ impl Context {
         self.measurements.round_trip_us(&self.settings.timing)
     }
 
-    /// Takes in the answer to the ping that was sent at `sent_us`.
+    /// Records the answer to the ping that was sent at `sent_us`.
     pub fn measure_round_trip(&mut self, sent_us: u64) {
         self.measurements.on_pong(sent_us, self.now_us, &self.settings.timing);
         self.timing = self.measurements.timing(&self.settings.timing);
@@ -118,7 +118,7 @@ impl Context {
         self.timing = self.measurements.timing(&self.settings.timing);
     }
 
-    /// Sends `message` with the next one for `to`, or else when it has lingered for long enough.
+    /// Holds `message` until the next one for `to` is sent, but for no longer than `linger_us`.
     pub fn send_with_next(&mut self, to: NodeId, message: impl Into<Message>) {
         self.outbox.put(to, message.into(), self.now_us + self.timing.linger_us);
     }

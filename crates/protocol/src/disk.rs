@@ -8,19 +8,19 @@ use crate::{Ballot, Epochs, Membership, Origin, Position};
 /// The few numbers that a replica must not forget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HardState {
-    /// It will take part in no lower ballot.
+    /// The replica will take part in no lower ballot.
     pub promised: Ballot,
     /// No later leader that counts its promise will propose a timestamp at or below this.
     pub clock: u64,
     /// False from the moment the disk is found empty until the replica has caught up with its peers.
     pub complete: bool,
-    /// It will heed no earlier process of any replica.
+    /// The latest known process of each replica. Messages from earlier ones are ignored.
     pub epochs: Epochs,
     /// The history of the shard that this disk belongs to. `None` until it is initialized, or starts to copy a peer.
     pub origin: Option<Origin>,
-    /// The origin that it had before an unsafe recovery, for as long as its log is still that history's.
+    /// The origin before an unsafe recovery. It is cleared when the log next changes.
     pub former_origin: Option<Origin>,
-    /// Which peers it may restart without.
+    /// Which peers are excluded, so that the replica may restart without their answers.
     pub membership: Membership,
 }
 
@@ -51,6 +51,6 @@ pub struct Checkpoint {
     pub position: Position,
     /// The protocol's own state at that position.
     pub txn_table: Bytes,
-    /// No later block looks at a token that is dated before this.
+    /// Later blocks read no token that is dated before this, so the store may drop those.
     pub token_floor_ms: u64,
 }

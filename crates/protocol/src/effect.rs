@@ -38,8 +38,8 @@ pub enum Effect {
     /// Save the store as it now is, atomically with this, then call
     /// [`handle_checkpointed`](crate::Replica::handle_checkpointed).
     Checkpoint(Checkpoint),
-    /// Copy a peer's last checkpoint and data, and install them if they lie past `beyond`. Whatever comes of
-    /// it, call [`handle_snapshot`](crate::Replica::handle_snapshot).
+    /// Copy a peer's last checkpoint and data, and install them if they lie past `beyond`. Whether or not
+    /// that succeeds, call [`handle_snapshot`](crate::Replica::handle_snapshot).
     FetchSnapshot {
         /// The peer.
         from: NodeId,
@@ -59,8 +59,8 @@ pub enum Effect {
         /// The most entries to return.
         most: usize,
     },
-    /// Walk some way over the store's keys, then call [`handle_walked`](crate::Replica::handle_walked). A host
-    /// that has too many legs under way may drop it.
+    /// Scan one chunk of the store's keys, then call [`handle_walked`](crate::Replica::handle_walked). A host that
+    /// has too many chunks in progress may drop the request.
     Walk(ScanChunk),
     /// Answer a client.
     Reply(Ticket, Result<Answer, Refusal>),
@@ -68,10 +68,10 @@ pub enum Effect {
     Report(Event),
 }
 
-/// A leg of a walk, on this replica's store.
+/// One bounded chunk of a `SCAN` or `DBSIZE`, on this replica's store.
 #[derive(Clone, Debug)]
 pub struct ScanChunk {
-    /// Whom to answer.
+    /// The request to answer.
     pub id: TxnId,
     /// Where to begin, and what to find.
     pub walk: Walk,
@@ -113,7 +113,8 @@ impl fmt::Display for Refusal {
     }
 }
 
-/// A step worth telling of. Those that name a transaction come only with [`Settings::trace`](crate::Settings).
+/// Something that the host may log or check. Events that name a transaction are reported only with
+/// [`Settings::trace`](crate::Settings).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// The replica has caught up after its start, and takes part.
@@ -134,7 +135,8 @@ pub enum Event {
     Final(TxnId, Timestamp),
     /// It has learned an outcome.
     Learned(TxnId, Outcome),
-    /// As leader, it has run a transaction at once. That counts only if a majority comes to hold it.
+    /// As leader, it has run a single-shard transaction before replicating it. That counts only once a majority holds
+    /// the entry.
     RanAhead(TxnId, Timestamp),
     /// As leader, it has delivered a transaction.
     Delivered(TxnId, Timestamp),

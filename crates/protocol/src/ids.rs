@@ -1,4 +1,4 @@
-//! Names for nodes, ballots, places in a log and transactions.
+//! Identifiers of nodes, ballots, log positions and transactions.
 
 use std::fmt;
 
@@ -27,20 +27,20 @@ fn letter(replica: u8) -> char {
     char::from(b'a'.saturating_add(replica))
 }
 
-/// Tells apart the servers that have held one replica's place. The first has 0, and each successor a higher one.
+/// Distinguishes the servers that have been one replica. The first has 0, and each replacement a higher number.
 pub type Generation = u64;
 
-/// Tells apart the processes that have been one replica. Each start draws one at random.
+/// Identifies one run of a replica's process. Each start draws a random one.
 pub type BootId = u64;
 
-/// Orders the processes that have been one replica. Its peers heed only the highest that they know of.
+/// Orders the processes that have been one replica. Peers ignore all but the highest that they know of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Epoch {
-    /// That of its server.
+    /// The generation of the process's server.
     pub generation: Generation,
     /// Rises with every start.
     pub number: u64,
-    /// Random, for two processes may pick the same number.
+    /// A random number, because two processes may pick the same `number`.
     pub tiebreak: u32,
 }
 
@@ -59,10 +59,10 @@ impl Epochs {
     }
 }
 
-/// Tells apart the histories of one shard. It is drawn at random when an operator initializes the shard, or starts an unsafe recovery.
+/// Identifies one history of a shard. It is drawn at random when the shard is initialized, and at an unsafe recovery.
 pub type Origin = u64;
 
-/// The low half of an [`Origin`], for where every transaction carries one. The default stands for no origin.
+/// The low 32 bits of an [`Origin`], which every part carries. The default value means no origin.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OriginTag([u8; 4]);
 
@@ -116,7 +116,7 @@ impl fmt::Debug for Replicas {
 /// A right to lead a shard. Higher ballots supersede lower ones, and no two replicas share one.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
-    /// The more significant half.
+    /// Ballots are compared by round first.
     pub round: u32,
     /// The replica that may lead under it. A *fence* has none: it exists only to end older ballots.
     pub owner: Option<u8>,
@@ -125,7 +125,7 @@ pub struct Ballot {
 }
 
 impl Ballot {
-    /// A ballot of `replica`'s own that supersedes this one.
+    /// The next ballot that `replica` can lead under.
     pub(crate) fn next_for(self, replica: u8, excluded: Replicas) -> Self {
         Self { round: self.round + 1, owner: Some(replica), excluded }
     }

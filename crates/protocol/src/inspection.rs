@@ -7,14 +7,14 @@ use skein_data::{Key, ShardId};
 
 use crate::{Destinations, Index, NodeId, PreparedPart, TxnId};
 
-/// A closer look than [`Status`](crate::Status), which takes time in proportion to the work under way.
+/// More detail than [`Status`](crate::Status). Collecting it takes time in proportion to the transactions in flight.
 #[derive(Clone, Debug, Default)]
 pub struct Inspection {
     /// Whether it leads, or follows a leader that it hears.
     pub has_leader: bool,
     /// If it leads, how its followers keep up.
     pub followers: Vec<Lag>,
-    /// How many transactions have waited for longer than was asked.
+    /// How many transactions have waited for longer than the caller's threshold.
     pub stuck_count: usize,
     /// The oldest of them, oldest first.
     pub stuck: Vec<Stuck>,
@@ -29,11 +29,11 @@ pub struct Lag {
     pub blocks: Option<Index>,
     /// For how long it has said nothing.
     pub silent_us: u64,
-    /// It acks, but could not take over.
+    /// It acks, but is not fit to become leader.
     pub is_unfit: bool,
 }
 
-/// A transaction that has waited for long.
+/// A transaction that has waited for longer than the threshold.
 #[derive(Clone, Debug)]
 pub struct Stuck {
     /// Its id.
@@ -50,7 +50,7 @@ pub struct Stuck {
     pub wait_reason: WaitReason,
 }
 
-/// A [`Stuck`] before it has been picked for showing.
+/// A waiting transaction. Only the oldest are expanded into [`Stuck`].
 pub(crate) struct Pending {
     pub id: TxnId,
     pub since_us: u64,

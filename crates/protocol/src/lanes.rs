@@ -1,7 +1,7 @@
 //! A queue in which [sparse](crate::Prepared::mark_sparse) requests pass a flood.
 //!
-//! Two lanes are served by turns, and a sparse item joins the second if that is shorter. So neither lane starves, and
-//! only a sparse item can come out before one that went in earlier.
+//! Two lanes are served alternately, and a sparse item joins the second if that is shorter. So neither lane starves,
+//! and only a sparse item can overtake an earlier one.
 
 use std::collections::VecDeque;
 
@@ -30,7 +30,7 @@ impl<T> Lanes<T> {
         if passes { self.passing.push_back(item) } else { self.common.push_back(item) }
     }
 
-    /// Makes it the next to come out, whatever waits.
+    /// Puts `item` at the very front.
     pub fn push_front(&mut self, item: T) {
         self.common.push_front(item);
         self.is_passing_next = false;

@@ -1,5 +1,5 @@
-//! Skein's commit protocol: Skeen's atomic multicast woven into each shard's Paxos, with certification votes
-//! riding beside the acks.
+//! Skein's commit protocol: Skeen's atomic multicast merged with each shard's Paxos, with certification votes
+//! sent alongside the acks.
 //!
 //! ```text
 //!        delegate     each destination's leader                    its followers
@@ -11,7 +11,7 @@
 //!
 //! A [`Replica`] is a state machine with no sockets, files, threads, clocks or randomness, so the simulator
 //! runs the very code that serves clients. Its host feeds it with the `handle_*` methods, lets it work with
-//! [`Replica::advance`], and carries out the [`Effect`]s that it then gives up. No rule's safety depends on
+//! [`Replica::advance`], and carries out the [`Effect`]s that it then returns. No rule's safety depends on
 //! the time that the host reports.
 //!
 //! Read in this order:
@@ -19,7 +19,7 @@
 //! - `group` keeps one shard's log and clock the same on its replicas, and knows nothing of transactions.
 //! - `multicast` draws final timestamps and outcomes from proposals, acks and votes, and finds leaders.
 //! - `delivery` is what a leader does with a part, and what every replica does with the log.
-//! - `delegate` sends out the parts that `prepared` has cut a client's transaction into, and waits for its outcome.
+//! - `delegate` sends out the parts that `prepared` has split a client's transaction into, and waits for its outcome.
 //! - `measurements` derives the timers from round trips and sync times.
 //! - `shard_clock` keeps the time by which keys expire, through failovers and restarts.
 //! - `active_expiry` has the delegate expire keys that nobody touches.

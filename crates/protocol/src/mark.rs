@@ -1,4 +1,5 @@
-//! Counters on the rare branches. Operators see them as metrics; the simulator proves that it reaches them.
+//! Counters for the protocol's rare branches. Operators see them as metrics, and the simulator checks that it reaches
+//! each.
 
 macro_rules! marks {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -16,7 +17,7 @@ macro_rules! marks {
 marks! {
     /// A follower missed a heartbeat, and checked whether its leader's process runs.
     LeaderChecked,
-    /// It did, so the follower waited on.
+    /// The leader's process answered that check, so the follower kept waiting.
     LeaderWasAlive,
     /// A replica stood for election.
     Campaigned,
@@ -24,13 +25,13 @@ marks! {
     Elected,
     /// A leader gave up because no majority answered.
     QuorumLost,
-    /// A leader asked a follower to succeed it.
+    /// A leader transferred its leadership to a follower.
     LeadershipTransferred,
-    /// A leader gave way to a follower whose machine is far quicker.
+    /// A leader transferred its leadership because a follower's machine is much faster.
     Starved,
-    /// A leader gave the lead back to its shard's first replica.
+    /// A leader transferred its leadership back to the preferred leader.
     ReturnedLead,
-    /// A leader gave way to a follower, because another shard could reach only that.
+    /// A leader transferred its leadership because another shard could reach only a follower.
     GaveWayToComplaint,
     /// A replica learned that a peer's server has been replaced.
     SuccessorMet,
@@ -80,7 +81,7 @@ marks! {
     AbandonedUnknown,
     /// A leader abandoned a transaction that had waited too long.
     AbandonedOverdue,
-    /// A leader abandoned a stalled transaction to let others pass.
+    /// A leader abandoned a stalled transaction because it blocked others.
     AbandonedInTheWay,
     /// A leader abandoned a transaction that could not pass one in doubt.
     AbandonedBehindDoubt,
@@ -94,7 +95,7 @@ marks! {
     AbandonedOverloaded,
     /// A leader abandoned a transaction on arrival, because it could add data and the shard's disks were full.
     AbandonedDiskFull,
-    /// A leader ignored a transaction, because its log had no room even for a refusal.
+    /// A leader dropped a transaction, because its log had no room even for a refusal.
     LogFull,
     /// A leader made an expensive request wait, so that cheap ones could pass.
     Throttled,
@@ -118,6 +119,6 @@ marks! {
     Narrowed,
     /// A delegate narrowed its window for a key of which a leader had complained.
     KeyWindowNarrowed,
-    /// A replica began to doubt a shard's leader.
+    /// A replica began to suspect a shard's leader.
     Suspected,
 }

@@ -1,13 +1,13 @@
 //! The round trips and sync times that a replica measures, and the timers that follow from them.
 //!
-//! Nobody tells a replica how far away the others are. Ten times a second it adds a **ping** to a message that it is
-//! sending anyway, and the receiver answers at once. As in QUIC
-//! (RFC 9002), it keeps the least round trip, a smoothed value and the variation. It times its saves likewise.
+//! Network latency is not configured. Ten times a second a replica adds a **ping** to a message that it is sending
+//! anyway, and the receiver answers at once. As in QUIC (RFC 9002), it keeps the minimum round trip, a smoothed value
+//! and the variation. It times its saves in the same way.
 //!
 //! Which of those a timer follows depends on what the timer is for:
 //!
 //! - One that waits for an answer follows the smoothed values and the variation, so that a cluster which is slow
-//!   throughout blames nobody and repeats nothing.
+//!   throughout suspects nobody and resends nothing.
 //! - One that bounds a queue follows only the least round trip. Queues lengthen round trips, so a bound that followed the
 //!   smoothed value would grow with the queue that it is to keep short.
 //!
@@ -24,10 +24,10 @@ const QUORUMS_PER_PERIOD: u64 = 5;
 #[derive(Clone, Debug)]
 pub(crate) struct Measurements {
     pings: Pings,
-    /// In this period and in the last one that had a sample.
+    /// The minimum round trip in this period, and in the last one that had a sample.
     least_round_trips_us: [Option<u64>; 2],
     period_ends_us: u64,
-    /// What round trips take beyond the least.
+    /// How much longer than the minimum a round trip takes.
     queueing: Estimate,
     sync: Estimate,
 }
@@ -51,12 +51,13 @@ struct Estimate {
 }
 
 impl Estimate {
-    /// What a sample seldom exceeds.
+    /// A value that few samples exceed.
     fn high_us(self) -> u64 {
         self.smoothed_us + 4 * self.variation_us
     }
 
-    /// One sample that has waited out a pause counts for little. A lasting change about doubles the estimate with each.
+    /// Samples are capped, so that a single outlier counts for little. After a lasting change each sample about
+    /// doubles the estimate.
     fn add(&mut self, sample_us: u64, most_us: u64) {
         let credible_us = 2 * self.high_us();
         let sample_us = sample_us.min(credible_us.max(most_us / 16)).min(most_us);
@@ -76,7 +77,7 @@ impl Measurements {
         }
     }
 
-    /// The ping to send along with `message`, if one is due. No node hears a ping that would not hear of the work.
+    /// The ping to send along with `message`, if one is due. Pings go only to nodes that are sent a message anyway.
     pub fn ping(&mut self, message: &Message, now_us: u64, base: &Timing) -> Option<Message> {
         let pings = &mut self.pings;
         let is_carrier = matches!(
@@ -118,7 +119,7 @@ impl Measurements {
         self.sync.add(took_us, 2 * base.patience_us);
     }
 
-    /// A round trip that meets no queue. Until one has been measured, it errs on the slow side.
+    /// The round trip without queueing. Until one has been measured, this is a generous guess.
     pub fn round_trip_us(&self, base: &Timing) -> u64 {
         let least_us = self.least_round_trips_us.into_iter().flatten().min();
         least_us.unwrap_or(base.probe_us).min(base.refuse_us / 4)

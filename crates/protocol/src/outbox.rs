@@ -1,8 +1,8 @@
 //! Messages that wait for the next one to the same node.
 //!
-//! A packet costs far more than the messages in it, and in a large cluster few messages share a peer by chance. So a
-//! message that is of no use before another, which is known to be coming, waits for that one. Should it not come after
-//! all, the wait ends by itself.
+//! A packet costs far more than the messages in it, and in a large cluster few messages go to the same node by
+//! chance. So a message that is useless without a later one waits for it, and both go in one packet. If the later one
+//! never comes, a timeout sends the first.
 
 use skein_data::Map;
 

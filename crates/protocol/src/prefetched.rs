@@ -1,8 +1,8 @@
 //! A part's records, looked up ahead of time.
 //!
-//! Looking up a key costs more than anything else that a leader does with it. A host must look anyway, on some other
-//! thread, to keep the leader from waiting for the disk; so it passes on what it found. The leader takes that in place
-//! of its store, unless a write may have slipped past in between (see `delivery::overlay`).
+//! Looking up a key costs more than anything else that a leader does with it. The host must read the key on another
+//! thread anyway, so that the leader never waits for the disk, and it passes on the records. The leader uses them
+//! instead of its store, unless the key may have been written since (see `delivery::overlay`).
 
 use skein_data::{Key, Part, Record, View};
 
@@ -18,12 +18,12 @@ const MAX_VALUE_BYTES: usize = 256;
 #[derive(Clone, Debug)]
 pub(crate) struct Prefetched {
     pub applied: Index,
-    /// Each with the place of its key in the part.
+    /// Each record, with the index of its key in the part.
     records: Vec<(usize, Option<Record>)>,
 }
 
 impl Prefetched {
-    /// Fails as soon as `look` does.
+    /// Returns `None` as soon as `look` does.
     pub fn new(
         part: &Part,
         applied: Index,
@@ -55,7 +55,7 @@ fn is_small(record: &Record) -> bool {
     record.string().is_some_and(|value| value.len() <= MAX_VALUE_BYTES)
 }
 
-/// The store, with what was fetched for a part standing in for it.
+/// A view of the store that answers from a part's prefetched records where it can.
 pub(crate) struct PrefetchedView<'a, V> {
     pub part: &'a Part,
     pub fetched: Option<&'a Prefetched>,

@@ -1,5 +1,5 @@
-//! A transaction made ready for a replica. Cutting and encoding need no replica, so a host can do them on another
-//! thread than the one that limits a busy shard.
+//! A transaction that has been split and encoded. That needs no replica, so a host can do it on another thread than
+//! the event loop, which is the bottleneck of a busy shard.
 
 use std::hash::{Hash, Hasher};
 use std::ops::Deref;
@@ -12,11 +12,11 @@ use smallvec::SmallVec;
 use crate::Index;
 use crate::prefetched::Prefetched;
 
-/// A transaction, cut into a share for each shard that it touches.
+/// A transaction, split into one part for each shard that it touches.
 #[derive(Clone, Debug)]
 pub struct Prepared {
     pub(crate) parts: SmallVec<[(ShardId, Arc<PreparedPart>); 2]>,
-    /// The request, if it is a script of several shards. That of one shard is in its share.
+    /// The original request, if it is a script on several shards. A script on one shard travels in its part.
     pub(crate) program: Option<Arc<Transaction>>,
     pub(crate) writes: bool,
     pub(crate) bytes: usize,
@@ -24,7 +24,7 @@ pub struct Prepared {
     /// It is sparse, and no command of its client waits behind it.
     pub(crate) is_last: bool,
     pub(crate) is_impatient: bool,
-    /// How long it stood in [line](crate::Admission), which counts towards its deadline.
+    /// How long it waited for [admission](crate::Admission), which counts towards its deadline.
     pub(crate) waited_us: u64,
 }
 
@@ -45,8 +45,8 @@ impl Prepared {
         }
     }
 
-    /// Sends along the request whose scripts have left this transaction. A leader may then replace the steps with those of a
-    /// later run, so it counts as a write.
+    /// Attaches the request whose scripts produced this transaction. A leader may then run them again and replace the
+    /// steps, so the transaction counts as a write.
     pub fn attach_program(&mut self, program: Arc<Transaction>) {
         (self.writes, self.bytes) = (true, self.bytes + program.size_bytes());
         match &mut self.parts[..] {
@@ -55,7 +55,7 @@ impl Prepared {
         }
     }
 
-    /// Takes the parts that a later run of its scripts has left, if they are for the same shards and write too.
+    /// Replaces the parts with those from a later run of the scripts, if these write and are for the same shards.
     pub(crate) fn replace_parts(&mut self, new: SmallVec<[(ShardId, Part); 2]>) {
         if new.iter().map(|(shard, _)| *shard).eq(self.shards()) && !new[0].1.is_cross_shard_read {
             for ((_, share), (_, part)) in self.parts.iter_mut().zip(new) {
@@ -64,8 +64,8 @@ impl Prepared {
         }
     }
 
-    /// Encodes its shares, which is otherwise left to whoever first needs that. A command of kilobytes that repeats a long
-    /// key can come to megabytes, so a host does this only for requests that it has not refused.
+    /// Encodes the parts now, instead of on first use. A command of kilobytes that repeats a long key can encode to
+    /// megabytes, so a host does this only for requests that it has accepted.
     pub fn encode(&self) {
         self.parts.iter().for_each(|(_, share)| _ = share.packed());
     }
@@ -78,7 +78,7 @@ impl Prepared {
         self.parts.iter_mut().for_each(|(_, share)| Arc::make_mut(share).is_sparse = true);
     }
 
-    /// Says that clients have lately hung up before they were answered, so this one had better be refused than kept waiting.
+    /// Notes that clients have recently disconnected before their replies, so this request gets a shorter deadline.
     pub fn mark_impatient(&mut self) {
         self.is_impatient = true;
     }
@@ -88,7 +88,7 @@ impl Prepared {
         self.is_sparse
     }
 
-    /// What `shard` is to do, if anything.
+    /// The part for `shard`, if there is one.
     pub fn part(&self, shard: ShardId) -> Option<&PreparedPart> {
         self.parts.iter().find(|(other, _)| *other == shard).map(|(_, share)| &**share)
     }
@@ -116,16 +116,16 @@ pub struct PreparedPart {
     packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
     flushes: bool,
-    /// These three are sent, but not logged.
+    /// This field and the next two are sent to the leader, but not logged.
     is_sparse: bool,
     /// Its request has spent half of the time to its deadline, and waited for a hot key.
     pub(crate) is_urgent: bool,
     program: Option<Arc<Transaction>>,
-    /// It means something only on this node, and is not sent.
+    /// The records that this node has prefetched. They are not sent.
     fetched: OnceLock<Prefetched>,
 }
 
-/// A part as the log holds it. Only whoever runs it unpacks it, which on a follower is not the thread that acks.
+/// An encoded part, as the log stores it. A follower decodes it only to apply it, which is off the thread that acks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Packed(Blob);
 
@@ -147,7 +147,7 @@ impl PreparedPart {
         Prefetched::new(&self.part, applied, look).map(|fetched| self.fetched.set(fetched)).is_some()
     }
 
-    /// The share as another node would decode it.
+    /// The part as another node would decode it.
     pub fn as_received(&self) -> Self {
         Self { fetched: OnceLock::new(), ..self.clone() }
     }
@@ -168,7 +168,7 @@ impl PreparedPart {
         }
     }
 
-    /// The share that a later run of its scripts has left.
+    /// The same request with the steps from a later run of its scripts.
     pub(crate) fn with_steps_of(&self, part: Part) -> Self {
         Self { is_sparse: self.is_sparse, program: self.program.clone(), ..part.into() }
     }

@@ -1,4 +1,4 @@
-//! The cluster's shape, its timers and its bounds.
+//! The cluster's shape, its timers and its limits.
 
 use serde::{Deserialize, Serialize};
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES};
@@ -9,7 +9,7 @@ use crate::{Generation, MAX_REPLICAS};
 
 const MS: u64 = 1_000;
 
-/// The usual [`Timing::refuse_us`].
+/// The default [`Timing::refuse_us`].
 pub(crate) const DEADLINE_US: u64 = 700 * MS;
 
 /// Which transactions wait for one another.
@@ -24,7 +24,7 @@ pub enum Order {
     Total,
 }
 
-/// All that a replica is told about its cluster.
+/// A replica's configuration.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The shards and their slots.
@@ -37,8 +37,8 @@ pub struct Settings {
     pub order: Order,
     /// How long tokens are kept.
     pub keep_tokens_ms: u64,
-    /// How far past its proposals a leader has its followers save their clocks. Where another shard proposes
-    /// more still, it takes one more message delay to have them go further.
+    /// How far beyond its proposals a leader has its followers save their clocks. If another shard proposes a still
+    /// later timestamp, raising the clocks costs one more message delay.
     pub reservation_us: u64,
     /// Whether to report the [`Event`](crate::Event)s of single transactions.
     pub trace: bool,
@@ -46,12 +46,12 @@ pub struct Settings {
     pub run_scripts: Option<RunScripts>,
     /// The timers, as they would be if messages and syncs took no time. A replica adds what it measures.
     pub timing: Timing,
-    /// The bounds on queues.
+    /// The limits on queues and sizes.
     pub limits: Limits,
 }
 
 impl Settings {
-    /// The usual settings.
+    /// The default settings.
     pub fn new(slots: SlotMap, replicas: u8) -> Self {
         assert!((1..=MAX_REPLICAS).contains(&replicas.into()), "a shard has 1 to {MAX_REPLICAS} replicas");
         Self {
@@ -83,17 +83,17 @@ impl Settings {
 pub struct Timing {
     /// While one block is still unacknowledged, a leader collects entries this long before it sends the next.
     pub pace_us: u64,
-    /// How long a follower that a busy leader can spare is left waiting for blocks.
+    /// A busy leader sends blocks this often to the followers that it does not need for a majority.
     pub standby_us: u64,
     /// The longest that a busy leader keeps a proposal or a vote back, to send it with a summary of acks.
     pub linger_us: u64,
-    /// The longest that a leader stays silent.
+    /// The heartbeat interval.
     pub heartbeat_us: u64,
     /// A follower that hears nothing for this long checks its leader's process. See `group/detector.rs`.
     pub suspicion_us: u64,
-    /// How long that may take to answer on a quiet machine.
+    /// The timeout of that check on a quiet machine.
     pub check_us: u64,
-    /// Late answers lengthen that time. They count half as much after this long.
+    /// Late answers to checks lengthen that timeout. This is the half-life of their effect.
     pub noise_half_life_us: u64,
     /// The longest that a follower waits for a leader that gives no sign of life, before it looks for a new one.
     pub election_us: u64,
@@ -101,25 +101,25 @@ pub struct Timing {
     pub quorum_us: u64,
     /// A replica that does not answer its leader for this long is excluded, so that its peers can restart without it.
     pub exclusion_us: u64,
-    /// How often a question is repeated on whose answer a whole shard waits.
+    /// The retry interval of messages that a whole shard waits for, such as pre-votes.
     pub probe_us: u64,
-    /// How long to wait for an answer before asking again, or doubting the leader that was asked.
+    /// How long to wait for an answer before asking again, or suspecting the leader that was asked.
     pub retry_us: u64,
-    /// The least time that a transaction may wait on another shard before it is got out of others' way. The bounds on a
-    /// key's queue are multiples of it.
+    /// How long a transaction that blocks others may at least wait for another shard, before it is abandoned. The
+    /// limits on a key's queue are multiples of this.
     pub patience_us: u64,
     /// A request's deadline: how long after its arrival it may still wait or be tried again, before it is refused.
     pub refuse_us: u64,
-    /// How often waiting transactions are looked over.
+    /// How often waiting transactions are checked for timeouts.
     pub sweep_us: u64,
-    /// How often ended transactions are forgotten, if they do not gather sooner.
+    /// How often ended transactions are forgotten, unless `forget_batch` of them accumulate sooner.
     pub forget_us: u64,
     /// How often a leader looks for keys that are past their deadlines.
     pub active_expiry_us: u64,
-    /// How long a shard's first replica must have kept up before it is given back the lead.
+    /// How long the preferred leader, a shard's first replica, must have kept up before it gets the leadership back.
     pub preferred_leader_us: u64,
-    /// A leader gives way to a follower if its saves take twice as long as that one's, and at least this much longer.
-    /// `None` where nodes share cores, for there every node is slow at times and none is to blame.
+    /// A leader transfers its leadership if its saves take twice as long as a follower's, and at least this much
+    /// longer. `None` where nodes share cores, because every node is slow at times there.
     pub starved_us: Option<u64>,
 }
 
@@ -150,35 +150,35 @@ impl Default for Timing {
 }
 
 impl Timing {
-    /// How long requests are held for a shard that does not answer, before its failure counts as known.
+    /// How long requests are held for a shard that does not answer, before they are refused at once.
     pub(crate) fn failover_us(&self) -> u64 {
         self.refuse_us / 2
     }
 
-    /// The timers for a replica with cores of its own, away from its peers. A round then takes nothing from anybody, so
-    /// every follower gets each, and the quickest of the moment makes the majority; and rounds need not wait long for each
-    /// other. And if the replica is slow, that is its own trouble, which another may not have.
+    /// The timers for a replica that does not share its cores with other nodes. Replication rounds then take no
+    /// processor time from others, so they are sent sooner and to every follower, and the fastest followers form the
+    /// majority. Slowness is then also specific to one machine, so moving the leadership can help.
     pub fn with_own_cores(self) -> Self {
         Self { standby_us: 0, pace_us: MS, starved_us: Some(MS), ..self }
     }
 }
 
-/// The bounds on queues.
+/// The limits on queues and sizes.
 #[derive(Clone, Debug)]
 pub struct Limits {
     /// The most requests that a delegate works on at once.
     pub requests: usize,
     /// The most bytes in them.
     pub request_bytes: usize,
-    /// The most that it holds for want of room at their shards. Beyond this it refuses at once.
+    /// The most requests that a delegate queues while their shards have no room. Beyond this it refuses at once.
     pub held: usize,
-    /// How many it may have under way at one shard, however slow that is.
+    /// The smallest window: how many requests a delegate may have in flight to one shard, however slow that is.
     pub least_window: usize,
     /// The most undelivered transactions, and the most waiting reads, at a leader.
     pub open: usize,
-    /// How many ended transactions gather before they are forgotten. All who forget stand still meanwhile.
+    /// How many ended transactions accumulate before they are forgotten. Forgetting a batch blocks the event loop.
     pub forget_batch: u64,
-    /// The size at which a block, or a message of blocks, is cut.
+    /// The size at which a block, or a message of blocks, is closed.
     pub block_bytes: u64,
     /// How far the log may run ahead of the disk, the majority or the store before new work is refused.
     pub backlog_bytes: u64,
@@ -188,7 +188,7 @@ pub struct Limits {
     pub cheap_bytes: u64,
     /// The cost of the cheap work after which a leader ends its turn.
     pub turn_bytes: u64,
-    /// After more expensive work, a leader rests from such work for one microsecond per this much cost.
+    /// After expensive work, a leader starts no more of it for one microsecond per this much cost.
     pub expensive_bytes_per_us: u64,
     /// The log between two checkpoints. One comes sooner if the deliveries have read and written three times as much.
     pub checkpoint_bytes: u64,

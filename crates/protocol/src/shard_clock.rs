@@ -18,7 +18,7 @@ use crate::Ballot;
 /// Two monotonic clocks differ in speed by less than one part in this many. An estimate runs slow by as much.
 pub(crate) const DRIFT: u64 = 1_024;
 
-/// What the shard's time was at least, when somebody looked.
+/// A lower bound on the shard's time, at the moment when it was read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TimeReading {
     /// The ballot of the leader whose count this is.
@@ -51,8 +51,8 @@ impl ShardClock {
         }
     }
 
-    /// Goes on counting as the leader of `ballot`, from no earlier than `logged_us`. A shard's first leader starts at the
-    /// Unix time, which makes the numbers easier to read and is otherwise of no consequence.
+    /// Continues the count as the leader of `ballot`, from no earlier than `logged_us`. A shard's first leader starts
+    /// at the Unix time, only to make the numbers easier to read.
     pub fn lead(&mut self, ballot: Ballot, logged_us: u64, now_us: u64, wall_us: u64) {
         let time_us = self.read(now_us).map_or(wall_us, |reading| reading.time_us).max(logged_us);
         *self = Self { base: Some((TimeReading { ballot, time_us }, now_us)), leads: true };

@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Ballot, Index, NodeId, Origin, Replicas};
 
-/// A replica's state in a few numbers.
+/// A summary of a replica's state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
     /// What it does for its shard.
     pub role: Role,
-    /// What it is waiting for, exactly when it is recovering.
+    /// What it is waiting for. This is `Some` exactly when it is recovering.
     pub waiting: Option<Waiting>,
     /// The disk work that has long made no progress, if any.
     pub stall: Option<Stall>,
@@ -108,7 +108,7 @@ pub enum Waiting {
     Log(NodeId),
     /// It is copying a snapshot.
     Snapshot,
-    /// It takes part already, but its store is still replaying the log. Were it handed the lead, all would wait for that.
+    /// It already acks, but its store is still replaying the log. As leader it would make the shard wait for that.
     Store,
     /// Most of the shard's disks are empty, so commits may be lost. Only an operator can accept that.
     Operator,

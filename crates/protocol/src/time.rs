@@ -3,20 +3,20 @@
 /// The host's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
-    /// From any origin; never goes back.
+    /// The monotonic clock, whose zero is arbitrary.
     pub monotonic_us: u64,
     /// Unix time. It may be wrong, and may jump.
     pub wall_us: u64,
 }
 
-/// How late a wake-up may be before the replica takes itself to have been stalled.
+/// A wake-up that is later than this means that the process was stalled.
 const STALL_US: u64 = 20_000;
 
 /// Shorter stalls than this are common on a busy machine, and cost clients less than a new leader would.
 const HARMFUL_STALL_US: u64 = 50_000;
 
-/// A replica is sluggish once it has been stalled this much longer than a tenth of the time. One stall counts for a
-/// third of it at most, for it takes several to make a habit.
+/// Stalls are chronic once their total exceeds a tenth of the elapsed time by this much. One stall counts for at most
+/// a third of this, so it takes several.
 const CHRONIC_STALLS_US: u64 = 300_000;
 
 /// How much a replica's process has been stalled lately.
@@ -36,10 +36,10 @@ impl ProcessStalls {
     }
 }
 
-/// The time that this replica was awake to see.
+/// A clock that stops while the process is stalled.
 ///
 /// A process that was paused, or a machine that stood still, would otherwise find all its timers expired at
-/// once and blame everybody else.
+/// once, and suspect all its peers.
 #[derive(Clone, Debug)]
 pub(crate) struct Stopwatch {
     host_us: u64,
@@ -72,7 +72,7 @@ impl Stopwatch {
         ProcessStalls { debt_us: self.debt_us }
     }
 
-    /// Notes time since the last reading that went into work, and so was no stall.
+    /// Records time since the last reading that was spent on work, and so was not a stall.
     pub fn excuse(&mut self, busy_us: u64) {
         self.busy_us += busy_us;
     }
@@ -84,7 +84,7 @@ impl Stopwatch {
     }
 }
 
-/// The `most` that have the least [urgency](Backoff::urgency).
+/// Picks the `most` items with the smallest [urgency](Backoff::urgency) values.
 pub(crate) fn most_urgent<T: Ord>(mut due: Vec<((u64, u64), T)>, most: usize) -> impl Iterator<Item = T> {
     if due.len() > most {
         due.select_nth_unstable(most);
@@ -93,7 +93,7 @@ pub(crate) fn most_urgent<T: Ord>(mut due: Vec<((u64, u64), T)>, most: usize) ->
     due.into_iter().map(|(_, which)| which)
 }
 
-/// A question that is repeated at growing intervals.
+/// A retry timer with exponential backoff.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Backoff {
     due_us: u64,
@@ -107,8 +107,8 @@ impl Backoff {
         Self { due_us: now_us + interval_us, interval_us }
     }
 
-    /// How urgent it is, if it is due. The least is the most urgent: one that has been asked least often, so that those
-    /// which never get an answer cannot use up a ration.
+    /// Its priority, if it is due; the smallest goes first. Timers that have fired least often have priority, so that
+    /// requests which are never answered cannot use up a rate limit.
     pub fn urgency(&self, now_us: u64) -> Option<(u64, u64)> {
         (now_us >= self.due_us).then_some((self.interval_us, self.due_us))
     }

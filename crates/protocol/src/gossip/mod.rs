@@ -34,7 +34,7 @@ pub(crate) struct Gossip {
     wave_us: Option<u64>,
     /// Since when waves have come without a gap, on that clock.
     active_since_us: u64,
-    /// Some neighbour may lack something that this node knows.
+    /// This node knows something that a neighbour may not.
     has_news: bool,
     /// Nothing is sent before this, so that a burst of changes travels together.
     quiet_until_us: u64,
@@ -108,7 +108,7 @@ impl Gossip {
     }
 }
 
-/// The relation is symmetric.
+/// The nodes that `me` gossips with. Each of them has `me` as a neighbour too.
 fn neighbours(me: NodeId, shards: u16, replicas: u8) -> BTreeSet<NodeId> {
     let (own, all) = (u32::from(me.shard), u32::from(shards));
     let successors_and_predecessors = [2 * own % all, (2 * own + 1) % all, own / 2, (own + all) / 2];

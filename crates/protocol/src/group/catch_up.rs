@@ -32,8 +32,8 @@ impl Group {
             }
             (None, _) => return,
         };
-        // The loan lasts until the peer has caught up. The log that gathers during a long copy takes a while to fetch,
-        // and were it dropped meanwhile, the peer would need another snapshot, and then another.
+        // Keep the log until the peer has caught up. What accumulates during a long snapshot copy takes a while to
+        // fetch, and if it were dropped meanwhile, the peer would need one snapshot after another.
         if self.is_serving_snapshot(cx) || matches!(answer, GroupMessage::TooFarBehind { .. }) {
             self.serving_snapshot_until_us = cx.now_us + 4 * cx.timing.quorum_us;
         }
@@ -55,13 +55,14 @@ impl Group {
         Some(spliced.matched)
     }
 
-    /// The log of `from` begins after `base`.
+    /// Handles the news that the log of `from` begins only after `base`.
     pub(super) fn on_too_far_behind(&mut self, from: NodeId, base: Position, cx: &mut Context) {
         if self.awaiting_snapshot || self.leads_or_campaigns() {
             return;
         }
         if self.log.holds(base) {
-            // The logs part somewhere between that and the tail. No peer need have a sound snapshot to offer.
+            // The logs diverge between `base` and the tail, so fetching from `base` is enough and no snapshot is
+            // needed.
             let nonce =
                 if let Phase::Recovering(recovery) = &self.phase { Some(recovery.nonce) } else { None };
             cx.send(from, GroupMessage::Fetch { after: [self.log.tail(), base], nonce });
@@ -83,7 +84,7 @@ impl Group {
         }
     }
 
-    /// Whether a store that was last asked for a checkpoint at `last` owes a peer one at `index`.
+    /// Whether a peer needs a checkpoint at `index`, given that the last one was requested at `last`.
     pub fn owes_checkpoint(&self, last: Index, index: Index) -> bool {
         last < self.checkpoint_needed && self.checkpoint_needed <= index
     }
@@ -109,7 +110,7 @@ impl Group {
         }
     }
 
-    /// Squares the log with a store that is saved at `position`.
+    /// Makes the log consistent with a store that is saved at `position`.
     pub(super) fn adopt_checkpoint(&mut self, position: Position) {
         if !self.log.holds(position) {
             self.log = Log::starting_at(position);
@@ -135,7 +136,7 @@ impl Group {
         let (limits, serving_snapshot) = (&cx.settings.limits, self.is_serving_snapshot(cx));
         let stretch = if serving_snapshot { 4 } else { 1 };
         let mut unneeded = if serving_snapshot { 0 } else { self.everyone_holds.min(self.checkpointed) };
-        // Room is made a checkpoint at a time.
+        // The log is dropped one checkpoint at a time.
         for (&index, spanned) in self.checkpoints.iter().zip((1..=self.checkpoints.len() as u64).rev()) {
             if self.log.bytes_after(unneeded) > stretch * limits.retained_bytes
                 || spanned > stretch * limits.retained_checkpoints

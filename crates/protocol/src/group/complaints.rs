@@ -1,28 +1,28 @@
 //! Moving the lead away from a replica that its own shard hears, but that others cannot reach.
 //!
-//! A node that gets answers from a follower and none from the leader complains to that follower, which passes the
-//! complaint on. The leader judges it. If it was only stalled, it answers the complainer's waiting probes as it wakes,
-//! and that ends the matter. So it gives way only to a complaint that keeps coming while it is awake, and gives way to
-//! the follower that brought it, which the complainer is known to reach.
+//! A node that gets answers from a follower and none from the leader complains to that follower, which forwards the
+//! complaint. A leader that was only stalled answers the node's probes when it resumes, and the complaints stop. So a
+//! leader acts only on a complaint that keeps coming while it runs. It then transfers the leadership to the follower
+//! that forwarded it, which the node is known to reach.
 //!
-//! That follower may be out of somebody else's reach. So that the lead does not go round and round, a replica that has
-//! given way is **shunned** for a good while, twice as long each time: it takes no complaints, and is not offered the
-//! lead back. It can still be elected when a leader fails.
+//! Another node may be unable to reach that follower. So that the leadership does not move in circles, a replica that
+//! has given it up enters a **cooldown**, twice as long each time: it forwards no complaints, and is not offered the
+//! leadership. It can still be elected when a leader fails.
 
 use super::Group;
 use crate::context::Context;
 use crate::{Complaint, GroupMessage, Mark, Message, NodeId, Position};
 
-/// How long a replica is shunned the first time, in `quorum_us`.
+/// The length of the first cooldown, in units of `quorum_us`.
 const COOLDOWN_QUORUMS: u64 = 60;
 const MAX_DOUBLINGS: u32 = 6;
 
-/// One that has gone this many times as long without giving way starts afresh.
+/// After this many cooldown lengths without a complaint, the length is reset.
 const COOLDOWNS_TO_RESET: u64 = 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Complaints {
-    /// The one that the leader is hearing. Any one will do, however many nodes complain.
+    /// The complaint that the leader is timing. One is enough, however many nodes complain.
     open: Option<OpenComplaint>,
     doublings: u32,
 }
@@ -59,7 +59,8 @@ impl Complaints {
 }
 
 impl Group {
-    /// A node misses the leader that this replica follows. It answers only if it would make a good successor.
+    /// Handles a probe from a node that cannot reach this replica's leader. It answers only if it would be a good
+    /// successor.
     pub fn on_missing(&self, from: NodeId, complaint: Option<Complaint>, cx: &mut Context) {
         let (ballot, tail) = (self.hard.promised, self.log.tail());
         let is_willing = tail.ballot == ballot && self.is_fit_to_lead(cx) && !cx.is_in_cooldown();

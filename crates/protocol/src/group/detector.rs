@@ -1,4 +1,4 @@
-//! How long a follower waits for a silent leader.
+//! The failure detector: how long a follower waits for a silent leader.
 //!
 //! Heartbeats come from the leader's event loop, so they stop during any long turn, and one expensive transaction can take
 //! longer than a failover. Silence alone thus cannot be acted on soon. But a busy leader's *process* still answers, on
@@ -7,9 +7,9 @@
 //! 1. After `suspicion_us` of silence, the follower has its host [check](Effect::CheckAlive) the leader's process.
 //! 2. If that answers, the leader gets twice `election_us` in all. If it does not answer in time, the follower holds a pre-vote.
 //!
-//! A host that withholds its processors stops the whole process, which then answers late. So the time for an answer grows
-//! with the lateness of those that came lately, until the whole wait is `election_us`. A noisy machine gets a slower
-//! failover and not more elections. One that has only just started is taken to be noisy.
+//! CPU steal stops the whole process, which then answers late. So the timeout of a check grows with the lateness of
+//! recent answers, until the total wait is `election_us`. A noisy machine thus gets a slower failover instead of more
+//! elections. A replica that has just started assumes that its machine is noisy.
 
 use super::{Group, Phase};
 use crate::context::Context;
@@ -21,7 +21,7 @@ const ROUND_TRIPS_PER_CHECK: u64 = 3;
 /// The next stall may be this many times as long as the longest of late.
 const MARGIN: u64 = 3;
 
-/// A replica knows how noisy its machine is after this part of `noise_half_life_us`.
+/// A replica trusts its measurements once it has run for `noise_half_life_us` divided by this.
 const START_UP_PARTS: u64 = 12;
 
 /// How late the answers to checks have been.
@@ -31,7 +31,7 @@ pub(super) struct CheckLateness {
     since_us: u64,
 }
 
-/// A follower's watch on its leader, since it last heard from that.
+/// When a follower last heard its leader, and whether it has checked the leader's process since.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LeaderWatch {
     leader: NodeId,
@@ -47,7 +47,7 @@ impl CheckLateness {
 
     fn on_answer(&mut self, took_us: u64, cx: &Context) {
         let lateness_us = took_us.saturating_sub(ROUND_TRIPS_PER_CHECK * cx.round_trip_us());
-        // What no timeout would have waited out was an outage.
+        // An answer that is later than any timeout shows an outage, and not noise.
         let is_outage = took_us > 2 * cx.timing.election_us;
         if lateness_us >= self.lateness_us(cx) && !is_outage {
             *self = Self { lateness_us, since_us: cx.now_us };
@@ -90,7 +90,8 @@ impl Group {
         watch.checked_us = Some(cx.monotonic_us);
         cx.mark(Mark::LeaderChecked);
         cx.emit(Effect::CheckAlive { peer: watch.leader, asked_us: cx.monotonic_us });
-        // From now, and not from the last heartbeat: whatever has made this replica late may have stopped the leader too.
+        // The timeout runs from now, not from the last heartbeat: whatever delayed this replica may have stopped the
+        // leader too.
         follower.wait_for_leader(self.noise.answer_us(cx), cx);
     }
 

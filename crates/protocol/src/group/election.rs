@@ -1,10 +1,9 @@
 //! Choosing a leader.
 //!
-//! A follower that misses its leader first holds a *pre-vote*: it asks whether its peers miss the leader too, which
-//! changes nothing. Only with a majority's support does it *campaign*, under a new ballot. It wins with the
-//! promises of a majority whose logs are no more recent than its own, so its log has every block that a
-//! majority ever held; and it starts from the largest of their clocks, so it proposes above every timestamp that
-//! ever became final.
+//! A follower that no longer hears its leader first holds a *pre-vote*: it asks whether its peers would elect it,
+//! which changes no state. Only if a majority would does it *campaign*, under a new ballot. It wins with the promises
+//! of a majority whose logs are no more recent than its own, so its log has every block that a majority ever held. It
+//! starts from the largest of their clocks, so it proposes above every timestamp that ever became final.
 //!
 //! No randomness is needed. If two campaign at once their ballots differ, and the lower promises the higher.
 
@@ -13,9 +12,10 @@ use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, Fitness, GroupMessage, Mark, NodeId, Position, Promise, Replicas};
 
-/// A promise waits for the save that is under way and for the next, and a disk that does not count as hung may take
-/// `quorum_us` for each. A candidate that gave up sooner would only ask again under a new ballot, and wait as long. One that
-/// hears from nobody does give up sooner, for it may be cut off from peers that hear it and stay loyal.
+/// A promise waits for the save in progress and for the next, and a disk that does not count as hung may take
+/// `quorum_us` for each. A candidate that gave up sooner would only ask again under a new ballot, and wait as long.
+/// One that gets no answer at all does give up sooner: its peers may hear it although it cannot hear them, and would
+/// keep waiting for it.
 const SAVES_PER_PROMISE: u64 = 2;
 
 #[derive(Clone, Debug)]
@@ -34,14 +34,15 @@ fn is_majority(peers: u8, cx: &Context) -> bool {
 }
 
 impl Group {
-    /// Acts at once on news that a peer's process is gone, instead of waiting out its silence.
+    /// Reacts at once to a broken connection with a peer, instead of waiting for a timeout.
     pub fn on_peer_lost(&mut self, peer: NodeId, cx: &mut Context) {
         let Phase::Follower(follower) = &mut self.phase else { return };
         match self.hard.promised.owner {
             Some(leader) if leader == peer.replica => {
                 (follower.pre_vote_us, follower.sticky_until_us, follower.watch) = (cx.now_us, 0, None)
             }
-            // A busy leader may have left this replica standing by, and would wait for the other until the next batch.
+            // A busy leader may have been sending its rounds only to the peer that is gone. Fetch them now, instead
+            // of waiting for the next batch.
             Some(replica) if follower.has_leader() => {
                 let after = [self.log.tail(), self.log.position(self.commit)];
                 cx.send(NodeId { replica, ..cx.me }, GroupMessage::Fetch { after, nonce: None });
@@ -54,8 +55,8 @@ impl Group {
         self.fitness(cx) > Fitness::Unfit
     }
 
-    /// One that is unfit lets the others go first. But it may have the only log that can win, and once it has been elected
-    /// it brings a follower up to date and hands over.
+    /// Whether to campaign. An unfit replica lets the others try first. But it may have the only log that can win,
+    /// and once elected it brings a follower up to date and transfers the leadership.
     fn should_stand(&self, cx: &Context) -> bool {
         let Phase::Follower(follower) = &self.phase else { return false };
         let has_waited = |since_us| cx.now_us - since_us > cx.timing.quorum_us;

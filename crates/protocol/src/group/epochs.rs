@@ -1,10 +1,10 @@
-//! Shutting out the former processes of a replica.
+//! Fencing off the former processes of a replica.
 //!
 //! [`recovery`](super::recovery) makes a start safe on one condition: the replica's former process is dead. It may not be.
 //! Its server may have been replaced by one of a higher **generation**, or the same node may have been started twice.
-//! So every process takes an **epoch**, above all that its replica is known to have had, and earlier ones are made deaf:
+//! So every process takes an **epoch**, above all that its replica is known to have had, and earlier ones are ignored:
 //!
-//! - Every message within the group carries the epochs that its sender knows. It is heeded only if it comes from the
+//! - Every message within the group carries the epochs that its sender knows. It is accepted only if it comes from the
 //!   highest epoch of its sender, names no higher epoch of the receiver, and is meant for the receiver's generation.
 //! - A process's first question carries its epoch, so a peer has that before it answers. It is part of the hard state, and
 //!   so is saved with the fence at the latest. A peer that restarts before then makes the recovery start over.
@@ -36,7 +36,7 @@ impl Group {
         (self.hard.epochs, cx.header.epochs) = (epochs, epochs.into());
     }
 
-    /// Takes in the epochs that came with a message, and returns whether that is to be heeded.
+    /// Merges the epochs that came with a message, and returns whether to accept the message.
     pub fn meet(&mut self, from: NodeId, theirs: Epochs, cx: &mut Context) -> bool {
         if theirs == self.hard.epochs {
             return true;
@@ -50,7 +50,7 @@ impl Group {
             self.on_superseded(meant_for, cx);
             return false;
         }
-        // A message for its predecessor is not heeded, but its epochs count: two successors that have not heard
+        // A message for its predecessor is not accepted, but its epochs count: two successors that have not heard
         // of each other would otherwise never do so.
         self.learn_epochs(theirs, cx);
         let (sender, latest) = (theirs.of(from), self.hard.epochs.of(from));

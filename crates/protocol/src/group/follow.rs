@@ -6,26 +6,27 @@ use super::{Group, Log, Phase};
 use crate::context::Context;
 use crate::{Ack, Append, Ballot, Fitness, GroupMessage, HardState, Index, Mark, Message, NodeId};
 
-/// All of this is relative to the promised ballot, and starts afresh when that changes.
+/// A follower's state. It belongs to the promised ballot, and is reset when that changes.
 #[derive(Clone, Debug)]
 pub(super) struct Follower {
     /// The log matches the leader's up to here.
     matched: Index,
     /// The leader's latest round.
     round: u64,
-    /// Who, besides the leader, is owed an ack, if one is due.
+    /// If an ack is due, the listeners that get it besides the leader.
     ack_due: Option<Vec<NodeId>>,
-    /// No blocks are asked for again before then.
+    /// Missing blocks are not fetched again before this time.
     fetch_us: u64,
-    /// When it next holds a pre-vote, unless it hears from a leader or a worthy candidate first.
+    /// The election timer: when it next holds a pre-vote, unless it first hears from a leader or from a candidate
+    /// that can win.
     pub pre_vote_us: u64,
-    /// Until then it stands by that leader or candidate, and supports no other.
+    /// Leader stickiness: until then it grants no pre-vote to another replica.
     pub sticky_until_us: u64,
-    /// The peers that support its pre-vote, one bit each, while it holds a pre-vote.
+    /// During a pre-vote, the peers that have granted it, one bit each.
     pub pre_votes: Option<u8>,
-    /// Since when it has missed a leader.
+    /// When its first unsuccessful pre-vote began.
     pub leaderless_since_us: Option<u64>,
-    /// From the leader's last word until it is known whether its process lives.
+    /// The failure detector's state, from the leader's last message until its process has been checked.
     pub watch: Option<LeaderWatch>,
 }
 
@@ -59,7 +60,7 @@ impl Follower {
         self.watch.map_or(u64::MAX, |watch| watch.check_due_us(cx)).min(self.pre_vote_us)
     }
 
-    /// Puts off any thought of an election.
+    /// Postpones the next pre-vote by a full election timeout.
     pub fn reset_election_timer(&mut self, cx: &Context) {
         self.wait_for_leader(cx.timing.election_us, cx);
     }
@@ -67,7 +68,8 @@ impl Follower {
     pub fn wait_for_leader(&mut self, wait_us: u64, cx: &Context) {
         // If this replica keeps stalling the leader probably does too, and an election would only add to the load.
         self.pre_vote_us = cx.now_us.max(cx.bulk_until_us) + wait_us + 2 * cx.stalls.debt_us;
-        // A little sooner, so that the first follower to hold a pre-vote does not find the others still loyal.
+        // Stickiness ends a little earlier, so that the first follower to hold a pre-vote is not turned down by the
+        // others.
         self.sticky_until_us = self.pre_vote_us - wait_us / 8;
         (self.pre_votes, self.leaderless_since_us) = (None, None);
     }
@@ -119,8 +121,9 @@ impl Group {
             self.hard.membership.on_established(append.ballot);
         }
         append.blocks.iter().for_each(|block| cx.note_bulk(block.payload.len()));
-        // A stuck store is replaced only once a dead peer is excluded. For that a new leader may need this replica's ack of
-        // its first block. It commits nothing until it has that, so the blocks that this takes are bounded.
+        // A congested follower takes no blocks, except from a leader that is not yet established. A stuck store is
+        // replaced only once a dead peer is excluded, and for that the new leader may need this replica's ack of its
+        // first block. It commits nothing before that ack, so these blocks are bounded.
         let congested = if append.established { self.is_congested(cx) } else { self.has_unsaved_backlog(cx) };
         let matched = if congested { None } else { self.splice(append.after, append.blocks, cx) };
         self.hard.clock = self.hard.clock.max(append.clock);

@@ -1,10 +1,10 @@
 //! Which of a shard's disks are full.
 //!
-//! A replica whose disk is full still has a reserve, on which it goes on saving. That must last until data has been
-//! deleted. So unless a majority is up and has room, the leader turns away every part that is not on a short
-//! [allow-list](skein_data::Part::is_allowed_when_full). It tells the delegate why, which then refuses such requests by
-//! itself for a while. What is allowed takes no room but in the log, and the leader keeps that short: it checkpoints
-//! early, and has new parts wait until the store has caught up.
+//! A replica whose disk is full goes on saving into a reserve, which must last until data has been deleted. So unless
+//! a majority is up and has room, the leader rejects every part that is not on a short
+//! [allow-list](skein_data::Part::is_allowed_when_full). It tells the delegate why, and the delegate then refuses
+//! such requests by itself for a while. Allowed parts take space only in the log. The leader keeps the log short by
+//! checkpointing early, and by making new parts wait until the store has caught up.
 //!
 //! One full disk among three stops nothing. That replica acks until its reserve is used up, and is then left behind.
 
@@ -12,7 +12,7 @@ use super::Group;
 use crate::context::Context;
 use crate::{Index, MAX_REPLICAS, Message, NodeId};
 
-/// A replica says that its disk is full this many times in each `quorum_us`, and is believed for one.
+/// A replica announces a full disk this many times per `quorum_us`. Each announcement is valid for one `quorum_us`.
 const REPEATS: u64 = 4;
 
 /// The most log that a full shard keeps ahead of its last checkpoint. It is a quarter of the smallest reserve's margin.
@@ -60,12 +60,12 @@ impl Group {
         self.must_stop_growth(cx) && self.disk_bytes(self.checkpointed, self.log.tail().index) > LOG_BYTES
     }
 
-    /// Whether this replica's reserve has no room for the log after `base`, which it would keep for a peer that lags.
+    /// Whether the reserve is too small to keep the log after `base` for a lagging peer.
     pub(super) fn cannot_keep_log(&self, base: Index) -> bool {
         self.full_disks.own && self.disk_bytes(base, self.log.tail().index) > LOG_BYTES
     }
 
-    /// Whether a leader that last asked for a checkpoint at `last` must do so again at `index`, for such a pause to end.
+    /// Whether a leader whose last checkpoint was at `last` needs one at `index`, so that its log is not paused.
     pub fn full_disks_need_checkpoint(&self, last: Index, index: Index, cx: &Context) -> bool {
         self.start().is_some() && self.must_stop_growth(cx) && self.disk_bytes(last, index) > LOG_BYTES / 2
     }

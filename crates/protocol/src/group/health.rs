@@ -11,13 +11,13 @@
 //!
 //! | It has waited | It is | So it |
 //! | --- | --- | --- |
-//! | Less than `quorum_us` | `Ready`, `Able` or `Behind` | May be handed the lead |
-//! | Longer | `Unfit` | Is not handed the lead, and stands for election only if nobody else has won. A leader that cannot save or serve gives way |
-//! | Three times as long | `Unfit`, and [stalled](Stall) | Tells the operator. Any leader gives way |
+//! | Less than `quorum_us` | `Ready`, `Able` or `Behind` | May be offered the leadership |
+//! | Longer | `Unfit` | Is not offered the leadership, and campaigns only if nobody else has won. A leader that cannot save or serve transfers its leadership |
+//! | Three times as long | `Unfit`, and [stalled](Stall) | Tells the operator. Any leader transfers its leadership |
 //!
-//! A leader whose store is late serves from memory meanwhile, which is why it gets more time: on a disk that is only slow,
-//! an election would not help. And a leader gives way only to a follower that is fit. So when all are stalled the lead
-//! stays where it is, and the shard serves what it can.
+//! A leader whose store is late serves from memory meanwhile, which is why it gets more time: on a disk that is only
+//! slow, an election would not help. And the leadership goes only to a follower that is fit. So when all replicas are
+//! stalled, the leader stays and the shard serves what it can.
 
 use super::Group;
 use crate::context::Context;
@@ -39,9 +39,9 @@ pub(super) struct StoreProgress {
 }
 
 impl Group {
-    /// Takes note that the store has come to `applied`, and what it has been given and has yet to finish.
+    /// Records that the store has applied the log up to `applied`, and which work it has yet to finish.
     pub fn watch_store(&mut self, applied: Index, is_applying: bool, is_checkpointing: bool, cx: &Context) {
-        // Otherwise checkpoints are paced, and may rightly take minutes.
+        // Only an urgent checkpoint is timed. Others are rate-limited, and may take minutes.
         let needs_checkpoint = is_checkpointing && (self.full_disks.own || self.is_paused(cx));
         let is_blocked = needs_checkpoint || self.is_congested(cx);
         let store = &mut self.store;
@@ -104,7 +104,7 @@ impl Group {
         }
     }
 
-    /// If a leader must give way, how fit a follower has to be to do better.
+    /// If this leader must transfer its leadership, the least fitness that the transferee needs.
     pub(super) fn gives_way_to(&self, cx: &Context) -> Option<Fitness> {
         let serves = self.start().is_some_and(|start| self.store.applied >= start) && !self.is_congested(cx);
         let patience_us = if serves { STALL_QUORUMS * cx.timing.quorum_us } else { cx.timing.quorum_us };

@@ -24,9 +24,9 @@ use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, MAX_REPLICAS, Mark, NodeId, Replicas};
 
-/// For how long each replica has left its leaders' appends unanswered. Only a leader can count that, for a follower hears no
-/// other follower. It passes the counts on in its appends, so that a lead which moves does not keep a dead peer in. A leader's
-/// own silence is counted by its followers, and the one that succeeds it goes on from there.
+/// For how long each replica has not answered its leaders' appends. Only a leader can measure that, because followers
+/// do not hear each other. It passes the times on in its appends, so that they survive a change of leader. A leader's
+/// own silence is measured by its followers, and its successor continues from there.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Silences {
     lasted_us: [u64; MAX_REPLICAS],
@@ -49,7 +49,8 @@ impl Silences {
         *self = Self { lasted_us, counted_us: cx.now_us, last_leader: Some(leader) };
     }
 
-    /// Any message will do from the last leader. From others a leader needs an answer, for they may be unable to hear it.
+    /// Any message from the last leader ends its silence. Other replicas must answer an append, because they may be
+    /// able to send but not to receive.
     pub fn on_message(&mut self, from: NodeId) {
         if self.last_leader == Some(from) {
             self.end(from);
@@ -73,8 +74,9 @@ impl Group {
         self.log.tail().ballot.excluded
     }
 
-    /// Counts the last leader's silence while this replica waits for its heartbeat, or has a majority's support to succeed
-    /// it. One that holds a pre-vote may itself be cut off, and one that has promised another candidate has no reason to hear it.
+    /// Counts the last leader's silence while this replica follows it or is a candidate. Time in a pre-vote does not
+    /// count, because this replica may be the one that is cut off. Nor does time after a promise to another
+    /// candidate, when the old leader has no reason to send.
     pub(super) fn count_leaders_silence(&mut self, cx: &Context) {
         let counts = self.follows() || matches!(self.phase, Phase::Candidate(_));
         let Some(leader) = self.silences.last_leader else { return };

@@ -52,10 +52,11 @@ use self::saving::Saving;
 use crate::context::Context;
 use crate::{Ballot, BootId, Event, GroupMessage, HardState, Index, NodeId, Position, Replicas, Stored};
 
-/// One replica's share in its shard's agreement.
+/// One replica's consensus state.
 #[derive(Clone, Debug)]
 pub(crate) struct Group {
-    /// May be ahead of the disk. Whatever depends on it goes out through [`Saving`].
+    /// The hard state in memory, which may be ahead of the disk. Messages that depend on it are sent through
+    /// [`Saving`].
     hard: HardState,
     log: Log,
     phase: Phase,
@@ -64,7 +65,7 @@ pub(crate) struct Group {
     full_disks: FullDisks,
     /// A majority holds the log up to here.
     commit: Index,
-    /// Every replica does up to here, as far as the leader has said.
+    /// Every replica holds the log up to here, as far as the leader has said.
     everyone_holds: Index,
     /// The store has saved everything up to here.
     checkpointed: Index,
@@ -74,14 +75,14 @@ pub(crate) struct Group {
     checkpoint_needed: Index,
     /// The log is frozen, and the replica stands for no election, until its host is done with a snapshot.
     awaiting_snapshot: bool,
-    /// The peer to ask for the next snapshot. Each failure passes the turn on, until the log fits a peer's again.
+    /// The peer to ask for the next snapshot. Each failure moves on to the next peer.
     snapshot_source: Option<NodeId>,
     /// Until then a peer is thought to be copying a snapshot, and will need the log that follows it.
     serving_snapshot_until_us: u64,
     boot_id: BootId,
     /// The round of the fence with which this replica recovered.
     incarnation: Option<u32>,
-    /// When a leader last asked it to take over.
+    /// When the leadership was last transferred to this replica.
     took_over_us: Option<u64>,
     silences: Silences,
     /// From an unsafe recovery until the shard has a leader: the replicas to go on without.
@@ -92,7 +93,7 @@ pub(crate) struct Group {
     noise: CheckLateness,
 }
 
-/// Where a replica stands in the agreement, with what it needs to keep only there.
+/// The replica's role, with the state that only this role needs.
 #[derive(Clone, Debug)]
 enum Phase {
     Recovering(Box<Recovery>),
@@ -183,7 +184,7 @@ impl Group {
         matches!(&self.phase, Phase::Follower(follower) if follower.has_leader())
     }
 
-    /// Whether it leads, or may be about to.
+    /// Whether it is a leader or a candidate.
     pub fn leads_or_campaigns(&self) -> bool {
         matches!(self.phase, Phase::Leader(_) | Phase::Candidate(_))
     }
@@ -229,7 +230,7 @@ impl Group {
         self.trim(cx);
     }
 
-    /// Sends and saves whatever has gathered.
+    /// Sends and saves everything that has accumulated.
     pub fn flush(&mut self, cx: &mut Context) {
         self.replicate(cx);
         self.assert_invariants(cx);
@@ -264,12 +265,12 @@ impl Group {
         }
     }
 
-    /// Takes note of a ballot in this shard. If it is higher than the one promised, all work under that ends.
+    /// Records a ballot of this shard. If it is higher than the promised one, all work under the promised one ends.
     pub fn observe(&mut self, ballot: Ballot, cx: &mut Context) {
         if ballot <= self.hard.promised {
             return;
         }
-        // A fence is no rival: it only says that a peer restarted. Whoever meant to lead still does.
+        // A fence only means that a peer has restarted. A leader or candidate campaigns again above it.
         let resumes = self.leads_or_campaigns() && ballot.owner.is_none() && !self.log_hangs(cx);
         match &mut self.phase {
             Phase::Recovering(_) => {}

@@ -23,8 +23,8 @@ use crate::{GroupMessage, Mark, Origin, Replicas};
 impl Group {
     /// Declares that this disk, if it is empty, lacks nothing because the shard is new. Returns the disk's origin.
     ///
-    /// One that was about to copy another history is empty too, and one in the midst of copying has no answer. Neither
-    /// may pass on that history's origin.
+    /// A disk that was about to copy another history counts as empty too, and one that is copying returns `None`.
+    /// Neither may pass on that history's origin.
     pub fn initialize(&mut self, origin: Origin, cx: &mut Context) -> Option<Origin> {
         if !self.hard.complete && self.log.tail().index == 0 && !self.awaiting_snapshot {
             (self.hard.complete, self.hard.membership) = (true, Default::default());
@@ -51,7 +51,7 @@ impl Group {
         (self.hard.origin, cx.header.origin) = (Some(origin), Some(origin));
     }
 
-    /// What is to be heeded of a message from a replica of this origin.
+    /// Filters a message by its sender's origin. Replicas of different origins only report their state to each other.
     pub fn screen(
         &self,
         origin: Option<Origin>,

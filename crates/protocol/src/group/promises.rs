@@ -1,10 +1,10 @@
 //! Counting a candidate's promises.
 //!
-//! Among three replicas a promise is good for ever: one that forgets it has restarted, and hears of the ballot again
-//! from the candidate. Among five, a restarted replica may [do without](super::recovery) the candidate's answer, and
-//! nobody else need know the ballot yet. So there the candidate calls for them again, and counts those that answer
-//! both times in the same life. At the instant of the second call they all held the ballot together, and what a
-//! majority has once held together no recovery can miss.
+//! Among three replicas, a candidate and one promise are a majority, which holds the ballot at the instant of that
+//! promise. Among five, the first promiser may lose its disk and [recover](super::recovery) from peers that have not
+//! heard of the ballot, before the second one promises. So there the candidate asks twice, and counts the peers that
+//! answer both times from the same process. At the instant of the second call they all held the ballot, and no
+//! recovery can miss what a majority has held at one instant.
 
 use crate::context::Context;
 use crate::{BootId, MAX_REPLICAS, NodeId};
@@ -36,7 +36,7 @@ impl Promises {
         self.origin.wrapping_add(self.calls)
     }
 
-    /// Takes note of a promise, and returns whether it is the one that makes it worth calling again.
+    /// Records a promise. Returns true if it completes a majority, so that the second call should go out now.
     pub fn note(&mut self, from: NodeId, boot_id: BootId, call: u64, cx: &Context) -> bool {
         let (answered, was_enough) = (call.wrapping_sub(self.origin), self.is_majority(|_| true, cx));
         match &mut self.promisers[usize::from(from.replica)] {

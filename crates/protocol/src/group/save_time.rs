@@ -1,23 +1,21 @@
-//! How quick a replica's machine is, so that the lead can leave one that is steadily slow.
+//! Measuring how fast a replica's machine is, so that the leadership can leave one that is persistently slow.
 //!
-//! A machine whose host withholds its processor never stalls. It is a little late at every wake-up, and a request meets
-//! a dozen of those at its leader. What tells it from a sound one is the time that a save takes, from the asking to the
-//! receipt: that has three wake-ups in it as well as the disk, every replica does it for the same rounds, and it costs
-//! nothing to measure.
+//! A machine that suffers CPU steal never stalls. It is a little late at every wake-up, and a request needs a dozen
+//! wake-ups at its leader. The duration of a save reveals this: it includes three wake-ups as well as the disk, every
+//! replica saves the same rounds, and measuring it costs nothing.
 //!
-//! A leader has more to do than a follower, so it may be the leading that makes a replica slow. One that has given up the
-//! lead therefore adds to its reports, for a while, what leading cost it: by how much its best as leader was slower than
-//! it had been as follower. If that is much, its transferee gives way to it only by doing far worse at the same work, and the
-//! lead does not go round and round. If it is little, the machine was to blame, and the replica may lead again as soon as
-//! that has passed.
+//! A leader has more work than a follower, so leading may be what makes a replica slow. A replica that has given up
+//! the leadership therefore adds a **surcharge** to the save times that it reports for a while: how much slower its
+//! best time as leader was than its time as follower. A large surcharge keeps the leadership from moving in circles.
+//! A small one shows that the machine was the cause, and lets the replica lead again as soon as that has passed.
 
 use crate::context::Context;
 
 /// The average is over about this many saves.
 const SAVES: u64 = 64;
 
-/// A save counts for at most this many times [`Timing::starved_us`](crate::Timing), so that it takes a habit to move the
-/// average, and not a hiccup.
+/// A save counts for at most this many times [`Timing::starved_us`](crate::Timing), so that one outlier barely moves
+/// the average.
 const LONGEST_SAVE: u64 = 8;
 
 #[derive(Clone, Debug, Default)]
@@ -27,7 +25,7 @@ pub(super) struct SaveTime {
     /// The average when it last followed, and how many saves it has made as leader since.
     as_follower_us: u64,
     saves_as_leader: u64,
-    /// The least that leading added to that, and until when this is held against it.
+    /// The least that leading added to that average, and until when the replica includes this in its reports.
     surcharge_us: u64,
     remembered_until_us: u64,
 }

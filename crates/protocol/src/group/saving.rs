@@ -1,7 +1,7 @@
 //! Getting the log and the hard state to disk, and holding back what depends on them until they are there.
 //!
-//! One save is under way at a time, and the next takes all that has gathered meanwhile. So the slower the
-//! disk, the larger the batches.
+//! One save is in progress at a time, and the next takes everything that has accumulated meanwhile (group commit). So
+//! the slower the disk, the larger the batches.
 //!
 //! A replica with nothing to save **probes** its disk now and then, by saving the same state again. If the disk hangs, its
 //! acks then stop as they would under writes, and its shard comes to exclude it.
@@ -16,9 +16,9 @@ pub(super) struct Saving {
     hard: HardState,
     /// The one that the disk is known to have.
     saved: HardState,
-    /// What the disk was given matches the log up to here.
+    /// The blocks given to the disk match the log up to here.
     handed: Index,
-    /// What the disk was given is of no more use.
+    /// The next save must replace the whole log on the disk.
     reset: bool,
     busy_since_us: Option<u64>,
     /// When the last save ended.
@@ -131,7 +131,8 @@ impl Group {
         self.log.bytes_after(self.saving.handed) > cx.settings.limits.backlog_bytes
     }
 
-    /// Room for the checkpoint that is gathering, for those being written, and for a backlog.
+    /// The limit on committed log beyond the last checkpoint: room for the checkpoint that is accumulating, for those
+    /// being written, and for a backlog.
     pub(super) fn unflushed_limit_bytes(&self, cx: &Context) -> u64 {
         4 * cx.settings.limits.checkpoint_bytes + 2 * cx.settings.limits.backlog_bytes
     }

@@ -21,7 +21,7 @@ pub enum Evidence {
     Vote(Vote),
     /// A leader's summary of the acks that it has.
     QuorumAck(QuorumAck),
-    /// The end of the matter, from anybody who knows it.
+    /// The outcome, from any node that knows it.
     Outcome(TxnId, Outcome),
 }
 
@@ -36,18 +36,18 @@ impl Evidence {
     }
 }
 
-/// One shard's bid for a transaction's place in the order.
+/// The timestamp that one shard proposes for a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Proposal {
     /// The transaction.
     pub id: TxnId,
     /// All its shards.
     pub destinations: Destinations,
-    /// The ballot of the leader that stands by the bid.
+    /// The ballot of the proposing leader.
     pub ballot: Ballot,
-    /// A prefix of that leader's log that contains the bid.
+    /// A prefix of that leader's log that contains the proposal.
     pub index: Index,
-    /// The bid, which names the shard.
+    /// The proposed timestamp, which includes the shard's number.
     pub timestamp: Timestamp,
 }
 
@@ -84,7 +84,7 @@ impl QuorumAck {
     }
 }
 
-/// How a transaction ended. All who know it know the same.
+/// How a transaction ended. Every node that learns this learns the same.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
     /// A destination abandoned it. It has no place in the order, and changes nothing.
@@ -93,15 +93,15 @@ pub enum Outcome {
     Decided(Arc<Decision>),
 }
 
-/// A transaction's place in the order, and what its shards made of it there.
+/// A transaction's place in the order, and each shard's verdict.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Decision {
     /// The final timestamp.
     pub timestamp: Timestamp,
     /// One verdict for each destination, in their order.
     pub verdicts: SmallVec<[Verdict; 2]>,
-    /// One of the votes [says so](Vote::spans_origins). This is no part of the outcome: another node may have reached the
-    /// same from the vote that came before.
+    /// One of the votes [spans origins](Vote::spans_origins). Equality ignores this, because another node may have
+    /// reached the same decision from an earlier vote.
     pub spans_origins: bool,
 }
 
@@ -120,14 +120,14 @@ impl Hash for Decision {
 }
 
 impl Outcome {
-    /// About what it takes in a message.
+    /// Its approximate size in a message.
     pub(crate) fn size_bytes(&self) -> u64 {
         if let Self::Decided(decision) = self { decision.size_bytes() } else { 0 }
     }
 }
 
 impl Decision {
-    /// About what it takes in a message or in the log.
+    /// Its approximate size in a message or in the log.
     pub(crate) fn size_bytes(&self) -> u64 {
         self.verdicts.iter().map(|verdict| verdict.size_bytes() as u64).sum()
     }

@@ -4,14 +4,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Ballot, Block, BootId, HardState, Index, MAX_REPLICAS, NodeId, Position};
 
-/// A node gets answers from a follower, and none from its leader.
+/// A report from a node that can reach a follower of this shard, but not its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Complaint {
     /// The leader's ballot.
     pub ballot: Ballot,
     /// The node.
     pub by: NodeId,
-    /// Since when, by the node's own clock. It only tells one complaint from the next.
+    /// When the node first suspected the leader, by its own clock. This only distinguishes one complaint from the
+    /// next.
     pub since_us: u64,
 }
 
@@ -32,7 +33,7 @@ pub enum GroupMessage {
     },
     /// The answer to a recovering replica's `Fetch`.
     Blocks {
-        /// That of the `Fetch`.
+        /// The nonce of the `Fetch`.
         nonce: u64,
         /// The position before the first block.
         after: Position,
@@ -50,12 +51,13 @@ pub enum GroupMessage {
     },
     /// The sender is about to ask for a snapshot, which must reach this index.
     NeedCheckpoint(Index),
-    /// "Would you elect me?" It changes nothing, so a replica that was cut off unseats nobody.
+    /// Asks whether the receiver would vote for the sender. It changes no state, so a replica that was cut off cannot
+    /// depose a leader.
     PreVote {
         /// The end of the sender's log.
         tail: Position,
     },
-    /// "I would."
+    /// The positive answer to `PreVote`.
     PreVoteGranted {
         /// What the sender has promised.
         promised: Ballot,
@@ -66,48 +68,48 @@ pub enum GroupMessage {
         ballot: Ballot,
         /// The end of its log.
         tail: Position,
-        /// Ties the answer to this asking.
+        /// Numbers this request, so that an answer can be matched with it.
         call: u64,
     },
     /// The answer to `Prepare`.
     Promise(Promise),
-    /// The leader of this ballot asks whether it still leads, for the sake of reads.
+    /// The leader asks whether it still leads, before it answers reads.
     ReadIndex {
         /// Its ballot.
         ballot: Ballot,
-        /// Counts its polls.
+        /// The number of this round.
         number: u64,
     },
     /// The answer to `ReadIndex`: the sender has promised no higher ballot.
     ReadIndexAck {
-        /// That of the poll.
+        /// Copied from the request.
         ballot: Ballot,
-        /// That of the poll.
+        /// Copied from the request.
         number: u64,
     },
-    /// The receiver's ballot is superseded by this one.
+    /// The receiver's ballot is out of date: the sender has promised this higher one.
     Stale(Ballot),
     /// The answer to any message from a process whose epoch is not its replica's highest. The header has that one.
     Superseded,
-    /// The leader of this ballot asks the receiver to succeed it.
+    /// The leader of this ballot transfers its leadership: the receiver should campaign at once.
     TimeoutNow(Ballot),
-    /// A recovering replica asks how the receiver stands, once it has promised at least `fence`.
+    /// A recovering replica asks the receiver to promise at least `fence`, and then to report its state.
     Recover {
         /// Ties the answer to this question.
         nonce: u64,
-        /// `None` in the first round, which only looks.
+        /// `None` in the first round, which asks for no promise.
         fence: Option<Ballot>,
     },
     /// The answer to `Recover`.
     RecoverReply {
-        /// That of the question.
+        /// The nonce of the `Recover`.
         nonce: u64,
-        /// How the sender stands.
+        /// The sender's state.
         state: Box<PeerState>,
     },
 }
 
-/// Its sender will take part in no lower ballot.
+/// A promise to take part in no lower ballot. This is Paxos's phase 1b, or a vote in Raft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promise {
     /// The candidate's ballot.
@@ -116,7 +118,7 @@ pub struct Promise {
     pub clock: u64,
     /// The end of the sender's log.
     pub tail: Position,
-    /// That of the `Prepare`.
+    /// The `call` of the `Prepare`.
     pub call: u64,
     /// The sender's process.
     pub boot_id: BootId,
@@ -148,7 +150,7 @@ pub struct Append {
     pub blocks: Vec<Block>,
     /// How far the leader has sent its log.
     pub tail: Index,
-    /// How much of it a majority holds.
+    /// The commit index.
     pub commit: Index,
     /// Whether that includes the leader's first block.
     pub established: bool,
@@ -158,9 +160,9 @@ pub struct Append {
     pub silent_ms: [u32; MAX_REPLICAS],
     /// The follower raises its clock to this.
     pub clock: u64,
-    /// Counts the leader's messages. The ack repeats it.
+    /// The number of the replication round, which the ack repeats.
     pub round: u64,
-    /// Who else waits for the ack.
+    /// The nodes of other shards that are to get the ack too.
     pub listeners: Vec<NodeId>,
 }
 
@@ -175,7 +177,7 @@ pub struct Ack {
     pub clock: u64,
     /// The latest round that it has seen.
     pub round: u64,
-    /// Whether it could take over.
+    /// How fit it is to become leader.
     pub fitness: Fitness,
     /// How long its saves take, by which its leader judges whether it would lead better.
     pub save_us: u64,
@@ -189,7 +191,7 @@ pub enum Fitness {
     Unfit,
     /// Its store makes progress, but has much to catch up on before it could serve.
     Behind,
-    /// It would do for a leader that cannot go on, but is no better than one that can.
+    /// It can replace a leader that cannot go on, but is no better than one that can.
     Able,
     /// Its process has not been held up lately, its store keeps up, and its disk has room.
     Ready,

@@ -1,4 +1,4 @@
-//! Everything that one replica says to another.
+//! The messages between nodes.
 
 mod evidence;
 mod group;
@@ -14,7 +14,7 @@ pub use self::group::{Ack, Append, Complaint, Fitness, GroupMessage, PeerState, 
 pub use self::request::{Contention, Horizon, Request};
 use crate::{Ballot, Epochs, Origin, OriginTag, Position, TimeReading, TxnId};
 
-/// A message, sorted by who acts on it. Any message may be lost, delayed, reordered or repeated.
+/// A message, grouped by who acts on it. Any message may be lost, delayed, reordered or repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
     /// Between the replicas of one shard.
@@ -25,9 +25,9 @@ pub enum Message {
     Evidence(Evidence),
     /// For a shard's leader. Any other replica answers [`Message::NotLeader`].
     Request(Request),
-    /// The answer to [`Request::Read`], or one shard's share of the answer to a read of several.
+    /// The answer to [`Request::Read`], or one shard's part of the answer to a read of several.
     ReadReply(TxnId, Verdict),
-    /// From a leader to a delegate. It is the last word on a read, and only advice on a transaction.
+    /// From a leader to a delegate: a key is congested. This refuses a read, but is only a warning for a transaction.
     Contended(TxnId, Contention),
     /// Asks for [`Message::Leading`], which only a leader sends.
     WhoLeads,
@@ -39,9 +39,9 @@ pub enum Message {
     NotLeader(Option<Ballot>),
     /// Asks a delegate for a [`Request::Release`].
     AskRelease,
-    /// A [`Message::WhoLeads`] from a node that has long missed the leader, and which followers answer too.
+    /// A [`Message::WhoLeads`] from a node that has long suspected the leader. Followers answer it too.
     Missing(Option<Complaint>),
-    /// That answer: the sender hears the leader of this ballot, and could succeed it.
+    /// A follower's answer to `Missing`: it hears the leader of this ballot, and could succeed it.
     Following(Ballot),
     /// From a follower to its leader: a complaint, and the end of the follower's log.
     PassedOn(Complaint, Position),
@@ -53,16 +53,16 @@ pub enum Message {
     ShardFull,
     /// Asks for a [`Message::Pong`], to measure the round trip. It carries the time by the sender's own clock.
     Ping(u64),
-    /// That answer, which repeats the time.
+    /// The answer to `Ping`, which repeats the time.
     Pong(u64),
 }
 
-/// What every message between the replicas of one shard says besides.
+/// The header of every message between the replicas of one shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupHeader {
-    /// The epochs of them all, as the sender knows them. Inline they would make every kind of message larger.
+    /// The replicas' epochs, as the sender knows them. They are behind a pointer to keep [`Message`] small.
     pub epochs: Arc<Epochs>,
-    /// That of the sender's disk.
+    /// The origin of the sender's disk.
     pub origin: Option<Origin>,
     /// The shard's time, as the sender knows it.
     pub time: Option<TimeReading>,
@@ -77,8 +77,8 @@ pub struct LeaderMap {
 }
 
 impl Message {
-    /// About the size of the one request or answer that it carries, if any. Nothing waits for a large one but its own
-    /// transaction, so a host may let other messages pass it.
+    /// The approximate size of the request or reply that it carries, if any. Only its own transaction waits for a
+    /// large one, so a host may let other messages overtake it.
     pub fn payload_bytes(&self) -> u64 {
         match self {
             Self::Request(Request::Part { part, .. } | Request::Read(_, part)) => part.packed().len() as u64,

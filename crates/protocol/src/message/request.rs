@@ -15,7 +15,7 @@ pub enum Request {
         id: TxnId,
         /// All its shards.
         destinations: Destinations,
-        /// The receiver's share.
+        /// The receiver's part.
         part: Arc<PreparedPart>,
         /// The history of the receiver's shard that may propose it; see `group/origin.rs`. `None` allows any.
         origin: Option<OriginTag>,
@@ -40,10 +40,10 @@ impl Request {
     }
 }
 
-/// A leader's complaint that a request waits, or would wait, too long at one of its keys.
+/// A leader's warning that a request waits, or would wait, too long for one of its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Contention {
-    /// The key's place in the part, as for [`Part::key`](skein_data::Part::key).
+    /// The key's index in the part, as for [`Part::key`](skein_data::Part::key).
     pub at: u32,
     /// For how long a transaction in doubt has held the key. `None` if its queue moves, and is only too long.
     pub stalled_us: Option<u64>,

@@ -1,7 +1,7 @@
 //! Who leads each shard, as far as this node knows.
 //!
-//! Nothing is broadcast. A node learns leaders from the messages that it gets anyway, and asks a shard's
-//! replicas only when it is waiting for that shard and has come to **doubt** its leader.
+//! Nothing is broadcast. A node learns of leaders from the messages that it receives anyway. It probes a shard's
+//! replicas only when it is waiting for that shard and **suspects** its leader.
 //!
 //! A write cannot be refused once it may have reached a leader. So before a node sends one to a shard whose leader it has
 //! not heard lately, it **verifies** that there still is one.
@@ -14,18 +14,19 @@ use super::missing::MissingLeaders;
 use crate::context::Context;
 use crate::{Ballot, Mark, Message, NodeId, OriginTag};
 
-/// How many shards a node probes at the full rate. More than that share it.
+/// How many shards a node probes at the full rate. If it suspects more, they share that rate.
 const SHARDS_PER_PROBE: u64 = 2;
 
-/// For how long a word from a leader counts as proof that it leads, in `quorum_us`.
+/// For how long a message from a leader shows that it still leads, in units of `quorum_us`.
 const VERIFIED_QUORUMS: u64 = 2;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Directory {
     shards: Vec<LeaderEntry>,
-    /// The shards that are awaited or doubted, so that a sweep need not look at the others.
+    /// The shards that are awaited or suspected, so that a sweep need not look at the others.
     watched: BTreeSet<ShardId>,
-    /// The shards to which messages should be sent again, for they may have gone to the wrong replica.
+    /// The shards whose leader has just been found. Earlier messages may have gone to the wrong replica, and are sent
+    /// again.
     found: Vec<ShardId>,
     missing: MissingLeaders,
 }
@@ -80,7 +81,7 @@ impl Directory {
         if shard == cx.me.shard { Some(cx.origin()) } else { self.shards[usize::from(shard)].origin }
     }
 
-    /// A late message may undo this, and the leader then names its origin again.
+    /// Records a shard's origin. A delayed message may set an outdated one, which the leader then corrects.
     pub fn set_origin(&mut self, shard: ShardId, origin: OriginTag) {
         self.shards[usize::from(shard)].origin = Some(origin);
     }
@@ -91,7 +92,7 @@ impl Directory {
         self.expect(shard, cx);
     }
 
-    /// Notes that word from a shard's leader is expected.
+    /// Starts the timeout for a reply from a shard's leader.
     pub fn expect(&mut self, shard: ShardId, cx: &Context) {
         let entry = &mut self.shards[usize::from(shard)];
         if matches!(entry.state, State::Trusted) {
@@ -112,7 +113,7 @@ impl Directory {
         is_verified
     }
 
-    /// Takes note that `node` has just done something that only a leader does.
+    /// Records that `node` has just done something that only a leader does.
     pub fn saw_leading(&mut self, node: NodeId, cx: &Context) {
         if node == self.leader(node.shard) {
             self.shards[usize::from(node.shard)].verified_us = Some(cx.monotonic_us);
@@ -125,7 +126,7 @@ impl Directory {
         self.shards[usize::from(cx.me.shard)].verified_us = ballot.map(|_| cx.monotonic_us);
     }
 
-    /// Takes note that a shard has turned a part away for want of disk space.
+    /// Records that a shard has rejected a part for lack of disk space.
     pub fn hear_full(&mut self, shard: ShardId, cx: &Context) {
         self.shards[usize::from(shard)].full_until_us = cx.now_us + cx.timing.quorum_us;
     }
@@ -139,7 +140,8 @@ impl Directory {
         self.shards[usize::from(shard)].suspected_since_us().map(|since_us| cx.now_us - since_us)
     }
 
-    /// For how long the shard's leader has left this node without an expected word. If it is known to be gone, for ever.
+    /// For how long an expected reply from the shard's leader is outstanding, or `u64::MAX` if that leader is known
+    /// to be gone.
     pub fn silent_us(&self, shard: ShardId, cx: &Context) -> u64 {
         match self.shards[usize::from(shard)].state {
             State::Trusted => 0,
@@ -154,8 +156,8 @@ impl Directory {
         matches!(self.shards[usize::from(shard)].state, State::Suspected { lost: true, .. })
     }
 
-    /// Takes note of a sign of life from the leader of `ballot`. That does not show that messages reach it: were
-    /// everything sent again on every word from it, a link that is down one way would set off an avalanche.
+    /// Records a message from the leader of `ballot`. It does not show that this node's messages reach that leader,
+    /// so it causes no resend. Otherwise a link that is down in one direction would cause one for every message.
     pub fn hear_from(&mut self, shard: ShardId, ballot: Ballot) {
         self.learn(shard, ballot);
         if !self.is_lost(shard) {
@@ -163,7 +165,7 @@ impl Directory {
         }
     }
 
-    /// Takes note that the leader of `ballot` has answered this node.
+    /// Records that the leader of `ballot` has answered this node.
     pub fn confirm(&mut self, shard: ShardId, ballot: Ballot) {
         self.learn(shard, ballot);
         let entry = &mut self.shards[usize::from(shard)];
@@ -174,7 +176,7 @@ impl Directory {
         }
     }
 
-    /// Takes note of a sign of life that names no ballot.
+    /// Records a message that names no ballot.
     pub fn hear(&mut self, from: NodeId) {
         let is_leader = from == self.leader(from.shard);
         let entry = &mut self.shards[usize::from(from.shard)];
@@ -183,10 +185,10 @@ impl Directory {
         }
     }
 
-    /// Takes note that a replica follows the leader of `ballot`, and hears it.
+    /// Records that a replica follows the leader of `ballot`, and hears it.
     pub fn hear_follower(&mut self, from: NodeId, ballot: Ballot, cx: &Context) {
         let is_same_leader = ballot.owner == Some(self.leader(from.shard).replica);
-        // A new ballot of the replica that is in doubt is no reason to trust it. It may have dropped what it was sent.
+        // A new ballot is no reason to trust a suspected leader, which may have dropped what it was sent.
         if let LeaderEntry { ballot: known, state: State::Suspected { lost, .. }, .. } =
             &mut self.shards[usize::from(from.shard)]
             && is_same_leader
@@ -201,7 +203,7 @@ impl Directory {
         }
     }
 
-    /// Takes note that `ballot` has, or had, a leader.
+    /// Records that `ballot` has, or had, a leader.
     pub fn learn(&mut self, shard: ShardId, ballot: Ballot) {
         let entry = &mut self.shards[usize::from(shard)];
         if ballot > entry.ballot {
@@ -210,7 +212,7 @@ impl Directory {
         }
     }
 
-    /// Takes note that messages to `node` have not reached a leader.
+    /// Records that messages to `node` have not reached a leader.
     pub fn lose(&mut self, node: NodeId, cx: &mut Context) {
         if node == self.leader(node.shard) {
             self.suspect(node.shard, true, cx);
@@ -253,7 +255,7 @@ impl Directory {
             match state {
                 State::Trusted => continue,
                 State::Suspected { since_us, probe_us, .. } if cx.now_us >= *probe_us => {
-                    // Often while a failover is to be expected, then ever more rarely.
+                    // Probe often while a failover is likely to be in progress, and then back off.
                     let interval_us =
                         ((cx.now_us - *since_us) / 16).min(cx.timing.election_us).max(least_interval_us);
                     *probe_us = cx.now_us + interval_us;

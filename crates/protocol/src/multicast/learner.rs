@@ -1,4 +1,5 @@
-//! Drawing conclusions. A node has one learner, which serves it both as leader and as delegate.
+//! The learner computes each transaction's final timestamp and outcome from proposals, acks and votes. A node has
+//! one, which it uses both as leader and as delegate.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +11,8 @@ use super::quorum::Quorum;
 use crate::context::Context;
 use crate::{Ack, Decision, Event, Evidence, NodeId, Outcome, Proposal, QuorumAck, TxnId, Vote};
 
-/// Evidence that nothing has added to for this long is dropped. Whoever still cares sends a status query, and gets it again.
+/// Evidence that has not changed for this long is dropped. A leader that still needs it gets it again with a status
+/// query.
 const KEEP_EVIDENCE_US: u64 = 4_000_000;
 
 /// A conclusion about one transaction.
@@ -38,7 +40,7 @@ struct ShardAcks {
     waiting: Vec<(TxnId, QuorumAck)>,
 }
 
-/// What has been heard about one transaction.
+/// The evidence received so far about one transaction.
 #[derive(Clone, Debug, Default)]
 struct TxnEvidence {
     /// One for each destination heard from, in shard order.
@@ -53,7 +55,8 @@ struct TxnEvidence {
 #[derive(Clone, Debug)]
 struct ShardEvidence {
     shard: ShardId,
-    /// The timestamp proposed under the highest ballot, and what the majority must hold for it, but for the clock.
+    /// The proposal with the highest ballot, and the block that a majority must ack for it. The clock is filled in
+    /// later.
     proposal: Option<(Timestamp, QuorumAck)>,
     vote: Option<Vote>,
 }
@@ -67,7 +70,7 @@ impl TxnEvidence {
         &mut self.sides[at]
     }
 
-    /// The largest proposal, if every destination has made one.
+    /// The largest proposal, if every destination has made one. This becomes the final timestamp.
     fn timestamp(&self) -> Option<Timestamp> {
         let timestamps = || self.sides.iter().filter_map(|side| Some(side.proposal?.0));
         timestamps().max().filter(|_| timestamps().count() == self.destinations)
@@ -147,7 +150,7 @@ impl Learner {
         }
     }
 
-    /// Looks again at the transactions that waited for what `shard`'s majority now holds.
+    /// Rechecks the transactions that were waiting for the acks which a majority of `shard` has now sent.
     fn wake(&mut self, shard: ShardId, cx: &mut Context) {
         let ShardAcks { quorum, waiting } = &mut self.shards[usize::from(shard)];
         cx.count_steps(waiting.len());
@@ -199,7 +202,7 @@ impl Learner {
         self.learned.push_back((id, Learned::Outcome(outcome)));
     }
 
-    /// Drops what came late, or concerns a transaction that ended without this node hearing of it.
+    /// Drops old evidence: late duplicates, and that of transactions whose outcome never reached this node.
     pub fn tidy(&mut self, cx: &Context) {
         self.transactions.retain(|_, txn| cx.now_us - txn.touched_us < KEEP_EVIDENCE_US);
         for shard in &mut self.shards {

@@ -1,9 +1,8 @@
-//! Complaining of another shard's leader that cannot be reached, although its followers can.
+//! Complaints about another shard's leader that this node cannot reach, although it reaches the followers.
 //!
-//! A node that doubts a leader is probing that shard anyway. After a while it asks the followers to answer too. If one
-//! keeps answering while the leader never does, then it is neither this node nor the whole shard that is slow or cut
-//! off, and the probes to that follower become complaints. What comes of them is [the shard's
-//! business](crate::group).
+//! A node that suspects a leader is probing that shard anyway. After a while it asks the followers to answer too. If
+//! one keeps answering while the leader never does, the fault is neither this node's nor the whole shard's, and the
+//! probes to that follower become complaints. The shard acts on them in `group/complaints.rs`.
 
 use std::collections::BTreeMap;
 
@@ -12,25 +11,25 @@ use skein_data::ShardId;
 use crate::context::Context;
 use crate::{Ballot, Complaint, MAX_REPLICAS, Message, NodeId};
 
-/// A follower that leaves this many probes in a row unanswered has to prove itself anew.
+/// A follower that leaves this many probes in a row unanswered starts a new streak.
 const MAX_UNANSWERED: u8 = 4;
 
-/// The longest that a connection may lag behind the end of a partition, in `quorum_us`. TCP backs off, and a host drops
-/// a connection that is silent for two seconds.
+/// The longest that a connection may take to work again after a partition ends, in units of `quorum_us`. TCP backs
+/// off, and a host drops a connection that is silent for two seconds.
 const MENDING_QUORUMS: u64 = 3;
 
-/// Only for shards that are in doubt, and of which some follower has answered.
+/// The shards whose leader is suspected, and of which some follower has answered.
 #[derive(Clone, Debug, Default)]
 pub(super) struct MissingLeaders(BTreeMap<ShardId, MissingLeader>);
 
 #[derive(Clone, Debug)]
 struct MissingLeader {
-    /// When the doubt began.
+    /// When the leader was first suspected.
     since_us: u64,
     followers: [Option<Streak>; MAX_REPLICAS],
 }
 
-/// A follower's answers, without a long gap.
+/// A run of answers from one follower without a long gap.
 #[derive(Clone, Copy, Debug)]
 struct Streak {
     first_us: u64,
@@ -39,7 +38,7 @@ struct Streak {
 }
 
 impl MissingLeaders {
-    /// Takes note of an answer from a follower of the leader that has been in doubt since `since_us`.
+    /// Records an answer from a follower of the leader that has been suspected since `since_us`.
     pub fn hear(&mut self, from: NodeId, since_us: u64, cx: &Context) {
         let missing =
             self.0.entry(from.shard).or_insert(MissingLeader { since_us, followers: [None; MAX_REPLICAS] });
@@ -48,7 +47,7 @@ impl MissingLeaders {
         *streak = Some(Streak { first_us, last_us: cx.now_us, unanswered: 0 });
     }
 
-    /// Drops those whose doubt has ended, or whose followers have fallen silent too.
+    /// Drops the shards whose leader is no longer suspected, or whose followers have stopped answering too.
     pub fn retain(&mut self, suspected_since_us: impl Fn(ShardId) -> Option<u64>) {
         self.0.retain(|&shard, missing| {
             suspected_since_us(shard) == Some(missing.since_us)
@@ -56,7 +55,7 @@ impl MissingLeaders {
         });
     }
 
-    /// The probe for a replica whose leader, that of `ballot`, has been in doubt since `since_us`.
+    /// The probe for a replica whose leader, that of `ballot`, has been suspected since `since_us`.
     pub fn probe(&mut self, to: NodeId, ballot: Ballot, since_us: u64, cx: &Context) -> Message {
         let timing = &cx.timing;
         if to.shard == cx.me.shard || cx.now_us - since_us < timing.retry_us {
@@ -69,9 +68,10 @@ impl MissingLeaders {
         let Some(streak) = place else { return Message::Missing(None) };
         streak.unanswered += 1;
 
-        // After a partition, one connection may mend well before another.
+        // After a partition, one connection may recover well before another.
         let mending_us = (streak.first_us - missing.since_us).min(MENDING_QUORUMS * timing.quorum_us);
-        // The more leaders a node misses, the likelier the fault is its own. If it leads, their complaints come first.
+        // The more leaders a node cannot reach, the likelier the fault is its own. If it leads, it waits long enough
+        // for the complaints about itself to take effect first.
         let is_to_blame = 2 * missed_leaders > cx.settings.slots.shards().into();
         let is_proven =
             streak.last_us - streak.first_us >= mending_us.max(missed_leaders * timing.election_us);

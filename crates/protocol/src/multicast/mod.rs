@@ -1,5 +1,5 @@
-//! Skeen's half of the protocol: what follows from the proposals, acks and votes that a node has heard, and
-//! where to send its own.
+//! The atomic multicast (Skeen's algorithm): computing final timestamps and outcomes from the proposals, acks and
+//! votes that a node has received, and finding each shard's leader.
 //!
 //! Each destination proposes a timestamp, and the largest, S, is the transaction's place in the order. The danger
 //! is a leader that dies: its successor might propose again, differently, or slip another transaction in below

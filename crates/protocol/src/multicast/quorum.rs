@@ -3,8 +3,8 @@
 use crate::context::Context;
 use crate::{Ack, Ballot, MAX_REPLICAS, QuorumAck};
 
-/// The acks of the highest ballot heard of. Older ones would still be true, but that ballot's leader repeats
-/// whatever is unfinished, so they are not needed.
+/// The acks under the highest ballot seen. Acks under older ballots remain valid, but are not needed, because the new
+/// leader proposes everything unfinished again.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Quorum {
     held: QuorumAck,

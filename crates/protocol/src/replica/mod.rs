@@ -22,8 +22,8 @@ use crate::{Inspection, Origin, Pending, Replicas, Status, Stored, Stuck, Ticket
 
 /// One replica of one shard, which is also the delegate of its own clients.
 ///
-/// The `handle_*` methods only take note. After any number of them the host calls [`Replica::advance`], and then
-/// takes the effects from [`Replica::poll_effect`]. The more it hands over at once, the larger the batches.
+/// The `handle_*` methods only queue their input. After any number of them the host calls [`Replica::advance`], and
+/// then takes the effects from [`Replica::poll_effect`]. More input per call gives larger batches.
 #[derive(Clone, Debug)]
 pub struct Replica {
     cx: Context,
@@ -37,11 +37,11 @@ pub struct Replica {
     gossip: Gossip,
     delegate: Delegate,
     active_expiry: ActiveExpiry,
-    /// Only while it leads, and serves.
+    /// Present only while the replica leads and has applied the log that it inherited.
     scheduler: Option<Scheduler>,
     /// Requests for the leader that this replica is, or may be about to become.
     leader_queue: Lanes<(NodeId, Request)>,
-    /// Those who asked who leads while nobody did. They are told the moment that this replica does.
+    /// The nodes that asked for the leader while there was none. They are answered as soon as this replica leads.
     leader_queries: Vec<NodeId>,
     /// Its store has caught up since the start.
     replayed: bool,
@@ -109,7 +109,7 @@ impl Replica {
         self.inbox.push_back(Input::Message(from, message));
     }
 
-    /// The host gives back a message of which no byte has left this node, or ever will. It need not.
+    /// The host returns a message that was never sent, and never will be. Calling this is optional.
     pub fn handle_unsent(&mut self, to: NodeId, message: Message) {
         self.inbox.push_back(Input::Unsent(to, message));
     }
@@ -124,8 +124,8 @@ impl Replica {
         self.inbox.push_back(Input::Alive { asked_us });
     }
 
-    /// The host's thread has run for about this long since the last [`Replica::advance`] began. A leader that is late
-    /// because of its work is not stalling, and a follower would do that work no faster. The host need not say.
+    /// Reports that the host's thread has worked for about this long since the last [`Replica::advance`] began, so
+    /// that the time does not count as a stall: a follower would do that work no faster. Calling this is optional.
     pub fn handle_busy(&mut self, busy_us: u64) {
         if self.leads() {
             self.stopwatch.excuse(busy_us);
@@ -186,13 +186,13 @@ impl Replica {
         self.group.is_shard_full(&self.cx)
     }
 
-    /// Passes the lead to a follower. False if it does not lead, or no follower can take over.
+    /// Transfers the leadership to a follower. Returns false if this replica does not lead, or no follower is fit.
     pub fn transfer_leadership(&mut self) -> bool {
         self.group.transfer_leadership(&mut self.cx)
     }
 
-    /// The node is about to stop. It passes on the lead as soon as it can and never takes it again, but otherwise
-    /// serves as before.
+    /// The node is about to stop. It transfers its leadership as soon as it can and never campaigns again, but
+    /// otherwise serves as before.
     pub fn leave(&mut self) {
         self.cx.leaving = true;
     }
@@ -215,8 +215,8 @@ impl Replica {
         self.gossip.ask(now, &self.cx)
     }
 
-    /// Does all that can be done now. `store` must show every applied index that has been reported, and may be
-    /// further along. Returns the monotonic time at which to call this again if nothing comes in before.
+    /// Processes all queued input and due timers. `store` must show every applied index that has been reported, and
+    /// may be further along. Returns the monotonic time at which to call this again if no input comes before.
     pub fn advance(&mut self, now: Now, store: &impl View) -> u64 {
         (self.cx.now_us, self.cx.wall_us) = (self.stopwatch.read(now), now.wall_us);
         self.cx.monotonic_us = self.cx.monotonic_us.max(now.monotonic_us);
@@ -261,7 +261,7 @@ impl Replica {
             && log.bytes_between(self.apply_queue.applied(), goal) > self.cx.settings.limits.block_bytes / 4
     }
 
-    /// Whether anything waits for [`Replica::handle_applied`]. Otherwise the host may report at its leisure.
+    /// Whether anything waits for [`Replica::handle_applied`]. If not, the host may delay that call.
     pub fn awaits_store(&self) -> bool {
         let taking_over =
             self.scheduler.is_none() && self.group.start().is_some_and(|start| start <= self.group.commit());
@@ -276,7 +276,7 @@ impl Replica {
         self.cx.effects.pop_front()
     }
 
-    /// What it was told about its cluster.
+    /// Its configuration.
     pub fn settings(&self) -> &Settings {
         &self.cx.settings
     }
@@ -305,7 +305,7 @@ impl Replica {
         self.cx.steps
     }
 
-    /// The replica's state in a few numbers.
+    /// A summary of the replica's state.
     pub fn status(&self) -> Status {
         let (role, waiting) = match self.group.waiting(&self.cx) {
             Some(waiting) => (Role::Recovering, Some(waiting)),

@@ -1,4 +1,4 @@
-//! Which piece of a replica gets which input, and how work passes between them.
+//! Routing each input to a component of the replica, and passing work between the components.
 
 use skein_data::View;
 
@@ -31,7 +31,7 @@ impl Replica {
             Input::Message(from, message) => self.receive(from, message),
             Input::Alive { asked_us } => self.group.on_alive(asked_us, cx),
             Input::Saved(receipt) => self.group.on_saved(receipt, cx),
-            // The next one makes up for it, and it says nothing about who leads.
+            // These are repeated anyway, and losing one says nothing about who leads.
             Input::Unsent(_, Message::Gossip(_) | Message::Ping(_) | Message::Pong(_)) => {}
             Input::Unsent(to, message) => {
                 self.directory.lose(to, cx);
@@ -83,8 +83,8 @@ impl Replica {
             }
             Message::Request(request) => {
                 self.directory.hear(from);
-                // A leader that serves empties the lobby before it next sleeps, and delegates' windows bound the writes in it.
-                // They do not bound reads, for a delegate gives those up and sends others.
+                // A serving leader empties this queue before it next sleeps, and delegates' windows bound the writes
+                // in it. They do not bound reads, because a delegate gives those up and sends new ones.
                 let is_bounded = self.scheduler.is_some() && !matches!(request, Request::Read(..));
                 if is_bounded || self.leader_queue.len() < 2 * cx.settings.limits.open {
                     let is_sparse = request.is_sparse();
@@ -152,7 +152,7 @@ impl Replica {
         }
     }
 
-    /// Passes work between the pieces until none has any left.
+    /// Passes work between the components until none has any left.
     pub(super) fn work(&mut self, store: &impl View) {
         loop {
             while let Some(message) = self.cx.loopback.pop_front() {
@@ -207,7 +207,7 @@ impl Replica {
         }
     }
 
-    /// Starts and stops leading as the group does, and turns away what only a leader could serve.
+    /// Starts or stops the scheduler when the leadership changes, and rejects requests that only a leader can serve.
     fn follow_group(&mut self) {
         let Self { cx, group, logged, apply_queue, learner, directory, .. } = self;
         self.delegate.set_incarnation(group.incarnation(), cx);
@@ -217,7 +217,8 @@ impl Replica {
         {
             *logged = Default::default();
             cx.shard_clock.step_down(cx.monotonic_us);
-            // After a fence it leads again at once, and need not wait to be sent anew what it had not yet logged.
+            // After a fence the replica is re-elected at once. It keeps the parts that it had not logged, so that
+            // they need not be resent.
             let parts = old.parts_after(group.log().tail().index).filter(|_| group.leads_or_campaigns());
             parts.for_each(|part| self.leader_queue.push(part, false));
         }

@@ -1,5 +1,5 @@
-//! The leader's side of replication: gather entries into blocks, push them in [`rounds`], count the acks and pass on
-//! [`summaries`] of them; vouch for reads ([`read_index`]); and know when to stop ([`transfer`]).
+//! The leader's side of replication: collect entries into blocks, send them in [`rounds`], count the acks and pass on
+//! [`summaries`] of them; confirm reads ([`read_index`]); and decide when to stop leading ([`transfer`]).
 
 mod read_index;
 mod rounds;
@@ -20,18 +20,18 @@ use crate::{Lag, NodeId};
 
 #[derive(Clone, Debug)]
 pub(super) struct Leader {
-    /// Its first block. Those before it are inherited.
+    /// The index of its first block. It inherited the blocks before that.
     start: Index,
     pub elected_us: u64,
     /// The entries of the block that comes next.
     draft: Vec<u8>,
-    /// The clock that the next round has everybody save.
+    /// The clock that every replica is to save with the next round.
     clock: u64,
     /// Who, outside the group, waits for the next round's acks.
     listeners: Vec<NodeId>,
     /// The listeners of earlier rounds that are owed a summary, and what a majority must hold first.
     owed: VecDeque<(QuorumAck, Vec<NodeId>)>,
-    /// How many wait for the next round.
+    /// How many requests wait for the next round.
     waiting: u32,
     /// Whether the last round was a busy one.
     busy: bool,
@@ -39,11 +39,11 @@ pub(super) struct Leader {
     round: u64,
     sent_us: u64,
     sent: Index,
-    /// A round that is not full waits until then, for the disk's sake.
+    /// A round that is not full waits until then, to limit the rate of syncs.
     rest_until_us: u64,
-    /// The last round for which somebody waited.
+    /// The last round that a request waited for.
     urgent_round: u64,
-    /// Who is owed this replica's own ack, if one is due.
+    /// If the leader's own ack is due, the listeners that get it.
     ack_due: Option<Vec<NodeId>>,
     replicas: [Progress; MAX_REPLICAS],
     /// Since when a follower has been far quicker.
@@ -140,7 +140,7 @@ impl Group {
         leader
     }
 
-    /// Adds an entry to the log, and returns its block. Unless hurried, the block waits for a heartbeat.
+    /// Adds an entry to the log, and returns its block. Without [`Group::hurry`], the block waits for a heartbeat.
     pub fn append(&mut self, entry: &impl Serialize, cx: &Context) -> Index {
         let index = self.log.tail().index + 1;
         let leader = self.leader();
@@ -161,13 +161,12 @@ impl Group {
         }
     }
 
-    /// Has the next round sent soon.
+    /// Requests that the next round be sent soon.
     pub fn hurry(&mut self) {
         self.leader().waiting += 1;
     }
 
-    /// Has the next round sent soon, raise the replicas' clocks to at least `clock`, and be acked to `listeners`
-    /// as well.
+    /// Requests a round soon that raises the replicas' clocks to at least `clock`, and is also acked to `listeners`.
     pub fn reserve(&mut self, clock: u64, listeners: &[NodeId]) {
         let leader = self.leader();
         leader.clock = leader.clock.max(clock);
@@ -180,7 +179,7 @@ impl Group {
         self.is_congested(cx) || self.log.bytes_after(self.commit) > cx.settings.limits.backlog_bytes
     }
 
-    /// Whether it is further behind still, so that not even a refusal may be logged.
+    /// Whether the backlog is so large that not even a refusal may be logged.
     pub fn is_log_full(&self, cx: &Context) -> bool {
         let backlog_bytes = cx.settings.limits.backlog_bytes;
         self.log.bytes_after(self.commit.min(self.saving.handed())) > 2 * backlog_bytes

@@ -1,34 +1,34 @@
-//! Making sure, for the sake of reads, that nobody else has been elected.
+//! Read index: confirming that no other leader has been elected, before reads are answered.
 //!
-//! The leader **polls** its followers, and each answers at once if it has promised no higher ballot. Every election
-//! needs one of any majority, so when a majority has answered, none was won before the poll went out. Nothing is saved,
-//! and so a read waits neither for a disk nor for the next round of blocks.
+//! The leader sends its followers a numbered request, and each answers at once if it has promised no higher ballot.
+//! Any two majorities overlap, so when a majority has answered, no election was won before the request was sent.
+//! Nothing is saved, so a read waits neither for a disk nor for the next replication round.
 //!
-//! One poll serves all the reads that gathered while the last was under way. A busy leader polls only as many followers
-//! as it needs, those that answered last, and turns to all of them as soon as an answer is late. Where no
-//! follower stands by for rounds, none does for polls.
+//! One round serves all the reads that arrived during the last. A busy leader asks only as many followers as it
+//! needs, those that answered most recently, and asks all of them as soon as an answer is late. With `standby_us` at
+//! zero it always asks all.
 
 use crate::context::Context;
 use crate::group::{Group, Phase};
 use crate::{Ballot, GroupMessage, MAX_REPLICAS, NodeId};
 
-/// With this many reads waiting, a poll is cheap enough to send before the last is answered.
+/// With this many reads waiting, a round is sent without waiting for the last to be answered.
 const FULL_READ_ROUND: u32 = 24;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ReadIndex {
-    /// The last poll sent, when, and whether to all followers.
+    /// The last round sent, when, and whether to all followers.
     sent: u64,
     sent_us: u64,
     asked_all: bool,
-    /// The last poll for which somebody waited. Any after it only ask again.
+    /// The last round that a read waited for. Later ones are only retries.
     needed: u64,
-    /// How many wait for the next one.
+    /// How many reads wait for the next round.
     waiting: u32,
-    /// The last poll that each replica has answered, and the last that a majority has.
+    /// The last round that each replica has answered, and the last that a majority has.
     answered: [u64; MAX_REPLICAS],
     confirmed: u64,
-    /// Since when reads have waited without a majority answering any poll.
+    /// Since when reads have waited without a majority answering any round.
     awaited_us: u64,
 }
 
@@ -56,7 +56,7 @@ impl ReadIndex {
         if self.is_settled() {
             (self.asked_all, self.awaited_us) = (cx.now_us >= self.sent_us + timing.heartbeat_us, cx.now_us);
         } else {
-            // Not by the last poll's age alone: full polls may follow each other so fast that it is never late.
+            // The last round's age is not enough: full rounds may follow each other so fast that none is ever late.
             self.asked_all = cx.now_us >= self.sent_us.min(self.awaited_us) + timing.pace_us;
         }
         (self.sent, self.sent_us) = (self.sent + 1, cx.now_us);
@@ -88,14 +88,14 @@ impl ReadIndex {
 }
 
 impl Group {
-    /// Has a poll sent soon, and returns its number.
+    /// Requests a round soon, and returns its number.
     pub fn request_read_round(&mut self) -> u64 {
         let read_index = &mut self.leader().read_index;
         read_index.waiting += 1;
         read_index.sent + 1
     }
 
-    /// The last poll in which a majority still followed this leader.
+    /// The last round in which a majority still followed this leader.
     pub fn confirmed_read_round(&mut self) -> u64 {
         self.leader().read_index.confirmed
     }

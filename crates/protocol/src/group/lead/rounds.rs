@@ -3,9 +3,9 @@
 //! The leader pushes each block to each follower once. A follower that missed something asks for it (see
 //! [`catch_up`](crate::group::catch_up)), so a slow or dead one costs the leader nothing.
 //!
-//! A round costs each replica a few wake-ups and a sync, however little it carries. So a lone client gets the fewest
-//! message delays, and a crowd gets the fewest packets. Three choices make it so. All are about speed alone: whichever is
-//! made, nothing is concluded before a majority has acked.
+//! A round costs each replica a few wake-ups and a sync, however little it carries. So under light load the leader
+//! minimizes message delays, and under heavy load packets. Three choices do that. They affect only speed: nothing is
+//! ever concluded before a majority has acked.
 //!
 //! # When a round goes
 //!
@@ -42,11 +42,11 @@
 //! | | Shared cores | Its own |
 //! | --- | --- | --- |
 //! | `pace_us` | 4 ms | 1 ms |
-//! | `standby_us` | 20 ms | 0, so nobody stands by, for rounds or for [polls](super::read_index) |
-//! | A leader on a slow machine | Stays | [Gives way](crate::group::save_time) |
+//! | `standby_us` | 20 ms | 0, so nobody stands by, for rounds or for the [read index](super::read_index) |
+//! | A leader on a slow machine | Stays | [Transfers its leadership](crate::group::save_time) |
 //!
-//! A loaded host also naps between its turns (the server's `worker/batching_delay.rs`). The protocol knows nothing of that, and only
-//! finds more waiting each time.
+//! A loaded host also adds a batching delay between its turns. The protocol knows nothing of that, and only finds
+//! more requests waiting each time.
 
 use super::{Leader, Progress, add_listeners};
 use crate::context::Context;
@@ -64,7 +64,7 @@ const BUSY_ROUND: u32 = 3;
 const SLOW_ROUND_TRIP_US: u64 = 5_000;
 
 /// Rounds that follow each other as fast as they can keep a shared disk saturated, however light the load, and then
-/// every save queues. So they are at least this many saves' time apart.
+/// every save queues. So the time between rounds is at least this many saves.
 const SAVES_IN_A_REST: u64 = 3;
 
 pub(super) enum Round {
@@ -128,14 +128,14 @@ impl Group {
         leader.round += 1;
         leader.sent_us = cx.now_us;
         let waiting = std::mem::take(&mut leader.waiting);
-        // One thin round does not end a busy spell, as long as rounds overlap.
+        // One small round does not end a busy period, as long as rounds overlap.
         let is_crowded =
             waiting >= BUSY_ROUND || (leader.busy && leader.confirmed_round(cx) < leader.urgent_round);
         leader.busy = is_crowded && cx.round_trip_us() < SLOW_ROUND_TRIP_US;
         if waiting > 0 {
             leader.urgent_round = leader.round;
         }
-        // A lone client's rounds follow each other at once: a rest would gather nobody else.
+        // A single client's rounds follow each other at once, because waiting would add nothing to the batch.
         leader.rest_until_us = if waiting > 1 { cx.now_us + rest_us } else { 0 };
         leader.replicas[usize::from(cx.me.replica)].round = leader.round;
         leader.sent = tail;

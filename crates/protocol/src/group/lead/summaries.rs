@@ -23,7 +23,7 @@ impl Group {
         index > self.commit && later.take(2).any(|(_, owed)| owed.binary_search(&listener).is_ok())
     }
 
-    /// Has `listeners` told once the majority holds `needed`, which must have been reserved before.
+    /// Arranges for `listeners` to learn when a majority holds `needed`, which must have been reserved before.
     pub fn promise_summary(&mut self, needed: QuorumAck, listeners: &[NodeId]) {
         let leader = self.leader();
         if needed.index > leader.sent {
@@ -32,7 +32,7 @@ impl Group {
         self.owe_summary(needed, listeners);
     }
 
-    /// The same, but by a summary even if the next round is a quiet one.
+    /// As [`Group::promise_summary`], but with a summary even if the next round is a quiet one.
     pub fn owe_summary(&mut self, needed: QuorumAck, listeners: &[NodeId]) {
         let owed = &mut self.leader().owed;
         let at = owed

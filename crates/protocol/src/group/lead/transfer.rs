@@ -1,15 +1,15 @@
-//! When a leader gives up the lead of its own accord.
+//! Leadership transfer: when a leader steps down of its own accord.
 //!
-//! Followers replace a leader that is silent. One that is cut off, or is alive but no good, only it can notice: no
-//! majority answers, or its disk work makes no [progress](crate::group::health), or its whole process falls behind where a
-//! follower's does not, or its machine is steadily slower than a follower's.
+//! Followers replace a leader that is silent. Other failures only the leader can notice: no majority answers it, its
+//! disk work makes no [progress](crate::group::health), its process keeps stalling while a follower's does not, or
+//! its machine is persistently slower than a follower's.
 
 use super::{Leader, Progress};
 use crate::context::Context;
 use crate::group::{Group, Phase};
 use crate::{Fitness, GroupMessage, Index, Mark, NodeId};
 
-/// A follower that lacks no more than this merely acks a little later than another.
+/// A follower that lacks no more blocks than this counts as caught up.
 const BLOCKS_ON_THEIR_WAY: u64 = 16;
 
 impl Leader {
@@ -48,7 +48,8 @@ impl Group {
         } else if self.is_outpaced(cx) {
             self.transfer_leadership(cx);
         } else if self.is_serving_snapshot(cx) {
-            // Only this replica keeps the log that follows its snapshot. A new leader would have to lend another.
+            // Only this replica keeps the log that follows its snapshot. With a new leader the peer would need
+            // another snapshot.
         } else if let Some(transferee) = self.better_leader(cx) {
             cx.mark(Mark::Starved);
             self.save_time.give_up_lead(cx);
@@ -72,9 +73,9 @@ impl Group {
         }
     }
 
-    /// Whether it keeps stalling, though never for long enough to be replaced, while a follower does not. On a machine
-    /// or a network that stalls them all, a new leader would be no better. Nor would it if it is the leading that makes
-    /// a replica stall, so one that was itself handed the lead keeps it for a good while.
+    /// Whether this leader keeps stalling, though never for long enough to be replaced, while a follower does not. If
+    /// the machine or the network stalls them all, a new leader would be no better. The same holds if leading causes
+    /// the stalls, so a replica to which the leadership was transferred keeps it for a while.
     fn is_outpaced(&self, cx: &Context) -> bool {
         let Phase::Leader(leader) = &self.phase else { return false };
         cx.stalls.is_chronic()
@@ -84,7 +85,7 @@ impl Group {
             && leader.transferee(Fitness::Ready, self.commit, cx).is_some()
     }
 
-    /// The follower to give way to, if one has been far quicker for a while.
+    /// A follower that has been much faster for a while, if there is one.
     fn better_leader(&mut self, cx: &Context) -> Option<NodeId> {
         let Phase::Leader(leader) = &mut self.phase else { return None };
         let transferee = leader
@@ -95,7 +96,7 @@ impl Group {
         transferee.filter(|_| has_lasted)
     }
 
-    /// Stops leading in favour of a follower that is fit. False if there is none to be had.
+    /// Transfers the leadership to a fit follower. Returns false if there is none.
     pub fn transfer_leadership(&mut self, cx: &mut Context) -> bool {
         self.transfer_leadership_to_any(Fitness::Behind, cx)
     }
