@@ -10,8 +10,9 @@ use skein_env::thread;
 use skein_protocol::{Checkpoint, Delivery, Index};
 use skein_storage::{Error, Skipped, StagedSnapshot, Writer};
 
-use super::{ForceApply, PREFETCHED_PARTS, Store};
-use crate::Event;
+use crate::host::Event;
+use crate::mismatch::ForceApply;
+use crate::store::{PREFETCHED_PARTS, Store};
 
 /// No client waits for this thread, so it lets work gather instead of being woken for every block. A replica
 /// that does wait for it cuts the batching delay short, and so does a full batch.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use skein_protocol::NodeId;
 use skein_storage::{DataDir, Error, Reader};
 
-use crate::Host;
+use crate::host::Host;
 use crate::load::when_there_is_room;
 use crate::replace::can_restart;
 use crate::snapshot::{self, Request};

@@ -2,7 +2,6 @@
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use skein_data::{Due, WalkResult};
@@ -12,8 +11,7 @@ use skein_protocol::{
 };
 use skein_storage::Error;
 
-use crate::reads::Reads;
-use crate::{DiskSpace, RepairState};
+use crate::state::DiskState;
 
 /// A [`Stream`] that stands still for this long fails. A snapshot is then begun again, with another peer.
 pub const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -85,22 +83,6 @@ pub enum Transfer {
     Snapshot(Option<Origin>),
     /// A range of keys.
     Repair(Origin),
-}
-
-/// What the disk threads share with each other, and show to operators.
-#[derive(Default)]
-pub struct DiskState {
-    /// Free space.
-    pub space: DiskSpace,
-    /// Scrubs and repairs.
-    pub repair: RepairState,
-    /// How long a save has taken lately.
-    pub save_us: AtomicU64,
-    /// How many transactions the store has applied since the start.
-    pub transactions_applied: AtomicU64,
-    pub(crate) reads: Reads,
-    /// An operator has told it to stop at no verdict mismatch.
-    pub forces_all: AtomicBool,
 }
 
 /// Something that a disk thread tells the replica.

@@ -8,6 +8,7 @@
 
 mod applier;
 mod discard;
+mod fetch;
 mod host;
 mod load;
 mod log_writer;
@@ -20,31 +21,27 @@ mod replace;
 mod scanner;
 mod snapshot;
 mod space;
+mod state;
+mod store;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Acquire};
 
 use skein_data::{Key, Record, View};
 use skein_env::mpsc;
 use skein_env::thread;
 use skein_protocol::{Delivery, Effect, Index, NodeId, Save};
-use skein_storage::{DataDir, Log, Reader, Reserve, Skipped, Writer};
+use skein_storage::{DataDir, Log, Reader, Reserve, Writer};
 
 use self::applier::Job;
-pub use self::host::{DiskState, Event, Host, STREAM_TIMEOUT, Stream, Transfer};
+pub use self::host::{Event, Host, STREAM_TIMEOUT, Stream, Transfer};
 pub use self::load::load;
 pub use self::mismatch::ForceApply;
 pub use self::prefetcher::Prefetcher;
 pub use self::quarantine::ORIGIN_NOTE;
-pub use self::repair::RepairState;
-use self::repair::{retry_on_damage, retry_on_damage_until};
 use self::scanner::Scan;
-pub use self::space::DiskSpace;
-
-/// How many parts' keys are brought into the processor's cache together: enough to overlap the misses, and few enough
-/// to stay there until they are used.
-const PREFETCHED_PARTS: usize = 12;
+pub use self::state::{DiskSpace, DiskState, RepairState};
+use self::store::Store;
 
 /// The event loop's handle on the disk threads.
 pub struct Disk {
@@ -56,59 +53,7 @@ pub struct Disk {
     gathered: usize,
     jobs: mpsc::Sender<Job>,
     scans: mpsc::SyncSender<Scan>,
-    snapshot_failures: Arc<snapshot::Failures>,
-}
-
-/// The store as certifying sees it. A read that fails waits for a repair or stops the node, for it has no right answer.
-#[derive(Clone)]
-struct Store {
-    node: Arc<dyn Host>,
-    reader: Reader,
-    applied: Arc<AtomicU64>,
-}
-
-impl Store {
-    /// How much of the log it shows.
-    fn applied(&self) -> Index {
-        self.applied.load(Acquire)
-    }
-
-    /// Returns the record's size, unless it is still damaged at `until_us`.
-    fn warm(&self, key: &Key, until_us: u64) -> Option<usize> {
-        retry_on_damage_until(&self.node, until_us, || {
-            self.node.state().reads.count(|| self.reader.warm(key))
-        })
-    }
-
-    fn get_if_cached(&self, key: &Key) -> Result<Option<Record>, Skipped> {
-        self.reader.get_if_cached(key).unwrap_or_else(|error| self.node.halt(error))
-    }
-
-    /// Waits for the disk, but not for a repair. It counts as a [read](reads) that a request waits for.
-    fn get_if_intact(&self, key: &Key) -> Result<Option<Record>, Skipped> {
-        let found = self.node.state().reads.count(|| self.reader.get_if_small(key));
-        found.unwrap_or_else(|error| self.node.halt(error))
-    }
-}
-
-impl View for Store {
-    fn get(&self, key: &Key) -> Option<Record> {
-        retry_on_damage(&self.node, || self.reader.get(key))
-    }
-
-    fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
-        loop {
-            // Not counted: most of these find the record in memory, and would pass for progress of a disk that hangs.
-            match self.reader.get_if_small(key).unwrap_or_else(|error| self.node.halt(error)) {
-                Err(Skipped::Damaged) => drop(self.get(key)),
-                found => return found.ok(),
-            }
-        }
-    }
-
-    fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
-        Store::get_if_cached(self, key).ok()
-    }
+    snapshot_failures: Arc<fetch::Failures>,
 }
 
 impl View for Disk {
@@ -212,7 +157,7 @@ impl Disk {
     fn fetch_snapshot(&self, request: snapshot::Request) {
         let (store, dir, jobs) = (self.store.clone(), self.dir.clone(), self.jobs.clone());
         let failures = self.snapshot_failures.clone();
-        let fetch = move || snapshot::fetch(store, &dir, request, jobs, failures);
+        let fetch = move || fetch::fetch(store, &dir, request, jobs, failures);
         self.store.node.spawn_blocking(Box::new(fetch));
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use skein_env::thread;
 use skein_storage::{DataDir, Error, Loaded};
 
-use crate::{Event, Host};
+use crate::host::{Event, Host};
 
 const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
 

@@ -9,7 +9,7 @@ use skein_env::thread;
 use skein_protocol::Save;
 use skein_storage::{Error, Log};
 
-use crate::{Event, Host};
+use crate::host::{Event, Host};
 
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
 

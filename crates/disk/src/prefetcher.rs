@@ -17,8 +17,8 @@ use skein_env::thread;
 use skein_protocol::{Message, NodeId, Prepared, PreparedPart, Refusal, Request, Ticket};
 use skein_storage::Skipped;
 
-use super::{PREFETCHED_PARTS, Store};
-use crate::{Event, Host};
+use crate::host::{Event, Host};
+use crate::store::{PREFETCHED_PARTS, Store};
 
 /// Requests that one thread fetches for in a row. Fewer cost more wake-ups; more make each wait for the others.
 const TASK_REQUESTS: usize = 4;

@@ -12,7 +12,7 @@ use skein_protocol::{Index, Origin, Role};
 use skein_storage::{DataDir, Error, Reader};
 
 use super::snapshot::BYTES_PER_S;
-use crate::{Event, Host};
+use crate::host::{Event, Host};
 
 /// The origin under which the node last took part. It is kept apart from the log, which may be what is damaged.
 pub const ORIGIN_NOTE: &str = "origin";

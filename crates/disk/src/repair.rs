@@ -4,17 +4,17 @@
 //! this node and on its peers at once. So fetching a patch and sending one depend on none of them.
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
 
-use skein_env::thread::{self, Thread};
+use skein_env::thread;
 use skein_env::time::{Duration, Instant};
 use skein_protocol::{NodeId, Origin};
 use skein_storage::{Error, MAX_PATCH_BYTES, Reader};
 
+use crate::host::{Event, Host, Stream, Transfer};
 use crate::replace::{Failure, can_restart, replace_store};
-use crate::{Event, Host, Stream, Transfer};
+use crate::state::RepairState;
 
 /// The most that a scrub reads, as it does after a start. Later it reads far less on average.
 const SCRUB_BYTES_PER_S: u64 = 16 << 20;
@@ -35,28 +35,6 @@ const STALLED_AFTER: Duration = Duration::from_secs(5);
 /// A request names two keys, and a reply adds lengths to its rows.
 const MAX_REQUEST_BYTES: usize = 4 << 20;
 const MAX_REPLY_BYTES: usize = 8 * MAX_PATCH_BYTES;
-
-/// What these threads and the others tell each other.
-#[derive(Default)]
-pub struct RepairState {
-    /// What the scrub has read.
-    pub scrubbed_bytes: AtomicU64,
-    /// The tables that have been written anew.
-    pub repaired_tables: AtomicU64,
-    /// What peers have sent for them.
-    pub fetched_bytes: AtomicU64,
-    /// The damaged ranges that no peer supplies, once the repair has stalled.
-    pub stalled_ranges: AtomicU64,
-    /// A read has waited for a repair since the last round.
-    is_awaited: AtomicBool,
-    thread: OnceLock<Thread>,
-}
-
-impl RepairState {
-    pub(super) fn wake(&self) {
-        self.thread.get().into_iter().for_each(Thread::unpark);
-    }
-}
 
 pub(super) fn start(node: &Arc<dyn Host>, reader: &Reader) -> io::Result<()> {
     for (name, run) in [("repair", repair as fn(&Arc<dyn Host>, &Reader)), ("scrub", scrub)] {

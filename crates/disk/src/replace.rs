@@ -12,7 +12,8 @@ use std::sync::Arc;
 use skein_protocol::NodeId;
 use skein_storage::{Error, Reader};
 
-use crate::{Host, Transfer, snapshot};
+use crate::host::{Host, Transfer};
+use crate::snapshot;
 
 /// Why a store has not been replaced.
 #[derive(PartialEq, Eq)]

@@ -4,8 +4,9 @@ use skein_data::{Key, View};
 use skein_env::mpsc;
 use skein_protocol::ScanChunk;
 
-use super::{Store, retry_on_damage};
-use crate::Event;
+use crate::host::Event;
+use crate::repair::retry_on_damage;
+use crate::store::Store;
 
 /// With this many scans waiting, a leg is dropped. Its delegate asks again, or refuses.
 pub(super) const MAX_SCANS: usize = 16;

@@ -3,13 +3,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use skein_env::thread::park_timeout;
 use skein_env::time::{Duration, Instant};
 use skein_storage::{Reader, Reserve};
 
-use crate::{Event, Host};
+use crate::host::{Event, Host};
+use crate::state::DiskSpace;
 
 /// The log writer asks for a review sooner when it writes much.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -23,20 +23,6 @@ const IDLE_CHECKPOINT_EVERY: Duration = Duration::from_secs(60);
 
 /// On a disk with room they do once writes have stopped for this long, so that an idle shard gives back what was deleted.
 const QUIET_FOR: Duration = Duration::from_secs(10);
-
-/// What this thread and the others tell each other.
-#[derive(Default)]
-pub struct DiskSpace {
-    /// The disk is down to its reserve.
-    pub is_full: AtomicBool,
-    /// Most of the shard's disks are. This node then reclaims space too, for it is likely to be next, or may share their disk.
-    pub is_shard_full: AtomicBool,
-    pub(super) is_reclaiming: AtomicBool,
-    /// How much the log may write between two checkpoints; 0 before the first review.
-    pub(super) log_allowance_bytes: AtomicU64,
-    /// The log has found no room.
-    pub(super) write_failed: AtomicBool,
-}
 
 pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
     let DiskSpace { is_full, is_shard_full, is_reclaiming, log_allowance_bytes, write_failed } =

@@ -2,13 +2,13 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread as os;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::sim::scheduler::{self, Key};
+use crate::sim::scheduler::{self, Flags, Key};
 use crate::sim::{self, mounts};
 
 /// Starts a thread.
@@ -52,20 +52,6 @@ impl Builder {
             thread: Thread(Identity::Os(handle.thread().clone())),
             joinable: Joinable::Os(handle),
         })
-    }
-}
-
-/// What others may wait for, or tell a simulated thread.
-#[derive(Default)]
-pub(crate) struct Flags {
-    is_unparked: AtomicBool,
-    has_ended: AtomicBool,
-}
-
-impl Flags {
-    pub fn end(&self) {
-        self.has_ended.store(true, Relaxed);
-        scheduler::wake(Key::of(&self.has_ended));
     }
 }
 

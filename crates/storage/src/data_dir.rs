@@ -27,11 +27,8 @@ use skein_env::fs::{self, File, TryLockError};
 use skein_protocol::{Checkpoint, Position, Save, Stored};
 
 use crate::error::{At, Error};
-use crate::label::{Label, Owner};
+use crate::label::{FORMAT, Label, Owner};
 use crate::{Log, Quarantine, Reader, Writer, files, store};
-
-/// The version of everything in the folder, and of snapshots.
-pub(crate) const FORMAT: u32 = 7;
 
 const IDENTITY: &str = "identity";
 const LOG: &str = "log";

@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::path::Path;
 use std::sync::Arc;
 
-use super::{Disk, scheduler};
+use super::disk::Disk;
+use super::scheduler::{self, Process, Simulation};
 
 thread_local! {
     /// Those of a real thread. A simulated one has its process's.
@@ -19,6 +20,13 @@ impl Disk {
     }
 }
 
+impl Simulation {
+    /// Creates a process that has no threads yet, and whose files are on `disk`.
+    pub fn new_process(&self, disk: Arc<Disk>) -> Process {
+        self.add_process(disk)
+    }
+}
+
 pub fn all() -> Vec<Arc<Disk>> {
     MOUNTS.with_borrow(Vec::clone)
 }
@@ -26,8 +34,9 @@ pub fn all() -> Vec<Arc<Disk>> {
 /// The simulated disk that `path` lies on, if any, and the path from its root.
 pub fn find(path: &Path) -> Option<(Arc<Disk>, &Path)> {
     let under = |disk: &Arc<Disk>| Some((disk.clone(), path.strip_prefix(disk.root()).ok()?));
-    if super::is_active() {
-        return Some(under(&scheduler::disk()).expect("a simulated process keeps to its own disk"));
+    if scheduler::is_active() {
+        let disk = scheduler::disk().downcast().expect("`new_process` mounts a disk");
+        return Some(under(&disk).expect("a simulated process keeps to its own disk"));
     }
     MOUNTS.with_borrow(|mounts| mounts.iter().find_map(under))
 }

@@ -1,12 +1,13 @@
 //! Runs simulated threads as coroutines, on the thread that owns the simulation.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::marker::PhantomData;
 use std::ptr::NonNull;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use corosensei::stack::DefaultStack;
@@ -14,8 +15,8 @@ use corosensei::{Coroutine, CoroutineResult, Yielder};
 use fastrand::Rng;
 use slab::Slab;
 
-use super::Disk;
-use crate::thread::Flags;
+/// The disk that a process sees. Its type is erased, because disks depend on the scheduler.
+type Mount = Arc<dyn Any + Send + Sync>;
 
 const STACK_BYTES: usize = 1 << 20;
 
@@ -53,7 +54,7 @@ struct Scheduler {
 }
 
 struct ProcessState {
-    disk: Arc<Disk>,
+    disk: Mount,
     paused_until_us: u64,
     counters: Vec<(Key, AtomicU64)>,
 }
@@ -203,7 +204,7 @@ impl Simulation {
     }
 
     /// A process without threads, which sees `disk`.
-    pub fn new_process(&self, disk: Arc<Disk>) -> Process {
+    pub(super) fn add_process(&self, disk: Mount) -> Process {
         with(|Scheduler { processes, .. }| {
             processes.push(ProcessState { disk, paused_until_us: 0, counters: Vec::new() });
             Process(processes.len() - 1, PhantomData)
@@ -318,7 +319,7 @@ pub fn flags() -> Arc<Flags> {
     with(|scheduler| scheduler.current().flags.clone())
 }
 
-pub fn disk() -> Arc<Disk> {
+pub fn disk() -> Mount {
     with(|scheduler| scheduler.process().disk.clone())
 }
 
@@ -331,4 +332,18 @@ pub fn with_counter(key: Key, first: u64, change: impl FnOnce(&AtomicU64) -> u64
         });
         change(&counters[at].1)
     })
+}
+
+/// The state of a simulated thread that other threads set or wait for.
+#[derive(Default)]
+pub struct Flags {
+    pub is_unparked: AtomicBool,
+    pub has_ended: AtomicBool,
+}
+
+impl Flags {
+    fn end(&self) {
+        self.has_ended.store(true, Relaxed);
+        wake(Key::of(&self.has_ended));
+    }
 }

@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use skein_data::{Hash, Key, Record, Space};
 
-use super::Store;
 use super::encoding::{self, SortPrefix, TOMBSTONE};
 use super::manifest::Manifest;
 use super::merging_cursor::MergingCursor;
 use super::run::{Run, RunWriter};
+use super::shared::Store;
 use super::table::fresh_number;
 use super::version_set::VersionSet;
 use crate::Error;

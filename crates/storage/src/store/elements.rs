@@ -6,8 +6,8 @@ use std::ops::{ControlFlow, RangeBounds};
 
 use skein_data::{Blob, Key, Record, Space};
 
-use super::Reader;
 use super::encoding::{Bounds, SortKey, may_meet};
+use super::reader::Reader;
 use super::table::{Direction, OwnedRow};
 use crate::Error;
 

@@ -9,6 +9,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Error;
 
+/// Each space has its own runs, because each has its own order, or its own way for records to die.
+pub(super) const SPACES: [Space; 5] =
+    [Space::Data, Space::Token, Space::Page, Space::Deadline, Space::Element];
+
 /// Stands for "no record", in memory and on disk. No record's encoding is empty.
 pub(super) const TOMBSTONE: &[u8] = &[];
 

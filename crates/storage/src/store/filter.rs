@@ -17,8 +17,6 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use prefetch_index::prefetch_index;
 
-use super::run::Run;
-
 /// Tests have few flushes.
 pub(super) const MEMBERS: u32 = if cfg!(test) { 3 } else { u32::BITS };
 /// Two bytes a key. A full filter then names some member in vain for about one lookup in sixteen.
@@ -79,9 +77,9 @@ pub(super) struct Member {
 impl Member {
     /// For a run of this many keys: a part in the filter of the run `below` it, or else in a new one that is made for runs
     /// of its size. `None` if it would not fit in `most_bytes` even alone.
-    pub fn above(below: Option<&Run>, keys: u64, most_bytes: u64) -> Option<Self> {
+    pub fn above(below: Option<&Self>, keys: u64, most_bytes: u64) -> Option<Self> {
         let join = |filter: Arc<Filter>| Some(Self { bit: filter.admit(keys)?, filter });
-        below.and_then(|run| join(run.member.as_ref()?.filter.clone())).or_else(|| {
+        below.and_then(|below| join(below.filter.clone())).or_else(|| {
             let lines = (keys * u64::from(MEMBERS)).div_ceil(KEYS_PER_LINE);
             let lines =
                 (0..lines.min(most_bytes / size_of::<Line>() as u64)).map(|_| Line::default()).collect();
@@ -114,8 +112,8 @@ pub(super) struct Group {
 
 impl Group {
     /// The groups among `runs`. Both go from the newest to the oldest.
-    pub fn all_in(runs: &[Run]) -> Vec<Self> {
-        let share = |newer: &Run, older: &Run| match (&newer.member, &older.member) {
+    pub fn all_in<Run>(runs: &[Run], member_of: impl Fn(&Run) -> Option<&Member>) -> Vec<Self> {
+        let share = |newer: &Run, older: &Run| match (member_of(newer), member_of(older)) {
             (Some(newer), Some(older)) => Arc::ptr_eq(&newer.filter, &older.filter) && newer.bit < older.bit,
             _ => false,
         };
@@ -124,8 +122,8 @@ impl Group {
             end += runs.len();
             Self {
                 runs: end - runs.len()..end,
-                filter: runs[0].member.as_ref().map(|member| member.filter.clone()),
-                members: runs.iter().map(|run| run.member.as_ref().map_or(1, |member| member.bit)).sum(),
+                filter: member_of(&runs[0]).map(|member| member.filter.clone()),
+                members: runs.iter().map(|run| member_of(run).map_or(1, |member| member.bit)).sum(),
             }
         };
         runs.chunk_by(share).map(group).collect()
@@ -155,12 +153,13 @@ impl Group {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::store::run::Run;
 
     /// Runs of these sizes from the newest to the oldest, and the hashes that each has entered.
     fn runs(sizes: &[u64], most_bytes: u64) -> (Vec<Run>, Vec<Vec<u64>>) {
         let (mut rng, mut runs, mut hashes) = (fastrand::Rng::with_seed(1), Vec::new(), Vec::new());
         for &keys in sizes.iter().rev() {
-            let member = Member::above(runs.first(), keys, most_bytes);
+            let member = Member::above(runs.first().and_then(Run::member), keys, most_bytes);
             hashes.insert(0, Vec::from_iter((0..keys).map(|_| rng.u64(..))));
             member.iter().for_each(|member| member.enter(&hashes[0]));
             runs.insert(0, Run { member, ..Run::new(Vec::new()) });
@@ -169,7 +168,7 @@ mod tests {
     }
 
     fn candidates(runs: &[Run], hash: u64) -> Vec<usize> {
-        Group::all_in(runs).iter().flat_map(|group| group.candidates(hash)).collect()
+        Group::all_in(runs, Run::member).iter().flat_map(|group| group.candidates(hash)).collect()
     }
 
     #[test]
@@ -199,7 +198,7 @@ mod tests {
     #[test]
     fn a_filter_takes_no_more_than_it_has_room_for() {
         let groups = |sizes, most_bytes| {
-            let groups = Group::all_in(&runs(sizes, most_bytes).0);
+            let groups = Group::all_in(&runs(sizes, most_bytes).0, Run::member);
             Vec::from_iter(groups.iter().map(|group| (group.runs.len(), group.has_filter())))
         };
         assert_eq!(groups(&[64; 7], u64::MAX), [(1, true), (3, true), (3, true)]);

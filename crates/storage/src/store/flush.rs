@@ -12,14 +12,14 @@ use skein_env::thread::{self, JoinHandle};
 use skein_env::time::{Duration, Instant};
 
 use super::compaction::Compaction;
-use super::encoding::{self, SortPrefix};
+use super::encoding::{self, SPACES, SortPrefix};
 use super::filter::{Group, Member};
-use super::manifest::SPACES;
 use super::purge::Purge;
 use super::rate_limiter::Urgency;
 use super::run::{ROWS_AT_ONCE, Run, RunWriter};
+use super::shared::Store;
 use super::version_set::{PendingFlush, Task};
-use super::{Store, garbage, policy};
+use super::{garbage, policy};
 use crate::error::{At, Error};
 use crate::files;
 
@@ -288,7 +288,8 @@ impl Flusher<'_> {
 
     fn join_filter(&self, space: Space, keys: u64) -> Option<Member> {
         let (manifest, most_bytes) = (self.store.versions.manifest(), self.store.file_manager.filter_bytes);
-        policy::wants_filters(space).then(|| Member::above(manifest.runs(space).first(), keys, most_bytes))?
+        policy::wants_filters(space)
+            .then(|| Member::above(manifest.runs(space).first().and_then(Run::member), keys, most_bytes))?
     }
 
     fn collect(&mut self, id: u64) -> Result<(), Error> {

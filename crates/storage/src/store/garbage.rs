@@ -12,9 +12,10 @@ use skein_data::Space;
 use super::compaction::Compaction;
 use super::encoding::TOMBSTONE;
 use super::manifest::Manifest;
+use super::policy;
 use super::run::Run;
+use super::shared::Store;
 use super::table::{OwnedRow, Table};
-use super::{Store, policy};
 use crate::Error;
 
 /// The estimate's standard error is then under 2% of the space's size.

@@ -10,7 +10,7 @@ use skein_data::{Key, Record, Space};
 use skein_protocol::{Checkpoint, Stored};
 use smallvec::SmallVec;
 
-use super::encoding::{self, SortPrefix, TOMBSTONE};
+use super::encoding::{self, SPACES, SortPrefix, TOMBSTONE};
 use super::filter::{Group, Member};
 use super::run::Run;
 use super::table::{FileManager, LookupError, ReadMode, Table, TableMetadata};
@@ -18,10 +18,6 @@ use crate::label::{Label, Owner};
 use crate::{Error, files};
 
 const FILE: &str = "manifest";
-
-/// Each space has its own runs, because each has its own order, or its own way for records to die.
-pub(super) const SPACES: [Space; 5] =
-    [Space::Data, Space::Token, Space::Page, Space::Deadline, Space::Element];
 
 /// The store as of one checkpoint.
 #[derive(Clone, Default)]
@@ -149,7 +145,8 @@ impl Manifest {
             }
             for at in with_filter.into_iter().rev() {
                 let keys = runs[at].tables.iter().map(|table| u64::from(table.metadata.rows)).sum();
-                runs[at].member = Member::above(runs.get(at + 1), keys, file_manager.filter_bytes);
+                runs[at].member =
+                    Member::above(runs.get(at + 1).and_then(Run::member), keys, file_manager.filter_bytes);
             }
         }
         Ok(manifest)
@@ -173,7 +170,7 @@ impl Manifest {
     }
 
     pub fn groups(&self, space: Space) -> &[Group] {
-        self.groups[space as usize].get_or_init(|| Group::all_in(self.runs(space)))
+        self.groups[space as usize].get_or_init(|| Group::all_in(self.runs(space), Run::member))
     }
 
     pub fn horizon(&self, space: Space) -> u64 {

@@ -8,10 +8,11 @@ use skein_data::{Due, Key, Record, Space, slot_of};
 use skein_env::fs;
 use skein_protocol::Checkpoint;
 
-use super::encoding::{self, SortPrefix};
-use super::manifest::{Manifest, SPACES};
+use super::encoding::{self, SPACES, SortPrefix};
+use super::manifest::Manifest;
 use super::merging_cursor::MergingCursor;
-use super::{Reader, Store};
+use super::reader::Reader;
+use super::shared::Store;
 use crate::error::{At, Error};
 
 /// The store as of one durable checkpoint. It costs nothing to take, and then the room of the tables that are compacted away

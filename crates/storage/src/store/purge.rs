@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use skein_data::Space;
 
-use super::Store;
 use super::compaction::Compaction;
 use super::encoding::{SortPrefix, TOMBSTONE};
 use super::manifest::Manifest;
 use super::merging_cursor::MergingCursor;
 use super::run::{Run, RunWriter};
+use super::shared::Store;
 use super::table::Table;
 use crate::Error;
 

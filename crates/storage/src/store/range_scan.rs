@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use skein_data::{CURSOR_BITS_IN_SLOT, Due, Space, Walk, WalkResult};
 
-use super::Reader;
 use super::encoding::{self, SortPrefix, TOMBSTONE};
 use super::merging_cursor::MergingCursor;
+use super::reader::Reader;
 use crate::Error;
 
 /// A batch ends only where a sort prefix is a multiple of this, so that a cursor can leave out the bits below.

@@ -29,11 +29,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::{Key, Space};
 
-use super::encoding::{self, Bounds, SortKey, TOMBSTONE};
-use super::manifest::{Manifest, SPACES};
+use super::encoding::{self, Bounds, SPACES, SortKey, TOMBSTONE};
+use super::manifest::Manifest;
+use super::reader::Reader;
 use super::run::{Run, RunWriter};
-use super::table::{Diagnosis, Direction, Hole, OwnedRow, Table};
-use super::{Reader, Store};
+use super::shared::Store;
+use super::table::{Diagnosis, Direction, Hole, OwnedRow, Patch, Table};
 use crate::{Error, files};
 
 /// The most that a peer reads for one hole. A replica that lacks more is better rebuilt.
@@ -57,18 +58,6 @@ enum Reply {
     Later,
     /// It no longer has the range as it was, or the range is too large.
     Unable,
-}
-
-/// A range of keys as of one sequence number.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Patch {
-    sequence: u64,
-    /// It has every key that was written after this, deleted ones too. `None` if it has all records instead.
-    since: Option<u64>,
-    rows: BTreeMap<SortKey, Vec<u8>>,
-    /// The id of the run that it was fetched for.
-    #[serde(skip)]
-    run: u64,
 }
 
 /// How far [`Reader::repair`] has come.

@@ -8,9 +8,8 @@ use std::hint::black_box;
 use prefetch_index::prefetch_index;
 use skein_data::{Key, Space};
 
-use super::encoding::HEADER_BYTES;
+use super::encoding::{HEADER_BYTES, SPACES};
 use super::index::Index;
-use super::manifest::SPACES;
 
 /// A row begins with its space, its name's length, its value's length and its sequence number.
 const HEAD_BYTES: usize = 1 + 4 + 4 + 4;

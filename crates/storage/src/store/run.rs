@@ -35,6 +35,10 @@ impl Run {
         Self { id: fresh_number(), first: SortPrefix::default(), since: 0, until: 0, tables, member: None }
     }
 
+    pub fn member(&self) -> Option<&Member> {
+        self.member.as_ref()
+    }
+
     pub fn bytes(&self) -> u64 {
         self.tables.iter().map(|table| table.bytes()).sum()
     }

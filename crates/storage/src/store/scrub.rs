@@ -3,7 +3,7 @@
 use skein_env::thread;
 use skein_env::time::{Duration, Instant};
 
-use super::Reader;
+use super::reader::Reader;
 
 /// Each table is verified as often as reading the whole store at this rate allows: every nine hours at 33 GB. So the cost
 /// is the same for any size, and a table that is soon compacted away is never read.

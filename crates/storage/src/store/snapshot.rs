@@ -22,12 +22,12 @@ use skein_env::time::{Duration, Instant};
 use skein_protocol::Checkpoint;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::Reader;
 use super::manifest::{Manifest, SavedManifest};
+use super::reader::Reader;
 use super::table::{FileManager, Table, TableMetadata};
-use crate::data_dir::FORMAT;
 use crate::error::{At, Error};
 use crate::files::{self, BURST_BYTES};
+use crate::label::FORMAT;
 
 const MAGIC: [u8; 8] = *b"skeinsnp";
 const MAX_SAVED_MANIFEST_BYTES: u64 = 1 << 30;

@@ -16,7 +16,8 @@ use skein_data::Space;
 use skein_env::sync::{Condvar, Mutex, RwLock};
 use skein_protocol::Checkpoint;
 
-use super::manifest::{Manifest, SPACES};
+use super::encoding::SPACES;
+use super::manifest::Manifest;
 use super::memtable::{ImmutableMemtable, Memtable};
 use super::policy;
 use super::run::Run;

@@ -3,9 +3,11 @@
 //! Any read that fails marks the table as damaged, for good: it will be replaced. A **diagnosis** then reads every block,
 //! and finds the **holes**, which are the ranges of keys that the unreadable blocks may have held.
 
+use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 use std::sync::{Arc, OnceLock};
 
+use serde::{Deserialize, Serialize};
 use skein_data::Space;
 use skein_env::fs::File;
 use skein_env::sync::Mutex;
@@ -15,8 +17,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::Table;
 use crate::Error;
 use crate::files::{self, BURST_BYTES, Pages};
-use crate::store::encoding::Bounds;
-use crate::store::repair::Patch;
+use crate::store::encoding::{Bounds, SortKey};
 
 pub(super) struct Health {
     /// What was first found wrong.
@@ -37,6 +38,18 @@ pub(in crate::store) struct Hole {
     pub bounds: Bounds,
     /// What a peer has sent for it.
     pub patch: Mutex<Option<Arc<Patch>>>,
+}
+
+/// A range of keys as of one sequence number.
+#[derive(Serialize, Deserialize)]
+pub(in crate::store) struct Patch {
+    pub sequence: u64,
+    /// It has every key that was written after this, deleted ones too. `None` if it has all records instead.
+    pub since: Option<u64>,
+    pub rows: BTreeMap<SortKey, Vec<u8>>,
+    /// The id of the run that it was fetched for.
+    #[serde(skip)]
+    pub run: u64,
 }
 
 impl Health {

@@ -32,12 +32,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub(super) use self::builder::Builder;
 pub(super) use self::cursor::Cursor;
 use self::damage::Health;
-pub(super) use self::damage::{Diagnosis, Hole};
+pub(super) use self::damage::{Diagnosis, Hole, Patch};
 pub(super) use self::file_manager::{FileManager, TableFile, fresh_number};
 use self::hash_index::{BUCKET_BYTES, Bucket};
 pub use self::scan::Direction;
 pub(super) use self::scan::OwnedRow;
-use super::Skipped;
 use super::encoding::{self, SortKey};
 use crate::Error;
 use crate::compression::{self, Buffer};
@@ -69,6 +68,17 @@ pub(super) enum ReadMode {
     CachedOnly,
     /// Give up, but have the disk start on what was missing.
     ReadAhead,
+}
+
+/// Why a lookup that was to be cheap has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Skipped {
+    /// It would have waited for the disk.
+    Uncached,
+    /// It would have copied more than [`CHEAP_COST_BYTES`](skein_data::limits::CHEAP_COST_BYTES).
+    Large,
+    /// It has run into [`Error::Damaged`].
+    Damaged,
 }
 
 /// Why a lookup has no answer.

@@ -11,6 +11,8 @@ use skein_data::{MapStore, Space, Value, Version};
 use skein_protocol::Position;
 use tempfile::TempDir;
 
+use skein_data::{Key, Record};
+
 use super::*;
 
 mod filters;

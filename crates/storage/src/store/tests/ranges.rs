@@ -71,7 +71,7 @@ fn slots_move_to_another_store_with_all_that_they_own() {
         slots.contains(&slot_of(name))
     };
     let expected: Model = source.model.clone().into_iter().filter(|(key, _)| is_moved(key)).collect();
-    assert!(manifest::SPACES.iter().all(|&space| expected.keys().any(|key| key.space == space)));
+    assert!(encoding::SPACES.iter().all(|&space| expected.keys().any(|key| key.space == space)));
     (2..20).for_each(|timestamp| source.fill(timestamp));
 
     let exported = pinned.export_slots(slots.clone(), |key, record| {

@@ -1,0 +1,60 @@
+//! State that the disk threads share with each other and show to operators.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use skein_env::thread::Thread;
+
+use crate::reads::Reads;
+
+/// What the disk threads share with each other, and show to operators.
+#[derive(Default)]
+pub struct DiskState {
+    /// Free space.
+    pub space: DiskSpace,
+    /// Scrubs and repairs.
+    pub repair: RepairState,
+    /// How long a save has taken lately.
+    pub save_us: AtomicU64,
+    /// How many transactions the store has applied since the start.
+    pub transactions_applied: AtomicU64,
+    pub(crate) reads: Reads,
+    /// An operator has told it to stop at no verdict mismatch.
+    pub forces_all: AtomicBool,
+}
+
+/// What the space monitor shares with the other threads.
+#[derive(Default)]
+pub struct DiskSpace {
+    /// The disk is down to its reserve.
+    pub is_full: AtomicBool,
+    /// Most of the shard's disks are. This node then reclaims space too, for it is likely to be next, or may share their disk.
+    pub is_shard_full: AtomicBool,
+    pub(crate) is_reclaiming: AtomicBool,
+    /// How much the log may write between two checkpoints; 0 before the first review.
+    pub(crate) log_allowance_bytes: AtomicU64,
+    /// The log has found no room.
+    pub(crate) write_failed: AtomicBool,
+}
+
+/// What the scrub and repair threads share with the others.
+#[derive(Default)]
+pub struct RepairState {
+    /// What the scrub has read.
+    pub scrubbed_bytes: AtomicU64,
+    /// The tables that have been written anew.
+    pub repaired_tables: AtomicU64,
+    /// What peers have sent for them.
+    pub fetched_bytes: AtomicU64,
+    /// The damaged ranges that no peer supplies, once the repair has stalled.
+    pub stalled_ranges: AtomicU64,
+    /// A read has waited for a repair since the last round.
+    pub(crate) is_awaited: AtomicBool,
+    pub(crate) thread: OnceLock<Thread>,
+}
+
+impl RepairState {
+    pub(crate) fn wake(&self) {
+        self.thread.get().into_iter().for_each(Thread::unpark);
+    }
+}

@@ -1,0 +1,138 @@
+//! Point lookups, and the store's sizes.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use skein_data::{Key, Record, Space};
+use smallvec::SmallVec;
+
+use super::encoding;
+use super::memtable::PrefetchHint;
+use super::shared::Store;
+use super::table::{LookupError, ReadMode, Skipped};
+use crate::Error;
+
+/// The lines of more keys than this would push one another out of the processor's cache.
+const MAX_PREFETCHED: usize = 128;
+
+/// Reads the store, from any thread.
+#[derive(Clone)]
+pub struct Reader {
+    pub(super) store: Arc<Store>,
+}
+
+impl Reader {
+    /// The record under `key`, as of every [`Writer::write`](super::Writer::write) that has returned.
+    ///
+    /// A token from before a durable checkpoint's floor may or may not still be found.
+    pub fn get(&self, key: &Key) -> Result<Option<Record>, Error> {
+        LookupError::after_waiting(self.look_and_decode(key, ReadMode::Wait))
+    }
+
+    /// What [`get`](Self::get) would return, unless the record is large.
+    pub fn get_if_small(&self, key: &Key) -> Result<Result<Option<Record>, Skipped>, Error> {
+        self.try_get(key, ReadMode::WaitIfSmall)
+    }
+
+    /// What [`get`](Self::get) would return, unless the record is large or it would wait for the disk. Where the system
+    /// cannot tell what it has cached, it waits.
+    pub fn get_if_cached(&self, key: &Key) -> Result<Result<Option<Record>, Skipped>, Error> {
+        self.try_get(key, ReadMode::CachedOnly)
+    }
+
+    /// Has the system cache the key's record, and returns its encoded size. Unlike [`get`](Self::get), this copies nothing
+    /// while it holds a lock that other readers need.
+    pub fn warm(&self, key: &Key) -> Result<usize, Error> {
+        LookupError::after_waiting(self.look(key, ReadMode::Wait, <[u8]>::len))
+    }
+
+    fn try_get(&self, key: &Key, mode: ReadMode) -> Result<Result<Option<Record>, Skipped>, Error> {
+        match self.look_and_decode(key, mode) {
+            Ok(record) => Ok(Ok(record)),
+            Err(LookupError::Skipped(why)) => Ok(Err(why)),
+            Err(LookupError::Failed(Error::Damaged { .. })) => Ok(Err(Skipped::Damaged)),
+            Err(LookupError::Failed(error)) => Err(error),
+        }
+    }
+
+    /// Rows in memory are read under a lock that every reader of a hot key needs, and decoding a page of a hash takes far
+    /// longer than copying it. So pages are decoded afterwards.
+    #[inline]
+    fn look_and_decode(&self, key: &Key, mode: ReadMode) -> Result<Option<Record>, LookupError> {
+        let decode = |value: &[u8]| encoding::decode_record(value, self.store.file_manager.folder());
+        if key.space == Space::Page {
+            return Ok(decode(&self.look(key, mode, <[u8]>::to_vec)?)?);
+        }
+        Ok(self.look(key, mode, decode)??)
+    }
+
+    /// Brings what it takes to look up the keys `read`, and to write the keys `written`, into the processor's cache.
+    ///
+    /// A lookup spends most of its time on cache misses, each of which shows where the next will be. Here some dozens
+    /// of keys take each of those steps together. It changes nothing, and never waits for the disk.
+    pub fn prefetch<'a>(
+        &'a self,
+        read: impl Iterator<Item = &'a Key>,
+        written: impl Iterator<Item = &'a Key>,
+    ) {
+        let Store { memtable, versions, .. } = &*self.store;
+        let hints: SmallVec<[_; MAX_PREFETCHED]> =
+            read.take(MAX_PREFETCHED).map(|key| memtable.prefetch_indexes(key)).collect();
+        written.take(MAX_PREFETCHED).for_each(|key| _ = memtable.prefetch_indexes(key));
+        let manifest = versions.manifest();
+        let on_disk = hints.into_iter().filter_map(PrefetchHint::prefetch_row);
+        let on_disk: SmallVec<[_; MAX_PREFETCHED]> =
+            on_disk.map(|key| (key, manifest.prefetch_filters(key))).collect();
+        on_disk.into_iter().for_each(|(key, hash)| drop(manifest.prefetch_tables(key, hash)));
+    }
+
+    /// Has the disk start on `key`, without waiting for it. So one thread can keep many reads under way.
+    pub fn read_ahead(&self, key: &Key) {
+        drop(self.look(key, ReadMode::ReadAhead, |_| ()));
+    }
+
+    /// The log index of the last durable checkpoint.
+    pub fn checkpointed(&self) -> u64 {
+        self.store.versions.manifest().checkpoint.position.index
+    }
+
+    /// The size of the store's tables, but for their footers, which add a page and under 2% to each.
+    pub fn disk_bytes(&self) -> u64 {
+        self.store.versions.manifest().tables().map(|table| table.bytes()).sum()
+    }
+
+    /// The size of the writes that are only in memory.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.store.unsaved_bytes()
+    }
+
+    /// The free space that the store needs to give any back: for saving what is in memory, and then for rewriting one table.
+    pub fn reclaim_bytes(&self) -> u64 {
+        let (manifest, unsaved_bytes) = (self.store.versions.manifest(), self.unsaved_bytes());
+        unsaved_bytes + manifest.tables().map(|table| table.bytes()).fold(unsaved_bytes, u64::max)
+    }
+
+    /// Whether a checkpoint has found no room since the last call.
+    pub fn take_write_failure(&self) -> bool {
+        self.store.found_no_room.swap(false, Relaxed)
+    }
+
+    /// While this is set, the store gives back the space of dead rows after each checkpoint, whatever that costs.
+    pub fn set_reclaiming(&self, reclaiming: bool) {
+        self.store.versions.set_reclaiming(reclaiming);
+        if reclaiming {
+            self.store.file_manager.rate_limiter.unthrottle();
+        }
+    }
+
+    fn look<T>(&self, key: &Key, mode: ReadMode, read: impl Fn(&[u8]) -> T) -> Result<T, LookupError> {
+        let Store { memtable, versions, .. } = &*self.store;
+        // In this order: a flush shows its runs before it lets go of its rows.
+        memtable.get(key, |value| mode.allows(value.len()).map(|()| read(value))).unwrap_or_else(|miss| {
+            versions.manifest().get(key, u64::MAX, mode, |value| {
+                memtable.fill(&miss, value);
+                read(value)
+            })
+        })
+    }
+}

@@ -1,0 +1,37 @@
+//! The state that the store's readers, its writer and its background threads share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use super::manifest::Manifest;
+use super::memtable::Memtable;
+use super::table::FileManager;
+use super::version_set::VersionSet;
+
+/// What the readers, the writer and the background threads share.
+pub(super) struct Store {
+    pub memtable: Memtable,
+    pub versions: VersionSet,
+    pub file_manager: Arc<FileManager>,
+    /// No entry of the expiry index is earlier.
+    pub earliest_ms: AtomicU64,
+    /// The writer's, for others to read.
+    pub dirty_bytes: AtomicU64,
+    /// A checkpoint has not fitted on the disk.
+    pub found_no_room: AtomicBool,
+}
+
+impl Store {
+    /// Lookups ask every run meanwhile, and read hash indexes from the files, so a start takes no longer for more keys.
+    pub fn load_indexes(&self, manifest: &Manifest) {
+        let mut tables: Vec<_> = manifest.tables().collect();
+        // Every lookup visits every run, so a byte saves the most reads in a small table.
+        tables.sort_by_key(|table| table.bytes());
+        tables.into_iter().take_while(|_| !self.versions.stopped()).for_each(|table| table.load_hash_index());
+        manifest.load_filters(|| !self.versions.stopped());
+    }
+
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.dirty_bytes.load(Relaxed) + self.versions.pending_bytes()
+    }
+}
