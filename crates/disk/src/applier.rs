@@ -1,4 +1,4 @@
-//! The thread that changes the store. It alone does, in the order in which the replica asked.
+//! The applier: the only thread that writes to the store, in the order in which the replica asked.
 
 use std::cell::Cell;
 use std::sync::atomic::Ordering::{Relaxed, Release};
@@ -14,8 +14,8 @@ use crate::host::Event;
 use crate::mismatch::ForceApply;
 use crate::store::{PREFETCHED_PARTS, Store};
 
-/// No client waits for this thread, so it lets work gather instead of being woken for every block. A replica
-/// that does wait for it cuts the batching delay short, and so does a full batch.
+/// No client waits for this thread, so it sleeps this long between batches instead of waking for every block. A full
+/// batch wakes it early, and so does a replica that is waiting for it.
 const BATCHING_DELAY: Duration = Duration::from_millis(32);
 
 /// More would save no time, and the leader keeps their writes in memory meanwhile.

@@ -38,7 +38,7 @@ pub(super) fn is_obsolete(node: &Arc<dyn Host>, reader: &Reader, request: Reques
         && node.status().is_some_and(|status| status.origin == origin)
 }
 
-/// Returns the error with which the process must end. Once begun this is not called off, for the marker may be on the disk.
+/// Returns the error with which the process must end. Once begun this is not called off, because the marker may be on the disk.
 pub(super) fn at_next_start(dir: &DataDir) -> Error {
     when_there_is_room(|| dir.mark_obsolete()).err().unwrap_or(Error::Obsolete)
 }

@@ -33,16 +33,16 @@ pub trait Host: Send + Sync {
     /// Whether the replica led its shard at that time.
     fn leads(&self) -> bool;
 
-    /// Has the event loop [deliver](Event::deliver) this.
+    /// Queues `event` for the event loop, which [delivers](Event::deliver) it to the replica.
     fn post(&self, event: Event);
-    /// Puts clients' requests in line for the event loop.
+    /// Queues clients' requests for the event loop.
     fn admit(&self, requests: Vec<(Ticket, Prepared)>);
     /// Refuses a client's request that the replica has not seen.
     fn refuse(&self, ticket: Ticket, refusal: Refusal);
-    /// Has the process end. After [`Error::Corrupt`] it must first [mark](skein_storage::DataDir::mark_damaged) its data.
-    /// After that, and after [`Error::Replaced`] or [`Error::Obsolete`], it must start again.
+    /// Stops the process. After [`Error::Corrupt`] the host must first [mark](skein_storage::DataDir::mark_damaged) its
+    /// data. After that, and after [`Error::Replaced`] or [`Error::Obsolete`], the node must restart.
     fn end(&self, error: Error);
-    /// Has the process end, because its data contradicts a logged verdict.
+    /// Stops the process, because its data contradicts a logged verdict.
     fn end_at_mismatch(&self, description: String);
 
     /// Connects to a peer, whose host passes the other end to [`serve`](crate::serve). Blocks the calling thread.
@@ -58,7 +58,7 @@ impl dyn Host {
         replicas.map(|replica| NodeId { replica, ..self.me() }).collect()
     }
 
-    /// Ends the node. The calling thread has no right answer to go on with, so it goes no further.
+    /// Stops the node, and blocks the calling thread for ever, because it has no correct result to return.
     pub(crate) fn halt(&self, error: Error) -> ! {
         self.end(error);
         park_for_good()

@@ -49,7 +49,7 @@ pub struct Disk {
     dir: DataDir,
     saves: mpsc::Sender<Save>,
     applier: thread::Thread,
-    /// The deliveries that the applier has been given since it was last hurried.
+    /// The number of deliveries queued for the applier since it was last woken.
     gathered: usize,
     jobs: mpsc::Sender<Job>,
     scans: mpsc::SyncSender<Scan>,
@@ -140,7 +140,7 @@ impl Disk {
         None
     }
 
-    /// Has what was given to the store applied without delay.
+    /// Wakes the applier, so that it applies its queue without the batching delay.
     pub fn wake_applier(&mut self) {
         self.gathered = 0;
         self.applier.unpark();

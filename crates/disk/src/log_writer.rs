@@ -58,7 +58,8 @@ pub(super) fn run(
     }
 }
 
-/// While this waits the replica acks nothing, so its shard goes on without it, or else refuses.
+/// Retries a save while the disk is full. Meanwhile the replica acks nothing, so its shard continues without it or
+/// refuses requests.
 fn save_when_there_is_room(node: &Arc<dyn Host>, log: &mut Log, save: &Save) {
     for attempt in 0_u64.. {
         match log.save(save) {

@@ -23,7 +23,7 @@ use crate::store::{PREFETCHED_PARTS, Store};
 /// Requests that one thread fetches for in a row. Fewer cost more wake-ups; more make each wait for the others.
 const TASK_REQUESTS: usize = 4;
 
-/// With this many tasks waiting, the disk is the limit, and more threads or a longer line would not help.
+/// With this many tasks queued the disk is the bottleneck, and more threads or a longer queue would not help.
 const MAX_TASKS: usize = 4096;
 
 /// The most steps of a request that is not expensive for their number alone.
@@ -52,7 +52,7 @@ pub struct Prefetcher {
     tasks: Arc<AtomicUsize>,
     /// The expensive requests, each with the time at which it came.
     bulk: mpsc::Sender<(u64, Bulk)>,
-    /// The same for those that need damaged records.
+    /// The requests that wait for damaged records to be repaired, with their arrival times.
     damaged: mpsc::Sender<(u64, Bulk)>,
 }
 
@@ -118,8 +118,8 @@ impl Prefetcher {
         admit(&self.store.node, fetched);
     }
 
-    /// Gives a peer's message back, unless it takes a detour and comes later as an event. `read_bytes` adds up what was read
-    /// in this turn.
+    /// Prefetches a peer request's keys. Returns the message if they were cached; otherwise it arrives later as an
+    /// [`Event::Prefetched`]. `read_bytes` adds up what was read in this turn.
     pub fn pass_message(&self, from: NodeId, message: Message, read_bytes: &mut u64) -> Option<Message> {
         match share_in(&message).map(|share| self.fetch_cached(share, read_bytes)) {
             None | Some(Ok(())) => return Some(message),
@@ -191,7 +191,7 @@ impl Prefetcher {
     }
 }
 
-/// Shows `look` the pages of hashes that will be read. To name one takes the hash's own record.
+/// Calls `look` with the pages of hashes that will be read. To name one takes the hash's own record.
 fn fetch_pages(steps: &[Step], look: &mut impl FnMut(&Key) -> Option<Option<Record>>) -> Option<()> {
     for Step { key, op, .. } in steps {
         if let Op::Hash(op) = op
@@ -221,8 +221,8 @@ fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>, wait_us: 
     }
 }
 
-/// Has the system cache what the share will read, as far as the cost limit lets it get. Returns false if some of that is
-/// still damaged at `until_us`.
+/// Loads what the share will read into the page cache, up to the cost limit. Returns false if some of it is still
+/// damaged at `until_us`.
 fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
     let (mut cost, mut seen, mut is_intact) = (Cost::default(), BTreeMap::<Key, Option<Record>>::new(), true);
     let mut look = |key: &Key| {

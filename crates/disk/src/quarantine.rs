@@ -30,7 +30,7 @@ pub(super) fn run(node: &Arc<dyn Host>, dir: &DataDir, reader: &Reader) {
             match settle(node, dir, reader, origin) {
                 Ok(()) => settled = Some(origin),
                 Err(error) => {
-                    tracing::warn!("cannot tend its quarantine yet: {error}");
+                    tracing::warn!("cannot clean up its quarantine folder yet: {error}");
                     sleep(PAUSE_AFTER_FAILURE);
                 }
             }

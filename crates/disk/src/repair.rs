@@ -44,13 +44,13 @@ pub(super) fn start(node: &Arc<dyn Host>, reader: &Reader) -> io::Result<()> {
     Ok(())
 }
 
-/// Makes a read of the store, and again if damage has to be repaired first. If that cannot be done the node
-/// restarts with another store.
+/// Reads from the store, and retries once any damage has been repaired. If repair is impossible, the node restarts with
+/// another store.
 pub(super) fn retry_on_damage<T>(node: &Arc<dyn Host>, read: impl Fn() -> Result<T, Error>) -> T {
     retry_on_damage_until(node, u64::MAX, read).expect("that time never comes")
 }
 
-/// The same, but it gives up if the damage is still there at `until_us`.
+/// Like [`retry_on_damage`], but gives up if the damage is still there at `until_us`.
 pub(super) fn retry_on_damage_until<T>(
     node: &Arc<dyn Host>,
     until_us: u64,

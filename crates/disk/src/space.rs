@@ -14,14 +14,16 @@ use crate::state::DiskSpace;
 /// The log writer asks for a review sooner when it writes much.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 
-/// Reclaiming goes on for this long after the disk has room again, for the operator is probably still deleting.
+/// Reclaiming goes on for this long after the disk has room again, because the operator is probably still deleting.
 const RECLAIM_FOR: Duration = Duration::from_secs(60);
 
-/// While it lasts, deletes reach the tables this often. Without any, a checkpoint still lets old tokens go now and then.
+/// While space is being reclaimed, deletes are flushed this often. With no writes at all, an occasional checkpoint
+/// still lets expired tokens be dropped.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
 const IDLE_CHECKPOINT_EVERY: Duration = Duration::from_secs(60);
 
-/// On a disk with room they do once writes have stopped for this long, so that an idle shard gives back what was deleted.
+/// On a disk with room, a checkpoint is made once writes have stopped for this long, so that an idle shard frees
+/// deleted data.
 const QUIET_FOR: Duration = Duration::from_secs(10);
 
 pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
@@ -61,7 +63,8 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
     }
 }
 
-/// That log spans only so many checkpoints, so needless ones would soon leave the peer to copy a whole snapshot.
+/// Whether the log is being retained for a lagging peer. It is retained for a limited number of checkpoints, so
+/// needless ones would force that peer to copy a snapshot.
 fn keeps_log_for_a_peer(node: &Arc<dyn Host>, store: &Reader) -> bool {
     let checkpointed = store.checkpointed();
     node.status().is_none_or(|status| status.log_base_index < checkpointed)

@@ -28,7 +28,7 @@ pub struct DiskState {
 pub struct DiskSpace {
     /// The disk is down to its reserve.
     pub is_full: AtomicBool,
-    /// Most of the shard's disks are. This node then reclaims space too, for it is likely to be next, or may share their disk.
+    /// Most of the shard's disks are. This node then reclaims space too, because it is likely to be next, or may share their disk.
     pub is_shard_full: AtomicBool,
     pub(crate) is_reclaiming: AtomicBool,
     /// How much the log may write between two checkpoints; 0 before the first review.

@@ -10,11 +10,12 @@ use skein_storage::{Reader, Skipped};
 use crate::host::Host;
 use crate::repair::{retry_on_damage, retry_on_damage_until};
 
-/// How many parts' keys are brought into the processor's cache together: enough to overlap the misses, and few enough
-/// to stay there until they are used.
+/// How many parts' keys are prefetched into the CPU cache together: enough to overlap the misses, and few enough to
+/// stay cached until they are used.
 pub(crate) const PREFETCHED_PARTS: usize = 12;
 
-/// The store as certifying sees it. A read that fails waits for a repair or stops the node, for it has no right answer.
+/// The store as certification reads it. A failed read waits for a repair or stops the node, because any answer could be
+/// wrong.
 #[derive(Clone)]
 pub(crate) struct Store {
     pub node: Arc<dyn Host>,

@@ -54,7 +54,7 @@ impl<T> From<T> for Mutex<T> {
 pub struct Condvar(parking_lot::Condvar);
 
 impl Condvar {
-    /// One that nobody waits on.
+    /// Creates a condition variable.
     pub const fn new() -> Self {
         Self(parking_lot::Condvar::new())
     }

@@ -18,7 +18,7 @@ pub struct Builder {
 }
 
 impl Builder {
-    /// A builder of a thread without a name.
+    /// Creates a builder for an unnamed thread.
     pub fn new() -> Self {
         Self::default()
     }
@@ -78,7 +78,7 @@ impl Thread {
     }
 }
 
-/// The right to wait for a thread's result.
+/// Like [`std::thread::JoinHandle`].
 pub struct JoinHandle<T> {
     thread: Thread,
     joinable: Joinable<T>,

@@ -10,7 +10,7 @@ use crate::sim::{self, scheduler};
 pub struct Instant(std::time::Instant);
 
 impl Instant {
-    /// The present.
+    /// The current time.
     pub fn now() -> Self {
         Self(if sim::is_active() { scheduler::instant() } else { std::time::Instant::now() })
     }
@@ -39,7 +39,7 @@ impl Add<Duration> for Instant {
     }
 }
 
-/// The time left until `deadline`, which is all the time there is if there is none.
+/// The time left until `deadline`, or `Duration::MAX` if there is none.
 pub(crate) fn until(deadline: Option<Instant>) -> Duration {
     deadline.map_or(Duration::MAX, |deadline| deadline.duration_since(Instant::now()))
 }

@@ -85,7 +85,7 @@ impl<T> At<T> for io::Result<T> {
             StorageFull | QuotaExceeded => Error::DiskFull { path: path.to_owned() },
             // We open only files that we know we made, and read only what we know we wrote.
             NotFound => Error::corrupt(path, "it is missing"),
-            UnexpectedEof => Error::corrupt(path, "it is cut short"),
+            UnexpectedEof => Error::corrupt(path, "it is truncated"),
             _ => Error::Io { path: path.to_owned(), source },
         })
     }

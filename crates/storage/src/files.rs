@@ -1,4 +1,4 @@
-//! Small files that are replaced atomically, and large ones that are handled gently.
+//! File helpers: atomic replacement of small files, and rate-limited removal of large ones.
 
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;

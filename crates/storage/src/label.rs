@@ -1,4 +1,4 @@
-//! Whose a file is.
+//! File labels, which say to which cluster, shard and node a file belongs.
 //!
 //! A checksum shows that a file is as it was written, and not that it was written here. So every file that a node
 //! trusts carries a [`Label`], under its checksum.
@@ -42,7 +42,7 @@ impl fmt::Display for Owner {
     }
 }
 
-/// What a file says about who wrote it.
+/// The identity of the node and the copy of its data that wrote a file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Label {
     pub owner: Owner,

@@ -1,4 +1,4 @@
-//! A node's disk.
+//! The storage engine: a write-ahead log (WAL) and a log-structured merge tree (LSM tree).
 //!
 //! A replica keeps two things, and only one of them is on the path of a commit.
 //!

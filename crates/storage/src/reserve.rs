@@ -11,8 +11,8 @@
 //!                 free ≥ wanted + 2 × margin
 //! ```
 //!
-//! This knows nothing of the store but how much it wants. The file has blocks and no length, so copies of the folder
-//! do not grow by it.
+//! The reserve depends on the store only through the size that the store asks for. The file has allocated blocks but no
+//! length, so copies of the folder do not grow by it.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -47,7 +47,7 @@ pub struct Reserve {
 }
 
 impl Reserve {
-    /// Gives up what an earlier process has left, for starting may take space too.
+    /// Removes the reserve of an earlier process, because starting may need the space.
     pub(crate) fn new(folder: &Path, memory_bytes: u64) -> Self {
         crate::files::remove(&folder.join(FILE));
         let disk = fs::space(folder).map(|disk| disk.total_bytes);

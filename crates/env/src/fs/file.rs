@@ -123,7 +123,7 @@ impl File {
         OpenOptions { must_be_new: true, ..Self::options() }.write(true).create(true).open(path)
     }
 
-    /// What is known of it.
+    /// The file's metadata.
     pub fn metadata(&self) -> io::Result<Metadata> {
         match &self.0 {
             Handle::Os(file) => file.metadata().map(Metadata::from),
@@ -166,7 +166,7 @@ impl File {
         }
     }
 
-    /// Gives it this much room on the disk, and leaves its length as it is.
+    /// Allocates this many bytes on disk without changing the file's length (`fallocate` with `KEEP_SIZE`).
     pub fn allocate(&self, bytes: u64) -> io::Result<()> {
         match &self.0 {
             Handle::Os(file) => system::allocate(file, bytes),
@@ -180,7 +180,7 @@ impl File {
         }
     }
 
-    /// Has the system read no more of it than is asked for.
+    /// Turns off the kernel's read-ahead for this file.
     pub fn expect_random_reads(&self) -> io::Result<()> {
         match &self.0 {
             Handle::Os(file) => system::expect_random_reads(file),
@@ -188,7 +188,7 @@ impl File {
         }
     }
 
-    /// Has the system start reading these bytes into its cache, if it will.
+    /// Asks the kernel to read these bytes into the page cache in the background.
     pub fn read_ahead(&self, bytes: usize, offset: u64) {
         if let Handle::Os(file) = &self.0 {
             system::read_ahead(file, bytes, offset);

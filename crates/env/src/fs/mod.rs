@@ -13,7 +13,7 @@ pub use self::file::{File, OpenOptions};
 use crate::sim::image::{Contents, PAGE_BYTES};
 use crate::sim::mounts;
 
-/// What is known of a file or a folder.
+/// Like [`std::fs::Metadata`].
 #[derive(Clone, Copy, Debug)]
 pub struct Metadata {
     bytes: u64,
@@ -87,9 +87,9 @@ impl DirEntry {
 
 /// The size of a file system.
 pub struct Space {
-    /// All of it.
+    /// The total size.
     pub total_bytes: u64,
-    /// What this user may still take.
+    /// The space available to this user.
     pub free_bytes: u64,
 }
 

@@ -17,7 +17,7 @@ const CAPACITY_BYTES: u64 = 1 << 36;
 /// How often each thing has happened.
 pub type Tally = BTreeMap<&'static str, u64>;
 
-/// The chance of each fault, at each call that it can strike.
+/// The probability of each fault, per call that it can affect.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FaultRates {
     /// The process is killed, the power fails or a sync does.
@@ -39,7 +39,7 @@ pub struct FaultRates {
 pub enum Hang {
     /// Those that change anything, as on a frozen file system.
     Writes,
-    /// Reads too, for nothing is in the page cache.
+    /// Reads too, because nothing is in the page cache.
     All,
 }
 
@@ -130,18 +130,18 @@ impl Disk {
         state.count("torn write", torn);
     }
 
-    /// The chances of its faults.
+    /// The disk's fault rates.
     pub fn fault_rates(&self) -> FaultRates {
         self.state().chances
     }
 
-    /// Changes them. What faults have done stays.
+    /// Sets the fault rates. Damage already done stays.
     pub fn set_fault_rates(&self, chances: FaultRates) {
         let state = &mut *self.state();
         (state.chances, state.full_for) = (chances, 0);
     }
 
-    /// Has a sync, or a read past the cache, take up to this long in a simulation.
+    /// Sets the maximum simulated latency of a sync or an uncached read.
     pub fn set_latency(&self, latency_us: u64) {
         self.state().latency_us = latency_us;
     }
@@ -152,7 +152,7 @@ impl Disk {
         scheduler::wake(Key::of(self));
     }
 
-    /// Has another program fill the disk, or give the room back.
+    /// Simulates another program filling the disk, or freeing that space again.
     pub fn set_fill(&self, fill: Option<Fill>) {
         let state = &mut *self.state();
         state.quota_bytes = fill.map(|fill| match fill {
@@ -197,7 +197,7 @@ impl Disk {
         state.has_crashed || state.has_failed_sync
     }
 
-    /// Whether a write to the log has gone astray.
+    /// Whether a write to the log has been lost or misdirected.
     pub fn has_lost_log_writes(&self) -> bool {
         self.state().has_lost_log_writes
     }

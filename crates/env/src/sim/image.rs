@@ -1,4 +1,4 @@
-//! What a disk is sure to hold, and what it may or may not.
+//! The contents of a simulated disk: what is durable, and what a power cut may lose.
 //!
 //! It promises as little as POSIX does. A file's contents last only once the file is synced, and until then each sector of
 //! each write may arrive or not. A name lasts only once its folder is synced, and until then each change of names may
@@ -189,7 +189,7 @@ impl Image {
         }
     }
 
-    /// Decides the fate of all that is not synced. Returns how many writes were torn.
+    /// Simulates a power cut: each unsynced change is kept, lost or torn at random. Returns how many writes were torn.
     pub fn cut_power(&mut self, rng: &mut Rng) -> u64 {
         let chance = |rng: &mut Rng| [0.0, 0.5, 0.9, 1.0][usize::from(rng.u8(..4))];
         let (lasts, mut torn) = (chance(rng), 0);

@@ -304,7 +304,7 @@ impl Replica {
         }
     }
 
-    /// Returns whether that is hopeless.
+    /// Returns whether no peer can repair the damage.
     fn repair(&mut self, process: &mut Process) -> Result<bool, Error> {
         let repairs = process.reader.repair(1, |_, request| Some(self.peer.reader.answer_repair(request)))?;
         self.count("table repaired", repairs.finished.len() as u64);

@@ -1,4 +1,4 @@
-//! One save, as it lies on disk.
+//! The on-disk format of a frame, which is the WAL record of one save.
 //!
 //! ```text
 //! magic | six header fields | body length | body checksum | header checksum | body | zeros to a whole page
@@ -19,7 +19,7 @@ const MAGIC: u64 = u64::from_le_bytes(*b"skeinlg1");
 const WORDS: usize = 10;
 const HEADER_BYTES: usize = WORDS * 8;
 
-/// A frame's place among the others.
+/// The frame's sequence number, and the range of the log that is live after it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Header {
     /// Counts frames.
@@ -34,7 +34,7 @@ pub(super) struct Header {
     pub last_index: u64,
 }
 
-/// What a frame says. It is written from borrowed blocks and read into owned ones.
+/// A frame's payload. It is written from borrowed blocks and read into owned ones.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Body<Blocks = Vec<Block>> {
     pub hard: HardState,

@@ -1,4 +1,4 @@
-//! The log: what the protocol must not forget.
+//! The write-ahead log (WAL), which holds the replicated log and the hard state.
 //!
 //! Each save becomes one *frame*, written with one system call that returns once the frame is durable.
 //! A frame starts on a page of its own, so a write that is torn by a power cut cannot harm an earlier one.
@@ -7,9 +7,9 @@
 //! frames that are no longer needed. Overwriting changes no metadata, so the file system has nothing to
 //! sync but the frame itself.
 //!
-//! Where a frame lies means nothing. Frames that change the blocks are *edits*, and are numbered; the newest
-//! frame says which edits are needed to put the log together again (see [`recover`]). A segment that holds
-//! none of those is reused, so a replica that saves nothing but its clock does not fill its disk.
+//! A frame's position in a segment has no meaning. Frames that change the blocks are *edits*, and are numbered. The
+//! newest frame says which edits [`recover`] needs to rebuild the log. A segment that holds none of those is recycled,
+//! so a replica that saves nothing but its clock does not fill its disk.
 
 mod frame;
 mod pool;
@@ -133,12 +133,12 @@ impl Log {
         Ok(())
     }
 
-    /// What the store that goes with this log puts on its files.
+    /// The label that this log's store writes into its files.
     pub(crate) fn label(&self) -> OwnLabel {
         self.pool.label.clone()
     }
 
-    /// Starts removing all spare segments but one, for the disk is full.
+    /// Starts removing all spare segments but one, because the disk is full.
     pub fn release_spares(&mut self) {
         self.pool.release_spares();
     }
@@ -172,7 +172,7 @@ impl Log {
         Header { number: old.number + 1, is_edit, first_edit, end_edit, base_index, last_index }
     }
 
-    /// Takes note of a frame that has become durable.
+    /// Updates the log's position after a frame has become durable.
     fn advance(&mut self, header: Header, frame_bytes: u64) {
         self.offset += frame_bytes;
         self.written_bytes += frame_bytes;

@@ -1,8 +1,8 @@
-//! Keeps a spare segment ready, so that a save never waits for one to be made or removed.
+//! Preallocates and recycles WAL segments, so that a save never waits for a file to be created or removed.
 //!
-//! The pool starts with one small segment, and doubles while the log outgrows it. The file `segments` lists
-//! those that exist: a segment is listed before it is used and struck off before it is removed, so a listed
-//! segment that is missing, or shorter than it was made, is damage.
+//! The pool starts with one small segment, and doubles the size of each new one. The file `segments` lists those that
+//! exist. A segment is added to the list before it is used, and taken off before it is removed. So a listed segment
+//! that is missing or truncated means corruption.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -74,7 +74,7 @@ impl Pool {
         files::sync_folder(folder)?;
         let open = |(&number, &bytes)| match Segment::open(folder, number)? {
             segment if segment.bytes() >= bytes => Ok(segment),
-            _ => Err(Error::corrupt(&Segment::path(folder, number), "it is cut short")),
+            _ => Err(Error::corrupt(&Segment::path(folder, number), "it is truncated")),
         };
         let segments = list.sizes.iter().map(open).collect::<Result<_, _>>()?;
         let pool = Self {

@@ -52,7 +52,7 @@ struct FrameScan {
     damaged_bodies: BTreeSet<u64>,
     /// The segment and the offset of each page that is damaged where a header would be.
     damaged_headers: Vec<(usize, u64)>,
-    /// The same for each frame whose body is incomplete, after its number.
+    /// The number, segment and offset of each frame whose body is incomplete.
     incomplete: Vec<(u64, (usize, u64))>,
 }
 
@@ -96,7 +96,7 @@ impl FrameScan {
                 end_edit = end_edit.max(header.end_edit);
             }
             let number = header.number;
-            let body = Body::decode(&body).ok_or_else(|| format!("frame {number} makes no sense"))?;
+            let body = Body::decode(&body).ok_or_else(|| format!("frame {number} cannot be decoded"))?;
             let found = Found { header, body, segment_at, end_offset: offset as u64 };
             if self.intact.insert(number, found).is_some() {
                 return Err(format!("frame {number} is there twice"));

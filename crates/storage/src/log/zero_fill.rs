@@ -17,7 +17,7 @@ use crate::files::Pages;
 const ZEROS_PER_SAVED_BYTE: u64 = 3;
 const STEP_BYTES: u64 = 256 << 10;
 
-/// The zeros that have been paid for.
+/// A token bucket: how many bytes of zeros may be written now. Saves add to it.
 #[derive(Clone, Default)]
 pub(super) struct ZeroFill(Arc<(Mutex<u64>, Condvar)>);
 

@@ -47,7 +47,7 @@ impl Reader {
     /// The first `most` names that have a row anywhere, be it a record or one that hides a record.
     fn element_names(&self, bounds: &Bounds, direction: Direction, most: usize) -> Result<Vec<Blob>, Error> {
         let [start, end] = [&bounds.0, &bounds.1].map(|bound| bound.as_ref().map(|key| &*key.name));
-        // In this order: a flush shows its runs before it lets go of its rows.
+        // Read the memtable first: a flush publishes its runs before it drops its memtable.
         let mut names = BTreeSet::from_iter(self.store.memtable.elements((start, end), direction, most));
         for run in self.store.versions.manifest().runs(Space::Element) {
             let mut taken = 0;

@@ -13,7 +13,7 @@ use crate::Error;
 pub(super) const SPACES: [Space; 5] =
     [Space::Data, Space::Token, Space::Page, Space::Deadline, Space::Element];
 
-/// Stands for "no record", in memory and on disk. No record's encoding is empty.
+/// The value of a deleted key, in memtables and in tables. No record's encoding is empty.
 pub(super) const TOMBSTONE: &[u8] = &[];
 
 /// This much of an encoded record is enough for its [`deadline_ms`] and its [`kind`].
@@ -33,7 +33,7 @@ pub(super) struct SortPrefix(pub u64);
 
 impl SortPrefix {
     pub const BITS_IN_SLOT: u32 = 48;
-    /// After all others.
+    /// Sorts after every key.
     pub const END: Self = Self((SLOTS as u64) << Self::BITS_IN_SLOT);
     /// What is left for a hash beside a time, which has room for the next five centuries.
     const BITS_IN_TIME: u32 = 18;
@@ -130,7 +130,7 @@ pub(super) fn decode_record(bytes: &[u8], folder: &Path) -> Result<Option<Record
         return Ok(None);
     }
     let (deadline_ms, version, value) =
-        postcard::from_bytes(bytes).map_err(|_| Error::corrupt(folder, "a record makes no sense"))?;
+        postcard::from_bytes(bytes).map_err(|_| Error::corrupt(folder, "a record cannot be decoded"))?;
     Ok(Some(Record { value, version, deadline_ms }))
 }
 
@@ -146,7 +146,7 @@ pub(super) fn kind(bytes: &[u8], folder: &Path) -> Result<ValueType, Error> {
     match postcard::from_bytes::<(Option<u64>, Version, Tag)>(bytes) {
         Ok((.., Tag::String)) => Ok(ValueType::String),
         Ok((.., Tag::Hash)) => Ok(ValueType::Hash),
-        _ => Err(Error::corrupt(folder, "a record makes no sense")),
+        _ => Err(Error::corrupt(folder, "a record cannot be decoded")),
     }
 }
 

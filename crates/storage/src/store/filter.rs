@@ -133,7 +133,7 @@ impl Group {
         self.filter.is_some()
     }
 
-    /// Has the processor start on the line that [`candidates`](Self::candidates) will read.
+    /// Prefetches the cache line that [`candidates`](Self::candidates) will read.
     pub fn prefetch(&self, hash: u64) {
         self.filter.iter().for_each(|filter| filter.prefetch(hash));
     }

@@ -1,5 +1,5 @@
-//! The store's one standing worker. It writes checkpoints to disk, looks for garbage, starts a thread for
-//! each compaction, and purges tables while the disk is full.
+//! The store's background thread. It flushes memtables, estimates garbage, starts a thread for each compaction, and
+//! purges tables while the disk is full.
 
 use std::hint::black_box;
 use std::mem;
@@ -25,12 +25,12 @@ use crate::files;
 
 /// A compaction of old runs takes minutes, and must not hold up those of new ones.
 const MAX_COMPACTIONS_PER_SPACE: usize = 3;
-/// In a space this crowded, flushes wait for compactions, so that reads cannot slow down without end.
+/// At this compaction backlog flushes wait (a write stall), which bounds read amplification.
 const WRITE_STALL_BACKLOG: usize = 2 * policy::BACKLOG_LIMIT;
 /// The part of the free space, as a divisor, that a compaction may tie up until it ends. If writes fill the disk before that,
 /// this replica is so much fuller than its peers, which go on taking data until its reserve is gone.
 const COMPACTION_SHARE: u64 = 8;
-/// One that gives space back may take more.
+/// The same divisor for a compaction that reclaims garbage.
 const GARBAGE_COMPACTION_SHARE: u64 = 2;
 /// About what a table adds to a row: lengths, and a share of the hash index and of a checksum.
 const ROW_OVERHEAD_BYTES: usize = 9;
@@ -46,7 +46,7 @@ struct Flusher<'a> {
     disk_full: bool,
     /// The tables that the present pass has yet to purge, the oldest last. Those are the likeliest to be dead.
     unpurged: Vec<(Space, u64)>,
-    /// Another pass may find more.
+    /// A flush has happened since the last purge pass, so another pass may free more.
     wants_pass: bool,
     /// The present pass has had to leave a table out.
     skipped: bool,
@@ -214,7 +214,8 @@ impl Flusher<'_> {
         files::free_bytes(self.store.file_manager.folder()).unwrap_or(u64::MAX)
     }
 
-    /// As many of the newest of the `chosen` runs as there is room to compact. Fewer than all are worth compacting only in a crowd.
+    /// As many of the newest of the `chosen` runs as there is disk space to compact. A subset is worth compacting only
+    /// when there is a backlog.
     fn affordable(
         &self,
         runs: &[Run],

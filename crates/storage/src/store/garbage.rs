@@ -1,9 +1,9 @@
 //! How much of the store is garbage, and which compaction gets rid of it.
 //!
-//! Sizes do not tell. A run on top of another may be all new keys or all overwrites, and a few bytes of deletes can kill
-//! gigabytes. So the store picks some rows at random, each byte on disk with the same chance, and looks whether they are
-//! alive. That sees overwrites, deletes, expired tokens and orphaned pages alike, and data that only grows is never
-//! rewritten for nothing.
+//! Run sizes do not show how much is garbage. A newer run may hold only new keys or only overwrites, and a few bytes of
+//! tombstones can make gigabytes obsolete. So the store samples rows at random, weighted by their size on disk, and
+//! checks whether they are live. That sees overwrites, deletes, expired tokens and orphaned pages alike, and data that
+//! only grows is never rewritten needlessly.
 
 use std::ops::Range;
 
@@ -28,9 +28,10 @@ struct Tolerance {
 }
 
 impl Tolerance {
-    /// A quarter of what is alive. More gathers while the compaction runs.
+    /// A quarter of the live data. More garbage accumulates while the compaction runs.
     const ANY: Self = Self { one_part_in: 5, bytes: if cfg!(test) { 16 << 10 } else { 48 << 20 } };
-    /// Who deletes expects the room back. Holding overwrites to this too would rewrite the store at every lull.
+    /// An idle store reclaims deleted data sooner, because users expect a delete to free space. The same limit for
+    /// overwrites would rewrite the store at every pause in the load.
     const DELETED_WHEN_IDLE: Self =
         Self { one_part_in: 20, bytes: if cfg!(test) { 1 << 10 } else { 1 << 20 } };
 
@@ -83,7 +84,8 @@ pub(super) fn estimate(
     let choose = |mut samples: Vec<usize>, tolerance: Tolerance| {
         let allowed = (tolerance.of(bytes) / step_bytes) as usize;
         samples.sort_unstable();
-        // A token dies by itself, in the oldest runs. Any other row is killed by a newer one, which the compaction must see.
+        // Tokens expire, oldest runs first. Any other row is made obsolete by a newer one, which the compaction must
+        // include.
         (samples.len() > allowed).then(|| match space {
             Space::Token => samples[allowed / 3]..runs.len(),
             _ => 0..samples[samples.len() - 1 - allowed / 3] + 1,
@@ -91,7 +93,7 @@ pub(super) fn estimate(
     };
     let chosen = [choose(dead, Tolerance::ANY), choose(deleted, for_deleted)].into_iter().flatten();
     Ok(chosen.max_by_key(Range::len).map(|chosen| {
-        // The output would at once be compacted again with a small rest.
+        // Include the remaining runs if the policy would compact them with the output straight away.
         let is_outgrown =
             bytes_in(&runs[chosen.end..]) * policy::growth(space) <= bytes_in(&runs[chosen.clone()]);
         if is_outgrown { chosen.start..runs.len() } else { chosen }

@@ -29,15 +29,15 @@ pub(super) struct Manifest {
     /// Counts the repairs since it was opened. A repair may put keys in a run that had none of them, and other work may come
     /// to rely on those. So a compaction or a purge that began before one must not take effect after it.
     pub repairs: u64,
-    /// Of the key hash in all its tables.
+    /// The seed of the key hash in all its tables.
     pub seed: u64,
     /// For each space, its runs from the newest to the oldest.
     runs: [Vec<Run>; SPACES.len()],
-    /// The same as lookups see them, worked out when first needed.
+    /// The runs grouped by their shared filters, computed when first needed.
     groups: [OnceLock<Vec<Group>>; SPACES.len()],
 }
 
-/// How far back one space can be trusted in a [repair](super::repair), as sequence numbers.
+/// The oldest sequence numbers at which one space can still be read for a [repair](super::repair).
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Horizons {
     /// Rows that counted before this have been dropped, or replaced by a repair.
@@ -213,14 +213,14 @@ impl Manifest {
         )?
     }
 
-    /// Has the processor start on the lines at which a lookup of `key` begins. Returns the key's key hash.
+    /// Prefetches the filter lines for `key`. Returns the key's hash.
     pub fn prefetch_filters(&self, key: &Key) -> u64 {
         let hash = encoding::key_hash(&key.name, self.seed);
         self.groups(key.space).iter().for_each(|group| group.prefetch(hash));
         hash
     }
 
-    /// The tables that may hold `key`, from the newest to the oldest. Has the processor start on their hash indexes.
+    /// The tables that may hold `key`, from the newest to the oldest. Prefetches their hash index buckets.
     pub fn prefetch_tables(&self, key: &Key, hash: u64) -> SmallVec<[&Table; 32]> {
         let (runs, prefix) = (self.runs(key.space), SortPrefix::of(key.space, &key.name));
         let tables = self.candidates(key.space, hash).filter_map(|at| runs[at].table_for(prefix, &key.name));
@@ -250,7 +250,7 @@ impl Manifest {
         Ok(None)
     }
 
-    /// Shows `read` the newest thing that any run says about `key`. The caller has seen no write of it up to `sequence`
+    /// Calls `read` with the newest thing that any run says about `key`. The caller has seen no write of it up to `sequence`
     /// that the manifest lacks.
     pub fn get<T>(
         &self,

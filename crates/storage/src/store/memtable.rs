@@ -1,4 +1,4 @@
-//! The store's upper floor: rows that are not on disk yet, and rows that were read from it lately.
+//! The memtable (rows that are not on disk yet) and the row cache (rows that were recently read from disk).
 //!
 //! Keys are spread over stripes, each behind a lock of its own that is held for one lookup at a time.
 
@@ -23,7 +23,7 @@ use super::table::Direction;
 
 const STRIPES: usize = 32;
 
-/// The writes between two checkpoints: one map from each stripe.
+/// The writes between two checkpoints, waiting to be flushed: one map from each stripe.
 pub(super) type ImmutableMemtable = Vec<Arc<Rows>>;
 
 pub(super) struct Memtable {
@@ -38,7 +38,7 @@ pub(super) struct Memtable {
     elements: Mutex<BTreeMap<Blob, u64>>,
 }
 
-/// Changes with every write, so it shares no cache line with what readers need.
+/// A counter on a cache line of its own, because it changes with every write and would otherwise slow readers.
 #[repr(align(128))]
 struct CachePadded(AtomicU64);
 
@@ -51,7 +51,7 @@ struct Stripe(Mutex<Layers>);
 struct Layers {
     /// Written since the last checkpoint.
     active: Rows,
-    /// On their way to the disk, newest first.
+    /// Immutable memtables that wait to be flushed, newest first.
     frozen: VecDeque<Arc<Rows>>,
     /// The last rows to leave `frozen`, kept for their memory. Faulting in new pages for every stripe at once
     /// would hold up the writer for tens of milliseconds.
@@ -60,7 +60,7 @@ struct Layers {
     /// that is found in `old` is copied to `young`. Neither holds a key that `active` or `frozen` holds.
     young: Rows,
     old: Rows,
-    /// Counts the times that written rows have left memory.
+    /// Counts the flushes, so that a cache fill can tell whether one has happened since its miss.
     departures: u64,
 }
 
@@ -71,14 +71,14 @@ pub(super) struct Miss<'a> {
     departures: u64,
 }
 
-/// Where in memory a key would be.
+/// The stripe and hash of a key, carried from one step of prefetching to the next.
 pub(super) struct PrefetchHint<'a> {
     key: Hashed<'a>,
     stripe: &'a Stripe,
 }
 
 impl<'a> PrefetchHint<'a> {
-    /// Has the processor start on the key's row. Gives the key back if it has none.
+    /// Prefetches the key's row into the CPU cache. Returns the key if it is not in memory.
     pub fn prefetch_row(self) -> Option<&'a Key> {
         let found = self.stripe.0.lock().all().any(|rows| rows.prefetch_row(self.key.hash));
         (!found).then_some(self.key.key)
@@ -90,7 +90,7 @@ pub(super) struct WrittenRows<'a> {
     memtable: &'a Memtable,
     space: Space,
     buffer: Vec<u8>,
-    /// The stripes for whose keys the disk no longer counts.
+    /// The stripes in which a `FLUSHALL` hides everything on disk.
     hiding: Vec<&'a Stripe>,
 }
 
@@ -143,7 +143,7 @@ impl Memtable {
         Ok(read(value))
     }
 
-    /// Has the processor start on all that reading or writing `key` will look at first.
+    /// Prefetches the index slots that reading or writing `key` touches first.
     pub fn prefetch_indexes<'a>(&'a self, key: &'a Key) -> PrefetchHint<'a> {
         let (key, stripe) = self.locate(key);
         stripe.0.lock().all().for_each(|rows| rows.prefetch_index(key.hash));
@@ -224,7 +224,7 @@ impl Memtable {
         copy
     }
 
-    /// Shows `visit` every row of a space that was written after `since`, the last checkpoint, and up to `until`. Of one
+    /// Calls `visit` with every row of a space that was written after `since`, the last checkpoint, and up to `until`. Of one
     /// key's rows the newest comes last. Returns false if a `FLUSHALL` has taken some of them away.
     pub fn history(&self, space: Space, [since, until]: [u64; 2], mut visit: impl FnMut(Row<'_>)) -> bool {
         let mut show =
@@ -252,7 +252,7 @@ impl Memtable {
         }
     }
 
-    /// Sets the active rows aside. They stay readable until they are [`retire`](Self::retire)d.
+    /// Makes the active memtable immutable. It stays readable until it is [`retire`](Self::retire)d.
     pub fn freeze(&self) -> ImmutableMemtable {
         let freeze = |stripe: &Stripe| {
             let layers = &mut *stripe.0.lock();
@@ -265,7 +265,8 @@ impl Memtable {
         self.stripes.iter().map(freeze).collect()
     }
 
-    /// Lets go of the oldest frozen rows, which end at `sequence` and which readers must by now be able to find on disk.
+    /// Drops the oldest immutable memtable, which ends at `sequence`. Readers must already be able to find its rows on
+    /// disk.
     pub fn retire(&self, sequence: u64) {
         self.elements.lock().retain(|_, written| *written > sequence);
         for stripe in &self.stripes {

@@ -1,4 +1,4 @@
-//! Reading several runs as one.
+//! A merging iterator over several runs.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
@@ -11,7 +11,7 @@ use super::run::Run;
 use super::table::Cursor;
 use crate::Error;
 
-/// Stands at one key after another, and shows the newest row of each.
+/// Visits each key in order, and yields its newest row.
 pub(super) struct MergingCursor {
     least: Option<Source>,
     /// The other runs that have rows left.
@@ -27,7 +27,7 @@ struct Source {
 }
 
 impl MergingCursor {
-    /// Stands at the first key that is not before `from`. The runs go from the newest to the oldest.
+    /// Seeks to the first key at or after `from`. The runs go from the newest to the oldest.
     pub fn new(runs: Vec<Run>, space: Space, from: SortPrefix) -> Result<Self, Error> {
         let mut others = BinaryHeap::new();
         for (age, Run { tables, first, .. }) in runs.into_iter().enumerate() {

@@ -1,8 +1,8 @@
 //! The store: a shard's keys and values, as a log-structured merge tree without a log.
 //!
 //! ```text
-//!  write ──▶ memory: active rows ──checkpoint──▶ frozen rows ──flush──▶ disk: a new run ──compaction──▶ older runs
-//!  get   ──▶ active rows, frozen rows, cached rows, then each run from the newest to the oldest
+//!  write ──▶ memtable ──checkpoint──▶ immutable memtable ──flush──▶ a new run ──compaction──▶ older runs
+//!  get   ──▶ memtable, immutable memtables, row cache, then each run from the newest to the oldest
 //! ```
 //!
 //! A [`table`] is an immutable file of rows. A *run* is a sequence of tables that do not overlap. The *manifest*

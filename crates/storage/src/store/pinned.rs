@@ -1,4 +1,4 @@
-//! A checkpoint that is held still, for copying out of a store that goes on.
+//! A pinned checkpoint: a consistent read-only view, for copying data out of a live store.
 
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
@@ -23,7 +23,7 @@ pub struct Pinned {
 }
 
 impl Reader {
-    /// Holds the last durable checkpoint still.
+    /// Pins the last durable checkpoint, so that its tables are not deleted.
     pub fn pin(&self) -> Pinned {
         Pinned { manifest: self.store.versions.manifest(), store: self.store.clone() }
     }
@@ -44,7 +44,7 @@ impl Pinned {
         self.manifest.save(folder, self.store.file_manager.label.get())
     }
 
-    /// Shows `visit` all that belongs to these slots, until it breaks: keys, tokens, pages, elements and deadlines. Keys come
+    /// Calls `visit` with all that belongs to these slots, until it breaks: keys, tokens, pages, elements and deadlines. Keys come
     /// before what they own.
     ///
     /// To import the slots is to [write](super::Writer::write) these records to another store, and to remove them is to

@@ -1,4 +1,4 @@
-//! Which runs to compact.
+//! The compaction policy: size-tiered, with shared Bloom filters over the newest runs.
 //!
 //! Keys are scattered over slots, so every flush overlaps all of the store, and keeping it in a few sorted
 //! levels would rewrite each record ten times or more. The disk is shared with the log, whereas one more run
@@ -23,7 +23,8 @@ const GROWTH: u64 = 6;
 const GROWTH_WITH_FILTERS: u64 = 16;
 /// With more filters than this in a space, the runs of the oldest two are compacted.
 pub(super) const FILTERS: usize = if cfg!(test) { 2 } else { 4 };
-/// Sizes that rise slowly and steadily would escape the tiers. At this many runs the newest are compacted.
+/// Run sizes that rise slowly and steadily would never trigger a tiered compaction. At this many runs the newest are
+/// compacted anyway.
 pub(super) const BACKLOG_LIMIT: usize = 24;
 
 /// Whether the space is mostly read a key at a time. Reading a range costs a search in every run, and no filter helps it.
@@ -37,8 +38,8 @@ pub(super) fn growth(space: Space) -> u64 {
     if wants_filters(space) && !cfg!(test) { GROWTH_WITH_FILTERS } else { GROWTH }
 }
 
-/// How far compactions are behind, as a number to hold against [`BACKLOG_LIMIT`]: the runs without a filter, or twice as many filters
-/// as there should be.
+/// The compaction backlog, to compare with [`BACKLOG_LIMIT`]. It is the number of runs without a filter, or the number
+/// of filters scaled so that twice [`FILTERS`] reaches the limit.
 pub(super) fn backlog(groups: &[Group]) -> usize {
     let filters = groups.iter().filter(|group| group.has_filter()).count();
     usize::max(groups.len() - filters, filters * BACKLOG_LIMIT / (2 * FILTERS))
@@ -66,7 +67,7 @@ pub(super) fn choose(groups: &[Shape], growth: u64) -> Option<Range<usize>> {
     outgrown.max(due.map(|due| due.end)).map(|end| start..end)
 }
 
-/// How many to compact: the newest, down to the oldest that they have outgrown.
+/// How many of the newest groups to compact: down to the oldest one whose newer groups are `growth` times its size.
 fn outgrown(groups: &[Shape], growth: u64) -> Option<usize> {
     let idle = groups.iter().take_while(|group| !group.busy).count();
     let (mut newer_bytes, mut count) = (0, (idle >= BACKLOG_LIMIT).then_some(BACKLOG_LIMIT / 2));

@@ -19,7 +19,7 @@ use crate::Error;
 /// A table is rewritten if at least one part in this many is dead.
 const DEAD_SHARE: u64 = 64;
 
-/// One table, and where it lies.
+/// The table to purge and its position in the manifest.
 pub(super) struct Purge<'a> {
     manifest: &'a Manifest,
     space: Space,
@@ -65,7 +65,7 @@ impl<'a> Purge<'a> {
         Ok(true)
     }
 
-    /// Shows `visit` the rows that must stay, and returns the size of all rows.
+    /// Calls `visit` with the rows that must stay, and returns the size of all rows.
     fn visit_live(
         &self,
         store: &Store,

@@ -1,7 +1,7 @@
-//! Reading the store in the order of its sort prefixes, a bounded batch at a time.
+//! Range scans in key order, a bounded batch at a time.
 //!
-//! The rows in memory are in no order, because every write would pay for one. So each batch copies and sifts them
-//! all, which takes milliseconds: this is for a background thread, and for batches of a thousand rows or more.
+//! The memtable is a hash table, because keeping it sorted would slow every write. So each batch copies and filters all
+//! of it, which takes milliseconds. Call this from a background thread, with batches of a thousand rows or more.
 
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -15,7 +15,7 @@ use crate::Error;
 /// A batch ends only where a sort prefix is a multiple of this, so that a cursor can leave out the bits below.
 const GRAIN: u64 = 1 << (SortPrefix::BITS_IN_SLOT - CURSOR_BITS_IN_SLOT);
 
-/// The rows in a batch, whether they are records or hide one. Tests have few keys.
+/// The least number of rows in a batch, tombstones included. Tests have few keys.
 const FEWEST_ROWS: usize = if cfg!(test) { 8 } else { 1 << 10 };
 const MAX_ROWS: usize = 64 * FEWEST_ROWS;
 /// What a batch reads at most, and what it returns of names.
@@ -84,7 +84,7 @@ impl Reader {
         self.store.earliest_ms.load(SeqCst) < u64::MAX
     }
 
-    /// Shows `visit` the names, and at least the headers of the records, from one sort prefix toward another, for about `rows` rows or until it says
+    /// Calls `visit` with the names, and at least the headers of the records, from one sort prefix toward another, for about `rows` rows or until it says
     /// that it has had enough. Returns the first sort prefix that was not reached.
     fn scan_batch(
         &self,
@@ -93,7 +93,7 @@ impl Reader {
         rows: usize,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
     ) -> Result<SortPrefix, Error> {
-        // In this order: a flush shows its runs before it lets go of its rows.
+        // Read the memtable first: a flush publishes its runs before it drops its memtable.
         let copy = self.store.memtable.copy(space);
         let mut disk = MergingCursor::new(self.store.versions.manifest().runs(space).to_vec(), space, from)?;
 

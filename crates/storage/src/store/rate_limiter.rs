@@ -1,4 +1,4 @@
-//! How fast flushes and compactions may write.
+//! The rate limiter for the writes of flushes and compactions.
 //!
 //! The disk serves requests in turn, so the log's saves wait behind whatever else is queued. Replicas under
 //! like loads reach their checkpoints together, and if they share a disk and all write at full speed, every
@@ -8,7 +8,7 @@
 use skein_env::sync::{Condvar, Mutex};
 use skein_env::time::{Duration, Instant};
 
-/// How much background work there is reason to do, however little is being written.
+/// Selects the minimum rate of background writes, which applies however low the rate of foreground writes is.
 #[derive(Clone, Copy)]
 pub(super) enum Urgency {
     Routine,

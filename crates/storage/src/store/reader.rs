@@ -12,7 +12,7 @@ use super::shared::Store;
 use super::table::{LookupError, ReadMode, Skipped};
 use crate::Error;
 
-/// The lines of more keys than this would push one another out of the processor's cache.
+/// Prefetching more keys than this would evict the earlier ones from the CPU cache.
 const MAX_PREFETCHED: usize = 128;
 
 /// Reads the store, from any thread.
@@ -40,8 +40,8 @@ impl Reader {
         self.try_get(key, ReadMode::CachedOnly)
     }
 
-    /// Has the system cache the key's record, and returns its encoded size. Unlike [`get`](Self::get), this copies nothing
-    /// while it holds a lock that other readers need.
+    /// Loads the key's record into the page cache, and returns its encoded size. Unlike [`get`](Self::get), this copies
+    /// nothing while it holds a lock that other readers need.
     pub fn warm(&self, key: &Key) -> Result<usize, Error> {
         LookupError::after_waiting(self.look(key, ReadMode::Wait, <[u8]>::len))
     }
@@ -66,7 +66,7 @@ impl Reader {
         Ok(self.look(key, mode, decode)??)
     }
 
-    /// Brings what it takes to look up the keys `read`, and to write the keys `written`, into the processor's cache.
+    /// Brings what it takes to look up the keys `read`, and to write the keys `written`, into the CPU cache.
     ///
     /// A lookup spends most of its time on cache misses, each of which shows where the next will be. Here some dozens
     /// of keys take each of those steps together. It changes nothing, and never waits for the disk.
@@ -86,7 +86,7 @@ impl Reader {
         on_disk.into_iter().for_each(|(key, hash)| drop(manifest.prefetch_tables(key, hash)));
     }
 
-    /// Has the disk start on `key`, without waiting for it. So one thread can keep many reads under way.
+    /// Starts reading `key`'s block in the background, so that one thread can have many reads in flight.
     pub fn read_ahead(&self, key: &Key) {
         drop(self.look(key, ReadMode::ReadAhead, |_| ()));
     }
@@ -127,7 +127,7 @@ impl Reader {
 
     fn look<T>(&self, key: &Key, mode: ReadMode, read: impl Fn(&[u8]) -> T) -> Result<T, LookupError> {
         let Store { memtable, versions, .. } = &*self.store;
-        // In this order: a flush shows its runs before it lets go of its rows.
+        // Read the memtable first: a flush publishes its runs before it drops its memtable.
         memtable.get(key, |value| mode.allows(value.len()).map(|()| read(value))).unwrap_or_else(|miss| {
             versions.manifest().get(key, u64::MAX, mode, |value| {
                 memtable.fill(&miss, value);

@@ -77,7 +77,7 @@ pub struct Repairs {
     pub unable_peers: BTreeSet<usize>,
 }
 
-/// A damaged table, and where it lies.
+/// A damaged table and its position in the manifest.
 struct DamagedTable<'a> {
     manifest: &'a Manifest,
     space: Space,
@@ -191,7 +191,7 @@ impl Manifest {
         most
     }
 
-    /// The least such from `least` on.
+    /// The least sequence number from `least` on that does not fall inside a run.
     fn first_shown(&self, space: Space, mut least: u64) -> u64 {
         while let Some(run) = self.runs(space).iter().find(|run| run.since < least && least < run.until) {
             least = run.until;

@@ -16,7 +16,7 @@ const HEAD_BYTES: usize = 1 + 4 + 4 + 4;
 const VALUE_LENGTH: std::ops::Range<usize> = 5..9;
 
 const LINE_BYTES: usize = 64;
-/// How far beyond its last row a buffer is kept in the processor's cache.
+/// How far beyond its last row a buffer is kept in the CPU cache.
 const AHEAD_BYTES: usize = 6 * LINE_BYTES;
 
 /// A key with its hash.
@@ -59,12 +59,12 @@ impl Rows {
         Some(self.row(offset).value)
     }
 
-    /// Has the processor start on the line at which a search for `hash` begins.
+    /// Prefetches the index slot at which a search for `hash` begins.
     pub fn prefetch_index(&self, hash: u32) {
         self.index.prefetch(hash);
     }
 
-    /// Has the processor start on the row with this hash, and says whether there is one.
+    /// Prefetches the row with this hash, and returns whether there is one.
     pub fn prefetch_row(&self, hash: u32) -> bool {
         let Some(offset) = self.index.find(hash, |_| true) else { return false };
         prefetch_index(&self.buffer, offset as usize);
@@ -141,7 +141,7 @@ impl Rows {
 
     /// The rows, in no order.
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
-        // One pass in order brings the buffer into the processor's cache far faster than jumping about in it would.
+        // One pass in order brings the buffer into the CPU cache far faster than jumping about in it would.
         black_box(self.buffer.iter().step_by(LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
         self.index.iter().map(|(_, offset)| self.row(offset))
     }

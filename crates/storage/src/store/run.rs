@@ -1,4 +1,4 @@
-//! Runs: sequences of tables that do not overlap, and how they are written.
+//! Sorted runs: sequences of tables whose key ranges do not overlap, and how they are written.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use crate::Error;
 
 /// Where a table of small rows runs out of blocks.
 const USUAL_TABLE_BYTES: u64 = 48 << 20;
-/// So many cache misses can overlap.
+/// Rows are handled in chunks of this many, so that their cache misses overlap.
 pub(super) const ROWS_AT_ONCE: usize = 32;
 
 /// Tables in order, with at most one record for each key.
@@ -26,7 +26,8 @@ pub(super) struct Run {
     pub since: u64,
     pub until: u64,
     pub tables: Vec<Arc<Table>>,
-    /// Its part in a filter, which only a flush gets. Whoever adds a key to the run must enter it there first.
+    /// Its membership in a shared Bloom filter. Only flushed runs have one. A key must be added to the filter before it
+    /// is added to the run.
     pub member: Option<Member>,
 }
 
@@ -53,7 +54,7 @@ impl Run {
         self.tables.iter().any(|table| table.damage().is_some())
     }
 
-    /// Shows `visit` the rows within `bounds`, until it breaks.
+    /// Calls `visit` with the rows within `bounds`, until it breaks.
     pub fn scan(
         &self,
         space: Space,
@@ -96,7 +97,7 @@ impl Run {
         Ok(())
     }
 
-    /// Gives up the keys before `prefix`.
+    /// Drops the keys before `prefix`, which a compaction has moved to another run.
     pub fn cut(&mut self, prefix: SortPrefix) {
         self.tables.retain(|table| table.metadata.last.prefix >= prefix);
         self.first = self.first.max(prefix);

@@ -1,4 +1,4 @@
-//! Finding damage before a client does, by reading every table from the disk now and then.
+//! Scrubbing: periodically verifies every table on disk, to find corruption before a client does.
 
 use skein_env::thread;
 use skein_env::time::{Duration, Instant};

@@ -15,14 +15,15 @@ pub(super) struct Store {
     pub file_manager: Arc<FileManager>,
     /// No entry of the expiry index is earlier.
     pub earliest_ms: AtomicU64,
-    /// The writer's, for others to read.
+    /// The size of the active memtable, published by the writer.
     pub dirty_bytes: AtomicU64,
-    /// A checkpoint has not fitted on the disk.
+    /// A flush has failed because the disk was full.
     pub found_no_room: AtomicBool,
 }
 
 impl Store {
-    /// Lookups ask every run meanwhile, and read hash indexes from the files, so a start takes no longer for more keys.
+    /// Loads hash indexes and filters in the background. Until then lookups check every run and read indexes from the
+    /// files, so start-up time does not grow with the data.
     pub fn load_indexes(&self, manifest: &Manifest) {
         let mut tables: Vec<_> = manifest.tables().collect();
         // Every lookup visits every run, so a byte saves the most reads in a small table.

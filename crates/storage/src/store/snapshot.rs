@@ -32,11 +32,11 @@ use crate::label::FORMAT;
 const MAGIC: [u8; 8] = *b"skeinsnp";
 const MAX_SAVED_MANIFEST_BYTES: u64 = 1 << 30;
 
-/// What stands in the stream for each table.
+/// The tag that precedes each table in the stream.
 const ALREADY_HELD: u8 = 0;
 const FOLLOWS: u8 = 1;
 
-/// The tables that a store has, by their checksums. They are kept for as long as this is.
+/// The tables that the receiver of a snapshot has already, by checksum. Holding this keeps them from being deleted.
 #[derive(Default)]
 pub struct LocalTables(HashMap<u128, Arc<Table>>);
 

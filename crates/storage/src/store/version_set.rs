@@ -1,4 +1,4 @@
-//! Who may change the manifest, and when.
+//! The current manifest, the queue of memtables to flush, and the atomic edits that connect them.
 //!
 //! Three locks, taken in this order, so that nobody on a booking's path waits for a disk:
 //!
@@ -26,7 +26,7 @@ use crate::label::OwnLabel;
 
 const MAX_PENDING_CHECKPOINTS: usize = 2;
 
-/// Is told of each durable checkpoint, and of the error that stops the store.
+/// A callback for each durable checkpoint, and for the error that stops the store.
 pub(crate) type Listener = Box<dyn Fn(Result<u64, Error>) + Send + Sync>;
 
 /// A checkpoint that is not durable yet.
@@ -55,7 +55,7 @@ struct Work {
     ended_compactions: Vec<u64>,
     reclaiming: bool,
     stopped: bool,
-    /// The disk has another manifest than readers see, which must not be saved over.
+    /// A snapshot's manifest has been saved for the next start, and must not be overwritten.
     replaced: bool,
 }
 
@@ -191,7 +191,7 @@ impl VersionSet {
         Ok(())
     }
 
-    /// Saves the manifest as `edit` leaves it, if that returns true. Returns the same.
+    /// Applies `edit` to a copy of the manifest, and saves that if `edit` returns true. Returns what `edit` did.
     pub fn commit_edit(&self, edit: impl FnOnce(&mut Manifest) -> bool) -> Result<bool, Error> {
         let _editing = self.editing.lock();
         let mut manifest = Manifest::clone(&self.manifest());

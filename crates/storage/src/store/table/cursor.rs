@@ -13,7 +13,7 @@ use crate::store::encoding::{self, SortPrefix};
 
 const CHUNK_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
 
-/// Stands at one row of a sequence of tables, and lets go of each table once it is past it.
+/// An iterator over a sequence of tables. It releases each table once it is past it.
 pub(in crate::store) struct Cursor {
     tables: VecDeque<Arc<Table>>,
     space: Space,
@@ -70,7 +70,7 @@ impl Cursor {
         }
         let mut rest = &self.rows[self.rest.clone()];
         let (name, value) = encoding::take_row(&mut rest)
-            .ok_or_else(|| Error::corrupt(&self.tables[0].file.path, "a row makes no sense"))?;
+            .ok_or_else(|| Error::corrupt(&self.tables[0].file.path, "a row cannot be decoded"))?;
         self.prefix = SortPrefix::of(self.space, name);
         // A row ends with its name and then its value.
         self.rest.start = self.rest.end - rest.len();

@@ -1,4 +1,4 @@
-//! What is known of a table's health.
+//! Tracking and diagnosing corruption in a table.
 //!
 //! Any read that fails marks the table as damaged, for good: it will be replaced. A **diagnosis** then reads every block,
 //! and finds the **holes**, which are the ranges of keys that the unreadable blocks may have held.
@@ -101,7 +101,7 @@ impl Table {
         self.health.diagnosis.lock().insert(Arc::new(Diagnosis { intact, holes })).clone()
     }
 
-    /// For when a block that was found intact has failed since.
+    /// Discards the diagnosis, because a block that it found intact has failed since.
     pub fn forget_diagnosis(&self) {
         *self.health.diagnosis.lock() = None;
     }
@@ -114,7 +114,7 @@ impl Table {
         *self.health.verified_at.lock() = at;
     }
 
-    /// Reads the whole file from the disk, past the system's cache, and checks it. `pause` is told of each chunk's size.
+    /// Reads the whole file from the disk, past the page cache, and checks it. `pause` is told of each chunk's size.
     pub fn verify(&self, mut pause: impl FnMut(usize)) -> Result<(), Error> {
         let file = files::open_for_direct_reads(&self.file.path);
         let (mut pages, mut hasher) = (Pages::default(), Xxh3Default::new());
@@ -141,7 +141,7 @@ impl Table {
         Ok(())
     }
 
-    /// Shows `visit` the file, a chunk at a time, and then checks it.
+    /// Calls `visit` with the file, a chunk at a time, and then checks it.
     pub fn read_file(&self, mut visit: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
         let (mut chunk, mut hasher) = (Vec::new(), Xxh3Default::new());
         for offset in (0..self.metadata.bytes).step_by(BURST_BYTES) {

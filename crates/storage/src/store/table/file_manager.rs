@@ -1,8 +1,8 @@
-//! The lives of table files.
+//! Naming, reference counting and deletion of table files.
 //!
-//! A file dies when the last handle on it goes, unless the saved manifest lists it. That one rule cleans
-//! up after compactions, failed flushes and broken transfers, and lets a snapshot keep reading tables that have
-//! been compacted away. A dead file is removed, or joins the [`Spares`].
+//! A file becomes obsolete when its last handle is dropped, unless the saved manifest lists it. That one rule cleans up
+//! after compactions, failed flushes and broken transfers, and lets a snapshot keep reading tables that have been
+//! compacted away. An obsolete file is deleted, or recycled through [`Spares`].
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -89,10 +89,10 @@ impl FileManager {
         self.file(fresh_number(), false)
     }
 
-    /// A file for a table of about this size, which may still hold a dead one.
+    /// A file for a table of about this size: a recycled one if possible, which still has its old contents.
     pub fn file_for(self: &Arc<Self>, bytes: u64) -> TableFile {
         let spare = self.spares.take(bytes).map(|number| self.file(number, false));
-        // It may have been linked to since it died.
+        // A backup may have hard-linked it since it became obsolete.
         let spare = spare.filter(|file| self.spares.bytes_if_unshared(file.number).is_some());
         spare.unwrap_or_else(|| self.new_file())
     }

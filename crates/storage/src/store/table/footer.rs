@@ -1,4 +1,4 @@
-//! The end of a table: the list of its blocks, and whose it is.
+//! The table's footer: the offsets of its blocks, and its label.
 //!
 //! Without that list none of the table can be read, so it is stored twice. The second copy begins a page, so that no
 //! sector holds a part of both.

@@ -1,4 +1,4 @@
-//! Tables: immutable files of rows, made to be asked for one key at a time.
+//! Tables (SSTables): immutable sorted files of rows, optimized for point lookups.
 //!
 //! ```text
 //! block | block | ... | the hash index's buckets | footer | zeros to a whole page | footer
@@ -56,7 +56,7 @@ pub(super) struct TableMetadata {
     blocks: u32,
     buckets: u32,
     footer: footer::Location,
-    /// Goes into the checksums of blocks and buckets, so that those of a table that had the file before fail.
+    /// Seeds the checksums of blocks and buckets, so that stale blocks in a recycled file fail verification.
     salt: u64,
 }
 
@@ -66,7 +66,7 @@ pub(super) enum ReadMode {
     Wait,
     WaitIfSmall,
     CachedOnly,
-    /// Give up, but have the disk start on what was missing.
+    /// Like `CachedOnly`, but also starts reading the missing block in the background.
     ReadAhead,
 }
 
@@ -88,7 +88,7 @@ pub(super) enum LookupError {
 }
 
 impl LookupError {
-    /// What came of a lookup that was told to wait.
+    /// Converts the result of a lookup made with [`ReadMode::Wait`], which is never skipped.
     pub fn after_waiting<T>(lookup: Result<T, Self>) -> Result<T, Error> {
         lookup.map_err(|error| match error {
             Self::Failed(error) => error,
@@ -173,8 +173,8 @@ impl Table {
         self.metadata.footer.start()
     }
 
-    /// Has the processor start on the cache line at which a lookup of `hash` will begin, and on the next. One lookup in
-    /// six goes on to that, which with a dozen tables to ask would be two misses in a row.
+    /// Prefetches the bucket at which a lookup of `hash` begins, and the next one. One lookup in six goes on to the
+    /// next, which with a dozen tables to check would be two misses in a row.
     pub fn prefetch(&self, hash: u64) {
         if let Some(last) = self.buckets().len().checked_sub(1) {
             let home = hash_index::home(hash, self.metadata.buckets) as usize;
@@ -183,7 +183,7 @@ impl Table {
         }
     }
 
-    /// Shows `read` the value under `name`, whose key hash is `hash`, if the table has one.
+    /// Calls `read` with the value under `name`, whose key hash is `hash`, if the table has one.
     pub fn get<T>(
         &self,
         name: &[u8],
@@ -250,7 +250,7 @@ impl Table {
 
     fn unpack<'a>(&self, packed: &'a [u8], buffer: &'a mut Buffer) -> Result<&'a [u8], Error> {
         compression::unpack(packed, buffer)
-            .ok_or_else(|| Error::corrupt(&self.file.path, "a block makes no sense"))
+            .ok_or_else(|| Error::corrupt(&self.file.path, "a block cannot be decoded"))
     }
 
     fn read(&self, bytes: &mut [u8], offset: u64, mode: ReadMode) -> Result<(), LookupError> {

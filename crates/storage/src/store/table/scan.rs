@@ -64,7 +64,7 @@ impl Table {
         Ok(low)
     }
 
-    /// Shows `visit` the rows within `bounds`. Damage that has been diagnosed matters only if it lies within them.
+    /// Calls `visit` with the rows within `bounds`. Damage that has been diagnosed matters only if it lies within them.
     pub fn scan(
         &self,
         space: Space,

@@ -1,4 +1,4 @@
-//! What becomes of dead tables' files: most are kept for a while, for new tables to be written over.
+//! Recycling of obsolete table files: most are kept for a while as *spares*, and new tables overwrite them.
 //!
 //! Compactions free about as much as they write. Giving those blocks back and asking for others makes work for every
 //! layer below, and under a virtual disk that work can hold up the log for a tenth of a second.

@@ -20,7 +20,7 @@ impl Rig {
         self.reader.repair(1, |_, request| Some(peer.reader.answer_repair(request))).unwrap()
     }
 
-    /// Compactions one run and all older ones.
+    /// Compacts one run and all older ones.
     fn compaction_from(&self, space: Space, run_at: usize) {
         let manifest = self.reader.store.versions.manifest();
         compaction::Compaction::new(&manifest, space, run_at..manifest.runs(space).len())
