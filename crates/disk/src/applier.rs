@@ -10,7 +10,7 @@ use skein_env::thread;
 use skein_protocol::{Checkpoint, Delivery, Index};
 use skein_storage::{Error, Skipped, StagedSnapshot, Writer};
 
-use crate::host::Event;
+use crate::host::{Event, log_if_slow, park_for_good};
 use crate::mismatch::ForceApply;
 use crate::store::{PREFETCHED_PARTS, Store};
 
@@ -63,7 +63,7 @@ fn apply(store: &Store, writer: &mut Writer, force_apply: &ForceApply, deliverie
             let writes = delivery.apply_unpacked(part, &batch).unwrap_or_else(|mismatch| {
                 force_apply.resolve(delivery, part, mismatch).unwrap_or_else(|description| {
                     store.node.end_at_mismatch(description);
-                    crate::host::park_for_good()
+                    park_for_good()
                 })
             });
             flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
@@ -80,11 +80,13 @@ pub(super) fn run(store: &Store, mut writer: Writer, force_apply: &ForceApply, j
         for job in std::iter::once(first).chain(jobs.try_iter()) {
             match job {
                 Job::Apply(index, deliveries) => {
+                    let began_us = node.now_us();
                     let was_dirty = writer.dirty_bytes() > DIRTY_BYTES;
                     node.state().transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
                     // The disk gives up flushed keys at the next checkpoint.
                     let flushed = apply(store, &mut writer, force_apply, &deliveries);
                     store.applied.store(index, Release);
+                    log_if_slow("applying a block", node.now_us() - began_us);
                     if flushed || (!was_dirty && writer.dirty_bytes() > DIRTY_BYTES) {
                         node.post(Event::CheckpointWanted);
                     }

@@ -65,6 +65,13 @@ impl dyn Host {
     }
 }
 
+/// Logs disk work that took long enough to show in clients' latency.
+pub(crate) fn log_if_slow(what: &str, took_us: u64) {
+    if took_us > 15_000 {
+        tracing::debug!(target: "skein::stalls", "{what} took {} ms", took_us / 1_000);
+    }
+}
+
 pub(crate) fn park_for_good() -> ! {
     loop {
         thread::park();

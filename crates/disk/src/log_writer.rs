@@ -9,12 +9,9 @@ use skein_env::thread;
 use skein_protocol::Save;
 use skein_storage::{Error, Log};
 
-use crate::host::{Event, Host};
+use crate::host::{Event, Host, log_if_slow};
 
 const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
-
-/// A save that takes longer shows in clients' waits.
-const SLOW_SAVE_US: u64 = 15_000;
 
 /// A small save takes a whole page, so under light load the files grow far faster than the blocks in them.
 const WRITTEN_BETWEEN_CHECKPOINTS_BYTES: u64 = 64 << 20;
@@ -30,9 +27,7 @@ pub(super) fn run(
         let began_us = node.now_us();
         save_when_there_is_room(node, &mut log, &save);
         let took_us = node.now_us() - began_us;
-        if took_us > SLOW_SAVE_US {
-            tracing::debug!(target: "skein::stalls", "a save took {} ms", took_us / 1_000);
-        }
+        log_if_slow("a save", took_us);
         node.state().save_us.store((15 * node.state().save_us.load(Relaxed) + took_us) / 16, Relaxed);
 
         let trimmed = std::mem::replace(&mut base, save.base.index) != base;

@@ -243,8 +243,10 @@ impl Flusher<'_> {
     }
 
     fn flush(&mut self, pending: &Arc<PendingFlush>) -> Result<(), Error> {
+        let began = Instant::now();
         let runs = self.write_runs(pending)?;
         self.store.versions.commit_flush(pending, runs, &self.store.memtable)?;
+        tracing::debug!(bytes = pending.bytes, took_ms = began.elapsed().as_millis(), "flushed");
         (self.wants_pass, self.estimated_idle) = (true, None);
         if pending.bytes > 0 {
             self.written_at = Instant::now();
@@ -352,7 +354,9 @@ impl Flusher<'_> {
     fn start(&mut self, space: Space, compaction: Compaction, is_for_garbage: bool) -> Result<(), Error> {
         let (id, runs, store) = (compaction.id, compaction.run_ids.clone(), self.store.clone());
         let thread = thread::Builder::new().name("store-compact".into()).spawn(move || {
+            let began = Instant::now();
             let outcome = compaction.run(&store);
+            tracing::debug!(?space, took_ms = began.elapsed().as_millis(), "compacted");
             store.versions.end_compaction(id);
             outcome
         });

@@ -169,7 +169,11 @@ impl Writer {
         } else {
             file_manager.rate_limiter.follow(self.dirty_bytes, self.dirty_since.elapsed());
         }
+        let began = Instant::now();
         versions.wait_for_room();
+        if began.elapsed().as_millis() > 0 {
+            tracing::debug!(target: "skein::stalls", "a write stall took {} ms", began.elapsed().as_millis());
+        }
         versions.enqueue(checkpoint, memtable, self.dirty_bytes);
         self.mark_clean();
     }
