@@ -4,7 +4,7 @@
 //! more than it has reported applied.
 //!
 //! They know the rest of the node only as a [`Host`], so the server and the simulator run the same code. A host calls
-//! [`load`], makes its replica from what that finds, and starts a [`Disk`].
+//! [`load()`], makes its replica from what that finds, and starts a [`Disk`].
 
 mod applier;
 mod discard;
@@ -71,7 +71,7 @@ impl View for Disk {
 }
 
 impl Disk {
-    /// Starts the threads, on what was [loaded](load) from `dir`.
+    /// Starts the threads, on what was [loaded](load()) from `dir`.
     pub fn start(
         node: &Arc<dyn Host>,
         dir: &DataDir,

@@ -75,7 +75,7 @@ pub(super) enum ReadMode {
 pub enum Skipped {
     /// It would have waited for the disk.
     Uncached,
-    /// It would have copied more than [`CHEAP_COST_BYTES`](skein_data::limits::CHEAP_COST_BYTES).
+    /// It would have copied more than [`CHEAP_COST_BYTES`].
     Large,
     /// It has run into [`Error::Damaged`].
     Damaged,
