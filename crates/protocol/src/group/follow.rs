@@ -121,10 +121,7 @@ impl Group {
             self.hard.membership.on_established(append.ballot);
         }
         append.blocks.iter().for_each(|block| cx.note_bulk(block.payload.len()));
-        // A congested follower takes no blocks, except from a leader that is not yet established. A stuck store is
-        // replaced only once a dead peer is excluded, and for that the new leader may need this replica's ack of its
-        // first block. It commits nothing before that ack, so these blocks are bounded.
-        let congested = if append.established { self.is_congested(cx) } else { self.has_unsaved_backlog(cx) };
+        let congested = self.is_congested(cx) && (append.established || !self.has_room_for_new_leader(cx));
         let matched = if congested { None } else { self.splice(append.after, append.blocks, cx) };
         self.hard.clock = self.hard.clock.max(append.clock);
 

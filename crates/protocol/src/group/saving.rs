@@ -126,8 +126,18 @@ impl Group {
             || self.log.bytes_between(self.checkpointed, self.commit) > self.unflushed_limit_bytes(cx)
     }
 
+    /// Whether a follower may take a new leader's log, up to its first block, although its own store is too far behind.
+    ///
+    /// A damaged store is replaced only once a dead peer is excluded, and for that a new leader may need this replica's ack.
+    /// The extra room is what a leader retains for a lagging peer. It is shared by all ballots, so elections cannot add to it.
+    pub(super) fn has_room_for_new_leader(&self, cx: &Context) -> bool {
+        let limits = &cx.settings.limits;
+        let most_bytes = self.unflushed_limit_bytes(cx) + limits.retained_bytes + limits.backlog_bytes;
+        !self.has_unsaved_backlog(cx) && self.log.bytes_between(self.checkpointed, self.commit) <= most_bytes
+    }
+
     /// Whether too many blocks wait for the next save.
-    pub(super) fn has_unsaved_backlog(&self, cx: &Context) -> bool {
+    fn has_unsaved_backlog(&self, cx: &Context) -> bool {
         self.log.bytes_after(self.saving.handed) > cx.settings.limits.backlog_bytes
     }
 

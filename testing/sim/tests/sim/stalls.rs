@@ -250,3 +250,49 @@ fn it_does_so_although_it_lags_and_the_dead_peer_was_the_leader() -> TestResult 
     }
     Ok(())
 }
+
+/// Each new leader's first block commits slowly, which gives the stuck replica time to fetch all that it has missed.
+#[test]
+fn elections_do_not_let_the_log_of_a_stuck_store_grow_without_bound() -> TestResult {
+    let mut settings = settings(1);
+    let limits = &mut settings.limits;
+    (limits.checkpoint_bytes, limits.backlog_bytes, limits.block_bytes, limits.open) = (200, 1_000, 300, 2);
+    (limits.retained_bytes, limits.retained_checkpoints) = (4_000, 1_000);
+    let mut cluster = TestCluster::new(settings)?;
+    stall(&mut cluster, &["s0b"], Device::Checkpointer)?;
+    for name in ["s0a", "s0c"] {
+        cluster.world.slow_down(node(name)?, 30 * DELAY_US);
+    }
+    let mut log_bytes_after = |elections| -> TestResult<u64> {
+        for _ in 0..elections {
+            for _ in 0..8 {
+                let ticket = cluster.ask("s0a", "set x0 a")?;
+                cluster.run(SECOND_US / 4)?;
+                cluster.committed_after_us(ticket)?;
+            }
+            cluster.world.transfer_leadership(cluster.world.leader(0).ok_or("nobody leads")?);
+            cluster.run(SECOND_US / 2)?;
+        }
+        Ok(cluster.world.status(node("s0b")?).ok_or("it is down")?.log_bytes)
+    };
+    let (early, late) = (log_bytes_after(10)?, log_bytes_after(20)?);
+    ensure(late == early, (early, late))
+}
+
+/// A refusal is logged too. Once its store is far enough behind, a leader must turn requests away without logging anything.
+#[test]
+fn refusals_do_not_grow_the_log_of_a_leader_whose_store_is_stuck() -> TestResult {
+    let mut settings = Settings { replicas: 1, ..settings(2) };
+    (settings.limits.checkpoint_bytes, settings.limits.backlog_bytes) = (200, 1_000);
+    let mut cluster = TestCluster::new(settings)?;
+    stall(&mut cluster, &["s0a"], Device::Checkpointer)?;
+    let mut log_bytes_after = |writes| -> TestResult<u64> {
+        for _ in 0..writes {
+            cluster.ask("s1a", "set x0 a, set x1 a")?;
+            cluster.run(SECOND_US / 50)?;
+        }
+        Ok(cluster.world.status(node("s0a")?).ok_or("it is down")?.log_bytes)
+    };
+    let (early, late) = (log_bytes_after(100)?, log_bytes_after(200)?);
+    ensure(late == early, (early, late))
+}
