@@ -85,7 +85,7 @@ impl WriteSet {
 /// Looks up a key. With a small allowance it returns `None` instead of copying a large record.
 #[inline]
 pub(crate) fn look(view: &impl View, key: &Key, allowance_bytes: u64) -> Option<Option<Record>> {
-    if allowance_bytes <= CHEAP_COST_BYTES { view.get_if_small(key) } else { Some(view.get(key)) }
+    if allowance_bytes <= CHEAP_COST_BYTES { view.get_if_small(key) } else { view.try_get(key) }
 }
 
 impl<'a, V: View> Executor<'a, V> {

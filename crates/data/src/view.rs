@@ -10,7 +10,13 @@ pub trait View {
     /// What is stored under `key`.
     fn get(&self, key: &Key) -> Option<Record>;
 
-    /// The same, except that it may give up instead of copying a record larger than
+    /// The same, except that it may give up instead of waiting for a damaged record to be repaired. The result of the run is
+    /// then meaningless, so a view that gives up must remember that it did. A view that wraps another must forward this.
+    fn try_get(&self, key: &Key) -> Option<Option<Record>> {
+        Some(self.get(key))
+    }
+
+    /// The same as `get`, except that it may give up instead of copying a record larger than
     /// [`CHEAP_COST_BYTES`](crate::limits::CHEAP_COST_BYTES).
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
         Some(self.get(key))

@@ -1,10 +1,14 @@
 //! The applier: the only thread that writes to the store, in the order in which the replica asked.
+//!
+//! There is one exception to that order. While a delivery waits for a damaged record to be repaired, a snapshot is installed at
+//! once, and the jobs before it are dropped. The snapshot has all their effects, and the repair may never come.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
-use skein_data::{Key, Op, Part, Record, Space, View};
+use skein_data::{Key, Op, Part, Record, Space, View, Write};
 use skein_env::mpsc;
 use skein_env::thread;
 use skein_protocol::{Checkpoint, Delivery, Index};
@@ -12,6 +16,7 @@ use skein_storage::{Error, Skipped, StagedSnapshot, Writer};
 
 use crate::host::{Event, log_if_slow, park_for_good};
 use crate::mismatch::ForceApply;
+use crate::repair::retry_on_damage_until;
 use crate::store::{PREFETCHED_PARTS, Store};
 
 /// No client waits for this thread, so it sleeps this long between batches instead of waking for every block. A full
@@ -24,6 +29,9 @@ pub(super) const FULL_BATCH: usize = 192;
 /// Small entries can make large writes. This bounds the memory that they take.
 const DIRTY_BYTES: u64 = 128 << 20;
 
+/// While it waits for a repair, the applier looks for a snapshot this often.
+const REPAIR_WAIT_US: u64 = 100_000;
+
 pub(super) enum Job {
     Apply(Index, Vec<Delivery>),
     Checkpoint(Checkpoint),
@@ -35,77 +43,135 @@ pub(super) enum Job {
 struct Batch<'a> {
     store: &'a Store,
     unread: Cell<&'a [Delivery]>,
+    /// A read has given up on a damaged record, so the delivery must be replayed.
+    gave_up: Cell<bool>,
 }
 
 impl View for Batch<'_> {
     fn get(&self, key: &Key) -> Option<Record> {
-        match self.store.get_if_cached(key) {
-            Ok(found) => return found,
-            Err(Skipped::Large | Skipped::Damaged) => return self.store.get(key),
-            Err(Skipped::Uncached) => {}
-        }
-        for part in self.unread.take().iter().map(|delivery| delivery.proposed.part.unpack()) {
-            part.lookups().for_each(|(_, key)| self.store.reader.read_ahead(key));
-        }
         self.store.get(key)
     }
-}
 
-/// Returns whether one of the deliveries removed all keys.
-fn apply(store: &Store, writer: &mut Writer, force_apply: &ForceApply, deliveries: &[Delivery]) -> bool {
-    let (batch, mut flushed) = (Batch { store, unread: Cell::new(deliveries) }, false);
-    for some in deliveries.chunks(PREFETCHED_PARTS) {
-        let parts: Vec<_> = some.iter().map(|delivery| delivery.proposed.part.unpack()).collect();
-        let read = parts.iter().flat_map(Part::lookups).map(|(_, key)| key);
-        let set = parts.iter().flat_map(|part| &part.steps).filter(|step| matches!(step.op, Op::Set(_)));
-        store.reader.prefetch(read, set.map(|step| &step.key));
-        for (delivery, part) in some.iter().zip(&parts) {
-            let writes = delivery.apply_unpacked(part, &batch).unwrap_or_else(|mismatch| {
-                force_apply.resolve(delivery, part, mismatch).unwrap_or_else(|description| {
-                    store.node.end_at_mismatch(description);
-                    park_for_good()
-                })
-            });
-            flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
-            writer.write(writes);
-        }
-    }
-    flushed
-}
-
-pub(super) fn run(store: &Store, mut writer: Writer, force_apply: &ForceApply, jobs: &mpsc::Receiver<Job>) {
-    let node = &store.node;
-    node.state().forces_all.store(force_apply.covers_all(), Relaxed);
-    while let Ok(first) = jobs.recv() {
-        for job in std::iter::once(first).chain(jobs.try_iter()) {
-            match job {
-                Job::Apply(index, deliveries) => {
-                    let began_us = node.now_us();
-                    let was_dirty = writer.dirty_bytes() > DIRTY_BYTES;
-                    node.state().transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
-                    // The disk gives up flushed keys at the next checkpoint.
-                    let flushed = apply(store, &mut writer, force_apply, &deliveries);
-                    store.applied.store(index, Release);
-                    log_if_slow("applying a block", node.now_us() - began_us);
-                    if flushed || (!was_dirty && writer.dirty_bytes() > DIRTY_BYTES) {
-                        node.post(Event::CheckpointWanted);
-                    }
-                }
-                Job::Checkpoint(checkpoint) => writer.checkpoint(checkpoint),
-                Job::Install(staged) => {
-                    let checkpoint = staged.checkpoint().clone();
-                    let installed = match writer.install(staged) {
-                        Ok(()) => Some(checkpoint),
-                        Err(error @ Error::DiskFull { .. }) => {
-                            tracing::error!("{error}");
-                            None
-                        }
-                        Err(error) => node.halt(error),
-                    };
-                    node.post(Event::Snapshot(installed));
+    fn try_get(&self, key: &Key) -> Option<Option<Record>> {
+        match self.store.get_if_cached(key) {
+            Ok(found) => return Some(found),
+            Err(_) if self.gave_up.get() => return None,
+            Err(Skipped::Large | Skipped::Damaged) => {}
+            Err(Skipped::Uncached) => {
+                for part in self.unread.take().iter().map(|delivery| delivery.proposed.part.unpack()) {
+                    part.lookups().for_each(|(_, key)| self.store.reader.read_ahead(key));
                 }
             }
         }
+        let Store { node, reader, .. } = self.store;
+        let found = retry_on_damage_until(node, node.now_us() + REPAIR_WAIT_US, || reader.get(key));
+        self.gave_up.set(found.is_none());
+        found
+    }
+}
+
+struct Applier<'a> {
+    store: &'a Store,
+    writer: Writer,
+    force_apply: &'a ForceApply,
+    jobs: &'a mpsc::Receiver<Job>,
+    /// Jobs that were taken from `jobs` in the search for a snapshot. They come first.
+    deferred: VecDeque<Job>,
+}
+
+pub(super) fn run(store: &Store, writer: Writer, force_apply: &ForceApply, jobs: &mpsc::Receiver<Job>) {
+    store.node.state().forces_all.store(force_apply.covers_all(), Relaxed);
+    let mut applier = Applier { store, writer, force_apply, jobs, deferred: VecDeque::new() };
+    while let Ok(first) = jobs.recv() {
+        applier.run_job(first);
+        while let Some(job) = applier.deferred.pop_front().or_else(|| jobs.try_iter().next()) {
+            applier.run_job(job);
+        }
         thread::park_timeout(BATCHING_DELAY);
+    }
+}
+
+impl Applier<'_> {
+    fn run_job(&mut self, job: Job) {
+        match job {
+            Job::Apply(index, deliveries) => {
+                let (node, was_dirty) = (&self.store.node, self.writer.dirty_bytes() > DIRTY_BYTES);
+                node.state().transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
+                let began_us = node.now_us();
+                let Some(flushed) = self.apply(&deliveries) else { return };
+                self.store.applied.store(index, Release);
+                log_if_slow("applying a block", node.now_us() - began_us);
+                // The disk gives up flushed keys at the next checkpoint.
+                if flushed || (!was_dirty && self.writer.dirty_bytes() > DIRTY_BYTES) {
+                    node.post(Event::CheckpointWanted);
+                }
+            }
+            Job::Checkpoint(checkpoint) => self.writer.checkpoint(checkpoint),
+            Job::Install(staged) => _ = self.install(staged),
+        }
+    }
+
+    /// Returns whether one of the deliveries removed all keys, or `None` if a snapshot has replaced the store meanwhile.
+    fn apply(&mut self, deliveries: &[Delivery]) -> Option<bool> {
+        let (store, mut flushed) = (self.store, false);
+        let batch = Batch { store, unread: Cell::new(deliveries), gave_up: Cell::new(false) };
+        for some in deliveries.chunks(PREFETCHED_PARTS) {
+            let parts: Vec<_> = some.iter().map(|delivery| delivery.proposed.part.unpack()).collect();
+            let read = parts.iter().flat_map(Part::lookups).map(|(_, key)| key);
+            let set = parts.iter().flat_map(|part| &part.steps).filter(|step| matches!(step.op, Op::Set(_)));
+            store.reader.prefetch(read, set.map(|step| &step.key));
+            for (delivery, part) in some.iter().zip(&parts) {
+                let writes = self.replay(delivery, part, &batch)?;
+                flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
+                self.writer.write(writes);
+            }
+        }
+        Some(flushed)
+    }
+
+    /// Returns a delivery's writes, however long a repair takes, or `None` if a snapshot has replaced the store meanwhile.
+    fn replay(&mut self, delivery: &Delivery, part: &Part, batch: &Batch) -> Option<Vec<Write>> {
+        let replayed = loop {
+            match (delivery.try_apply(part, batch), batch.gave_up.take()) {
+                (Some(replayed), false) => break replayed,
+                _ if self.install_out_of_turn() => return None,
+                _ => {}
+            }
+        };
+        let resolved = replayed.or_else(|mismatch| self.force_apply.resolve(delivery, part, mismatch));
+        Some(resolved.unwrap_or_else(|description| {
+            self.store.node.end_at_mismatch(description);
+            park_for_good()
+        }))
+    }
+
+    /// Installs the snapshot that waits in the queue, if any, and returns whether the store was replaced. A snapshot is always
+    /// the last job, because the replica gives the store nothing else until it has heard the result.
+    fn install_out_of_turn(&mut self) -> bool {
+        self.deferred.extend(self.jobs.try_iter());
+        let Some(Job::Install(staged)) = self.deferred.pop_back_if(|job| matches!(job, Job::Install(_)))
+        else {
+            return false;
+        };
+        let is_installed = self.install(staged);
+        if is_installed {
+            self.deferred.clear();
+        }
+        is_installed
+    }
+
+    /// Returns false, with the store unchanged, if the disk is full.
+    fn install(&mut self, staged: StagedSnapshot) -> bool {
+        let (node, checkpoint) = (&self.store.node, staged.checkpoint().clone());
+        let is_installed = match self.writer.install(staged) {
+            Ok(()) => true,
+            Err(error @ Error::DiskFull { .. }) => {
+                tracing::error!("{error}");
+                false
+            }
+            Err(error) => node.halt(error),
+        };
+        node.post(Event::Snapshot(is_installed.then_some(checkpoint)));
+        is_installed
     }
 }

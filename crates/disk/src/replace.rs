@@ -4,8 +4,8 @@
 //! whole stores will do, and its own log is intact. So it copies a snapshot and keeps the log. It forgets no ack and no
 //! promise, and never counts as a lost disk: any number of replicas may do this at once, and one intact peer is enough.
 //!
-//! The read that waits cannot be answered from the new store, nor can it be called off. So the snapshot is saved as the
-//! store for the next start, and the process restarts.
+//! The read that waits may be the event loop's, which can neither be answered from the new store nor called off. So the
+//! snapshot is saved as the store for the next start, and the process restarts.
 
 use std::sync::Arc;
 

@@ -55,19 +55,19 @@ pub struct VerdictMismatch {
 impl Delivery {
     /// [Replays](replay) the part against a store that has all earlier deliveries, and returns its writes.
     pub fn apply(&self, store: &impl View) -> Result<Vec<Write>, VerdictMismatch> {
-        self.apply_unpacked(&self.proposed.part.unpack(), store)
+        self.try_apply(&self.proposed.part.unpack(), store).expect("this store gives up no read")
     }
 
-    /// As [`apply`](Self::apply), for a host that has unpacked the part already.
-    pub fn apply_unpacked(&self, part: &Part, store: &impl View) -> Result<Vec<Write>, VerdictMismatch> {
+    /// As [`apply`](Self::apply), for a host that has unpacked the part already, and whose store may
+    /// [give up](View::try_get). If it does, this returns `None` or a meaningless result.
+    pub fn try_apply(&self, part: &Part, store: &impl View) -> Option<Result<Vec<Write>, VerdictMismatch>> {
         let Self { proposed, decision, .. } = self;
         let voted = proposed.own_verdict(decision);
-        let mut applied = replay(u64::MAX, voted, part, proposed.window, decision.timestamp, store)
-            .expect("a part with the full allowance has a verdict");
+        let mut applied = replay(u64::MAX, voted, part, proposed.window, decision.timestamp, store)?;
         applied.settle(part, proposed.window, &decision.verdicts);
         if applied.verdict != *voted {
-            return Err(VerdictMismatch { found: applied.verdict, forced_writes: applied.writes });
+            return Some(Err(VerdictMismatch { found: applied.verdict, forced_writes: applied.writes }));
         }
-        Ok(applied.writes)
+        Some(Ok(applied.writes))
     }
 }

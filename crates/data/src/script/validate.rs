@@ -92,6 +92,10 @@ impl<V: View> View for RecordingView<'_, V> {
         self.note(key, self.view.get(key))
     }
 
+    fn try_get(&self, key: &Key) -> Option<Option<Record>> {
+        Some(self.note(key, self.view.try_get(key)?))
+    }
+
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
         Some(self.note(key, self.view.get_if_small(key)?))
     }

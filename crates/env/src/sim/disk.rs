@@ -191,6 +191,16 @@ impl Disk {
         Some(())
     }
 
+    /// Flips the lowest bit of the byte at `offset`, for a test that needs damage in a known place.
+    pub fn flip_bit(&self, path: &Path, offset: usize) -> Option<()> {
+        let state = &mut *self.state();
+        let inode = state.image.find(path.strip_prefix(self.root()).ok()?)?;
+        let contents = &mut state.image.inodes[inode];
+        *contents.synced.get_mut(offset)? ^= 1;
+        contents.current[offset] ^= 1;
+        Some(())
+    }
+
     /// Whether a change or a sync has failed since the last [`restart`](Self::restart).
     pub fn has_failed(&self) -> bool {
         let state = self.state();

@@ -43,7 +43,7 @@ impl Verdicts {
             Invariant::StableVerdicts,
             "{id:?} was voted {voted:?}, but {node:?} finds {found:?}"
         );
-        delivery.apply_unpacked(&part, store).map_err(|mismatch| Violation {
+        delivery.apply(store).map_err(|mismatch| Violation {
             invariant: Invariant::StableVerdicts,
             evidence: format!("{node:?} stops at {id:?}, which it replays as {:?}", mismatch.found),
         })

@@ -324,7 +324,8 @@ impl World {
         self.input(0, node, Input::OperatorCommand);
     }
 
-    pub(crate) fn request_checkpoint(&mut self, node: NodeId) {
+    /// Has the node's store save a checkpoint now.
+    pub fn request_checkpoint(&mut self, node: NodeId) {
         self.input(0, node, Input::RequestCheckpoint);
     }
 }

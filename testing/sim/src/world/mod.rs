@@ -141,7 +141,7 @@ impl World {
     }
 
     /// The same, with the real log and store on every node. A thread can have one such world at a time.
-    pub(crate) fn with_storage(settings: Settings, conditions: Conditions, epoch_us: u64, seed: u64) -> Self {
+    pub fn with_storage(settings: Settings, conditions: Conditions, epoch_us: u64, seed: u64) -> Self {
         Self::build(settings, conditions, epoch_us, seed, Some(Storage::new(!seed)))
     }
 

@@ -46,8 +46,15 @@ pub fn node(name: &str) -> TestResult<NodeId> {
 
 impl TestCluster {
     pub fn new(settings: Settings) -> TestResult<Self> {
-        let slots = settings.slots;
-        let mut world = World::new(settings, Conditions::exact(DELAY_US), 0, 0);
+        Self::start(settings.slots, World::new(settings, Conditions::exact(DELAY_US), 0, 0))
+    }
+
+    /// A cluster whose nodes have the real log and store. `seed` decides the order in which their threads run.
+    pub fn with_storage(settings: Settings, seed: u64) -> TestResult<Self> {
+        Self::start(settings.slots, World::with_storage(settings, Conditions::exact(DELAY_US), 0, seed))
+    }
+
+    fn start(slots: SlotMap, mut world: World) -> TestResult<Self> {
         world.run_until(START_US)?;
         world.introduce_leaders();
         world.run_until(START_US)?;

@@ -4,6 +4,7 @@
 mod backlogs;
 mod cluster;
 mod complaints;
+mod damage;
 mod delays;
 mod detection;
 mod duplicate_nodes;

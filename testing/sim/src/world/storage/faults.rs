@@ -1,9 +1,15 @@
 //! Injects faults into nodes' volumes.
 
+use std::path::Path;
+
 use skein_protocol::NodeId;
 
 use crate::volume::{Volume, VolumeFault, data_folder};
 use crate::world::{Event, Topic, World};
+
+fn is_table(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "table")
+}
 
 impl World {
     pub(super) fn volume(&mut self, node: NodeId) -> &mut Volume {
@@ -39,12 +45,21 @@ impl World {
         volumes.for_each(|volume| volume.review(self.now_us));
     }
 
+    /// Damages the first block of each of the node's tables.
+    pub fn damage_tables(&mut self, node: NodeId) {
+        self.trace(node, Topic::Fault, || "its tables are damaged".into());
+        let volume = self.volume(node);
+        for path in volume.files.files_in(&data_folder().join("store")).iter().filter(|path| is_table(path)) {
+            volume.is_damaged |= volume.files.flip_bit(path, 0).is_some();
+        }
+    }
+
     /// Flips a bit in one of the node's files, or makes a sector unreadable. Most often it is the newest table.
     pub(crate) fn damage(&mut self, node: NodeId) {
         let part = if self.rng.percent(10) { "log" } else { "store" };
         let mut paths = self.volume(node).files.files_in(&data_folder().join(part));
         if part == "store" && self.rng.percent(95) {
-            paths.retain(|path| path.extension().is_some_and(|extension| extension == "table"));
+            paths.retain(|path| is_table(path));
         }
         let Some(last) = paths.len().checked_sub(1) else { return };
         let age = self.rng.pick(&[0, 2, last]).min(last);
