@@ -176,3 +176,25 @@ fn a_deposed_leader_asks_its_old_follower_for_a_read_index() -> TestResult {
     cluster.run(500 * DELAY_US)?;
     Ok(cluster.world.check_history()?)
 }
+
+/// Only the old leader and `s1b` have saved the clock of a final timestamp. `s1c` is elected, and must learn it from the promise.
+#[test]
+fn a_new_leader_starts_above_the_clocks_of_its_voters() -> TestResult {
+    let mut cluster = TestCluster::new(Settings { reservation_us: 0, ..settings(2) })?;
+    let [leader, voter, candidate] = [node("s1a")?, node("s1b")?, node("s1c")?];
+    cluster.world.set_clock(node("s0a")?, 1_000_000_000);
+    cluster.ask("s1a", "set x0 a, set x1 a")?;
+    // It has the proposal, so that its log is as recent as the voter's.
+    cluster.run_until("s1c", "[propose")?;
+    cluster.world.cut(leader, candidate, 10_000 * DELAY_US);
+    cluster.run_until("s0a", "knows the final timestamp")?;
+    cluster.world.crash(leader, 100);
+    for peer in [voter, candidate] {
+        cluster.world.cut(node("s0a")?, peer, 10_000 * DELAY_US);
+        cluster.world.hint_lost(peer, leader, 0);
+    }
+    cluster.run_until("s1c", "is elected")?;
+    let ticket = cluster.ask("s1c", "set y1 a")?;
+    cluster.run(600 * DELAY_US)?;
+    cluster.committed_after_us(ticket).map(drop)
+}

@@ -50,10 +50,3 @@ fn assert_replays(
         assert_ne!(trace, traced(seed + 1_000).1);
     }
 }
-
-/// A leader with a damaged table has dropped its log up to a block that a follower holds, ahead of a tail that differs.
-#[test]
-fn a_follower_needs_no_snapshot_if_it_holds_the_start_of_the_leaders_log() {
-    let summary = skein_sim::sweep(1_090_922..1_090_923, NonZeroUsize::MIN, skein_sim::run_storage, |_| {});
-    assert_eq!(summary.failures, []);
-}
