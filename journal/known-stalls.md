@@ -1,0 +1,51 @@
+# The seeds that still failed
+
+The [long sweeps](joint-simulation.md#the-long-sweeps) left three failing seeds. A seed replays only at one commit: 9094237 already passed at dc6375a, with its bug intact. So each
+case now has a directed test, which we saw fail first, and a [mutant](mutants.md) that undoes the fix. To write them, directed tests can now run the real log and store
+([`damage.rs`](../testing/sim/tests/sim/damage.rs)), each under eight schedules of the disk threads.
+
+## A snapshot behind a blocked applier
+
+Storage seed 1043800. A replica's applier waits for a damaged record that no peer still has in that version. The replica falls behind the leader's log, and copies a snapshot. The install
+is queued behind the blocked delivery. Its store could be replaced by a restart, but only once a dead peer is excluded, which needs its ack, which needs the snapshot.
+
+| Option | Verdict |
+| --- | --- |
+| Restart with the snapshot anyway | A replica that starts waits for the dead peer. |
+| Answer the blocked read with "absent", and discard the result | A hash whose page is absent is a panic. |
+| Install under the blocked read, and let it finish on the new store | The same: it would see a new page under an old header. |
+| Leave the blocked thread behind, and start another applier | Safe, and touches no other crate. It leaks a thread and a batch each time. |
+| **Let the read give up** | Chosen. The executor could already stop at a read that declines, for large records. |
+
+Only the last was built. `View::try_get` may give up, and the applier's does after 100 ms on a damaged record. The applier then looks for a snapshot in its queue. If there is one it installs it, and drops
+the jobs before it. Otherwise, or if the disk is full, it runs the delivery again. Nothing of an abandoned run is written. In the test the shard serves within 2 s of the second death.
+
+## The last live copy is damaged
+
+Storage seed 1052307. The trace shows s0b at block 11, and s0a and s0c at 20 and beyond. That seed keeps no log for a lagging peer, so s0a has dropped blocks 12 to 20. The table
+that holds their writes is then damaged, and s0c dies. **Those writes are on no live disk**, so no code can mend this, and the shard is right to wait.
+
+| Idea | Why not |
+| --- | --- |
+| Repair the range from the follower | It has the range as of block 11. That would serve old values as current. |
+| Never drop log that a live peer lacks | The log is in memory, so the shard would have to slow down to its slowest replica. And a replica that is being rebuilt from an empty disk has the same gap, whatever is kept. |
+| Send a snapshot with the hole in it | The follower could then ack, and the shard could serve other keys, unless the replay needs the hole. But damage would spread to a healthy replica. |
+
+A real node keeps up to 256 MiB or 8 checkpoints of log for a peer, and four times that once the peer has asked for a snapshot. Two tests pin the boundary. Within it, the follower catches up from the
+damaged leader's log and then repairs the leader. Beyond it, the shard answers nothing for 30 s, and has every write once the dead replica is back. The promises now say so.
+The checker has no allowed wait for this case, so a long sweep can still report it.
+
+## A log that grew with every election
+
+Plain seed 9094237. A follower whose store is too far behind takes no blocks, except from a leader whose first block is not yet committed, [so that a dead peer can be excluded](progress.md). That is bounded
+for one ballot, but each election let it fetch again. The directed test reached 26,083 bytes against the checker's bound of 23,800.
+
+The exception now has a size, which all ballots share: what a leader retains for a lagging peer, plus one backlog. A replica that has used that up acks no new leader until its store moves. With a damaged
+store that takes 320 MiB of commits, while such a store is replaced after 5 s if its peers are up. We considered asking for a snapshot at that point, and did not add a rule for a case that no sweep has shown.
+
+## A review of the last two fixes
+
+- **21decf0** fetches from the start of the leader's log, without a snapshot, if the follower holds that block. We found no fault. Each answer advances what is known to match, so the exchange
+  ends, and a recovering replica still takes only a more recent log. But its test was a single seed, which would pass for any reason at any later commit. A directed test replaces it, for a follower and for a recovering replica.
+- **27bba85** reports a skipped part when its entry commits. That is right: a leader can hear of its successor's vote only after a majority has left its ballot, so its own entry can never commit.
+  Every replica now logs the line, and again when it replays the entry after a restart. The manual now says so.
