@@ -96,7 +96,7 @@ A few words come up everywhere:
 
 - [The simulator](simulator.md)
 - [The real log and store inside the simulator](joint-simulation.md)
-- [The seeds that still failed](known-stalls.md)
+- [The seeds that still failed, and other known stalls](known-stalls.md)
 - [Overload in the simulator](simulated-load.md)
 - [Testing scripts](testing-scripts.md)
 - [Racing commands at the limits](races.md)

@@ -1,4 +1,4 @@
-# The seeds that still failed
+# The seeds that still failed, and other known stalls
 
 The [long sweeps](joint-simulation.md#the-long-sweeps) left three failing seeds. A seed replays only at one commit: 9094237 already passed at dc6375a, with its bug intact. So each
 case now has a directed test, which we saw fail first, and a [mutant](mutants.md) that undoes the fix. To write them, directed tests can now run the real log and store
@@ -42,6 +42,20 @@ for one ballot, but each election let it fetch again. The directed test reached 
 
 The exception now has a size, which all ballots share: what a leader retains for a lagging peer, plus one backlog. A replica that has used that up acks no new leader until its store moves. With a damaged
 store that takes 320 MiB of commits, while such a store is replaced after 5 s if its peers are up. We considered asking for a snapshot at that point, and did not add a rule for a case that no sweep has shown.
+
+## A new history with lower ballots
+
+After `bootstrap --lost-shard`, other nodes still remember the lost history's highest ballot, and ignore the acks and the leaders of lower ones. Only the wall clock kept the new ballots higher, and a few
+elections, or one start with a wrong clock, put rounds ahead of it. The cure was to restart every node, and the cluster test waited for the clock.
+
+| Option | Verdict |
+| --- | --- |
+| Forget a shard's ballots when its origin changes | Acks and votes name no origin, and a delayed message can change it back. |
+| Have the command collect the highest ballot from all nodes | It misses nodes that are cut off, and does nothing when the real disks come back. |
+| **Tell the leader of the higher ballot** | Chosen. A leader may always give way to a higher ballot, so it is safe whenever it fires. |
+
+A node sends `HigherBallot` only after it has heard a lower ballot at work for a second. An ordinary deposed leader has stepped down by then, so elections get no new message. The directed test is
+refused for good without the rule, and commits within 4 s with it. The cluster test no longer waits for the clock. The two histories can still draw the very same ballot, as [before](origins.md).
 
 ## A review of the last two fixes
 

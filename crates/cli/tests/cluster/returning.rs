@@ -2,7 +2,6 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
-use std::time::SystemTime;
 
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Fault, NodeStatus};
@@ -25,16 +24,6 @@ fn increment_on(mut connection: Connection, commands: &[String], commits: &Atomi
     while let (false, Ok(mut replies)) = (stop.load(Relaxed), connection.pipeline(commands)) {
         commits.fetch_add(matches!(replies.pop(), Some(Reply::Array(_))).into(), Relaxed);
     }
-}
-
-/// Two histories of a shard know nothing of each other's ballots, and only the clock keeps the later one's higher. A new
-/// cluster's run a few seconds ahead of it.
-fn wait_for_clock_to_pass(ballot: u64) {
-    eventually("the clock", || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() > ballot / 10 + 1);
-}
-
-fn highest_ballot(cluster: &Cluster) -> u64 {
-    cluster.wait_until_started().nodes().filter_map(|node| Some(node.status.as_ref()?.ballot)).max().unwrap()
 }
 
 struct StopOnDrop<'a>(&'a AtomicBool);
@@ -61,7 +50,6 @@ fn no_replica_stops_when_the_real_volumes_follow_a_lost_shard_at_once() {
                 let (commits, stop) = (&commits, &stop);
                 scope.spawn(move || increment_on(connection, &commands, commits, stop));
             }
-            wait_for_clock_to_pass(highest_ballot(&cluster));
             commit_more(2_000);
             LOST.into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
             cluster.unmount(&LOST);

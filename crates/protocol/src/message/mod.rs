@@ -37,6 +37,8 @@ pub enum Message {
     Origin(OriginTag),
     /// The sender does not lead. It follows the leader of this ballot, if any.
     NotLeader(Option<Ballot>),
+    /// To a leader that keeps acting under a lower ballot than this one, which the sender has seen in that leader's shard.
+    HigherBallot(Ballot),
     /// Asks a delegate for a [`Request::Release`].
     AskRelease,
     /// A [`Message::WhoLeads`] from a node that has long suspected the leader. Followers answer it too.
@@ -109,7 +111,11 @@ impl Message {
             Self::Request(Request::QueryStatus(_) | Request::TooOld(_)) => "status",
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
             | Self::AskRelease => "forget",
-            Self::WhoLeads | Self::Leading(..) | Self::Origin(_) | Self::NotLeader(_) => "directory",
+            Self::WhoLeads
+            | Self::Leading(..)
+            | Self::Origin(_)
+            | Self::NotLeader(_)
+            | Self::HigherBallot(_) => "directory",
             Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",
             Self::Gossip(_) => "gossip",
             Self::DiskFull | Self::ShardFull => "full",

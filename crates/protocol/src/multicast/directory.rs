@@ -42,6 +42,8 @@ struct LeaderEntry {
     origin: Option<OriginTag>,
     /// Until then the shard is believed to take no more data.
     full_until_us: u64,
+    /// The highest ballot known, and since when a leader has been heard acting under a lower one.
+    superseded: Option<(Ballot, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -200,6 +202,24 @@ impl Directory {
         let entry = self.shards[usize::from(from.shard)];
         if let Some(since_us) = entry.suspected_since_us().filter(|_| ballot == entry.ballot) {
             self.missing.hear(from, since_us, cx);
+        }
+    }
+
+    /// Tells `from` of a higher ballot if it keeps leading under `ballot`. `acked` is the highest seen in its shard's acks.
+    ///
+    /// A deposed leader steps down by itself within `quorum_us`. This is for a shard that an operator has given another
+    /// [origin](crate::group), whose replicas know nothing of the old ballots. Without it this node would ignore them forever.
+    pub fn check_ballot(&mut self, from: NodeId, ballot: Ballot, acked: Ballot, cx: &mut Context) {
+        let entry = &mut self.shards[usize::from(from.shard)];
+        let highest = entry.ballot.max(acked);
+        match entry.superseded.filter(|&(by, _)| by == highest) {
+            _ if ballot >= highest => {}
+            None => entry.superseded = Some((highest, cx.now_us)),
+            Some((_, since_us)) if cx.now_us - since_us > cx.timing.quorum_us => {
+                entry.superseded = None;
+                cx.send(from, Message::HigherBallot(highest));
+            }
+            Some(_) => {}
         }
     }
 

@@ -72,6 +72,7 @@ impl Replica {
             }
             Message::Evidence(evidence) => {
                 if let Some(ballot) = evidence.ballot() {
+                    self.directory.check_ballot(from, ballot, self.learner.held(from.shard).ballot, cx);
                     self.directory.hear_from(from.shard, ballot);
                     self.directory.saw_leading(from, cx);
                     if is_peer {
@@ -112,11 +113,15 @@ impl Replica {
             Message::WhoLeads | Message::Missing(_) => self.on_who_leads(from),
             Message::Leading(ballot, origin) => {
                 self.directory.set_origin(from.shard, origin);
+                self.directory.check_ballot(from, ballot, self.learner.held(from.shard).ballot, cx);
                 self.directory.confirm(from.shard, ballot);
                 self.directory.saw_leading(from, cx);
                 self.delegate.on_leader_verified();
             }
             Message::Origin(origin) => self.directory.set_origin(from.shard, origin),
+            // Giving way to a higher ballot is always safe. The next election then picks one above it.
+            Message::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),
+            Message::HigherBallot(_) => {}
             Message::Gossip(map) => self.gossip.receive(&map, cx),
             Message::Ping(sent_us) => cx.send(from, Message::Pong(sent_us)),
             Message::Pong(sent_us) => cx.measure_round_trip(sent_us),

@@ -28,7 +28,7 @@ use crate::shutdown::Shutdown;
 use crate::worker::Mailbox;
 
 /// Opens every connection. The last byte is the version of the wire format.
-const MAGIC: [u8; 6] = *b"skein\x0c";
+const MAGIC: [u8; 6] = *b"skein\x0d";
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(600);
 

@@ -86,7 +86,14 @@ impl Genuineness {
 }
 
 fn is_search(message: &Message) -> bool {
-    matches!(message, Message::WhoLeads | Message::Leading(..) | Message::Missing(_) | Message::Following(_))
+    matches!(
+        message,
+        Message::WhoLeads
+            | Message::Leading(..)
+            | Message::Missing(_)
+            | Message::Following(_)
+            | Message::HigherBallot(_)
+    )
 }
 
 fn named_in(message: &Message) -> &[TxnId] {

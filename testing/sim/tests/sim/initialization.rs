@@ -4,7 +4,7 @@ use skein_data::{Answer, Output};
 use skein_protocol::{NodeId, Waiting};
 use skein_sim::world::{Conditions, World};
 
-use crate::cluster::{DELAY_US, START_US, TestCluster, TestResult, ensure, settings};
+use crate::cluster::{DELAY_US, START_US, TestCluster, TestResult, ensure, node, settings};
 
 const A: NodeId = NodeId { shard: 0, replica: 0 };
 const B: NodeId = NodeId { shard: 0, replica: 1 };
@@ -146,4 +146,38 @@ fn a_start_with_a_clock_at_its_limit_leaves_rounds_for_elections() -> TestResult
     cluster.world.start(C);
     cluster.run(500 * DELAY_US)?;
     ensure(cluster.world.leader(0).is_some(), "no leader")
+}
+
+/// The lost history's ballots are ahead of the clock, so the new history's are lower, and `s1b` remembers the old ones.
+#[test]
+fn a_new_history_outbids_the_ballots_that_other_shards_remember() -> TestResult {
+    for moves_leader in [true, false] {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.run(20_000 * DELAY_US)?;
+        cluster.world.crash(C, 0);
+        cluster.world.set_clock(C, 3_600_000_000);
+        cluster.world.start(C);
+        cluster.run(500 * DELAY_US)?;
+        cluster.world.set_clock(C, 0);
+        if moves_leader {
+            cluster.world.transfer_leadership(A);
+        }
+        // It hears shard 0's acks for a transaction that shard 1 never sees, so that no commit is lost below.
+        let cut_off = node("s1a")?;
+        cluster.world.nodes().for_each(|from| cluster.world.cut(from, cut_off, 30 * DELAY_US));
+        cluster.ask("s1b", "set x0 a, set x1 a")?;
+        cluster.run_until("s1b", "ack b36")?;
+        [A, B, C].into_iter().for_each(|node| cluster.world.truncate_log(node, 0));
+        cluster.run(100 * DELAY_US)?;
+        [A, B, C].into_iter().for_each(|node| cluster.world.start(node));
+        cluster.world.initialize_again(0);
+
+        let mut last = 0;
+        for _ in 0..8 {
+            last = cluster.ask("s1b", "set y0 a, set y1 a")?;
+            cluster.run(500 * DELAY_US)?;
+        }
+        cluster.committed_after_us(last)?;
+    }
+    Ok(())
 }
