@@ -58,6 +58,7 @@ A few words come up everywhere:
 
 - [Which threads a node has](threads.md)
 - [Reading the code as a newcomer](reading-the-code.md)
+- [Plain names, with no change of behaviour](plain-names.md)
 
 ## Storage
 
@@ -97,6 +98,7 @@ A few words come up everywhere:
 - [The simulator](simulator.md)
 - [The real log and store inside the simulator](joint-simulation.md)
 - [The seeds that still failed, and other known stalls](known-stalls.md)
+- [Taking the planted bugs out of the rules](mutants.md)
 - [Overload in the simulator](simulated-load.md)
 - [Testing scripts](testing-scripts.md)
 - [Racing commands at the limits](races.md)

@@ -38,7 +38,7 @@ The checker has no allowed wait for this case, so a long sweep can still report 
 ## A log that grew with every election
 
 Plain seed 9094237. A follower whose store is too far behind takes no blocks, except from a leader whose first block is not yet committed, [so that a dead peer can be excluded](progress.md). That is bounded
-for one ballot, but each election let it fetch again. The directed test reached 26,083 bytes against the checker's bound of 23,800.
+for one ballot, but each election let it fetch again. The directed test reached 26,083 bytes against the checker's bound of 25,700.
 
 The exception now has a size, which all ballots share: what a leader retains for a lagging peer, plus one backlog. A replica that has used that up acks no new leader until its store moves. With a damaged
 store that takes 320 MiB of commits, while such a store is replaced after 5 s if its peers are up. We considered asking for a snapshot at that point, and did not add a rule for a case that no sweep has shown.
@@ -56,6 +56,11 @@ elections, or one start with a wrong clock, put rounds ahead of it. The cure was
 
 A node sends `HigherBallot` only after it has heard a lower ballot at work for a second. An ordinary deposed leader has stepped down by then, so elections get no new message. The directed test is
 refused for good without the rule, and commits within 4 s with it. The cluster test no longer waits for the clock. The two histories can still draw the very same ballot, as [before](origins.md).
+
+## A disk that hangs while its files are opened
+
+Such a node counts as dead, so a peer that restarts waits for it as for a dead one. We left that. The node has read nothing, so all that it could answer is "my disk is lost". Its peer would then trust its own disk, which
+may be an old copy, while the commits that it lacks sit intact on the hung one. That would turn a wait into a loss.
 
 ## A review of the last two fixes
 
