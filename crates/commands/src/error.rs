@@ -67,6 +67,8 @@ pub(crate) enum Error {
         "ERR reply is too large: the limit is {MAX_OUTPUT_BYTES} bytes; read fewer keys at once, or use HSCAN"
     )]
     OutputTooLarge,
+    #[error("ERR reply is too large: the limit is {MAX_OUTPUT_BYTES} bytes; use SCAN")]
+    TooManyKeys,
     #[error(
         "ERR transaction is too expensive: the limit is {MAX_COST_BYTES} bytes of keys and values read and written \
          on one shard; split it"
@@ -169,6 +171,8 @@ impl From<StepError> for Error {
             StepError::WrongType => Self::WrongType,
             StepError::NotAnInteger => Self::NotAnInteger,
             StepError::FieldNotAnInteger => Self::Invalid("hash value is not an integer"),
+            StepError::NotAFloat => Self::Invalid("value is not a valid float"),
+            StepError::NotFinite => Self::Invalid("increment would produce NaN or Infinity"),
             StepError::Overflow => Self::Overflow,
             StepError::ValueTooLarge => Self::ValueTooLarge,
             StepError::OutputTooLarge => Self::OutputTooLarge,

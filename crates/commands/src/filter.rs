@@ -1,6 +1,6 @@
 //! The `MATCH` and `TYPE` of a scan. They are applied as the reply is written, so no shard knows of them.
 
-use skein_data::{Blob, ValueType};
+use skein_data::{Blob, ValueType, slot_of};
 
 use crate::glob::Glob;
 
@@ -19,6 +19,15 @@ impl Filter {
             self.kind.as_ref().is_none_or(|wanted| wanted.eq_ignore_ascii_case(kind_name(kind).as_bytes()))
                 && glob.as_ref().is_none_or(|glob| glob.matches(name))
         }
+    }
+
+    /// The slot of all keys that can match, if the pattern has a whole `{tag}` before its first special character. After
+    /// a wildcard it would not be enough, because only the first braces in a key count.
+    pub fn only_slot(&self) -> Option<u16> {
+        let literal = self.pattern.as_ref()?.split(|byte| b"*?[\\".contains(byte)).next()?;
+        let after_brace = literal.splitn(2, |&byte| byte == b'{').nth(1)?;
+        let has_tag = after_brace.iter().position(|&byte| byte == b'}')? > 0;
+        has_tag.then(|| slot_of(literal))
     }
 
     pub fn size_bytes(&self) -> usize {

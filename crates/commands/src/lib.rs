@@ -20,6 +20,7 @@ mod family;
 mod filter;
 mod glob;
 mod interpreter;
+mod key_scan;
 pub mod limits;
 mod login;
 mod node;

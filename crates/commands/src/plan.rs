@@ -13,6 +13,8 @@ pub(crate) struct Plan {
     /// The plan belongs to a `MULTI` block, so a command such as `MSETNX` must not reject the whole transaction just to
     /// reply 0.
     pub is_block: bool,
+    /// The first and the last slot that `SCAN` and the like cover, unless they cover all.
+    pub visible_slots: Option<(u16, u16)>,
     payload_bytes: usize,
     /// The offset of [`Plan::command_number`].
     first_number: u32,
@@ -21,7 +23,7 @@ pub(crate) struct Plan {
 impl Plan {
     pub fn for_block(steps: usize) -> Self {
         let transaction = Transaction { steps: Vec::with_capacity(steps), token: None };
-        Self { transaction, is_block: true, payload_bytes: 0, first_number: 0 }
+        Self { transaction, is_block: true, ..Self::default() }
     }
 
     /// Clears the plan for a script's next call, which follows `earlier_steps` steps of the same transaction.

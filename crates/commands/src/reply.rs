@@ -4,10 +4,11 @@
 //! saved answer, even in the other version of RESP: the resent commands supply the shapes again.
 
 use skein_data::script::{Cause, ScriptFailure};
-use skein_data::{Answer, Blob, Key, Output, Rejection, SLOTS, ValueType, cursor_at};
+use skein_data::{Answer, Blob, Key, Output, Rejection, ValueType};
 
 use crate::error::Error;
 use crate::filter::{Filter, kind_name};
+use crate::key_scan::KeyScan;
 use crate::resp::Writer;
 
 /// The outputs of some steps, with their positions.
@@ -30,8 +31,10 @@ pub(crate) enum Shape {
     Seconds,
     /// A whole hash.
     Fields(Columns),
-    /// A cursor, and the keys or fields that pass.
+    /// A cursor, and the fields that pass.
     Scan(Box<Filter>),
+    /// The keys that a walk has found. The session gives it the outputs as they come.
+    Keys(Box<KeyScan>),
     /// 1 for a commit, and 0 for a conflict.
     AllOrNone,
     /// `OK`. The outputs are the versions of these keys, for the session to remember.
@@ -135,6 +138,7 @@ impl ReplyFormat {
         match self {
             Self::Block(queued) => size_of_val(&queued[..]),
             Self::Command(Shape::Scan(filter)) => filter.size_bytes(),
+            Self::Command(Shape::Keys(scan)) => scan.size_bytes(),
             Self::Command(Shape::Watch(keys)) => size_of_val(&keys[..]),
             Self::Command(_) => 0,
         }
@@ -174,6 +178,7 @@ impl Shape {
             },
             Self::Fields(columns) => write_fields(*columns, first, out),
             Self::Scan(filter) => write_scan(filter, first, out),
+            Self::Keys(scan) => scan.write(out),
             Self::AllOrNone => out.integer(1),
             Self::Outcome => out.status("COMMITTED"),
             Self::Written(reply) => out.raw(reply),
@@ -198,10 +203,6 @@ fn write_scan<'a, 'w>(filter: &Filter, output: &Output, out: &'a mut Writer<'w>)
         Output::Fields { next, fields } => {
             let passing = fields.iter().filter(|(name, _)| passes(name, ValueType::String));
             ((*next).into(), passing.flat_map(|(name, value)| [name, value]).collect())
-        }
-        Output::Walked(walked) => {
-            let passing = walked.keys.iter().filter(|(name, kind)| passes(name, *kind));
-            (walked.next % cursor_at(SLOTS), passing.map(|(name, _)| name).collect())
         }
         _ => Default::default(),
     };

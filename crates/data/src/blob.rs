@@ -51,6 +51,17 @@ impl Blob {
             },
         }
     }
+
+    /// Pads it with zeros to at least `length`, and returns its bytes for editing. It copies them only if they are shared.
+    pub(crate) fn padded_to(&mut self, length: usize) -> &mut [u8] {
+        if !matches!(self.0, Repr::Growing(_)) {
+            self.0 = Repr::Growing(Arc::new(self.to_vec()));
+        }
+        let Repr::Growing(bytes) = &mut self.0 else { unreachable!("it has just been converted") };
+        let bytes = Arc::make_mut(bytes);
+        bytes.resize(length.max(bytes.len()), 0);
+        bytes
+    }
 }
 
 impl Deref for Blob {

@@ -111,6 +111,7 @@ impl<V: View> Executor<'_, V> {
                 return Ok(None);
             }
             Op::Expiry(op) => self.expiry_step(key, op)?,
+            Op::String(op) => self.string_step(key, op)?,
             Op::Hash(op) => self.hash_step(key, op)?,
             Op::Msetnx(op) => return self.msetnx_step(key, op),
             Op::Flush => {

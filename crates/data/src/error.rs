@@ -23,6 +23,10 @@ pub enum StepError {
     FieldsCollide,
     /// The node that runs a script lacks a page of a collection. Shards never report this.
     PageUnknown,
+    /// The value or the increment does not spell a floating-point number.
+    NotAFloat,
+    /// The sum is infinite, or not a number.
+    NotFinite,
 }
 
 /// Why a transaction changed nothing. If there are several reasons, the client is told the first in this order.

@@ -123,6 +123,12 @@ impl<'a, V: View> Executor<'a, V> {
         if self.is_exhausted { Err(StepError::TooExpensive) } else { Ok(()) }
     }
 
+    /// Adds work that the sizes of the records do not show, as an equivalent number of bytes read.
+    pub fn charge(&mut self, bytes: u64) -> Result<(), StepError> {
+        self.spent.bytes += bytes;
+        self.afford(0)
+    }
+
     #[inline]
     fn read_view(&mut self, key: &Key) -> Result<Option<Record>, StepError> {
         if let Some(record) = self.read.get(key) {

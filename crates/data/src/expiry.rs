@@ -45,6 +45,14 @@ pub enum ExpiryOp {
     /// deadline. Outputs 1 if it deleted the key, else 0. It does nothing, and outputs `Nil`, if the earlier steps have
     /// used half of the cost limit.
     Expire(u64),
+    /// As [`Left`](Self::Left), but outputs the deadline as a Unix time in milliseconds.
+    UnixTime,
+}
+
+impl ExpiryOp {
+    pub(crate) fn only_reads(&self) -> bool {
+        matches!(self, Self::Left | Self::UnixTime)
+    }
 }
 
 impl ExpireIf {
@@ -61,10 +69,12 @@ impl<V: View> Executor<'_, V> {
     #[inline(never)]
     pub(crate) fn expiry_step(&mut self, key: &Key, op: &ExpiryOp) -> Result<Output, StepError> {
         let done = match *op {
-            ExpiryOp::Left => {
+            ExpiryOp::Left | ExpiryOp::UnixTime => {
                 let old = self.get(key)?;
-                let left = |deadline_ms: u64| deadline_ms.saturating_sub(self.time.now_ms) as i64;
-                return Ok(Output::Integer(old.map_or(-2, |old| old.deadline_ms.map_or(-1, left))));
+                let zero_ms =
+                    if *op == ExpiryOp::Left { self.time.now_ms as i64 } else { self.time.offset_ms };
+                let since_zero = |deadline_ms: u64| (deadline_ms as i64).saturating_sub(zero_ms).max(0);
+                return Ok(Output::Integer(old.map_or(-2, |old| old.deadline_ms.map_or(-1, since_zero))));
             }
             ExpiryOp::Set { ref value, ref condition, deadline } => {
                 // A blind write does not depend on the old record, so that need not be expired first.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::eval::Eval;
 use crate::expected::Expected;
-use crate::{Blob, Condition, ExpiryOp, HashOp, MsetnxOp, Walk};
+use crate::{Blob, Condition, ExpiryOp, HashOp, MsetnxOp, StringOp, Walk};
 
 /// One operation. This is a stored format: add variants only at the end.
 ///
@@ -59,6 +59,8 @@ pub enum Op {
     Return(Blob),
     /// Undoes the transaction with a script's error, unless it is stale or rejected. It comes last, and its key only says which shard does that.
     Fail(Blob),
+    /// Reads or changes a part of a string.
+    String(Box<StringOp>),
 }
 
 impl Op {
@@ -70,7 +72,8 @@ impl Op {
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
             Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) => true,
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) => false,
-            Self::Expiry(op) => **op != ExpiryOp::Left,
+            Self::Expiry(op) => !op.only_reads(),
+            Self::String(op) => op.writes(),
             Self::Hash(op) => op.writes(),
             Self::Msetnx(op) => op.value().is_some(),
         }
@@ -83,7 +86,9 @@ impl Op {
 
     /// Whether it can put values in a verdict, and not just a number or the like.
     pub(crate) fn outputs_value(&self) -> bool {
-        matches!(self, Self::Get | Self::GetIfString | Self::Hash(_) | Self::Walk(_)) || !self.uses_key()
+        matches!(self, Self::Get | Self::GetIfString | Self::Hash(_) | Self::Walk(_))
+            || matches!(self, Self::String(op) if op.outputs_value())
+            || !self.uses_key()
     }
 
     /// Whether it neither stores nor outputs a value: it removes keys, or tells a few bytes about one. Changing a deadline
@@ -92,7 +97,7 @@ impl Op {
         match self {
             Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) => true,
             Self::Exists | Self::Type | Self::Length | Self::Version => true,
-            Self::Expiry(op) => matches!(**op, ExpiryOp::Left | ExpiryOp::Expire(_)),
+            Self::Expiry(op) => op.only_reads() || matches!(**op, ExpiryOp::Expire(_)),
             _ => false,
         }
     }
@@ -115,6 +120,7 @@ impl Op {
                 _ => 0,
             },
             Self::Hash(op) => op.payload_bytes(),
+            Self::String(op) => op.payload_bytes(),
             Self::Msetnx(op) => op.value().map_or(0, |value| value.len()),
             _ => 0,
         }
@@ -124,6 +130,12 @@ impl Op {
 impl From<ExpiryOp> for Op {
     fn from(op: ExpiryOp) -> Self {
         Self::Expiry(Box::new(op))
+    }
+}
+
+impl From<StringOp> for Op {
+    fn from(op: StringOp) -> Self {
+        Self::String(Box::new(op))
     }
 }
 

@@ -24,15 +24,22 @@ pub const fn cursor_at(slot: u16) -> u64 {
 }
 
 /// A walk, and how far it has come.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Walk {
     /// Where the next leg begins.
     pub cursor: u64,
-    /// The walk ends once it has found this many names. With `None` it only counts keys, to the end of the key space.
+    /// The first cursor that the walk does not cover.
+    pub end: u64,
+    /// The walk ends once it has found this many names. With `None` it only counts keys, all the way to its `end`.
     pub names_wanted: Option<u32>,
 }
 
 impl Walk {
+    /// A walk over all keys.
+    pub const fn all(names_wanted: Option<u32>) -> Self {
+        Self { cursor: 0, end: cursor_at(SLOTS), names_wanted }
+    }
+
     /// The slot in which the next leg begins.
     pub fn slot(&self) -> u16 {
         (self.cursor >> CURSOR_BITS_IN_SLOT).min(u64::from(SLOTS) - 1) as u16
@@ -42,7 +49,7 @@ impl Walk {
     pub fn after(&self, walked: &WalkResult) -> Option<Self> {
         let has_enough = self.names_wanted.is_some_and(|wanted| walked.count >= wanted.into())
             || walked.keys.iter().map(|(name, _)| name.len()).sum::<usize>() >= ENOUGH_NAME_BYTES;
-        (walked.next < cursor_at(SLOTS) && !has_enough).then_some(Self { cursor: walked.next, ..*self })
+        (walked.next < self.end && !has_enough).then_some(Self { cursor: walked.next, ..*self })
     }
 }
 

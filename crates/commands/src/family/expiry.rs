@@ -95,6 +95,14 @@ pub fn pttl(plan: &mut Plan, args: Args) -> Planned {
     plan.push(args[0], ExpiryOp::Left.into()).map(|()| Shape::First)
 }
 
+pub fn expiretime(plan: &mut Plan, args: Args) -> Planned {
+    pexpiretime(plan, args).map(|_| Shape::Seconds)
+}
+
+pub fn pexpiretime(plan: &mut Plan, args: Args) -> Planned {
+    plan.push(args[0], ExpiryOp::UnixTime.into()).map(|()| Shape::First)
+}
+
 pub fn persist(plan: &mut Plan, args: Args) -> Planned {
     plan.push(args[0], ExpiryOp::Persist.into()).map(|()| Shape::First)
 }

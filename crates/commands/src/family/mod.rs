@@ -1,5 +1,6 @@
 //! What each command does, by family. The table has checked the arity before any of this runs.
 
+pub(crate) mod bits;
 pub(crate) mod cluster;
 pub(crate) mod conditions;
 pub(crate) mod connection;

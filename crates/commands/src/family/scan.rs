@@ -1,16 +1,22 @@
-//! `SCAN` and `DBSIZE`, which walk over all keys.
+//! `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE`, which walk over all keys.
 
-use skein_data::{Key, Op, Walk};
+use skein_data::{Blob, Key, Op, SLOTS, Walk, cursor_at};
 
 use crate::Args;
 use crate::error::Error;
 use crate::filter::Filter;
 use crate::glob::MAX_PATTERN_BYTES;
+use crate::key_scan::KeyScan;
 use crate::plan::{Plan, integer, is, value};
 use crate::reply::Shape;
 
 /// A larger `COUNT` counts as this.
 const MAX_COUNT: i64 = 2_000;
+
+/// `SCAN` looks at this many keys for each that `COUNT` asks for. A call takes three round trips, where Redis takes one.
+const KEYS_PER_COUNT: u32 = 4;
+/// `KEYS` looks at this many keys in each request.
+const KEYS_PER_PAGE: u32 = 16 << 10;
 
 pub(super) struct ScanOptions {
     pub cursor: u64,
@@ -30,10 +36,7 @@ impl ScanOptions {
                     ..=0 => return Err(Error::Syntax),
                     count => options.count = count.min(MAX_COUNT) as u32,
                 },
-                [option, pattern] if is(option, "MATCH") && pattern.len() > MAX_PATTERN_BYTES => {
-                    return Err(Error::Invalid("pattern is too large: the limit is 256 bytes"));
-                }
-                [option, pattern] if is(option, "MATCH") => options.filter.pattern = Some(value(pattern)),
+                [option, word] if is(option, "MATCH") => options.filter.pattern = Some(pattern(word)?),
                 [option, kind] if is(option, "TYPE") && of_keys => options.filter.kind = Some(value(kind)),
                 _ => return Err(Error::Syntax),
             }
@@ -44,10 +47,42 @@ impl ScanOptions {
 
 pub fn scan(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
     let ScanOptions { cursor, count, filter } = ScanOptions::parse(args, true)?;
-    plan.push_key(Key::all(), Op::Walk(Box::new(Walk { cursor, names_wanted: Some(count) })))?;
-    Ok(Shape::Scan(Box::new(filter)))
+    let walk = narrow(plan, &filter, Some(KEYS_PER_COUNT * count));
+    start(plan, KeyScan::page(Walk { cursor: cursor.clamp(walk.cursor, walk.end), ..walk }, filter))
+}
+
+pub fn keys(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
+    let filter = Filter { pattern: Some(pattern(args[0])?), kind: None };
+    start(plan, KeyScan::all(narrow(plan, &filter, Some(KEYS_PER_PAGE)), filter))
+}
+
+pub fn randomkey(plan: &mut Plan, _: Args) -> Result<Shape, Error> {
+    start(plan, KeyScan::random(narrow(plan, &Filter::default(), Some(1))))
 }
 
 pub fn dbsize(plan: &mut Plan, _: Args) -> Result<Shape, Error> {
-    plan.push_key(Key::all(), Op::Walk(Box::default())).map(|()| Shape::First)
+    let walk = narrow(plan, &Filter::default(), None);
+    plan.push_key(Key::all(), Op::Walk(Box::new(walk))).map(|()| Shape::First)
+}
+
+fn start(plan: &mut Plan, scan: KeyScan) -> Result<Shape, Error> {
+    plan.push_key(Key::all(), Op::Walk(Box::new(scan.walk().clone()))).map(|()| Shape::Keys(Box::new(scan)))
+}
+
+/// The walk over the slots that the connection sees and in which `filter` can match a key. There may be none.
+fn narrow(plan: &Plan, filter: &Filter, names_wanted: Option<u32>) -> Walk {
+    let (first, last) = plan.visible_slots.unwrap_or((0, SLOTS - 1));
+    let (start, end) = match filter.only_slot() {
+        None => (first, last + 1),
+        Some(slot) if (first..=last).contains(&slot) => (slot, slot + 1),
+        Some(_) => (first, first),
+    };
+    Walk { cursor: cursor_at(start), end: cursor_at(end), names_wanted }
+}
+
+fn pattern(word: &[u8]) -> Result<Blob, Error> {
+    if word.len() > MAX_PATTERN_BYTES {
+        return Err(Error::Invalid("pattern is too large: the limit is 256 bytes"));
+    }
+    Ok(value(word))
 }

@@ -1,6 +1,6 @@
 //! Strings and counters.
 
-use skein_data::{Condition, ExpiryOp, MsetnxOp, Op};
+use skein_data::{Condition, ExpiryOp, MsetnxOp, Op, StringOp};
 
 use super::expiry::ExpiryFormat;
 use super::keys::each;
@@ -102,6 +102,30 @@ pub fn getdel(plan: &mut Plan, args: Args) -> Planned {
     one(plan, args, Op::Delete)
 }
 
+/// `GETEX key [EX s | PX ms | EXAT unix-s | PXAT unix-ms | PERSIST]`
+pub fn getex(plan: &mut Plan, args: Args) -> Planned {
+    let change = match args[1..] {
+        [] => None,
+        [option] if is(option, "PERSIST") => Some(ExpiryOp::Persist),
+        [option, time] => {
+            let deadline = ExpiryFormat::named(option).ok_or(Error::Syntax)?.read_positive(time, "getex")?;
+            Some(ExpiryOp::Limit(deadline, Default::default()))
+        }
+        _ => return Err(Error::Syntax),
+    };
+    get(plan, args)?;
+    change.map_or(Ok(Shape::First), |change| one(plan, args, change.into()))
+}
+
+pub fn getrange(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, StringOp::GetRange(integer(args[1])?, integer(args[2])?).into())
+}
+
+pub fn setrange(plan: &mut Plan, args: Args) -> Planned {
+    let offset = integer(args[1])?.try_into().or(Err(Error::Invalid("offset is out of range")))?;
+    one(plan, args, StringOp::SetRange(offset, value(args[2])).into())
+}
+
 pub fn mset(plan: &mut Plan, args: Args) -> Planned {
     for [key, new] in pairs("mset", args)? {
         plan.push(key, Op::Set(value(new)))?;
@@ -150,6 +174,11 @@ pub fn incrby(plan: &mut Plan, args: Args) -> Planned {
 pub fn decrby(plan: &mut Plan, args: Args) -> Planned {
     let negated = integer(args[1])?.checked_neg().ok_or(Error::Invalid("decrement would overflow"))?;
     one(plan, args, Op::Increment(negated))
+}
+
+/// The shard parses the increment, because that can take far longer than reading the request, and is charged there.
+pub fn incrbyfloat(plan: &mut Plan, args: Args) -> Planned {
+    one(plan, args, StringOp::IncrementFloat(value(args[1])).into())
 }
 
 pub fn add(plan: &mut Plan, args: Args) -> Planned {

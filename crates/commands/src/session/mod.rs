@@ -1,13 +1,15 @@
 //! The state machine of one client connection: which request runs next, and when to stop reading.
 
+mod pages;
 mod pipeline;
 mod scripts;
 mod watches;
 
 use std::fmt::Display;
 
-use skein_data::{Answer, Map};
+use skein_data::{Answer, Map, Output};
 
+use self::pages::Pages;
 use self::pipeline::Pipeline;
 pub use self::scripts::SlowScript;
 use self::scripts::{AMPLE_BUDGET_BYTES, Need, Scripts};
@@ -21,7 +23,7 @@ use crate::limits::{
     MAX_UNREAD_OUTPUT_BYTES, MAX_WAITING_COMMANDS, PAUSE_OUTPUT_BYTES,
 };
 use crate::login::Login;
-use crate::reply::ReplyFormat;
+use crate::reply::{ReplyFormat, Shape};
 use crate::resp::{Buffer, Protocol, Reader, Writer};
 use crate::script::Attempt;
 
@@ -34,7 +36,7 @@ const HELD_OUTPUT_BYTES: usize = 1 << 10;
 /// A map of requests with a larger capacity than this is shrunk once it is mostly empty.
 const KEPT_ASYNC_UNITS: usize = 256;
 
-/// Names a request within its session. A script uses one for each of its runs, in turn. No other is used twice.
+/// Names a request within its session. A script uses one for all its runs, and `KEYS` for all its pages. No other is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
@@ -88,6 +90,7 @@ pub struct Session {
     async_units: Map<RequestId, AsyncUnit>,
     async_bytes: usize,
     scripts: Scripts,
+    pages: Pages,
     /// How many of the `ASYNC` units wait for the slot map.
     async_topology_queries: usize,
     ids_issued: u64,
@@ -108,6 +111,7 @@ impl Session {
             async_units: Map::default(),
             async_bytes: 0,
             scripts: Scripts::default(),
+            pages: Pages::default(),
             async_topology_queries: 0,
             ids_issued: 0,
             output: Buffer::default(),
@@ -211,6 +215,9 @@ impl Session {
         node: &impl NodeInfo,
         budget_bytes: &mut isize,
     ) -> Option<(RequestId, Request)> {
+        if let Some(request) = self.pages.poll() {
+            return Some(request);
+        }
         loop {
             match self.scripts.poll(node, budget_bytes) {
                 Some((id, Need::Request(request))) => return Some((id, request)),
@@ -274,6 +281,17 @@ impl Session {
     }
 
     fn reply(&mut self, id: RequestId, answer: &Result<Answer, Error>) {
+        if is_page(answer) || self.pages.total_bytes > 0 {
+            let format = match self.async_units.get_mut(&id) {
+                Some(AsyncUnit { awaited: Awaited::Answer(format), .. }) => Some(format),
+                _ => self.pipeline.awaited_format(),
+            };
+            if let Some(ReplyFormat::Command(Shape::Keys(scan))) = format
+                && !self.pages.on_answer(id, scan, answer)
+            {
+                return;
+            }
+        }
         self.finish_request(id, |unit, output, pipeline| match unit {
             None => pipeline.complete(answer, output),
             Some(AsyncUnit { tag, protocol, awaited: Awaited::Answer(format), .. }) => {
@@ -324,7 +342,7 @@ impl Session {
     }
 
     fn pending_bytes(&self) -> usize {
-        self.async_bytes + self.pipeline.size_bytes() + self.scripts.fetched_bytes
+        self.async_bytes + self.pipeline.size_bytes() + self.scripts.fetched_bytes + self.pages.total_bytes
     }
 
     fn has_room(&self) -> bool {
@@ -417,6 +435,10 @@ impl Session {
         self.async_units.insert(id, AsyncUnit { tag, protocol, size_bytes, awaited });
         Some((id, request))
     }
+}
+
+fn is_page(answer: &Result<Answer, Error>) -> bool {
+    matches!(answer, Ok(Answer::Committed(outputs)) if matches!(outputs[..], [(_, Output::Walked(_))]))
 }
 
 fn shrink_if_sparse<T>(requests: &mut Map<RequestId, T>) {

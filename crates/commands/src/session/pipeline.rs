@@ -71,6 +71,11 @@ impl Pipeline {
         self.running > 0 && matches!(self.queue[0].work, Work::Run(_, ReplyFormat::Block(_)))
     }
 
+    /// The format of the reply that is awaited first.
+    pub fn awaited_format(&mut self) -> Option<&mut ReplyFormat> {
+        if let Work::Run(_, format) = &mut self.queue.front_mut()?.work { Some(format) } else { None }
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
     }

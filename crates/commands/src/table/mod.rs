@@ -9,7 +9,9 @@ use skein_data::Rights;
 use crate::Args;
 use crate::error::Error;
 use crate::family::scripts::{self, Call};
-use crate::family::{Context, cluster, conditions, connection, expiry, hashes, keys, scan, server, strings};
+use crate::family::{
+    Context, bits, cluster, conditions, connection, expiry, hashes, keys, scan, server, strings,
+};
 use crate::plan::{Plan, is};
 use crate::reply::Shape;
 
@@ -156,6 +158,10 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("psetex", 4, expiry::psetex, "Sets a key that ends after some milliseconds.").writes(First),
             data("getset", 3, strings::getset, "Sets a key and returns its old value.").writes(First),
             data("getdel", 2, strings::getdel, "Deletes a key and returns its value.").writes(First),
+            data("getex", -2, strings::getex, "Returns a key's value and changes its expiry.").writes(First),
+            data("getrange", 4, strings::getrange, "Returns a part of a key's value.").reads(First),
+            data("substr", 4, strings::getrange, "Returns a part of a key's value.").reads(First),
+            data("setrange", 4, strings::setrange, "Overwrites a part of a key's value.").writes(First),
             data("mset", -3, strings::mset, "Sets several keys at one instant.").writes(Pairs),
             data("msetnx", -3, strings::msetnx, "Sets several keys if none of them exists.").writes(Pairs),
             data("append", 3, strings::append, "Appends to a key's value.").writes(First),
@@ -163,7 +169,16 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("decr", 2, strings::decr, "Subtracts one and returns the rest.").writes(First),
             data("incrby", 3, strings::incrby, "Adds a number and returns the sum.").writes(First),
             data("decrby", 3, strings::decrby, "Subtracts a number and returns the rest.").writes(First),
+            data("incrbyfloat", 3, strings::incrbyfloat, "Adds a floating-point number.").writes(First),
             data("add", 3, strings::add, "Adds a number without waiting for other adds.").writes(First),
+        ]),
+        ("bitmap", &[
+            data("getbit", 3, bits::getbit, "Returns one bit.").reads(First),
+            data("setbit", 4, bits::setbit, "Sets one bit and returns its old value.").writes(First),
+            data("bitcount", -2, bits::bitcount, "Counts the bits that are set.").reads(First),
+            data("bitpos", -3, bits::bitpos, "Finds the first bit that is set, or clear.").reads(First),
+            data("bitfield", -2, bits::bitfield, "Reads and writes integers inside a string.").writes(First),
+            data("bitfield_ro", -2, bits::bitfield_ro, "Reads integers inside a string.").reads(First),
         ]),
         ("hash", &[
             data("hget", 3, hashes::hget, "Returns a field's value.").reads(First),
@@ -184,6 +199,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("del", -2, keys::del, "Deletes keys.").writes(All),
             data("unlink", -2, keys::del, "Deletes keys.").writes(All),
             data("exists", -2, keys::exists, "Counts the keys that exist.").reads(All),
+            data("touch", -2, keys::exists, "Counts the keys that exist.").reads(All),
             data("type", 2, keys::type_of, "Names the type of a key's value.").reads(First),
             data("expire", -3, expiry::expire, "Ends a key after some seconds.").writes(First),
             data("pexpire", -3, expiry::pexpire, "Ends a key after some milliseconds.").writes(First),
@@ -191,7 +207,11 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("pexpireat", -3, expiry::pexpireat, "Ends a key at a Unix time in ms.").writes(First),
             data("ttl", 2, expiry::ttl, "Returns the seconds that a key has left.").reads(First),
             data("pttl", 2, expiry::pttl, "Returns the milliseconds that a key has left.").reads(First),
+            data("expiretime", 2, expiry::expiretime, "Returns the Unix time at which a key ends.").reads(First),
+            data("pexpiretime", 2, expiry::pexpiretime, "Returns the Unix time in ms at which a key ends.").reads(First),
             data("persist", 2, expiry::persist, "Takes a key's deadline away.").writes(First),
+            data("keys", 2, scan::keys, "Returns all keys that match a pattern.").only(OutsideBlock),
+            data("randomkey", 1, scan::randomkey, "Returns some key.").only(OutsideBlock),
             data("scan", -2, scan::scan, "Returns some keys, and a cursor for more.").only(OutsideBlock),
         ]),
         ("transactions", &[

@@ -312,3 +312,28 @@ fn a_large_result_of_a_slow_script_keeps_its_seat_until_the_session_takes_it() {
     assert!(matches!(session.poll_request(&memory), Some((_, Request::Run(_)))));
     assert_eq!(Arc::strong_count(&seats), 1);
 }
+
+#[test]
+fn work_on_bits_and_floats_counts_as_cost() {
+    for commands in
+        ["BITCOUNT big\n", "BITPOS big 0\n", "SETBIT new 8388607 1\nDEL new\n", "INCRBYFLOAT n 1e-4900\n"]
+    {
+        let exec = |repeats| {
+            let block = format!("MULTI\n{}EXEC\n", commands.repeat(repeats));
+            Client::with_big_value().ask(block.as_bytes()).iter().any(|line| line.contains("too expensive"))
+        };
+        assert!(!exec(10) && exec(100), "{commands}");
+    }
+    let beyond = "SETBIT a 8388608 1\nSETRANGE a 1048576 x\nSETRANGE a 9223372036854775807 x\nBITFIELD a SET u2 8388607 1\n";
+    assert_begin(&Client::default().ask(beyond.as_bytes()), &["-ERR value is too large"; 4]);
+}
+
+#[test]
+fn the_reply_to_keys_is_limited_by_what_matches() {
+    let mut client = Client::default();
+    for number in 0..2_100 {
+        client.ask(&set(&format!("{number:0MAX_KEY_BYTES$}"), 1));
+    }
+    assert_begin(&client.ask(b"KEYS *\n"), &["-ERR reply is too large"]);
+    assert_eq!(client.ask(b"KEYS *77\n")[0], "*21");
+}

@@ -9,8 +9,8 @@ use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, RequestId, Session};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Answer, Due, Key, MapStore, Output, Part, Record, Records, RetryReason, Rights, SLOTS, ShardId, SlotMap,
-    Timestamp, TokenWindow, Transaction, Value, apply, certify, cursor_at,
+    Answer, Due, Key, MapStore, Output, Part, Record, Records, RetryReason, Rights, ShardId, SlotMap,
+    Timestamp, TokenWindow, Transaction, Value, apply, certify,
 };
 
 #[derive(Default)]
@@ -41,7 +41,7 @@ impl Memory {
             return Err("a shard is unreachable");
         }
         if let Some(walk) = parts[0].1.walk() {
-            let walked = self.records.walk(walk, cursor_at(SLOTS), self.window.now_ms);
+            let walked = self.records.walk(walk, walk.end, self.window.now_ms);
             return Ok(Answer::Committed(vec![(0, Output::Walked(Box::new(walked)))]));
         }
         for ((_, part), &output_quota_bytes) in parts.iter_mut().zip(quotas) {

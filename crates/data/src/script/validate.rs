@@ -8,7 +8,7 @@ use crate::executor::Executor;
 use crate::expected::Expected;
 use crate::limits::MAX_OUTPUT_BYTES;
 use crate::record::Snapshot;
-use crate::{Budget, Cost, ExpiryOp, Key, Op, Output, Part, Record, Rejection, Space, StepError, Timestamp};
+use crate::{Budget, Cost, Key, Op, Output, Part, Record, Rejection, Space, StepError, Timestamp};
 use crate::{ShardTime, Step, View};
 
 impl Part {
@@ -139,7 +139,7 @@ impl<V: View> Executor<'_, V> {
     /// What a script that saw this result of `op` depends on.
     pub(super) fn expectation(&mut self, key: &Key, op: &Op, result: &Result<Output, StepError>) -> Expected {
         match (op, result) {
-            (Op::Expiry(op), Ok(Output::Integer(0..))) if **op == ExpiryOp::Left => {
+            (Op::Expiry(op), Ok(Output::Integer(0..))) if op.only_reads() => {
                 let before = self.get_before(key).ok().flatten();
                 Expected::TimeToLive(before.and_then(|record| record.deadline_ms))
             }

@@ -49,7 +49,7 @@ impl Scheduler {
                 && *chunk.index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
             let is_ready = is_applied && chunk.read_round <= confirmed;
             if is_ready {
-                let now_ms = self.timekeeper.window(cx).now_ms;
+                let (now_ms, end) = (self.timekeeper.window(cx).now_ms, end.min(chunk.walk.end));
                 cx.emit(Effect::Walk(ScanChunk { id: chunk.id, walk: chunk.walk.clone(), end, now_ms }));
             }
             !is_ready && cx.now_us - chunk.arrived_us < cx.timing.refuse_us

@@ -92,7 +92,7 @@ impl History {
     /// The same for all that is read in order.
     pub fn check_ranges(&self, reader: &Reader, index: u64) -> Result<(), Error> {
         let (state, end) = (&self.states[index as usize], cursor_at(SLOTS));
-        let (whole, mut walked) = (Walk { cursor: 0, names_wanted: Some(1_000) }, WalkResult::default());
+        let (whole, mut walked) = (Walk::all(Some(1_000)), WalkResult::default());
         while walked.next < end {
             walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole }, end, 0)?);
         }

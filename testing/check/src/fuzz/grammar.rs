@@ -25,6 +25,24 @@ pub(super) const COMMANDS: &[&str] = &[
     "EXPIRE $string 1000; PERSIST $string",
     "PEXPIREAT $string $integer; PTTL $string",
     "GETDEL $string; SET $string $value",
+    "GETEX $string PX $lifetime; PEXPIRETIME $string",
+    "GETEX $string PERSIST; EXPIRETIME $string",
+    "GETRANGE $string $integer $integer",
+    "GETRANGE $string 1 -2",
+    "SETRANGE $string $offset $short",
+    "SETRANGE $fresh $offset $value",
+    "SETRANGE $string 1000000 $short; DEL $string",
+    "SETBIT $string $offset 1; GETBIT $string $offset",
+    "SETBIT $fresh 8388607 1",
+    "BITCOUNT $string",
+    "BITCOUNT $string $integer $integer BIT",
+    "BITPOS $string 0; BITPOS $string 1 $integer $integer",
+    "BITFIELD $string OVERFLOW SAT ... INCRBY i64 $offset $integer",
+    "BITFIELD $string ... SET u63 $offset $integer",
+    "BITFIELD_RO $string ... GET i13 $offset",
+    "INCRBYFLOAT $string $value",
+    "INCRBYFLOAT $fresh $float; INCRBYFLOAT $counter $float",
+    "TOUCH ... $string",
     "DEL ... $string",
     "MSET ... $fresh $value",
     "MSETNX ... $fresh $short",
@@ -60,6 +78,8 @@ pub(super) const CONDITIONS: &[&str] =
 pub(super) const LONE_COMMANDS: &[&str] = &[
     "SCAN $cursor MATCH $pattern COUNT $count",
     "SCAN 0 COUNT $count TYPE $value",
+    "KEYS $pattern",
+    "RANDOMKEY",
     "DBSIZE",
     "OUTCOME $token",
     "CLUSTER SHARDS",
@@ -80,6 +100,8 @@ pub(super) const LONG_REPLIES: &[&str] = &[
     "HSCAN $hash 0 MATCH *y COUNT 2000",
     "HSCAN $hash 0 MATCH $pattern COUNT 2000",
     "SCAN 0 MATCH $pattern COUNT 2000",
+    "KEYS $pattern",
+    "GETRANGE $string 0 -1",
 ];
 
 pub(super) const FLUSH: &str = "FLUSHALL";
@@ -126,7 +148,7 @@ impl Grammar {
         let mut pick = |choices: &[usize]| choices[rng.usize(..choices.len())];
         let bytes = pick(&[400, 3_000, 15_000, 15_000, 100_000, 1_000_000, 1_000_000]);
         let (key_bytes, field_bytes, value_bytes, spread) = match template.split(' ').next() {
-            Some("SCAN") => (MAX_KEY_BYTES, 0, 1, 2_000),
+            Some("SCAN" | "KEYS") => (MAX_KEY_BYTES, 0, 1, 2_000),
             Some("HSCAN") => (0, bytes, 1, 1),
             Some("HGETALL") if bytes <= 15_000 => (0, 0, 1, bytes / 60),
             _ => (0, 0, bytes, 1),
@@ -146,7 +168,10 @@ impl Grammar {
             if template.contains("$hash") {
                 let words = [b"HSET".into(), self.key("hash", tag, 0), self.field(tag, number), value];
                 encode(&words, &mut script);
-            } else if template.contains("$string") || template.contains("SCAN") {
+            } else if template.contains("$string")
+                || template.contains("SCAN")
+                || template.starts_with("KEYS")
+            {
                 encode(&[b"SET".into(), self.key("string", tag, number), value], &mut script);
             }
         }
@@ -207,6 +232,8 @@ impl Grammar {
             }
             "$short" => one_of(&["", "x", "1"]),
             "$integer" => one_of(&["1", "1", "-1", "0", "9223372036854775807", "-9223372036854775808"]),
+            "$offset" => one_of(&["0", "7", "100000", "1048575", "1048575", "8388544", "4294967295"]),
+            "$float" => one_of(&["0.1", "1e4900", "-1e4900", "1e-4900", "1e10000", "0x1p-16445"]),
             "$negative" => (-rng.i64(1..)).to_string().into(),
             "$lifetime" => one_of(&["1", "700", "700", "100000", "9000000000000000000"]),
             "$count" => one_of(&["1", "2000", "9223372036854775807"]),

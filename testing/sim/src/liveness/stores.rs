@@ -32,8 +32,7 @@ fn find_flaw(reader: &Reader, dir: &DataDir, mut model: Records) -> Result<Optio
             return Ok(Some(format!("the store has {found:?} under {key:?}, not {expected:?}")));
         }
     }
-    let (whole, end, mut walked) =
-        (Walk { cursor: 0, names_wanted: Some(u32::MAX) }, cursor_at(SLOTS), WalkResult::default());
+    let (whole, end, mut walked) = (Walk::all(Some(u32::MAX)), cursor_at(SLOTS), WalkResult::default());
     while walked.next < end {
         walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole }, end, 0)?);
     }

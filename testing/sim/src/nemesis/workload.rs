@@ -156,7 +156,7 @@ impl Workload {
         }
         let home = usize::from(home) % self.used_shards;
         if kind == Kind::Walk {
-            return Walk { cursor: 0, names_wanted: Some(u32::MAX) }.request();
+            return Walk::all(Some(u32::MAX)).request();
         } else if kind == Kind::ReadFields {
             return transaction(
                 [HashOp::All.into(), Op::Version].map(|op| (self.shards[home].hash.clone(), op)),

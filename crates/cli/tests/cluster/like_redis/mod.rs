@@ -3,6 +3,7 @@
 
 mod lua;
 mod scripts;
+mod strings;
 mod wire;
 
 use std::collections::BTreeSet;

@@ -67,7 +67,8 @@ impl Wire {
             ('$' | '=', Ok(length)) => {
                 let mut bytes = vec![0; length + 2];
                 self.0.read_exact(&mut bytes).unwrap();
-                Frame::Simple(kind, String::from_utf8_lossy(&bytes[..length]).into_owned())
+                let text = str::from_utf8(&bytes[..length]).map(str::to_owned);
+                Frame::Simple(kind, text.unwrap_or_else(|_| bytes[..length].escape_ascii().to_string()))
             }
             ('*' | '~', Ok(length)) => Frame::Aggregate(kind, (0..length).map(|_| self.receive()).collect()),
             ('%', Ok(length)) => Frame::Aggregate(kind, (0..2 * length).map(|_| self.receive()).collect()),

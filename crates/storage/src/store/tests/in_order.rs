@@ -7,7 +7,7 @@ use super::*;
 impl Rig {
     pub(super) fn check_in_order(&self, timestamp: u64) {
         let (end, now_ms) = (cursor_at(SLOTS), timestamp / 2);
-        let whole = Walk { cursor: 0, names_wanted: Some(1) };
+        let whole = Walk::all(Some(1));
         let mut walked = WalkResult::default();
         while walked.next < end {
             walked.extend(self.reader.walk(&Walk { cursor: walked.next, ..whole }, end, now_ms).unwrap());

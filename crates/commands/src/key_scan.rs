@@ -1,0 +1,93 @@
+//! The state of a `SCAN`, a `KEYS` or a `RANDOMKEY`.
+//!
+//! Shards only return pages of keys. `KEYS` and `RANDOMKEY` may need many pages, and their session asks for one after the
+//! other. So what they have found counts as the connection's memory, and they stop when their client disconnects.
+
+use skein_data::limits::MAX_OUTPUT_BYTES;
+use skein_data::{Blob, Walk, WalkResult};
+
+use crate::error::Error;
+use crate::filter::Filter;
+use crate::resp::Writer;
+
+/// What each key counts for in the reply to `KEYS`, besides its name.
+const KEY_OVERHEAD_BYTES: usize = 8;
+
+pub(crate) struct KeyScan {
+    goal: Goal,
+    /// The request for the current page.
+    walk: Walk,
+    filter: Filter,
+    found: Vec<Blob>,
+    found_bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Goal {
+    /// One page, and the cursor for the next.
+    Page,
+    All,
+    /// Any key. The walk begins at a random cursor. If it finds none, it is followed by one over the cursors before that.
+    Random {
+        skipped: Option<(u64, u64)>,
+    },
+}
+
+impl KeyScan {
+    pub fn page(walk: Walk, filter: Filter) -> Self {
+        Self { goal: Goal::Page, walk, filter, found: Vec::new(), found_bytes: 0 }
+    }
+
+    pub fn all(walk: Walk, filter: Filter) -> Self {
+        Self { goal: Goal::All, ..Self::page(walk, filter) }
+    }
+
+    pub fn random(walk: Walk) -> Self {
+        let cursor = fastrand::u64(walk.cursor..walk.end);
+        let goal = Goal::Random { skipped: Some((walk.cursor, cursor)) };
+        Self { goal, ..Self::page(Walk { cursor, ..walk }, Filter::default()) }
+    }
+
+    pub fn walk(&self) -> &Walk {
+        &self.walk
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn size_bytes(&self) -> usize {
+        self.filter.size_bytes() + self.found_bytes + size_of_val(&self.found[..])
+    }
+
+    /// Takes a page, and returns whether another is needed. [`walk`](Self::walk) then asks for that.
+    pub fn add_page(&mut self, page: &WalkResult) -> bool {
+        let passes = self.filter.compile();
+        for (name, _) in page.keys.iter().filter(|(name, kind)| passes(name, *kind)) {
+            self.found_bytes += KEY_OVERHEAD_BYTES + name.len();
+            self.found.push(name.clone());
+        }
+        self.walk.cursor = page.next;
+        match &mut self.goal {
+            Goal::Page => false,
+            Goal::All => self.walk.cursor < self.walk.end && self.found_bytes <= MAX_OUTPUT_BYTES,
+            Goal::Random { skipped } => {
+                let skipped = skipped.take().filter(|_| self.found.is_empty());
+                skipped.map(|cursors| (self.walk.cursor, self.walk.end) = cursors).is_some()
+            }
+        }
+    }
+
+    /// Writes the reply, once it has all its pages.
+    pub fn write<'a, 'w>(&self, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
+        let Self { walk, found, .. } = self;
+        match self.goal {
+            Goal::Random { .. } if found.is_empty() => return out.null(),
+            Goal::Random { .. } => return out.bulk(&found[fastrand::usize(..found.len())]),
+            Goal::All if self.found_bytes > MAX_OUTPUT_BYTES => return out.error(&Error::TooManyKeys),
+            Goal::All => {}
+            Goal::Page => {
+                let next = if walk.cursor < walk.end { walk.cursor } else { 0 };
+                out.array(2).bulk(itoa::Buffer::new().format(next));
+            }
+        }
+        found.iter().fold(out.array(found.len()), |out, name| out.bulk(name))
+    }
+}
