@@ -20,12 +20,18 @@ pub const MAX_REQUEST_BYTES_BEFORE_LOGIN: usize = 16 << 10;
 pub const MAX_ASYNC_UNITS: usize = 16 << 10;
 /// Reading pauses while this many of them wait for the cluster's map, for they are all answered at once.
 pub const MAX_ASYNC_MAPS: usize = 8;
-/// Reading pauses while this many ordinary commands wait for their turn.
+/// Reading pauses while this many ordinary commands wait for their turn, or twice as many as a wide pipeline combines.
 pub const MAX_WAITING_COMMANDS: usize = 1 << 10;
 /// Reading pauses while the running and waiting commands take this much memory.
 pub const MAX_PENDING_BYTES: usize = 32 << 20;
-/// The most pipelined commands that are merged into one transaction.
+/// The most pipelined commands and blocks that share one transaction, unless the pipeline is wide.
 pub const MAX_MERGED_COMMANDS: usize = 256;
+/// The same for a **wide** pipeline: a long one, whose transactions have been going well.
+pub const MAX_WINDOW_UNITS: usize = 4 << 10;
+/// How many connections of a node may have a wide pipeline at once. Each can hold a few megabytes of waiting commands.
+pub const MAX_WIDE_PIPELINES: usize = 4;
+/// The most keys and values in a transaction that combines blocks, or that comes from a wide pipeline.
+pub const MAX_COMBINED_BYTES: usize = 256 << 10;
 
 /// Nothing new starts while this much output is unread. It is generous because many clients write a whole
 /// pipeline before they read any of it, and would wait for ever once the node stops reading.

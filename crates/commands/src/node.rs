@@ -1,5 +1,7 @@
 //! The interface through which commands such as `AUTH`, `INFO` and `CLUSTER` query the node.
 
+use std::sync::Arc;
+
 use skein_data::{Key, Record, Rights, ShardId, SlotMap};
 
 use crate::script_cache::ScriptCache;
@@ -47,6 +49,11 @@ pub trait NodeInfo: ScriptHost {
     fn members(&self, shard: ShardId) -> Vec<Member>;
     /// What the user with this password may do, if there is one. Only a locked session asks.
     fn authenticate(&self, _user: &[u8], _password: &[u8]) -> Option<Rights> {
+        None
+    }
+    /// Each of the node's connections holds a clone of this while its pipeline is [wide](crate::limits::MAX_WINDOW_UNITS).
+    /// Without it none becomes wide.
+    fn wide_pipelines(&self) -> Option<&Arc<()>> {
         None
     }
     /// More names and values for the `Skein` section of `INFO`.

@@ -57,6 +57,11 @@ impl Plan {
         self.transaction.steps.capacity() * size_of::<Step>() + self.payload_bytes + token_bytes
     }
 
+    /// The size of its keys and values.
+    pub fn payload_bytes(&self) -> usize {
+        self.payload_bytes
+    }
+
     pub fn push(&mut self, key: &[u8], op: Op) -> Result<(), Error> {
         // A command on a hash repeats its key for each of up to thousands of fields. Those steps share one copy.
         let repeated = self.steps().last().map(|step| &step.key.name).filter(|name| name[..] == *key);
@@ -66,20 +71,6 @@ impl Plan {
     pub fn push_key(&mut self, key: Key, op: Op) -> Result<(), Error> {
         self.reserve(1, key.name.len() + op.payload_bytes())?;
         self.transaction.steps.push(Step { position: self.steps().len() as u32, key, op });
-        Ok(())
-    }
-
-    /// Adds copies of all of `other`'s steps, or none of them.
-    pub fn append(&mut self, other: &Self) -> Result<(), Error> {
-        self.reserve(other.steps().len(), other.payload_bytes)?;
-        let first = self.steps().len() as u32;
-        let moved = other.steps().iter().map(|step| Step { position: first + step.position, ..step.clone() });
-        self.transaction.steps.extend(moved);
-        for step in &mut self.transaction.steps[first as usize..] {
-            if let Op::Eval(eval) = &mut step.op {
-                eval.is_merged = true;
-            }
-        }
         Ok(())
     }
 

@@ -78,6 +78,7 @@ impl ReplyFormat {
             Ok(Answer::SentInFuture) => _ = out.error(&Error::SentInFuture),
             Ok(Answer::ScriptFailed(failure)) => self.write_script_failure(failure, out),
             Ok(Answer::Postponed(_) | Answer::Stale(_)) => unreachable!("such a transaction is tried again"),
+            Ok(Answer::Batch(_)) => unreachable!("each member has a reply of its own"),
             Err(refusal) => _ = out.error(refusal),
         }
     }
@@ -121,13 +122,18 @@ impl ReplyFormat {
         };
     }
 
-    pub fn write_commit(&self, mut outputs: Outputs, out: &mut Writer) {
+    pub fn write_commit(&self, outputs: Outputs, out: &mut Writer) {
+        self.write_commit_from(0, outputs, out);
+    }
+
+    /// The same for a unit whose steps begin at position `start` of a merged transaction.
+    pub fn write_commit_from(&self, start: u32, mut outputs: Outputs, out: &mut Writer) {
         match self {
             Self::Command(shape) => shape.write(outputs, out),
             Self::Block(queued) => {
                 out.array(queued.len());
                 for command in queued {
-                    command.shape.write(take_before(&mut outputs, command.end), out);
+                    command.shape.write(take_before(&mut outputs, start + command.end), out);
                 }
             }
         }

@@ -28,9 +28,59 @@ pub enum Verdict {
     Stale(Box<Snapshot>),
     /// The part could commit, but a script has raised an error.
     ScriptFailed(Box<ScriptFailure>),
+    /// The part belongs to a batch.
+    Batch(Box<BatchVerdict>),
+}
+
+/// The result of certifying one shard's part of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BatchVerdict {
+    /// The members that have run on this shard, in order.
+    pub members: Vec<MemberVerdict>,
+    /// The index of the first member that this shard has not run, if there is one.
+    pub end: Option<u32>,
+}
+
+/// One shard's verdict on one member of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MemberVerdict {
+    /// The member's index in the batch.
+    pub index: u32,
+    /// Its verdict, on the assumption that the earlier members with a yes from this shard commit.
+    pub verdict: Verdict,
+    /// The first later member that has read its writes on this shard.
+    pub first_reader: Option<u32>,
 }
 
 impl Verdict {
+    /// Regroups the shards' verdicts on a batch: for each member before the batch's end, the verdicts of its shards.
+    pub fn by_member(verdicts: &[Self]) -> Vec<Vec<Self>> {
+        let (mut members, mut end) = (Vec::new(), u32::MAX);
+        for verdict in verdicts {
+            // Some keys are due, which postpones the whole batch.
+            let Self::Batch(batch) = verdict else { return Vec::new() };
+            members.extend(&batch.members);
+            end = end.min(batch.end.unwrap_or(u32::MAX));
+        }
+        members.sort_by_key(|member| member.index);
+        let mut by_member = Vec::new();
+        for shards in members.chunk_by(|one, next| one.index == next.index) {
+            let verdicts: Vec<_> = shards.iter().map(|shard| shard.verdict.clone()).collect();
+            let answer = Answer::of(&verdicts);
+            if shards[0].index >= end || !answer.is_final() {
+                break;
+            }
+            // A token that repeats a commit does not have it applied again.
+            let is_applied = matches!(answer, Answer::Committed(_))
+                && verdicts.iter().all(|verdict| matches!(verdict, Self::Yes(_)));
+            if !is_applied {
+                end = shards.iter().filter_map(|shard| shard.first_reader).fold(end, u32::min);
+            }
+            by_member.push(verdicts);
+        }
+        by_member
+    }
+
     /// The verdict that tells only how large these outputs are.
     pub fn sizes_of(outputs: &[(u32, Output)]) -> Self {
         Self::SizesOnly(
@@ -48,6 +98,7 @@ impl Verdict {
             Self::Due(keys) => keys.iter().map(|due| OUTPUT_BYTES + due.name.len()).sum(),
             Self::SizesOnly(sizes) => OUTPUT_BYTES * sizes.len(),
             Self::WrongGuess(guesses) => OUTPUT_BYTES * guesses.len(),
+            Self::Batch(batch) => batch.members.iter().map(|it| OUTPUT_BYTES + it.verdict.size_bytes()).sum(),
             Self::No(_) => 0,
         }
     }
@@ -75,6 +126,7 @@ impl Answer {
         match self {
             Self::Committed(outputs) => Output::size_bytes_of(outputs),
             Self::ScriptFailed(failure) => failure.size_bytes(),
+            Self::Batch(answers) => answers.iter().map(|answer| OUTPUT_BYTES + answer.size_bytes()).sum(),
             Self::Stale(snapshots) => snapshots.iter().map(Snapshot::size_bytes).sum(),
             _ => 0,
         }
@@ -89,7 +141,7 @@ impl Answer {
     pub fn of(verdicts: &[Verdict]) -> Self {
         let (mut outputs, mut due, mut has_sizes_only) = (Vec::new(), Vec::new(), false);
         let (mut rejection, mut guesses) = (None, Vec::new());
-        let (mut snapshots, mut failure) = (Vec::new(), None);
+        let (mut snapshots, mut failure, mut is_batch) = (Vec::new(), None, false);
         for verdict in verdicts {
             match verdict {
                 Verdict::DecidedByToken(answer) => return (**answer).clone(),
@@ -102,11 +154,15 @@ impl Answer {
                 Verdict::WrongGuess(better) => guesses.extend_from_slice(better),
                 Verdict::Stale(snapshot) => snapshots.push((**snapshot).clone()),
                 Verdict::ScriptFailed(failed) => failure = Some(failed.clone()),
+                Verdict::Batch(_) => is_batch = true,
             }
         }
         // Expiry comes first: a part that met a due key might have a rejection that outranks those of the other parts.
         if !due.is_empty() {
             return Self::Postponed(Box::new(RetryReason::Due(due)));
+        }
+        if is_batch {
+            return Self::Batch(Verdict::by_member(verdicts).iter().map(|shards| Self::of(shards)).collect());
         }
         if !guesses.is_empty() {
             guesses.sort_unstable();

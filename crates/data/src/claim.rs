@@ -1,5 +1,7 @@
 //! How a part uses each of its keys, which determines the transactions that it conflicts with.
 
+use std::collections::BTreeMap;
+
 use smallvec::SmallVec;
 
 use crate::{Condition, Key, Op, Part};
@@ -73,6 +75,9 @@ impl Part {
         let steps = self.steps.iter().filter(|step| step.op.uses_key());
         claims.extend(steps.filter_map(|step| Some((name(&step.key)?, Claim::of(&step.op)))));
         claims.extend(self.token.iter().filter_map(|token| Some((name(&token.key)?, Claim::Write))));
+        if self.is_batch() {
+            claims.extend(self.tested_after_adds().filter_map(|key| Some((name(key)?, Claim::Write))));
+        }
         claims.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         claims.dedup_by(|(key, claim), (kept_key, kept)| {
             let same = key == kept_key;
@@ -82,5 +87,20 @@ impl Part {
             same
         });
         claims
+    }
+
+    /// The keys that a member of a batch tests after an earlier member has added to them. Escrow does not cover those,
+    /// because it takes a test to see the counter as it was before the part's own adds.
+    #[cold]
+    fn tested_after_adds(&self) -> impl Iterator<Item = &Key> {
+        let mut first_adders = BTreeMap::new();
+        self.steps.iter().filter_map(move |step| match step.op {
+            Op::Add(_) => {
+                first_adders.entry(&step.key).or_insert(step.member());
+                None
+            }
+            Op::Require(_) => (*first_adders.get(&step.key)? < step.member()).then_some(&step.key),
+            _ => None,
+        })
     }
 }

@@ -77,6 +77,7 @@ impl<V: View> Executor<'_, V> {
         Ok(Some(match op {
             Op::Guard(_) | Op::Require(_) | Op::Expect(_) | Op::Fail(_) => return Ok(None),
             Op::Return(reply) => Output::String(reply.clone()),
+            Op::Token(_) => unreachable!("a batch is split into its members before they run"),
             Op::Eval(_) => unreachable!("a script is run before its transaction is sent"),
             Op::Get => string(self.get(key)?.as_ref())?.cloned().map_or(Output::Nil, Output::String),
             Op::GetIfString => match self.get(key)?.map(|record| record.value) {

@@ -9,6 +9,7 @@
 //! state from the same log.
 
 mod answer;
+mod batch;
 mod blob;
 mod claim;
 mod condition;
@@ -44,7 +45,7 @@ mod version;
 mod view;
 mod walk;
 
-pub use answer::Verdict;
+pub use answer::{BatchVerdict, MemberVerdict, Verdict};
 pub use blob::Blob;
 pub use claim::{Claim, EscrowBounds};
 pub use condition::Condition;

@@ -17,6 +17,8 @@ pub const FIELD_OVERHEAD_BYTES: usize = 48;
 /// The most that a transaction may [cost](crate::Cost) on one shard. Only running it shows that, so it is the one limit
 /// besides the outputs' that shards check.
 pub const MAX_COST_BYTES: u64 = 32 << 20;
+/// A shard runs no further member of a batch once the earlier ones have cost this much.
+pub const MAX_BATCH_COST_BYTES: u64 = 2 << 20;
 /// What reading or writing a record costs besides its key and its value.
 pub const RECORD_COST_BYTES: u64 = 256;
 /// Work up to this cost is cheap enough to do on any thread at any time, and a record up to this size is *small*.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::eval::Eval;
 use crate::expected::Expected;
-use crate::{Blob, Condition, ExpiryOp, HashOp, MsetnxOp, StringOp, Walk};
+use crate::{Blob, Condition, ExpiryOp, HashOp, MsetnxOp, StringOp, TokenUse, Walk};
 
 /// One operation. This is a stored format: add variants only at the end.
 ///
@@ -61,6 +61,8 @@ pub enum Op {
     Fail(Blob),
     /// Reads or changes a part of a string.
     String(Box<StringOp>),
+    /// The token of a member of a [batch](crate::Transaction::batch), with its `SENT`. The step's key is the token's.
+    Token(Box<(Option<u64>, TokenUse)>),
 }
 
 impl Op {
@@ -70,7 +72,7 @@ impl Op {
             Self::Guard(_) | Self::Require(_) | Self::Get | Self::GetIfString | Self::Exists => false,
             Self::Type | Self::Length | Self::Version | Self::Walk(_) => false,
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
-            Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) => true,
+            Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) | Self::Token(_) => true,
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) => false,
             Self::Expiry(op) => !op.only_reads(),
             Self::String(op) => op.writes(),

@@ -82,6 +82,8 @@ pub enum Answer {
     ScriptFailed(Box<ScriptFailure>),
     /// It changed nothing, not even its token. Its scripts are to run again, on these records; no client sees this.
     Stale(Box<[Snapshot]>),
+    /// The answers of the first members of a batch. The others have changed nothing, not even their tokens.
+    Batch(Box<[Answer]>),
 }
 
 /// Some of a shard's records, as they were at a stale transaction's place in the order.

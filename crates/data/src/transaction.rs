@@ -146,8 +146,9 @@ impl Transaction {
             part_for(&mut parts, shard).token = Some(token);
         }
         if parts.len() > 1 {
-            let outputs_values =
-                parts.iter().flat_map(|(_, part)| &part.steps).any(|step| step.op.outputs_value());
+            // The verdict on a batch counts against the quota as a whole.
+            let outputs_values = parts[0].1.is_batch()
+                || parts.iter().flat_map(|(_, part)| &part.steps).any(|step| step.op.outputs_value());
             let output_quota_bytes =
                 Some(if outputs_values { (MAX_OUTPUT_BYTES / parts.len()) as u32 } else { 0 });
             let writes = |part: &Part| part.token.is_some() || part.steps.iter().any(|step| step.op.writes());

@@ -58,6 +58,7 @@ fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
     let Delivery { id, proposed, decision, .. } = delivery;
     let ended = match Answer::of(&decision.verdicts) {
         Answer::Committed(_) => "committed",
+        Answer::Batch(_) => "is a batch",
         _ => "did not commit",
     };
     let found = match found {
@@ -67,6 +68,7 @@ fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
         Verdict::Due(_) => "a key that has expired".into(),
         Verdict::Stale(_) => "other results than its script saw".into(),
         Verdict::ScriptFailed(_) => "a script's error".into(),
+        Verdict::Batch(_) => "another result for one of its members".into(),
         Verdict::WrongGuess(_) => "another result of MSETNX".into(),
     };
     let mut keys: Vec<_> = part.claims().iter().map(|(key, _)| format!("{key:?}")).collect();

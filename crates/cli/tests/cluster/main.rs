@@ -20,6 +20,7 @@ mod limits;
 mod locked;
 mod operations;
 mod origins;
+mod pipelines;
 mod quarantine;
 mod repair;
 mod replies;

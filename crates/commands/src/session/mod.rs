@@ -1,9 +1,11 @@
 //! The state machine of one client connection: which request runs next, and when to stop reading.
 
+mod combine;
 mod pages;
 mod pipeline;
 mod scripts;
 mod watches;
+mod window;
 
 use std::fmt::Display;
 
@@ -20,7 +22,7 @@ use crate::family::scripts::may_compile_long;
 use crate::interpreter::{Interpreter, Unit, Work};
 use crate::limits::{
     MAX_ASYNC_MAPS, MAX_ASYNC_UNITS, MAX_PENDING_BYTES, MAX_REQUEST_BYTES_BEFORE_LOGIN,
-    MAX_UNREAD_OUTPUT_BYTES, MAX_WAITING_COMMANDS, PAUSE_OUTPUT_BYTES,
+    MAX_UNREAD_OUTPUT_BYTES, PAUSE_OUTPUT_BYTES,
 };
 use crate::login::Login;
 use crate::reply::{ReplyFormat, Shape};
@@ -241,7 +243,9 @@ impl Session {
     ) -> Option<(RequestId, Request)> {
         loop {
             // Reading comes first, so that as much of a pipeline as possible can be merged.
-            while let Some(unit) = self.next_unit(node, budget_bytes) {
+            while !self.pipeline.is_ready()
+                && let Some(unit) = self.next_unit(node, budget_bytes)
+            {
                 if let Some(request) = self.accept(unit) {
                     return Some(request);
                 }
@@ -251,7 +255,7 @@ impl Session {
                 return None;
             }
             let waiting = self.pipeline.len();
-            if let Some(request) = self.pipeline.advance(&mut self.output) {
+            if let Some(request) = self.pipeline.advance(node, &mut self.output) {
                 let id = self.issue_id();
                 self.pipeline_request = Some(id);
                 if let Request::Run(Attempt { transaction, .. }) = &request {
@@ -348,7 +352,7 @@ impl Session {
     fn has_room(&self) -> bool {
         self.async_units.len() < MAX_ASYNC_UNITS
             && self.async_topology_queries < MAX_ASYNC_MAPS
-            && self.pipeline.len() < MAX_WAITING_COMMANDS
+            && !self.pipeline.is_full()
             && self.pending_bytes() < MAX_PENDING_BYTES
             && self.output().len() < PAUSE_OUTPUT_BYTES
     }

@@ -1,51 +1,39 @@
-//! The commands that take effect, and are answered, in the order in which they came.
+//! The commands and blocks that take effect, and are answered, in the order in which they arrived.
 //!
-//! Only one transaction of theirs runs at a time. Two that ran at once on different shards could be seen by
-//! another client in the wrong order. So that a pipeline does not pay a round for each command, a run of
-//! plain commands is merged into one transaction: to run them at a single instant is one of the ways to run
-//! them in order. If the merged transaction does not commit it has changed nothing, and is taken apart.
+//! Only one transaction of a connection runs at a time. Two that ran at once on different shards could be seen by another
+//! client in the wrong order. So that a pipeline does not pay a round for each command, the units at its front share one
+//! transaction: running them at a single instant is one way of running them in order. [`Combination`] has the two ways to
+//! do that. Whatever such a transaction leaves unanswered has had no effect, and stays in the queue.
 
 use std::collections::VecDeque;
 
 use skein_data::{Answer, Rejection};
 
 use super::Request;
+use super::combine::{Combination, Combined};
 use super::watches::Watches;
+use super::window::Window;
 use crate::NodeInfo;
 use crate::error::Error;
 use crate::interpreter::Work;
-use crate::limits::{MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
-use crate::plan::Plan;
+use crate::limits::MAX_MERGED_COMMANDS;
 use crate::reply::{Outputs, ReplyFormat, Shape, take_before};
 use crate::resp::{Buffer, Protocol, Writer};
 
-/// Room for more waiting commands than this is given back when none is left.
+/// The queue is shrunk to this capacity whenever it is empty.
 const KEPT_ENTRIES: usize = 64;
 
 struct Entry {
     work: Work,
     protocol: Protocol,
     size_bytes: usize,
-    /// Nothing after this entry may be merged with it, because that has been tried.
-    ends_batch: bool,
+    /// Nothing after this entry may share its transaction, because that has been tried and has failed.
+    is_last: bool,
 }
 
 impl Entry {
-    /// The plan, if this is a transaction whose only way to be rejected is to fail.
-    fn mergeable(&self) -> Option<&Plan> {
-        match &self.work {
-            Work::Run(_, ReplyFormat::Command(Shape::AllOrNone | Shape::Outcome)) => None,
-            Work::Run(plan, ReplyFormat::Command(_)) => Some(plan).filter(|plan| !plan.walks()),
-            _ => None,
-        }
-    }
-
-    fn is_script(&self) -> bool {
-        matches!(self.work, Work::Run(_, ReplyFormat::Command(Shape::Script)))
-    }
-
     fn steps(&self) -> u32 {
-        self.mergeable().map_or(0, |plan| plan.steps().len() as u32)
+        if let Work::Run(plan, _) = &self.work { plan.steps().len() as u32 } else { 0 }
     }
 
     fn writer<'a>(&self, output: &'a mut Buffer) -> Writer<'a> {
@@ -58,6 +46,7 @@ pub(super) struct Pipeline {
     queue: VecDeque<Entry>,
     /// How many entries at the front the node is working on.
     running: usize,
+    window: Window,
     size_bytes: usize,
     watches: Watches,
 }
@@ -65,6 +54,15 @@ pub(super) struct Pipeline {
 impl Pipeline {
     pub fn len(&self) -> usize {
         self.queue.len()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queue.len() >= self.window.queue_limit()
+    }
+
+    /// Whether a long transaction could start now. Reading more input first would only delay it.
+    pub fn is_ready(&self) -> bool {
+        self.running == 0 && self.window.is_wide() && self.queue.len() >= self.window.units()
     }
 
     pub fn runs_a_block(&self) -> bool {
@@ -90,7 +88,7 @@ impl Pipeline {
         }
         let size_bytes = work.size_bytes();
         self.size_bytes += size_bytes;
-        self.queue.push_back(Entry { work, protocol, size_bytes, ends_batch: false });
+        self.queue.push_back(Entry { work, protocol, size_bytes, is_last: false });
     }
 
     fn pop(&mut self) -> Entry {
@@ -102,10 +100,14 @@ impl Pipeline {
         entry
     }
 
-    /// Answers the entries at the front that need no shard, and starts the first that does.
-    pub fn advance(&mut self, output: &mut Buffer) -> Option<Request> {
+    /// Answers the entries at the front that need no shard, and starts the first that does. Call it only once all input
+    /// has been read, or the queue is full or [ready](Self::is_ready).
+    pub fn advance(&mut self, node: &dyn NodeInfo, output: &mut Buffer) -> Option<Request> {
         while self.running == 0 {
-            let entry = self.queue.front_mut()?;
+            let Some(entry) = self.queue.front_mut() else {
+                self.window = Window::default();
+                return None;
+            };
             let mut out = entry.writer(output);
             match &mut entry.work {
                 Work::Reply(text) | Work::Quit(text) => _ = out.raw(text),
@@ -121,21 +123,23 @@ impl Pipeline {
                     match std::mem::take(&mut self.watches).guard(plan) {
                         Err(error) => _ = out.error(&error),
                         Ok(()) if plan.is_empty() => format.write_commit(&[], &mut out),
-                        Ok(()) => return Some(self.start()),
+                        Ok(()) => return Some(self.start(node)),
                     }
                 }
-                Work::Run(..) | Work::Topology(_) => return Some(self.start()),
-                Work::Drop => unreachable!("the session hangs up at once"),
+                Work::Run(..) | Work::Topology(_) => return Some(self.start(node)),
+                Work::Drop => unreachable!("the session disconnects at once"),
             }
             self.pop();
         }
         None
     }
 
-    fn start(&mut self) -> Request {
-        if let Some((entries, merged)) = self.merge() {
+    fn start(&mut self, node: &dyn NodeInfo) -> Request {
+        if self.queue.len() > 1
+            && let Some(Combined { entries, transaction }) = self.combine(node)
+        {
             self.running = entries;
-            return Request::Run(merged.transaction.into());
+            return Request::Run(transaction.into());
         }
         self.running = 1;
         match &mut self.queue[0].work {
@@ -144,51 +148,48 @@ impl Pipeline {
         }
     }
 
-    /// Merges the commands at the front, if there are several. Their plans stay, in case that fails.
-    fn merge(&self) -> Option<(usize, Plan)> {
-        if self.queue.len() == 1 {
-            return None;
-        }
-        let (mut merged, mut entries, mut writes) = (Plan::default(), 0, false);
-        let of_scripts = self.queue[0].is_script();
-        let most = if of_scripts { MAX_MERGED_SCRIPTS } else { MAX_MERGED_COMMANDS };
-        for (index, entry) in self.queue.iter().take(most).enumerate() {
-            match entry.mergeable() {
-                // A plain command is never stale, and must not share a script's fate.
-                Some(_) if entry.is_script() != of_scripts => break,
-                // Versions are read from before the transaction, and would miss its own writes.
-                Some(_)
-                    if writes
-                        && matches!(entry.work, Work::Run(_, ReplyFormat::Command(Shape::Watch(_)))) =>
-                {
-                    break;
-                }
-                Some(plan) if merged.append(plan).is_ok() => {
-                    entries = index + 1;
-                    writes |= plan.steps().iter().any(|step| step.op.writes());
-                }
-                None if matches!(entry.work, Work::Reply(_)) => {}
-                _ => break,
-            }
-            if entry.ends_batch {
+    /// Combines the units at the front, if there are several. Their plans stay, in case they must be sent again.
+    fn combine(&mut self, node: &dyn NodeInfo) -> Option<Combined> {
+        self.window.widen_if_due(node);
+        let mut combination = Combination::new(self.window.units(), !self.watches.is_empty());
+        for entry in &self.queue {
+            if !combination.add(&entry.work) || entry.is_last {
                 break;
             }
         }
-        (entries > 1).then_some((entries, merged))
+        self.window.on_sent(combination.units());
+        combination.finish()
     }
 
     pub fn complete(&mut self, answer: &Result<Answer, Error>, output: &mut Buffer) {
         let entries = std::mem::take(&mut self.running);
         match answer {
-            Ok(Answer::Committed(outputs)) if entries > 1 => self.answer_merged(entries, outputs, output),
-            _ if entries == 1 => self.answer_first(answer, output),
-            // The first command saw what it would have seen alone, so its failure is its answer.
-            Ok(Answer::Rejected(Rejection::Failed { position, .. })) => match self.entry_at(*position) {
-                0 => self.answer_first(answer, output),
-                failed => self.queue[failed - 1].ends_batch = true,
-            },
-            // A refusal does not say which shard caused it, and the others' commands must not suffer.
-            _ => self.queue.iter_mut().take(entries).for_each(|entry| entry.ends_batch = true),
+            Ok(answer @ Answer::Committed(outputs)) if entries > 1 => {
+                self.window.on_answered(answer.size_bytes());
+                self.answer_merged(entries, outputs, output);
+            }
+            _ if entries == 1 => {
+                self.window.on_answered(0);
+                self.answer_first(answer, output);
+            }
+            Ok(answer @ Answer::Batch(answers)) => {
+                self.window.on_batch_answered(answers.len(), answer.size_bytes());
+                self.answer_batch(answers, output);
+            }
+            Ok(Answer::Rejected(Rejection::Failed { position, .. })) => {
+                self.window.on_failed();
+                match self.entry_at(*position) {
+                    // The first unit saw what it would have seen alone, so its failure is its answer.
+                    0 => self.answer_first(answer, output),
+                    failed => self.queue[failed - 1].is_last = true,
+                }
+            }
+            // A refusal does not say which shard caused it, and the units of the other shards must not share it.
+            _ => {
+                self.window.on_failed();
+                let retried = self.queue.iter_mut().take(entries.min(MAX_MERGED_COMMANDS));
+                retried.for_each(|entry| entry.is_last = true);
+            }
         }
     }
 
@@ -224,20 +225,30 @@ impl Pipeline {
         format.write(answer, &mut entry.writer(output));
     }
 
+    fn answer_batch(&mut self, answers: &[Answer], output: &mut Buffer) {
+        for answer in answers {
+            while let Work::Reply(text) = &self.queue[0].work {
+                output.tail().extend_from_slice(text);
+                self.pop();
+            }
+            self.answer_first(&Ok(answer.clone()), output);
+        }
+    }
+
     fn answer_merged(&mut self, entries: usize, mut outputs: Outputs, output: &mut Buffer) {
-        let mut end = 0;
+        let mut start = 0;
         for _ in 0..entries {
             let entry = self.pop();
-            end += entry.steps();
-            let own = take_before(&mut outputs, end);
+            let own = take_before(&mut outputs, start + entry.steps());
             if let Work::Run(_, ReplyFormat::Command(Shape::Watch(keys))) = &entry.work {
                 self.watches.note(keys, own);
             }
             match &entry.work {
-                Work::Run(_, format) => format.write_commit(own, &mut entry.writer(output)),
+                Work::Run(_, format) => format.write_commit_from(start, own, &mut entry.writer(output)),
                 Work::Reply(text) => _ = entry.writer(output).raw(text),
                 _ => unreachable!("nothing else is merged"),
             }
+            start += entry.steps();
         }
     }
 }

@@ -35,6 +35,10 @@ impl Watches {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.versions.is_empty() && self.error.is_none()
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.key_bytes + self.versions.len() * size_of::<(Key, Option<Version>)>()
     }

@@ -159,7 +159,7 @@ fn a_long_pipeline_takes_few_transactions() {
     let commands = 8 * MAX_MERGED_COMMANDS;
     let sums: Vec<_> = (1..=commands).map(|sum| format!(":{sum}")).collect();
     assert_eq!(client.ask(&b"INCR a\n".repeat(commands)), sums);
-    assert_eq!(client.memory.transactions, 8);
+    assert_eq!(client.memory.transactions, 4);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, RequestId, Session};
@@ -20,12 +21,14 @@ pub struct Memory {
     /// Transactions that touch these shards are refused.
     pub down: BTreeSet<ShardId>,
     pub transactions: u64,
+    pub steps: usize,
     pub scripts: ScriptCache,
     /// What scripts are shown of the node's own store, if anything.
     pub guesses: Option<Records>,
     /// Its CPU clock goes on by this much whenever it is read.
     pub cpu_tick_us: u64,
     pub cpu_us: Cell<u64>,
+    pub wide_pipelines: Arc<()>,
 }
 
 impl Memory {
@@ -36,6 +39,7 @@ impl Memory {
     fn run_with(&mut self, transaction: Transaction, quotas: &[u32]) -> Result<Answer, &'static str> {
         assert_within_limits(&transaction);
         self.transactions += 1;
+        self.steps += transaction.steps.len();
         let mut parts = transaction.clone().split(&self.slot_map());
         if parts.iter().any(|(shard, _)| self.down.contains(shard)) {
             return Err("a shard is unreachable");
@@ -137,6 +141,10 @@ impl NodeInfo for Memory {
 
     fn scripts(&self) -> &ScriptCache {
         &self.scripts
+    }
+
+    fn wide_pipelines(&self) -> Option<&Arc<()>> {
+        Some(&self.wide_pipelines)
     }
 
     fn members(&self, shard: ShardId) -> Vec<Member> {

@@ -3,6 +3,7 @@
 use proptest::prelude::*;
 use proptest::sample::select;
 use skein_commands::Session;
+use skein_commands::limits::MAX_WIDE_PIPELINES;
 
 use crate::memory::{Memory, assert_arrival_does_not_matter};
 
@@ -10,6 +11,8 @@ use crate::memory::{Memory, assert_arrival_does_not_matter};
 const TEMPLATES: &str = "GET K, SET K V, SET K V NX GET, SET K V IFEQ V, DEL K K, INCR K, INCRBY K V, ADD K V, \
     APPEND K V, MGET K K, MSET K V K V, MSETNX K V K V, GETDEL K, EXISTS K K, WATCH K, WATCH K K, UNWATCH, \
     MULTI; EXEC, MULTI; INCR K; GET K; EXEC, MULTI; ONCE K; REQUIRE K GE V; ADD K V; EXEC XX K, MULTI, EXEC, \
+    MULTI; REQUIRE K ABSENT; APPEND K V; ADD K V; EXEC, MULTI; ONCE K; INCR K; INCR K; EXEC, MULTI; MSETNX K V K V; GET K; EXEC, \
+    MULTI; ONCE t; REQUIRE K LE V; DEL K; HSET K V V; EXEC, MULTI; FLUSHALL; INCR K; EXEC, MULTI; PING; EXEC, KEYS *, \
     HSET K V V, HGETALL K, SETEX K V V, PERSIST K, DBSIZE, FLUSHALL, \
     DISCARD, OUTCOME K, PING, NONSENSE, HELLO 3, RESET, CLUSTER SLOTS";
 
@@ -57,7 +60,7 @@ fn acknowledgments_wait_for_the_answer_but_answers_wait_for_nothing() {
     let (mut memory, mut session) = (Memory::default(), Session::new(1));
     session.receive(b"MULTI\nINCR a\n");
     assert!(session.poll_request(&memory).is_none() && !session.output_can_wait());
-    session.receive(b"EXEC\nMULTI\nINCR a\nEXEC\n");
+    session.receive(b"EXEC\nMULTI\nEVAL return(1) 0\nINCR a\nEXEC\n");
     let (id, request) = session.poll_request(&memory).unwrap();
     assert!(session.output_can_wait());
     memory.answer(&mut session, id, request);
@@ -72,4 +75,34 @@ fn a_local_answer_does_not_wait_for_a_shard() {
         while session.poll_request(&memory).is_some() {}
         assert!(session.output().ends_with(b"+PONG\r\n") && !session.output_can_wait(), "{input}");
     }
+}
+
+/// The transactions that a pipeline takes, and the steps in them.
+fn work_of(memory: &mut Memory, pipeline: &str) -> (u64, usize) {
+    let (mut session, before) = (Session::new(1), (memory.transactions, memory.steps));
+    session.receive(pipeline.as_bytes());
+    memory.serve(&mut session);
+    (memory.transactions - before.0, memory.steps - before.1)
+}
+
+#[test]
+fn only_a_few_pipelines_of_a_node_become_wide() {
+    let (mut memory, pipeline) = (Memory::default(), "INCR a\n".repeat(25_600));
+    assert_eq!(work_of(&mut memory, &pipeline).0, 12);
+    let _others = vec![memory.wide_pipelines.clone(); MAX_WIDE_PIPELINES];
+    assert_eq!(work_of(&mut memory, &pipeline).0, 100);
+}
+
+#[test]
+fn blocks_on_different_keys_share_transactions_whatever_their_outcomes() {
+    let block = |n| format!("MULTI\nONCE t{n}\nREQUIRE w{n} GE {}\nINCR seat{n}\nEXEC\n", n % 2);
+    assert_eq!(work_of(&mut Memory::default(), &(0..1_000).map(block).collect::<String>()), (5, 3_000));
+}
+
+#[test]
+fn a_pipeline_that_keeps_ending_early_sends_each_step_only_a_few_times() {
+    // Each is declined by one shard, after another has let it write what the next one reads.
+    let (transactions, steps) =
+        work_of(&mut Memory::default(), &"MULTI\nREQUIRE a EXISTS\nINCR b\nEXEC\n".repeat(1_000));
+    assert!(transactions == 1_000 && steps < 5 * 2_000, "{transactions} transactions had {steps} steps");
 }

@@ -82,3 +82,13 @@ proptest! {
         prop_assert_eq!(forward.records, backward.records);
     }
 }
+
+#[test]
+fn a_test_after_an_earlier_members_add_is_not_left_to_escrow() {
+    let [add, test] = [Op::Add(2), Op::Require(Condition::AtLeast(1))].map(|op| transaction([("a", op)]));
+    let claim = |members| Part::from(Transaction::batch(members)).claims().remove(0).1;
+    assert_eq!(claim([&add, &test]), Claim::Write);
+    assert!(
+        matches!(claim([&test, &add]), Claim::Count(_)) && matches!(claim([&add, &add]), Claim::Count(_))
+    );
+}

@@ -36,8 +36,7 @@ impl Scheduler {
             return;
         }
         let window = TokenWindow { token_clock_ms: self.timekeeper.token_clock_ms(), ..proposed.window };
-        let token_delay_ms =
-            part.token.as_ref().map(|_| window.token_clock_ms - proposed.window.token_clock_ms);
+        let token_delay_ms = part.has_token().then(|| window.token_clock_ms - proposed.window.token_clock_ms);
         applied.settle(part, window, &decision.verdicts);
         self.throttle.charge(part.run_bytes(&applied) + LOGGING_FACTOR * decision.size_bytes(), env.cx);
         env.cx.trace(|| Event::Delivered(id, decision.timestamp));
@@ -82,7 +81,7 @@ impl Scheduler {
         let Applied { verdict, writes, cost, .. } = applied;
         let decision = Arc::new(Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false });
         env.cx.trace(|| Event::RanAhead(id, timestamp));
-        let token_delay_ms = part.token.as_ref().map(|_| token_delay_ms);
+        let token_delay_ms = part.has_token().then_some(token_delay_ms);
         self.log_delivery(id, decision, Ending::OnCommit, (writes, cost), token_delay_ms, env);
         env.reserve(timestamp, &[]);
     }

@@ -84,7 +84,7 @@ impl Scheduler {
         env: &mut Env,
     ) {
         let timestamp = self.next_timestamp(env);
-        let window = self.timekeeper.window_for(part.token.as_ref().and_then(|token| token.sent_ms), env.cx);
+        let window = self.timekeeper.window_for(part.latest_sent_ms(), env.cx);
         let (mut part, mut ran) = (part, None);
         let mut program = part.program().filter(|_| destinations.len() == 1).cloned();
         match program

@@ -21,6 +21,7 @@ pub(crate) struct SessionHost {
     /// A script's first run guesses the data from this.
     pub store: Reader,
     pub scripts: ScriptCache,
+    pub wide_pipelines: Arc<()>,
 }
 
 impl ScriptHost for SessionHost {
@@ -78,6 +79,10 @@ impl NodeInfo for SessionHost {
 
     fn scripts(&self) -> &ScriptCache {
         &self.scripts
+    }
+
+    fn wide_pipelines(&self) -> Option<&Arc<()>> {
+        Some(&self.wide_pipelines)
     }
 
     fn members(&self, shard: ShardId) -> Vec<Member> {

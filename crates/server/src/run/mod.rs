@@ -172,7 +172,14 @@ fn start_event_loop(
         Links::new(connector.clone(), link_inbox, prefetcher.clone(), link_spawner, poller.registry()?)?;
     let (membership, scripts) = (connector.membership.clone(), Default::default());
     let handles = frontend::Handles {
-        host: Arc::new(SessionHost { membership, keys, stats: stats.clone(), store, scripts }),
+        host: Arc::new(SessionHost {
+            membership,
+            keys,
+            stats: stats.clone(),
+            store,
+            scripts,
+            wide_pipelines: Arc::default(),
+        }),
         frontends: frontends.clone(),
         replica: host.replica.clone(),
         prefetcher,

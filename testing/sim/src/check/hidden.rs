@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::{Answer, ExpiryOp, Key, Op, Output, Step, Transaction};
+use skein_data::{Answer, ExpiryOp, Key, Op, Output, Space, Step, Transaction};
 
 use super::history::Call;
 
@@ -16,6 +16,7 @@ impl Call {
         Self {
             transaction: Transaction { steps, token: None },
             reply: Some(Ok(Answer::Committed(outputs))),
+            batch_answers: Vec::new(),
             ..*self
         }
     }
@@ -40,7 +41,7 @@ impl Call {
 /// A scan is not a snapshot, but what it reports about each single key must be as consistent as a read of that key.
 pub(super) fn reads_in_walks(calls: &[Call]) -> Vec<Call> {
     let steps =
-        || calls.iter().flat_map(|call| &call.transaction.steps).filter(|step| step.key != Key::all());
+        || calls.iter().flat_map(|call| &call.transaction.steps).filter(|step| step.key.space == Space::Data);
     let mut reads = Vec::new();
     for call in calls {
         let Some(Ok(Answer::Committed(outputs))) = &call.reply else { continue };

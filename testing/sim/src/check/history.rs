@@ -2,7 +2,7 @@
 //! effect if it was refused. For a request with scripts, that holds of each attempt and of all attempts together.
 
 use skein_data::script::Expected;
-use skein_data::{Answer, Map, Op, Output, Step, Timestamp, Transaction};
+use skein_data::{Answer, Map, Op, Output, Part, Step, Timestamp, Transaction};
 use skein_protocol::{Decision, Delivery, NodeId, Refusal, Ticket, TxnId};
 
 use super::{CheckResult, Invariant, ensure};
@@ -36,6 +36,8 @@ pub(crate) struct Call {
     /// Its node died first, so its client will never know.
     pub hung_up: bool,
     pub decided: Option<Decided>,
+    /// What the replicas have decided for a batch. Only this says how many members ran if the reply was lost.
+    pub batch_answers: Vec<Answer>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,6 +64,13 @@ pub(crate) struct Decided {
 impl Call {
     pub fn writes(&self) -> bool {
         self.transaction.writes() || matches!(self.role, CallRole::Attempt { has_program: true, .. })
+    }
+
+    /// The members of its transaction, if that is a batch.
+    pub fn members(&self) -> Vec<Transaction> {
+        let whole = self.transaction.is_batch().then(|| Part::from(self.transaction.clone()));
+        let members = whole.iter().flat_map(Part::members);
+        members.map(|(_, Part { steps, token, .. })| Transaction { steps, token }).collect()
     }
 
     pub fn is_from_client(&self) -> bool {
@@ -102,6 +111,7 @@ impl History {
             reply: None,
             hung_up: false,
             decided: None,
+            batch_answers: Vec::new(),
         }
     }
 
@@ -181,6 +191,9 @@ impl History {
         let ticket = self.attempts[&id];
         let call = &mut self.calls[ticket as usize];
         call.decide(ticket, id, decided)?;
+        if let Answer::Batch(answers) = &answer {
+            call.batch_answers = answers.to_vec();
+        }
         match call.role {
             CallRole::Attempt { request, .. } if call.writes() && !matches!(answer, Answer::Stale(_)) => {
                 self.calls[request as usize].decide(request, id, decided)

@@ -155,6 +155,18 @@ impl Checkers {
                     true_wall_us,
                 )?;
             }
+            if let Answer::Batch(answers) = answer {
+                for (member, answer) in call.members().iter().zip(answers) {
+                    self.tokens.on_answer(
+                        ticket,
+                        self.history.last_attempt(ticket),
+                        member,
+                        answer,
+                        true_wall_us,
+                    )?;
+                    self.lifetimes.on_answer(ticket, member, answer)?;
+                }
+            }
             // If its leader has run the request again, the outputs name that run's steps. They are checked in the client's answer.
             let may_have_rerun = matches!(call.role, CallRole::Attempt { has_program: true, .. });
             if !(may_have_rerun && matches!(answer, Answer::Committed(_))) {

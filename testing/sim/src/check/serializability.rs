@@ -6,7 +6,7 @@
 //! only supplies the names of versions, and says which request to try next. For a healthy protocol the first guess is
 //! always right, which keeps the search linear; a wrong guess can cost time, but never let an anomaly pass.
 
-use skein_data::{Answer, MapStore, Part, Records, Step, TokenWindow, Write};
+use skein_data::{Answer, MapStore, Part, Records, Step, Timestamp, TokenWindow, Transaction, Write};
 
 use super::history::{Call, CallRole, History};
 use super::verdicts::Verdicts;
@@ -111,12 +111,18 @@ impl<'a> Candidate<'a> {
         Some(Self { ticket, call, whole, shards: None, answer, applied, inert })
     }
 
-    /// The verdicts in `state`, if they make the answer that the client got.
-    fn verdict(&self, state: &State) -> Option<Vec<skein_data::Verdict>> {
-        let verdict = self.shards.and_then(|shards| shards.if_too_expensive(&self.call.transaction, state));
+    /// The verdicts in `state`, if they make `answer`.
+    fn verdicts(
+        &self,
+        transaction: &Transaction,
+        whole: &Part,
+        answer: Option<&Answer>,
+        state: &State,
+    ) -> Option<Vec<skein_data::Verdict>> {
+        let verdict = self.shards.and_then(|shards| shards.if_too_expensive(transaction, state));
         let verdict =
-            verdict.unwrap_or_else(|| vec![skein_data::certify(&self.whole, TokenWindow::default(), state)]);
-        self.answer.is_none_or(|answer| *answer == Answer::of(&verdict)).then_some(verdict)
+            verdict.unwrap_or_else(|| vec![skein_data::certify(whole, TokenWindow::default(), state)]);
+        answer.is_none_or(|answer| *answer == Answer::of(&verdict)).then_some(verdict)
     }
 
     /// What it writes in `state`, if it fits.
@@ -125,10 +131,33 @@ impl<'a> Candidate<'a> {
             return scripts::writes(self.call, self.applied, state);
         }
         let timestamp = self.call.decided.map(|decided| decided.timestamp).unwrap_or_default();
-        Some(
-            skein_data::apply(&self.whole, TokenWindow::default(), timestamp, &self.verdict(state)?, state)
-                .writes,
-        )
+        if self.whole.is_batch() {
+            return self.batch_writes(timestamp, state);
+        }
+        let verdicts = self.verdicts(&self.call.transaction, &self.whole, self.answer, state)?;
+        Some(skein_data::apply(&self.whole, TokenWindow::default(), timestamp, &verdicts, state).writes)
+    }
+
+    /// The model knows nothing of batches. It runs the members that were answered one at a time, with nothing in between.
+    fn batch_writes(&self, timestamp: Timestamp, state: &State) -> Option<Vec<Write>> {
+        let answers = if let Some(Answer::Batch(answers)) = self.answer {
+            &answers[..]
+        } else {
+            &self.call.batch_answers
+        };
+        let (mut state, mut all_writes) = (state.clone(), Vec::new());
+        for (member, answer) in self.call.members().iter().zip(answers) {
+            if matches!(answer, Answer::TokenExpired | Answer::SentInFuture) {
+                continue;
+            }
+            let whole = Part::from(member.clone());
+            let verdicts = self.verdicts(member, &whole, Some(answer), &state)?;
+            let writes =
+                skein_data::apply(&whole, TokenWindow::default(), timestamp, &verdicts, &state).writes;
+            all_writes.extend_from_slice(&writes);
+            state.write(writes);
+        }
+        Some(all_writes)
     }
 
     /// Whether it fits in `state`, and changes nothing there.

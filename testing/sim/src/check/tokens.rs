@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use skein_data::Verdict::DecidedByToken;
 use skein_data::script::Cause;
-use skein_data::{Answer, Key, Map, Transaction};
+use skein_data::{Answer, Key, Map, Part, Transaction, Verdict};
 use skein_protocol::{Delivery, Effect, Ticket, TxnId};
 
 use super::{CheckResult, Invariant, ensure};
@@ -21,7 +21,7 @@ pub(crate) struct Tokens {
     /// When a replica first knew that each token's answer was committed.
     committed_us: Map<Key, u64>,
     /// The attempts that were too old before their token was ever saved. Their answers may arrive after that.
-    expired_unused: BTreeSet<TxnId>,
+    expired_unused: BTreeSet<(TxnId, Key)>,
 }
 
 impl Tokens {
@@ -39,16 +39,28 @@ impl Tokens {
         for effect in effects {
             let Effect::Apply { deliveries, .. } = effect else { continue };
             for Delivery { id, proposed, decision, .. } in deliveries {
-                let Some(token) = proposed.part.unpack().token else { continue };
-                let answer = Answer::of(&decision.verdicts);
-                if answer == Answer::TokenExpired && !self.committed_us.contains_key(&token.key) {
-                    self.expired_unused.insert(*id);
-                } else if answer.is_final()
-                    && !decision.verdicts.iter().any(|one| matches!(one, DecidedByToken(_)))
-                {
-                    self.committed_us.entry(token.key).or_insert(true_us);
+                let part = proposed.part.unpack();
+                if part.is_batch() {
+                    let by_member = Verdict::by_member(&decision.verdicts);
+                    for (index, member) in
+                        part.members().filter(|(index, _)| (*index as usize) < by_member.len())
+                    {
+                        self.on_delivery(*id, member, &by_member[index as usize], true_us);
+                    }
+                } else {
+                    self.on_delivery(*id, part, &decision.verdicts, true_us);
                 }
             }
+        }
+    }
+
+    fn on_delivery(&mut self, id: TxnId, part: Part, verdicts: &[Verdict], true_us: u64) {
+        let Some(token) = part.token else { return };
+        let answer = Answer::of(verdicts);
+        if answer == Answer::TokenExpired && !self.committed_us.contains_key(&token.key) {
+            self.expired_unused.insert((id, token.key));
+        } else if answer.is_final() && !verdicts.iter().any(|one| matches!(one, DecidedByToken(_))) {
+            self.committed_us.entry(token.key).or_insert(true_us);
         }
     }
 
@@ -80,7 +92,8 @@ impl Tokens {
                 );
                 // A shard's time is in whole milliseconds.
                 let kept_ms = self.committed_us.get(&token.key).map(|at_us| (now_us - at_us) / 1_000 + 1);
-                let came_first = attempt.is_some_and(|id| self.expired_unused.contains(&id));
+                let came_first =
+                    attempt.is_some_and(|id| self.expired_unused.contains(&(id, token.key.clone())));
                 ensure!(
                     came_first || kept_ms.is_none_or(|kept_ms| kept_ms >= self.keep_ms),
                     Invariant::Tokens,

@@ -8,7 +8,7 @@ use skein_protocol::{NodeId, Settings};
 
 use super::config::{KEEP_TOKENS_LONG_MS, LOW_COST_LIMIT_BYTES};
 use super::scripts::{self, Scripts, Takes};
-use crate::check::history::Call;
+use crate::check::history::{Call, CallRole};
 use crate::enum_with_all::enum_with_all;
 use crate::rng::Rng;
 use crate::world::World;
@@ -44,6 +44,8 @@ enum_with_all! {
         /// A script that may write, now and then in a block with other steps or another script.
         Script,
         ReadScript,
+        /// Several requests of one connection, each with its own answer.
+        Batch,
     }
 }
 
@@ -145,10 +147,15 @@ impl Workload {
     /// A request of this kind that touches `home`, if the workload does.
     pub(super) fn request(&self, kind: Kind, home: ShardId, world: &World, rng: &mut Rng) -> Transaction {
         let calls = &world.checkers.history.calls;
+        if kind == Kind::Batch {
+            return self.batch(home, world, rng);
+        }
+        let members: Vec<_> = calls.iter().flat_map(Call::members).collect();
         let with_tokens: Vec<_> = calls
             .iter()
             .filter(|c| c.is_from_client())
             .map(|c| &c.transaction)
+            .chain(&members)
             .filter(|t| t.token.is_some())
             .collect();
         if matches!(kind, Kind::Resend | Kind::Outcome) && !with_tokens.is_empty() && rng.percent(80) {
@@ -180,6 +187,34 @@ impl Workload {
             });
         }
         request
+    }
+
+    fn batch(&self, home: ShardId, world: &World, rng: &mut Rng) -> Transaction {
+        use Kind::*;
+        let (mut members, length) = (Vec::new(), rng.pick(&[2, 3, 6]));
+        let new_token = format!("t{}{{", world.checkers.history.calls.len());
+        // Any other use of a counter would hide what goes wrong among adds and tests.
+        let only_counts = rng.percent(40);
+        while members.len() < length {
+            let kind = rng.pick(&[
+                Count, Count, Count, Guarded, Append, Write, Read, Mixed, Fields, Joint, Resend, Outcome,
+            ]);
+            let kind = if only_counts { Count } else { kind };
+            let mut member = self.request(kind, home + rng.pick(&[0, 0, 1]), world, rng);
+            if let Some(token) =
+                member.token.as_mut().filter(|token| token.key.name.starts_with(new_token.as_bytes()))
+            {
+                token.key = Key::token([format!("m{}", members.len()).as_bytes(), &token.key.name].concat());
+            }
+            // The checkers translate a script's answer, also in the reply to `OUTCOME`, only for a request of its own.
+            let is_plain = world.checkers.history.role_of(&member) == CallRole::Plain;
+            if is_plain
+                && member.steps.iter().all(|step| !matches!(step.op, Op::Flush | Op::Version | Op::Expiry(_)))
+            {
+                members.push(member);
+            }
+        }
+        Transaction::batch(&members)
     }
 
     fn plain_steps(&self, kind: Kind, home: usize, world: &World, rng: &mut Rng) -> Vec<(Key, Op)> {
@@ -349,6 +384,7 @@ fn draw_mix(rng: &mut Rng) -> Vec<Kind> {
         6 => &[Script, Script, ReadScript, Write],
         7 => &[Script, Script, ReadScript, Count, Append, Resend],
         8 => &[Script, Script, ReadScript, Limit, Fields],
+        9 => &[Batch, Batch, Count, Resend],
         _ => return rng.mix(&Kind::ALL[..PLAIN_KINDS]),
     };
     let mut mix = rng.mix(Kind::ALL);

@@ -160,6 +160,12 @@ fn verdict(verdict: &Verdict) -> String {
         Verdict::No(rejection) => format!("no ({rejection:?})"),
         Verdict::DecidedByToken(_) => "overruled by the token".into(),
         Verdict::Due(_) | Verdict::SizesOnly(_) | Verdict::WrongGuess(_) => format!("{verdict:?}"),
+        Verdict::Batch(batch) => {
+            let members = list(&batch.members, |member| {
+                format!("{}: {}", member.index, self::verdict(&member.verdict))
+            });
+            format!("batch [{members}]")
+        }
         Verdict::Stale(_) => "stale".into(),
         Verdict::ScriptFailed(_) => "script failed".into(),
     }

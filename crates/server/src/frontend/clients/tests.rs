@@ -37,8 +37,14 @@ fn node(folder: &std::path::Path, delay: &str) -> Node {
     let dir = DataDir::open(&folder.join("data"), "c", 0, "a").unwrap();
     let store = dir.load(1 << 26, |_| ()).unwrap().reader;
     let membership = Arc::new(Membership::load(config.find("a").unwrap().0, config, dir));
-    let host =
-        SessionHost { membership, keys: None, stats: Arc::default(), store, scripts: Default::default() };
+    let host = SessionHost {
+        membership,
+        keys: None,
+        stats: Arc::default(),
+        store,
+        scripts: Default::default(),
+        wide_pipelines: Default::default(),
+    };
     Node { host: Arc::new(host), frontends: Arc::new(Frontends::new(0)) }
 }
 

@@ -1,5 +1,7 @@
 //! Certifying and applying a part. Both run the same steps, so they cannot disagree about their meaning.
 
+mod batch;
+
 use crate::executor::{Executor, look};
 use crate::script::{Cause, ScriptFailure, Snapshot};
 use crate::{
@@ -17,6 +19,8 @@ pub struct Applied {
     pub cost: Cost,
     /// The size of the values that its steps have output, whether or not the verdict shows them.
     pub output_bytes: u64,
+    /// For a batch, the writes of each member that has run. Settling moves those that count to `writes`.
+    member_writes: Vec<Vec<Write>>,
 }
 
 /// Computes a part's verdict on `view`, without changing anything.
@@ -46,19 +50,40 @@ pub fn apply_alone(part: &Part, window: TokenWindow, timestamp: Timestamp, view:
 }
 
 impl Applied {
+    #[inline]
+    fn without_writes(verdict: Verdict, cost: Cost, output_bytes: u64) -> Self {
+        Self { verdict, writes: Vec::new(), cost, output_bytes, member_writes: Vec::new() }
+    }
+
     /// Turns the writes of a part that was run into those to make, given the verdicts of all its shards.
     pub fn settle(&mut self, part: &Part, window: TokenWindow, verdicts: &[Verdict]) {
-        self.cost += settle(&mut self.writes, part, window, verdicts);
+        self.cost += settle(&mut self.writes, &mut self.member_writes, part, window, verdicts);
     }
 
     /// The same for a part that is a whole transaction.
     pub fn settle_alone(&mut self, part: &Part, window: TokenWindow) {
-        self.cost += settle(&mut self.writes, part, window, std::slice::from_ref(&self.verdict));
+        let verdicts = std::slice::from_ref(&self.verdict);
+        self.cost += settle(&mut self.writes, &mut self.member_writes, part, window, verdicts);
+    }
+}
+
+#[inline]
+fn settle(
+    writes: &mut Vec<Write>,
+    member_writes: &mut Vec<Vec<Write>>,
+    part: &Part,
+    window: TokenWindow,
+    verdicts: &[Verdict],
+) -> Cost {
+    if part.is_batch() {
+        batch::settle(writes, std::mem::take(member_writes), part, window, verdicts)
+    } else {
+        settle_one(writes, part, window, verdicts)
     }
 }
 
 /// Keeps the steps' writes if the transaction commits, and saves its answer under its token. Returns the cost of that.
-fn settle(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &[Verdict]) -> Cost {
+fn settle_one(writes: &mut Vec<Write>, part: &Part, window: TokenWindow, verdicts: &[Verdict]) -> Cost {
     if verdicts.iter().any(|verdict| matches!(verdict, Verdict::DecidedByToken(_))) {
         writes.clear();
         return Cost::default();
@@ -94,6 +119,9 @@ pub fn run_within(
     timestamp: Timestamp,
     view: &impl View,
 ) -> Option<Applied> {
+    if part.is_batch() {
+        return batch::run_within(budget, part, window, timestamp, view);
+    }
     execute(budget, None, part, window, timestamp, view)
 }
 
@@ -111,13 +139,23 @@ pub fn replay(
     timestamp: Timestamp,
     view: &impl View,
 ) -> Option<Applied> {
+    match voted {
+        Verdict::Batch(voted) => batch::replay(allowance_bytes, voted, part, window, timestamp, view),
+        _ => replay_one(allowance_bytes, voted, part, window, timestamp, view),
+    }
+}
+
+#[inline]
+fn replay_one(
+    allowance_bytes: u64,
+    voted: &Verdict,
+    part: &Part,
+    window: TokenWindow,
+    timestamp: Timestamp,
+    view: &impl View,
+) -> Option<Applied> {
     let Verdict::Yes(outputs) = voted else {
-        return Some(Applied {
-            verdict: voted.clone(),
-            writes: Vec::new(),
-            cost: Cost::default(),
-            output_bytes: 0,
-        });
+        return Some(Applied::without_writes(voted.clone(), Cost::default(), 0));
     };
     let budget = Budget { limit_bytes: u64::MAX, allowance_bytes };
     let mut applied = execute(budget, Some(outputs), part, window, timestamp, view)?;
@@ -149,7 +187,7 @@ fn execute(
             return None;
         }
         if let Some(verdict) = token.verdict(window, stored) {
-            return Some(Applied { verdict, writes: Vec::new(), cost: token_cost, output_bytes: 0 });
+            return Some(Applied::without_writes(verdict, token_cost, 0));
         }
     }
     let mut executor = Executor::new(view, timestamp, window.time(), budget);
@@ -188,7 +226,7 @@ fn conclude(
     executor: Executor<impl View>,
 ) -> Applied {
     let output_bytes = executor.output_bytes as u64;
-    let without_effect = |verdict| Applied { verdict, writes: Vec::new(), cost, output_bytes };
+    let without_effect = |verdict| Applied::without_writes(verdict, cost, output_bytes);
     let mut due = executor.due;
     if !due.is_empty() {
         due.sort_unstable();

@@ -1,0 +1,153 @@
+//! Combines the units at the front of a pipeline, which are commands and whole blocks, into one transaction.
+//!
+//! There are two ways:
+//!
+//! - **Merging** concatenates their steps. It costs the shards nothing extra, but the result commits or fails as a whole. So
+//!   it is for units without conditions and tokens, which can only be rejected by an error, and seldom are.
+//! - A [**batch**](Transaction::batch) keeps them apart, and each gets its own answer. It is used as soon as one unit needs that.
+
+use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
+use skein_data::{Op, Step, Transaction};
+
+use crate::interpreter::Work;
+use crate::limits::{MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
+use crate::plan::Plan;
+use crate::reply::{ReplyFormat, Shape};
+
+/// A transaction for the first `entries` of a pipeline.
+pub(super) struct Combined {
+    pub entries: usize,
+    pub transaction: Transaction,
+}
+
+/// What a unit, or any of several, does that limits how it can be combined.
+#[derive(Clone, Copy, Default)]
+struct Traits {
+    is_block: bool,
+    /// It has a token or a condition, or is an `MSETNX`.
+    needs_batch: bool,
+    /// It flushes, or is a `WATCH`.
+    needs_merge: bool,
+    /// It has a step that the session must run before a shard can.
+    is_script: bool,
+    writes: bool,
+    is_watch: bool,
+}
+
+impl Traits {
+    fn of(plan: &Plan, format: &ReplyFormat) -> Self {
+        let is_watch = matches!(format, ReplyFormat::Command(Shape::Watch(_)));
+        let mut traits = Self {
+            is_block: matches!(format, ReplyFormat::Block(_)),
+            needs_batch: plan.transaction.token.is_some(),
+            needs_merge: is_watch,
+            is_watch,
+            ..Self::default()
+        };
+        for Step { op, .. } in plan.steps() {
+            traits.needs_batch |= matches!(op, Op::Guard(_) | Op::Require(_) | Op::Msetnx(_));
+            traits.needs_merge |= matches!(op, Op::Flush);
+            traits.is_script |= matches!(op, Op::Eval(_));
+            traits.writes |= op.writes();
+        }
+        traits
+    }
+
+    fn union(self, other: Self) -> Self {
+        Self {
+            is_block: self.is_block || other.is_block,
+            needs_batch: self.needs_batch || other.needs_batch,
+            needs_merge: self.needs_merge || other.needs_merge,
+            is_script: self.is_script || other.is_script,
+            writes: self.writes || other.writes,
+            is_watch: self.is_watch || other.is_watch,
+        }
+    }
+}
+
+/// The units that have been chosen so far.
+pub(super) struct Combination<'a> {
+    plans: Vec<&'a Plan>,
+    traits: Traits,
+    max_units: usize,
+    steps: usize,
+    payload_bytes: usize,
+    /// The entries that were offered, and those up to the last unit.
+    offered: usize,
+    entries: usize,
+    has_watches: bool,
+}
+
+impl<'a> Combination<'a> {
+    /// `has_watches` says that the next block needs guards, which it gets only once it is at the front.
+    pub fn new(max_units: usize, has_watches: bool) -> Self {
+        let (plans, traits) = Default::default();
+        Self { plans, traits, max_units, steps: 0, payload_bytes: 0, offered: 0, entries: 0, has_watches }
+    }
+
+    pub fn units(&self) -> usize {
+        self.plans.len()
+    }
+
+    /// Takes the next entry of the pipeline, or returns false if the transaction must end before it.
+    pub fn add(&mut self, work: &'a Work) -> bool {
+        self.offered += 1;
+        let (plan, format) = match work {
+            Work::Reply(_) => return true,
+            Work::Run(plan, format) if !plan.is_empty() && !plan.walks() => (plan, format),
+            _ => return false,
+        };
+        let unit = Traits::of(plan, format);
+        let token = plan.transaction.token.as_ref();
+        self.steps += plan.steps().len() + usize::from(token.is_some());
+        self.payload_bytes += plan.payload_bytes() + token.map_or(0, |token| token.key.name.len());
+        if !self.allows(unit) || !self.has_room(self.traits.union(unit)) {
+            return false;
+        }
+        self.plans.push(plan);
+        (self.traits, self.entries) = (self.traits.union(unit), self.offered);
+        true
+    }
+
+    fn allows(&self, unit: Traits) -> bool {
+        let (earlier, all) = (self.traits, self.traits.union(unit));
+        // A plain command is never stale, and must not be retried with a script. A block's script has its own positions.
+        let mixes_scripts =
+            all.is_script && (all.is_block || (self.units() > 0 && unit.is_script != earlier.is_script));
+        // Versions are read from before the transaction, and would miss its own writes.
+        let watches_too_early = unit.is_watch && earlier.writes;
+        let lacks_guards = unit.is_block && (self.has_watches || earlier.is_watch);
+        !(mixes_scripts || watches_too_early || lacks_guards || (all.needs_batch && all.needs_merge))
+    }
+
+    fn has_room(&self, all: Traits) -> bool {
+        let max_units = if all.is_script { self.max_units.min(MAX_MERGED_SCRIPTS) } else { self.max_units };
+        // A few large values may share a round, which bulk loads need. Otherwise a large transaction only delays others.
+        let is_short = self.units() < MAX_MERGED_COMMANDS && !all.is_block;
+        let max_bytes = if is_short { MAX_TRANSACTION_BYTES } else { MAX_COMBINED_BYTES };
+        self.units() < max_units && self.steps <= MAX_STEPS && self.payload_bytes <= max_bytes
+    }
+
+    /// `None` unless there are several units.
+    pub fn finish(self) -> Option<Combined> {
+        if self.units() < 2 {
+            return None;
+        }
+        let members = self.plans.iter().map(|plan| &plan.transaction);
+        let transaction =
+            if self.traits.needs_batch { Transaction::batch(members) } else { merge(members, self.steps) };
+        Some(Combined { entries: self.entries, transaction })
+    }
+}
+
+fn merge<'a>(units: impl Iterator<Item = &'a Transaction>, capacity: usize) -> Transaction {
+    let mut steps = Vec::with_capacity(capacity.min(MAX_STEPS));
+    for (position, step) in (0..).zip(units.flat_map(|unit| &unit.steps)) {
+        let mut step = Step { position, ..step.clone() };
+        if let Op::Eval(eval) = &mut step.op {
+            eval.is_merged = true;
+        }
+        steps.push(step);
+    }
+    Transaction { steps, token: None }
+}

@@ -1,0 +1,89 @@
+//! How many units of a pipeline may share the next transaction.
+//!
+//! A connection runs one transaction in each round, so the window sets its throughput. But whatever a transaction leaves
+//! unanswered was sent in vain, and a wide window takes memory for the commands that wait. So it works like TCP's slow
+//! start: it doubles after each full window that went well, and falls back when one does not.
+
+use std::sync::Arc;
+
+use crate::NodeInfo;
+use crate::limits::{
+    MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_WAITING_COMMANDS, MAX_WIDE_PIPELINES, MAX_WINDOW_UNITS,
+};
+
+pub(super) struct Window {
+    units: usize,
+    /// The units in the running transaction.
+    sent: usize,
+    is_due_to_widen: bool,
+    /// Held while the window is wider than at first. See [`NodeInfo::wide_pipelines`].
+    permit: Option<Arc<()>>,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { units: MAX_MERGED_COMMANDS, sent: 0, is_due_to_widen: false, permit: None }
+    }
+}
+
+impl Window {
+    pub fn units(&self) -> usize {
+        self.units
+    }
+
+    pub fn is_wide(&self) -> bool {
+        self.permit.is_some()
+    }
+
+    /// The queue has room for the next window, so that it is parsed while this one runs.
+    pub fn queue_limit(&self) -> usize {
+        MAX_WAITING_COMMANDS.max(2 * self.units)
+    }
+
+    pub fn widen_if_due(&mut self, node: &dyn NodeInfo) {
+        if std::mem::take(&mut self.is_due_to_widen) {
+            if self.units >= MAX_MERGED_COMMANDS && !self.is_wide() {
+                // Threads that race may take one too many each, which does no harm.
+                let holders = node.wide_pipelines();
+                self.permit =
+                    holders.filter(|holders| Arc::strong_count(holders) <= MAX_WIDE_PIPELINES).cloned();
+            }
+            self.resize((2 * self.units).min(if self.is_wide() {
+                MAX_WINDOW_UNITS
+            } else {
+                MAX_MERGED_COMMANDS
+            }));
+        }
+    }
+
+    pub fn on_sent(&mut self, units: usize) {
+        self.sent = units;
+    }
+
+    /// All the units that were sent have been answered.
+    pub fn on_answered(&mut self, answer_bytes: usize) {
+        let is_full = std::mem::take(&mut self.sent) == self.units;
+        self.is_due_to_widen = is_full && 2 * answer_bytes <= MAX_COMBINED_BYTES;
+        if answer_bytes > MAX_COMBINED_BYTES && self.is_wide() {
+            self.resize(MAX_MERGED_COMMANDS.max(self.units / 2));
+        }
+    }
+
+    /// If the batch has ended early, the next is likely to get about as far. If it got nowhere, its first unit runs alone.
+    pub fn on_batch_answered(&mut self, answered: usize, answer_bytes: usize) {
+        if answered < self.sent {
+            self.resize((4 * answered).clamp(1, self.units));
+        } else {
+            self.on_answered(answer_bytes);
+        }
+    }
+
+    pub fn on_failed(&mut self) {
+        self.resize(self.units.min(MAX_MERGED_COMMANDS));
+    }
+
+    fn resize(&mut self, units: usize) {
+        self.units = units;
+        self.permit.take_if(|_| units <= MAX_MERGED_COMMANDS);
+    }
+}
