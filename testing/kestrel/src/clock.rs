@@ -9,7 +9,7 @@ pub(crate) type Micros = u32;
 
 pub(crate) const SECOND: Micros = 1_000_000;
 
-/// From "all loaded" to the first booking: time for the lanes to start and find their leaders.
+/// From "all loaded" to the first booking: time for the drivers to start and find their leaders.
 const RUN_UP: Duration = Duration::from_secs(1);
 
 /// The run's clock.
@@ -19,7 +19,7 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    /// The clock of a run that starts once the lanes have had time to get ready.
+    /// The clock of a run that starts once the drivers have had time to get ready.
     pub fn starting_soon() -> Self {
         Self::starting_in(RUN_UP)
     }

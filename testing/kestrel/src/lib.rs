@@ -6,7 +6,7 @@
 //! 2. `run` loads them into the database, and later breaks and watches the nodes.
 //! 3. `drive` offers the bookings, and keeps a `record` of every answer.
 //! 4. `audit` checks the record against itself and against the database.
-//! 5. `numbers` turns it into a [`Report`], which `report` writes as text or as a web page.
+//! 5. `results` turns it into a [`Report`], which `report` writes as text or as a web page.
 //!
 //! [`bench_peer`] does the same to another database. [`transfers`] is a family of other workloads, made to provoke
 //! convoys and overload.
@@ -16,25 +16,27 @@
 mod audit;
 mod clock;
 mod drive;
-mod numbers;
+mod format;
 mod peer;
 mod progress;
 mod record;
 mod report;
+mod results;
 mod run;
 #[cfg(test)]
 mod tests;
 mod threads;
 pub mod transfers;
-mod words;
+mod worker;
 mod workload;
 
-pub use numbers::{Bucket, EventReport, Report, Setup, Waits, wait};
-pub use peer::{Key, Order, Peer, PeerError, Sight, Table, Verdict, bench_peer};
-pub use progress::{Progress, Tell};
+pub use format::count;
+pub use peer::{Key, Observation, Order, Peer, PeerError, Table, Verdict};
+pub use progress::{Progress, ProgressSink};
 pub use record::{Cases, Findings, Violation};
-pub use run::{Team, Worker, bench};
-pub use words::count;
+pub use results::{Bucket, EventReport, Report, Setup, Waits, wait};
+pub use run::{Team, bench, bench_peer};
+pub use worker::Worker;
 pub use workload::{Fault, Plan, Style, Traffic};
 
 /// Why a run could not be made. A run that was made and went badly is a [`Report`].

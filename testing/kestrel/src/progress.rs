@@ -14,10 +14,14 @@ pub enum Progress {
 }
 
 /// Where progress goes.
-pub type Tell<'a> = &'a (dyn Fn(Progress) + Sync);
+pub type ProgressSink<'a> = &'a (dyn Fn(Progress) + Sync);
 
 /// Runs `work`, and meanwhile tells `line()` once a second.
-pub(crate) fn ticking<T>(tell: Tell, mut line: impl FnMut() -> String + Send, work: impl FnOnce() -> T) -> T {
+pub(crate) fn ticking<T>(
+    tell: ProgressSink,
+    mut line: impl FnMut() -> String + Send,
+    work: impl FnOnce() -> T,
+) -> T {
     let (working, done) = mpsc::sync_channel::<()>(0);
     thread::scope(|scope| {
         scope.spawn(move || {

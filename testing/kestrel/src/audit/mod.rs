@@ -1,16 +1,16 @@
 //! The audit: whether what the riders were told is true.
 //!
 //! It has two halves. [`history`] needs only the clients' record, and checks that the answers are consistent
-//! with one another and with real time. [`books`] reads the database after the run, and checks that it holds
-//! exactly the bookings that were acknowledged, each once and whole. Before either, [`doubts`] settles the
+//! with one another and with real time. [`final_state`] reads the database after the run, and checks that it holds
+//! exactly the bookings that were acknowledged, each once and whole. Before either, [`unanswered`] settles the
 //! bookings that got no answer.
 
-mod books;
-mod doubts;
+mod final_state;
 mod history;
 mod source;
 #[cfg(test)]
 mod tests;
+mod unanswered;
 
 use std::borrow::Cow;
 use std::sync::atomic::AtomicU64;
@@ -21,12 +21,12 @@ use skein_client::ClusterMap;
 use skein_data::ShardId;
 
 use crate::Error;
-use crate::progress::{Tell, ticking};
+use crate::format::count;
+use crate::progress::{ProgressSink, ticking};
 use crate::record::{Findings, Record, TrainRecord};
 use crate::threads::{block_on, on_shards};
-use crate::words::count;
 use crate::workload::Railway;
-use books::{Accounts, Books};
+use final_state::{Accounts, FinalState};
 pub(crate) use source::Dump;
 use source::Source;
 
@@ -35,7 +35,7 @@ pub(crate) fn audit(
     railway: &Railway,
     map: &ClusterMap,
     record: &Record,
-    tell: Tell,
+    tell: ProgressSink,
 ) -> Result<Findings, Error> {
     assert!(record.trains.iter().map(|train| train.train).eq(0..railway.trains.len()), "a record is missing");
     let keys_read = AtomicU64::new(0);
@@ -44,12 +44,13 @@ pub(crate) fn audit(
     let mut findings = record.findings.clone();
     let by_shard = ticking(tell, line, || {
         let committed = on_shards(map, &shards, async |client, shard| {
-            doubts::committed(railway, record, client, shard).await
+            unanswered::committed(railway, record, client, shard).await
         })?;
-        let trains = doubts::settled(railway, record, committed.concat(), &mut findings);
+        let trains = unanswered::settled(railway, record, committed.concat(), &mut findings);
         let accounts = Accounts::of(railway, &trains);
         on_shards(map, &shards, async |client, shard| {
-            check_shard(railway, &trains, &accounts, Books::new(railway, client, &keys_read), shard).await
+            check_shard(railway, &trains, &accounts, FinalState::new(railway, client, &keys_read), shard)
+                .await
         })
     })?;
     by_shard.into_iter().for_each(|found| findings.absorb(found));
@@ -59,11 +60,12 @@ pub(crate) fn audit(
 /// The same audit, of a copy of all that a database holds.
 pub(crate) fn audit_copy(railway: &Railway, copy: &Dump, record: &Record) -> Result<Findings, Error> {
     let mut findings = record.findings.clone();
-    let committed = (0..railway.shards()).map(|shard| doubts::committed(railway, record, copy, shard));
-    let trains = doubts::settled(railway, record, block_on(try_join_all(committed))?.concat(), &mut findings);
+    let committed = (0..railway.shards()).map(|shard| unanswered::committed(railway, record, copy, shard));
+    let trains =
+        unanswered::settled(railway, record, block_on(try_join_all(committed))?.concat(), &mut findings);
     let (accounts, keys_read) = (Accounts::of(railway, &trains), AtomicU64::new(0));
     for shard in 0..railway.shards() {
-        let books = Books::new(railway, copy, &keys_read);
+        let books = FinalState::new(railway, copy, &keys_read);
         findings.absorb(block_on(check_shard(railway, &trains, &accounts, books, shard))?);
     }
     Ok(Findings { keys_checked: keys_read.into_inner(), ..findings })
@@ -73,7 +75,7 @@ async fn check_shard(
     railway: &Railway,
     trains: &[Cow<'_, TrainRecord>],
     accounts: &Accounts,
-    books: Books<'_, impl Source>,
+    books: FinalState<'_, impl Source>,
     shard: ShardId,
 ) -> Result<Findings, Error> {
     let mut findings = Findings::default();

@@ -1,4 +1,4 @@
-//! Where the audit reads the books: in a Skein cluster, or in a copy of another database's contents.
+//! Where the audit reads the final state: in a Skein cluster, or in a copy of another database's contents.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};

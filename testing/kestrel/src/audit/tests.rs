@@ -17,14 +17,14 @@ const FARES: [FareChange; 2] = [
 ];
 
 /// One train's bookings, all paid from one wallet, and the database that they leave.
-struct Scene {
+struct Fixture {
     railway: Railway,
     rider: u32,
     attempts: Vec<Attempt>,
     database: Dump,
 }
 
-impl Scene {
+impl Fixture {
     fn new() -> Self {
         let plan = Plan { style: Style::Script, ..Plan::new(1, Duration::from_secs(1)) };
         let railway = Railway::new(plan, 1, 0).unwrap();
@@ -83,7 +83,7 @@ impl Scene {
 #[test]
 fn a_wallet_may_be_short_only_of_a_fare_that_may_have_been_current() {
     for (sent_us, ended_us, is_false) in [(90, 99, true), (90, 100, false), (111, 120, false)] {
-        let mut scene = Scene::new();
+        let mut scene = Fixture::new();
         // This leaves 180 in the wallet, which is between the two fares.
         for _ in 0..(scene.railway.opening_balance(scene.rider) - 180) / 20 {
             scene.tell(1, 2, End::Booked, 20);
@@ -102,7 +102,7 @@ fn the_fare_that_is_told_must_be_current_and_charged_and_recorded() {
         (200, 20, 200, Some(Violation::PartialBooking)),
         (200, 200, 20, Some(Violation::PartialBooking)),
     ] {
-        let mut scene = Scene::new();
+        let mut scene = Fixture::new();
         scene.tell(111, 120, End::Booked, told);
         scene.apply(charged, recorded);
         assert_eq!(scene.violations(), Vec::from_iter(expected), "{told} {charged} {recorded}");
@@ -114,7 +114,7 @@ fn an_unanswered_script_is_held_to_the_fare_in_its_record() {
     for (charged, recorded, expected) in
         [(200, 200, None), (20, 20, Some(Violation::StaleRead)), (20, 200, Some(Violation::PartialBooking))]
     {
-        let mut scene = Scene::new();
+        let mut scene = Fixture::new();
         scene.tell(111, NEVER, End::Unknown, 0);
         scene.apply(charged, recorded);
         let expected: Vec<_> = expected.into_iter().chain([Violation::UnknownOutcome]).collect();

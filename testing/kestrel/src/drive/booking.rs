@@ -7,7 +7,7 @@ use bytes::Bytes;
 use skein_client::{Client, Command, Error, Outcome, Token, Transaction};
 use tokio::time::timeout;
 
-use super::{Database, Lane};
+use super::{Database, Driver};
 use crate::record::{Attempt, End, NEVER, Violation};
 use crate::workload::{BOUND, Booking, Name, SEATS_PER_DEPARTURE, parse};
 use crate::{Style, Traffic};
@@ -19,7 +19,7 @@ const MAX_ROUNDS: u8 = 100;
 
 /// An attempt under way. It stands in the record from the start, as unknown, in case it never ends.
 pub(super) struct Rider<'a, C = Client> {
-    pub lane: &'a Lane<C>,
+    pub driver: &'a Driver<C>,
     pub train: usize,
     pub tag: u32,
     /// Where in the train's record it stands.
@@ -27,7 +27,7 @@ pub(super) struct Rider<'a, C = Client> {
     pub attempt: Attempt,
 }
 
-impl<C: Database> Lane<C> {
+impl<C: Database> Driver<C> {
     pub(super) async fn book(&self, train: usize, booking: Booking) {
         self.record.borrow_mut().lateness_us.push(self.clock.now().saturating_sub(booking.due_us));
         for round in 0.. {
@@ -40,9 +40,9 @@ impl<C: Database> Lane<C> {
             (rider.attempt.end, rider.attempt.ended_us) = (end, self.clock.now());
             rider.save();
             if !end.starts_again() {
-                self.tally.ended.fetch_add(1, Relaxed);
-                self.tally.booked.fetch_add(u64::from(end == End::Booked), Relaxed);
-                self.tally.over_bound.fetch_add(u64::from(rider.attempt.wait_us() > BOUND), Relaxed);
+                self.counters.ended.fetch_add(1, Relaxed);
+                self.counters.booked.fetch_add(u64::from(end == End::Booked), Relaxed);
+                self.counters.over_bound.fetch_add(u64::from(rider.attempt.wait_us() > BOUND), Relaxed);
                 return;
             }
         }
@@ -58,23 +58,23 @@ impl<C: Database> Lane<C> {
 }
 
 impl<'a, C: Database> Rider<'a, C> {
-    fn begin(lane: &'a Lane<C>, train: usize, booking: Booking, round: u8) -> Self {
-        let began_us = lane.clock.now();
+    fn begin(driver: &'a Driver<C>, train: usize, booking: Booking, round: u8) -> Self {
+        let began_us = driver.clock.now();
         let attempt =
             Attempt { booking, round, fare: 0, began_us, read_us: NEVER, ended_us: NEVER, end: End::Unknown };
-        let place = lane.with_train(train, |record| {
+        let place = driver.with_train(train, |record| {
             record.attempts.push(attempt);
             record.attempts.len() - 1
         });
-        Self { lane, train, tag: lane.railway.trains[train].tag, place, attempt }
+        Self { driver, train, tag: driver.railway.trains[train].tag, place, attempt }
     }
 
     pub fn save(&self) {
-        self.lane.with_train(self.train, |record| record.attempts[self.place] = self.attempt);
+        self.driver.with_train(self.train, |record| record.attempts[self.place] = self.attempt);
     }
 
     pub fn note_fare(&mut self, fare: u8) {
-        (self.attempt.fare, self.attempt.read_us) = (fare, self.lane.clock.now());
+        (self.attempt.fare, self.attempt.read_us) = (fare, self.driver.clock.now());
         self.save();
     }
 }
@@ -82,10 +82,10 @@ impl<'a, C: Database> Rider<'a, C> {
 impl Rider<'_> {
     /// The rarer branches are boxed, to keep small the task that every booking allocates.
     pub async fn try_to_book(&mut self) -> Result<End, Error> {
-        let plan = &self.lane.railway.plan;
+        let plan = &self.driver.railway.plan;
         if plan.traffic == Traffic::ReadHeavy && self.attempt.round == 0 {
-            Box::pin(self.lane.browse(self.train)).await?;
-            self.attempt.began_us = self.lane.clock.now();
+            Box::pin(self.driver.browse(self.train)).await?;
+            self.attempt.began_us = self.driver.clock.now();
         }
         if plan.style.is_script() {
             return self.by_script().await;
@@ -93,16 +93,16 @@ impl Rider<'_> {
         if plan.style.is_plain() {
             return Box::pin(self.over_plain_connection(plan.style == Style::Watch)).await;
         }
-        let values = self.lane.client.read(self.naming_keys("MGET", false)).await?.into_values()?;
+        let values = self.driver.client.read(self.naming_keys("MGET", false)).await?.into_values()?;
         if let Some(end) = self.consider(&values)? {
             return Ok(end);
         }
-        let outcome = self.lane.client.commit_as(&self.transaction(false), &self.token()).await?;
+        let outcome = self.driver.client.commit_as(&self.transaction(false), &self.token()).await?;
         Ok(self.end_of(outcome))
     }
 
     async fn over_plain_connection(&mut self, watch: bool) -> Result<End, Error> {
-        let Lane { client, pool, railway, .. } = self.lane;
+        let Driver { client, pool, railway, .. } = self.driver;
         let mut lease = pool.lease(client, railway.trains[self.train].shard).await?;
         let mut commands = vec![self.naming_keys("MGET", watch)];
         if watch {
@@ -132,7 +132,7 @@ impl Rider<'_> {
     pub async fn settle(&self, token: &Token) -> Result<End, Error> {
         let transaction_sent = self.attempt.read_us != NEVER;
         loop {
-            match self.lane.client.settle(token).await {
+            match self.driver.client.settle(token).await {
                 Err(Error::Refused(_)) if transaction_sent => tokio::time::sleep(PLAIN_TIMEOUT).await,
                 committed => return Ok(if committed? { End::Booked } else { End::Aborted }),
             }
@@ -141,7 +141,7 @@ impl Rider<'_> {
 
     /// `command` with the keys that the rider looks at first.
     fn naming_keys(&self, command: &str, wallet_too: bool) -> Command {
-        let (keys, booking) = (&self.lane.railway.keys, &self.attempt.booking);
+        let (keys, booking) = (&self.driver.railway.keys, &self.attempt.booking);
         let command = Command::new(command).key(keys.fare(self.tag)).key(keys.seat(self.tag, booking.seat));
         if wallet_too { command.key(keys.wallet(booking.wallet)) } else { command }
     }
@@ -161,12 +161,12 @@ impl Rider<'_> {
     }
 
     pub fn token(&self) -> Token {
-        Token::new(self.lane.railway.keys.token(self.tag, self.attempt.booking.id, self.attempt.round))
+        Token::new(self.driver.railway.keys.token(self.tag, self.attempt.booking.id, self.attempt.round))
     }
 
     /// The booking itself. Under `WATCH` it has no requirements, and only commands that Redis has.
     fn transaction(&self, watch: bool) -> Transaction {
-        let railway = &self.lane.railway;
+        let railway = &self.driver.railway;
         let (keys, booking, fare) = (&railway.keys, &self.attempt.booking, i64::from(self.attempt.fare));
         let (seat, wallet) = (keys.seat(self.tag, booking.seat), keys.wallet(booking.wallet));
         let add = |transaction: Transaction, key: &Name, amount| match watch {
@@ -192,7 +192,7 @@ impl Rider<'_> {
     }
 
     fn end_of(&self, outcome: Outcome) -> End {
-        let watch = self.lane.railway.plan.style == Style::Watch;
+        let watch = self.driver.railway.plan.style == Style::Watch;
         match (outcome, watch) {
             (Outcome::Committed(_), _) => End::Booked,
             (Outcome::Conflict, true) => End::Aborted,
@@ -205,8 +205,8 @@ impl Rider<'_> {
 
     /// Reports an outcome that this booking can have had no reason for.
     pub fn impossible(&self, outcome: &Outcome) -> End {
-        let key = self.lane.railway.keys.booking(self.tag, self.attempt.booking.id);
-        self.lane.report(Violation::FalseDecline, || format!("{key} ended as {outcome:?}"));
+        let key = self.driver.railway.keys.booking(self.tag, self.attempt.booking.id);
+        self.driver.report(Violation::FalseDecline, || format!("{key} ended as {outcome:?}"));
         End::Refused
     }
 }

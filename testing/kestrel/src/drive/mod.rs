@@ -1,14 +1,14 @@
-//! Offering the traffic: open loop, on a few threads called lanes.
+//! Offering the traffic: open loop, on a few threads called drivers.
 //!
-//! A lane has its own trains, runtime and client, and shares nothing with the others but the tally. It starts
-//! each booking when it is due, whatever has become of the earlier ones; a lane that falls behind cannot hide
+//! A driver has its own trains, runtime and client, and shares nothing with the others but the counters. It starts
+//! each booking when it is due, whatever has become of the earlier ones; a driver that falls behind cannot hide
 //! that, because the wait runs from the intended start.
 
+mod background;
 mod booking;
 mod peer;
 mod pool;
 mod script;
-mod side;
 #[cfg(test)]
 mod tests;
 
@@ -27,10 +27,10 @@ use tokio::task::{LocalSet, spawn_local};
 use tokio::time::{sleep, timeout_at};
 
 use crate::clock::{Clock, Micros, SECOND};
-use crate::progress::{Tell, ticking};
+use crate::format::count;
+use crate::progress::{ProgressSink, ticking};
 use crate::record::{End, FareChange, Record, TrainRecord, Violation};
 use crate::threads::{cores, on_threads, runtime};
-use crate::words::count;
 use crate::workload::{Arrivals, Name, Railway, TRAINS_PER_SHARD};
 use crate::{Error, Traffic, Worker};
 use booking::Rider;
@@ -39,14 +39,14 @@ use pool::Pool;
 
 /// How long after the run a request may take to end before its outcome counts as unknown.
 const DRAIN: Duration = Duration::from_secs(if cfg!(test) { 10 } else { 60 });
-/// Requests a second that keep one lane less than half busy, so that it soon catches up after a hiccup.
-const LANE_REQUESTS_PER_S: usize = 40_000;
+/// Requests a second that keep one driver less than half busy, so that it soon catches up after a hiccup.
+const DRIVER_REQUESTS_PER_S: usize = 40_000;
 /// A pool begins with a connection for each booking that comes in this time.
 const POOLED_S: f64 = 0.04;
 
-/// What this process's lanes have done so far.
+/// What this process's drivers have done so far.
 #[derive(Debug, Default)]
-struct Tally {
+struct Counters {
     ended: AtomicU64,
     booked: AtomicU64,
     over_bound: AtomicU64,
@@ -58,45 +58,47 @@ pub(crate) fn drive(
     map: &ClusterMap,
     worker: Worker,
     clock: Clock,
-    tell: Tell,
+    tell: ProgressSink,
 ) -> Result<Record, Error> {
     let mine = railway.part_of_all(worker.index, worker.count);
     let connect = async || Ok(Client::new(map.clone()));
-    drive_lanes(railway, mine, lane_count(railway, worker), connect, clock, tell)
+    drive_drivers(railway, mine, driver_count(railway, worker), connect, clock, tell)
 }
 
-fn drive_lanes<C: Database>(
+fn drive_drivers<C: Database>(
     railway: &Arc<Railway>,
     mine: Range<usize>,
-    lanes: usize,
+    drivers: usize,
     connect: impl AsyncFn() -> Result<C, Error> + Sync,
     clock: Clock,
-    tell: Tell,
+    tell: ProgressSink,
 ) -> Result<Record, Error> {
-    let tally = Arc::new(Tally::default());
-    let run_lane = |lane: usize| {
-        let trains = railway.part_of(mine.clone(), lane, lanes);
+    let counters = Arc::new(Counters::default());
+    let run_driver = |driver: usize| {
+        let trains = railway.part_of(mine.clone(), driver, drivers);
         let began = ThreadTime::now();
         let runtime = runtime().build().map_err(Error::Runtime)?;
-        let lane = Lane::new(railway.clone(), runtime.block_on(connect())?, clock, tally.clone(), trains);
-        let mut record = LocalSet::new().block_on(&runtime, Rc::new(lane).run());
+        let driver =
+            Driver::new(railway.clone(), runtime.block_on(connect())?, clock, counters.clone(), trains);
+        let mut record = LocalSet::new().block_on(&runtime, Rc::new(driver).run());
         record.cpu_us = began.elapsed().as_micros() as u64;
         Ok(record)
     };
     let mut before = [0; 3];
     let line = || {
-        let now = [&tally.ended, &tally.booked, &tally.over_bound].map(|counter| counter.load(Relaxed));
+        let now =
+            [&counters.ended, &counters.booked, &counters.over_bound].map(|counter| counter.load(Relaxed));
         let [ended, booked, over] = [0, 1, 2].map(|at| now[at] - before[at]);
         before = now;
         let (elapsed, all) = ((clock.now() + SECOND / 2) / SECOND, railway.plan.duration.as_secs());
         let percent = 100.0 * over as f64 / ended.max(1) as f64;
         format!("{elapsed:>3} of {all} s: {:>7} booked a second, {percent:.2}% over 50 ms", count(booked))
     };
-    ticking(tell, line, || on_threads(lanes, run_lane)).map(Record::merge)
+    ticking(tell, line, || on_threads(drivers, run_driver)).map(Record::merge)
 }
 
-/// As few lanes as will do, because each wakes a thousand times a second however little it has to send.
-fn lane_count(railway: &Railway, worker: Worker) -> usize {
+/// As few drivers as will do, because each wakes a thousand times a second however little it has to send.
+fn driver_count(railway: &Railway, worker: Worker) -> usize {
     let plan = &railway.plan;
     let requests = match plan.traffic {
         Traffic::ReadHeavy => 6,
@@ -105,13 +107,13 @@ fn lane_count(railway: &Railway, worker: Worker) -> usize {
     };
     // Without ASYNC every request has packets of its own.
     let weight = if plan.style.is_plain() { 3 } else { 1 };
-    (plan.rate as usize * requests * weight).div_ceil(worker.count * LANE_REQUESTS_PER_S).min(cores())
+    (plan.rate as usize * requests * weight).div_ceil(worker.count * DRIVER_REQUESTS_PER_S).min(cores())
 }
 
 /// What differs between Skein and the databases that it is compared with.
 trait Database: Sized + 'static {
     /// Gets ready, and starts any reads that go on beside the bookings.
-    async fn open(_lane: &Rc<Lane<Self>>) {}
+    async fn open(_driver: &Rc<Driver<Self>>) {}
 
     async fn attempt(rider: &mut Rider<'_, Self>) -> Result<End, ClientError>;
 
@@ -119,9 +121,9 @@ trait Database: Sized + 'static {
 }
 
 impl Database for Client {
-    async fn open(lane: &Rc<Lane>) {
-        lane.warm_up().await;
-        side::start_reads(lane);
+    async fn open(driver: &Rc<Driver>) {
+        driver.warm_up().await;
+        background::start_reads(driver);
     }
 
     async fn attempt(rider: &mut Rider<'_>) -> Result<End, ClientError> {
@@ -133,20 +135,26 @@ impl Database for Client {
     }
 }
 
-struct Lane<C = Client> {
+struct Driver<C = Client> {
     railway: Arc<Railway>,
     client: C,
     pool: Pool,
     clock: Clock,
-    tally: Arc<Tally>,
+    counters: Arc<Counters>,
     trains: Range<usize>,
     record: RefCell<Record>,
     open_tasks: Cell<usize>,
 }
 
-impl<C: Database> Lane<C> {
-    fn new(railway: Arc<Railway>, client: C, clock: Clock, tally: Arc<Tally>, trains: Range<usize>) -> Self {
-        // A list that had to grow would stop the lane while it was copied, late in a long run for tenths of a second.
+impl<C: Database> Driver<C> {
+    fn new(
+        railway: Arc<Railway>,
+        client: C,
+        clock: Clock,
+        counters: Arc<Counters>,
+        trains: Range<usize>,
+    ) -> Self {
+        // A list that had to grow would stop the driver while it was copied, late in a long run for tenths of a second.
         let bookings = f64::from(railway.plan.rate) * railway.plan.duration.as_secs_f64();
         let room = |trains| (2.0 * bookings * railway.share_of(trains)) as usize;
         let blank = |train: usize| {
@@ -157,22 +165,22 @@ impl<C: Database> Lane<C> {
         let record = Record {
             trains: trains.clone().map(blank).collect(),
             lateness_us,
-            lanes: 1,
+            drivers: 1,
             ..Record::default()
         };
         let pool = Pool::new(railway.shards());
-        Self { railway, client, pool, clock, tally, trains, record: record.into(), open_tasks: 0.into() }
+        Self { railway, client, pool, clock, counters, trains, record: record.into(), open_tasks: 0.into() }
     }
 
     async fn run(self: Rc<Self>) -> Record {
         let arrivals = Arrivals::new(&self.railway, self.trains.clone());
         C::open(&self).await;
         self.clock.reach(0).await;
-        side::start_fares(&self);
+        background::start_fares(&self);
         for (train, booking) in arrivals {
             self.pace(booking.due_us).await;
-            let lane = self.clone();
-            self.spawn(async move { lane.book(train, booking).await });
+            let driver = self.clone();
+            self.spawn(async move { driver.book(train, booking).await });
         }
         let given_up_at = self.clock.start + self.railway.plan.duration + DRAIN;
         while self.open_tasks.get() > 0 && Instant::now() < given_up_at {
@@ -186,18 +194,18 @@ impl<C: Database> Lane<C> {
         if due_us > self.clock.now() {
             self.clock.reach(due_us).await;
         } else {
-            // Lets a lane that has fallen behind attend to its replies now and then.
+            // Lets a driver that has fallen behind attend to its replies now and then.
             tokio::task::coop::consume_budget().await;
         }
     }
 
-    /// Starts a task that the lane waits for before it ends.
+    /// Starts a task that the driver waits for before it ends.
     fn spawn(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
         self.open_tasks.update(|open| open + 1);
-        let lane = self.clone();
+        let driver = self.clone();
         spawn_local(async move {
             task.await;
-            lane.open_tasks.update(|open| open - 1);
+            driver.open_tasks.update(|open| open - 1);
         });
     }
 
@@ -210,8 +218,8 @@ impl<C: Database> Lane<C> {
     }
 }
 
-impl Lane {
-    /// Finds this lane's leaders and fills its pools before the start, so that the first bookings do not pay for that.
+impl Driver {
+    /// Finds this driver's leaders and fills its pools before the start, so that the first bookings do not pay for that.
     async fn warm_up(&self) {
         let one_per_shard =
             self.trains.clone().filter(|&t| t == self.trains.start || t % TRAINS_PER_SHARD == 0);

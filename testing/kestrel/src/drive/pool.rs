@@ -8,7 +8,7 @@ use skein_data::ShardId;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-/// The most that one lane keeps open to one shard: enough for all of its bookings to take three times the bound.
+/// The most that one driver keeps open to one shard: enough for all of its bookings to take three times the bound.
 const MAX_CONNECTIONS: usize = 1024;
 
 pub(super) struct Pool {

@@ -16,17 +16,17 @@ const WALLET_CALL: usize = 2;
 
 impl Rider<'_> {
     pub async fn by_script(&mut self) -> Result<End, Error> {
-        if self.lane.railway.plan.style.is_plain() {
+        if self.driver.railway.plan.style.is_plain() {
             return Box::pin(self.script_over_plain_connection()).await;
         }
         self.note_sending();
-        let outcome = self.lane.client.commit_as(&self.script_call(), &self.token()).await?;
+        let outcome = self.driver.client.commit_as(&self.script_call(), &self.token()).await?;
         self.end_of_script(&outcome)
     }
 
     async fn script_over_plain_connection(&mut self) -> Result<End, Error> {
-        let shard = self.lane.railway.trains[self.train].shard;
-        let mut lease = self.lane.pool.lease(&self.lane.client, shard).await?;
+        let shard = self.driver.railway.trains[self.train].shard;
+        let mut lease = self.driver.pool.lease(&self.driver.client, shard).await?;
         self.note_sending();
         let token = self.token();
         let commit = async {
@@ -53,7 +53,7 @@ impl Rider<'_> {
     /// `OUTCOME` does not tell the fare, but a resend under a token that has committed gets the first reply again.
     async fn lost_reply(&self, token: &Token) -> Result<Outcome, Error> {
         loop {
-            match self.lane.client.commit_as(&self.script_call(), token).await {
+            match self.driver.client.commit_as(&self.script_call(), token).await {
                 Err(Error::Refused(_)) => sleep(PLAIN_TIMEOUT).await,
                 outcome => return outcome,
             }
@@ -61,14 +61,14 @@ impl Rider<'_> {
     }
 
     fn note_sending(&mut self) {
-        self.attempt.began_us = self.lane.clock.now();
+        self.attempt.began_us = self.driver.clock.now();
         self.attempt.read_us = self.attempt.began_us;
         self.save();
     }
 
     /// It declares only the train's keys, as a client in cluster mode would have to.
     fn script_call(&self) -> Transaction {
-        let (railway, booking) = (&self.lane.railway, &self.attempt.booking);
+        let (railway, booking) = (&self.driver.railway, &self.attempt.booking);
         let (keys, tag) = (&railway.keys, self.tag);
         let mut call = BOOKING.call(4).key(keys.fare(tag)).key(keys.seat(tag, booking.seat));
         call =

@@ -37,9 +37,9 @@ fn stale(kind: &'static str) -> FakeCluster {
     cluster.unwrap()
 }
 
-impl Lane {
+impl Driver {
     async fn read_counters(self: &Rc<Self>) {
-        side::start_reads(self);
+        background::start_reads(self);
         while self.open_tasks.get() > 0 {
             sleep(Duration::from_millis(10)).await;
         }
@@ -66,12 +66,12 @@ fn run_in_turn(cluster: &FakeCluster, traffic: Traffic) -> Findings {
     load(&railway, &map, &Vec::from_iter(0..SHARDS), &|_| ()).unwrap();
     let record = LocalSet::new().block_on(&runtime().build().unwrap(), async {
         let (client, clock) = (Client::new(map.clone()), Clock::starting_in(Duration::ZERO));
-        let lane =
-            Rc::new(Lane::new(railway.clone(), client, clock, Arc::default(), 0..railway.trains.len()));
-        lane.read_counters().await;
-        join_all(lane.trains.clone().map(|train| lane.book_in_turn(train))).await;
-        lane.read_counters().await;
-        lane.record.take()
+        let driver =
+            Rc::new(Driver::new(railway.clone(), client, clock, Arc::default(), 0..railway.trains.len()));
+        driver.read_counters().await;
+        join_all(driver.trains.clone().map(|train| driver.book_in_turn(train))).await;
+        driver.read_counters().await;
+        driver.record.take()
     });
     audit(&railway, &map, &record, &|_| ()).unwrap()
 }

@@ -6,20 +6,9 @@
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
-use std::thread;
-use std::time::Duration;
-
 use bytes::Bytes;
 
-use crate::audit::audit_copy;
-use crate::clock::Clock;
-use crate::drive::drive_peer;
-use crate::numbers::Observed;
-use crate::progress::Tell;
-use crate::threads::{block_on, join};
-use crate::workload::{Keys, Name, Railway};
-use crate::{Error, Plan, Report};
+use crate::workload::{Keys, Name};
 
 /// Whatever a peer's client fails with.
 pub type PeerError = Box<dyn std::error::Error + Send + Sync>;
@@ -42,13 +31,13 @@ pub trait Peer: Sized + 'static {
     async fn dump(port: u16) -> Result<Vec<(Key, Bytes)>, PeerError>;
 
     /// A fresh read of the fare and the seat.
-    async fn look(&self, order: &Order) -> Result<Sight<Self::Notes>, PeerError>;
+    async fn look(&self, order: &Order) -> Result<Observation<Self::Notes>, PeerError>;
 
     /// The booking, whole or not at all. The points that it earns are a tenth of the fare.
     async fn book(
         &self,
         order: &Order,
-        sight: Sight<Self::Notes>,
+        observation: Observation<Self::Notes>,
         receipt: &[u8],
     ) -> Result<Verdict, PeerError>;
 
@@ -75,7 +64,7 @@ pub struct Order {
 
 /// What a rider saw before booking.
 #[derive(Clone, Debug)]
-pub struct Sight<Notes> {
+pub struct Observation<Notes> {
     /// The train's fare.
     pub fare: u8,
     /// The booking that has the seat.
@@ -137,7 +126,7 @@ impl Table {
 }
 
 impl Key {
-    fn name(self, keys: &Keys) -> Name {
+    pub(crate) fn name(self, keys: &Keys) -> Name {
         match self.table {
             Table::Fares => keys.fare(self.owner),
             Table::Seats => keys.seat(self.owner, self.number),
@@ -147,49 +136,4 @@ impl Key {
             Table::Points => keys.points(self.owner),
         }
     }
-}
-
-/// Loads, offers and audits the standard traffic that a Skein of `shards` shards would get.
-///
-/// `cpu_so_far` gives the processor time of all the peer's servers.
-pub fn bench_peer<P: Peer>(
-    port: u16,
-    (rate, duration): (u32, Duration),
-    shards: u16,
-    cpu_so_far: impl Fn() -> Duration + Sync,
-    tell: Tell,
-) -> Result<Report, Error> {
-    let plan = Plan::new(rate, duration);
-    plan.validate()?;
-    let railway = Arc::new(Railway::new(plan, shards, 0)?);
-    block_on(async { Ok(P::load(port, &opening_rows(&railway)).await?) })?;
-
-    let clock = Clock::starting_soon();
-    let (record, cpu) = thread::scope(|scope| {
-        // It stops just short of the end, when processes that served a connection would exit mid-count.
-        let cpu = scope.spawn(|| {
-            let [first, last] = [0, railway.plan.duration_us() / 50 * 49].map(|at| {
-                clock.block_until(at);
-                cpu_so_far()
-            });
-            last.saturating_sub(first) * 50 / 49
-        });
-        (drive_peer::<P>(&railway, port, clock, tell), join(cpu))
-    });
-    let record = record?;
-
-    let rows = block_on(async { Ok(P::dump(port).await?) })?;
-    let copy = rows.into_iter().map(|(key, value)| (key.name(&railway.keys).as_ref().to_vec(), value));
-    let findings = audit_copy(&railway, &copy.collect(), &record)?;
-    let observed = Observed { cpu_us: cpu.as_micros() as u64, ..Observed::default() };
-    Ok(Report::new(&railway, &record, observed, findings))
-}
-
-fn opening_rows(railway: &Railway) -> Vec<(Key, i64)> {
-    let trains = railway.trains.iter().enumerate();
-    let fares = trains.map(|(at, train)| (Table::Fares.key(train.tag, 0), railway.fare(at, 0).into()));
-    let accounts = (0..railway.rider_count()).flat_map(|rider| {
-        [(Table::Wallets.key(rider, 0), railway.opening_balance(rider)), (Table::Points.key(rider, 0), 0)]
-    });
-    fares.chain(accounts).collect()
 }

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
+use std::time::Duration;
 
 use super::*;
-use crate::Violation;
 use crate::workload::parse;
+use crate::{Report, Violation, bench_peer};
 
 const CORRECT: u16 = 1;
 const FREE_OF_CHARGE: u16 = 2;
@@ -46,8 +47,8 @@ impl Peer for InMemory {
         Self(port).with(|values| values.drain().collect())
     }
 
-    async fn look(&self, order: &Order) -> Result<Sight<()>, PeerError> {
-        self.with(|values| Sight {
+    async fn look(&self, order: &Order) -> Result<Observation<()>, PeerError> {
+        self.with(|values| Observation {
             fare: number(values, Table::Fares.key(order.train, 0)) as u8,
             holder: parse(values.get(&Table::Seats.key(order.train, order.seat))),
             notes: (),
@@ -55,8 +56,13 @@ impl Peer for InMemory {
     }
 
     /// Nothing here waits and a train has one thread, so the fare and the seat are still as they were seen.
-    async fn book(&self, order: &Order, sight: Sight<()>, receipt: &[u8]) -> Result<Verdict, PeerError> {
-        let (fare, wallet) = (i64::from(sight.fare), Table::Wallets.key(order.wallet, 0));
+    async fn book(
+        &self,
+        order: &Order,
+        observation: Observation<()>,
+        receipt: &[u8],
+    ) -> Result<Verdict, PeerError> {
+        let (fare, wallet) = (i64::from(observation.fare), Table::Wallets.key(order.wallet, 0));
         self.with(|values| {
             if number(values, wallet) < fare {
                 return Verdict::WalletShort;

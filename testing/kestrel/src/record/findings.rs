@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::words::count;
+use crate::format::count;
 
 const EXAMPLES_PER_VIOLATION: usize = 3;
 

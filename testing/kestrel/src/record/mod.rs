@@ -80,7 +80,7 @@ pub(crate) struct TrainRecord {
     pub fares: Vec<FareChange>,
 }
 
-/// The record of one lane, or of many merged.
+/// The record of one driver, or of many merged.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub trains: Vec<TrainRecord>,
@@ -90,9 +90,9 @@ pub(crate) struct Record {
     pub archive_waits_us: Vec<Micros>,
     /// Reads beside the bookings are too many to keep, so they are checked as they are answered.
     pub findings: Findings,
-    /// What the lanes themselves used.
+    /// What the drivers themselves used.
     pub cpu_us: u64,
-    pub lanes: usize,
+    pub drivers: usize,
 }
 
 impl Record {
@@ -105,7 +105,7 @@ impl Record {
             whole.archive_waits_us.extend(part.archive_waits_us);
             whole.findings.absorb(part.findings);
             whole.cpu_us += part.cpu_us;
-            whole.lanes += part.lanes;
+            whole.drivers += part.drivers;
         }
         whole.trains.sort_by_key(|record| record.train);
         whole

@@ -8,8 +8,8 @@ use std::fmt;
 use clap::ValueEnum;
 use skein_cluster::Order;
 
-use crate::numbers::wait;
-use crate::words::{bytes, count};
+use crate::format::{bytes, count};
+use crate::results::wait;
 use crate::{EventReport, Report, Waits};
 
 fn p99(waits: &Waits) -> String {

@@ -1,4 +1,4 @@
-//! Breaking a local cluster at the planned moment, and mending it afterwards.
+//! Injects the planned fault into a local cluster, and heals it afterwards.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -8,14 +8,14 @@ use skein_cluster::{ClusterStatus, LocalCluster, RemoteCluster, Role, ShardConfi
 use skein_data::ShardId;
 
 use crate::clock::{Clock, Micros, SECOND};
-use crate::numbers::{Demand, Event};
-use crate::progress::{Progress, Tell};
+use crate::progress::{Progress, ProgressSink};
+use crate::results::{Criterion, Event};
 use crate::threads::on_threads;
 use crate::workload::{AFTERMATH, Railway};
 use crate::{Error, Fault};
 
 const STUTTER: Micros = 200_000;
-/// How long before a blow its victim is looked up, so that the looking does not delay it.
+/// How long before a fault its target is looked up, so that the looking does not delay it.
 const AIMING: Micros = 300_000;
 
 /// A rolling restart takes one node of several shards at a time if there are more shards than this.
@@ -37,9 +37,14 @@ impl<'a> FaultInjector<'a> {
         Ok(Self { cluster, fault })
     }
 
-    /// Returns what it did, once the cluster has been mended.
-    pub fn strike(self, railway: &Railway, clock: Clock, tell: Tell) -> Result<Vec<Event>, Error> {
-        let scene = Scene { cluster: self.cluster, shard: railway.busiest_shard(), clock, tell };
+    /// Returns what it did, once the fault is healed.
+    pub fn inject_planned(
+        self,
+        railway: &Railway,
+        clock: Clock,
+        tell: ProgressSink,
+    ) -> Result<Vec<Event>, Error> {
+        let scene = FaultRun { cluster: self.cluster, shard: railway.busiest_shard(), clock, tell };
         let from_us = railway.plan.onset(self.fault.span());
         let (to_us, end_us) = (from_us + self.fault.span(), railway.plan.duration_us());
         match self.fault {
@@ -68,13 +73,13 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::Stutter => scene.stutter(from_us, to_us).map(|event| vec![event]),
             Fault::ShardDown => {
-                let victim = scene.all_of(Some(scene.shard), Demand::Outage);
+                let victim = scene.all_of(Some(scene.shard), Criterion::Outage);
                 let down = Event { until_us: to_us, ..scene.blow(from_us, &victim, &[Kill], "killed")? };
                 let back = scene.blow(to_us, &victim, &[Restart], "restarted")?;
-                Ok(vec![down, Event { demand: Demand::Contained, ..back }])
+                Ok(vec![down, Event { criterion: Criterion::Contained, ..back }])
             }
             Fault::CrashAll => {
-                let victim = scene.all_of(None, Demand::Nothing);
+                let victim = scene.all_of(None, Criterion::Nothing);
                 let crash = scene.blow(from_us, &victim, &[Kill, Restart], "killed and restarted")?;
                 Ok(vec![Event { until_us: to_us + AFTERMATH, ..crash }])
             }
@@ -84,32 +89,35 @@ impl<'a> FaultInjector<'a> {
     }
 }
 
-pub(crate) struct Scene<'a> {
+pub(crate) struct FaultRun<'a> {
     pub cluster: &'a LocalCluster,
     pub shard: ShardId,
     pub clock: Clock,
-    pub tell: Tell<'a>,
+    pub tell: ProgressSink<'a>,
 }
 
 pub(crate) struct Victim {
     name: String,
     pub nodes: Vec<String>,
     shard: Option<ShardId>,
-    demand: Demand,
+    criterion: Criterion,
 }
 
-impl Scene<'_> {
+impl FaultRun<'_> {
     /// The shard's leader, or one of its followers, as of shortly before `at_us`.
     pub fn aim(&self, at_leader: bool, at_us: Micros) -> Result<Victim, Error> {
         self.clock.block_until(at_us.saturating_sub(AIMING));
         let shard = self.only(&self.cluster.config().shards[usize::from(self.shard)..][..1]);
-        let (role, demand) =
-            if at_leader { (Role::Leader, Demand::Failover) } else { (Role::Follower, Demand::Unnoticed) };
+        let (role, criterion) = if at_leader {
+            (Role::Leader, Criterion::Failover)
+        } else {
+            (Role::Follower, Criterion::Unnoticed)
+        };
         for _ in 0..50 {
             let status = shard.status(ClusterStatus::TIMEOUT)?;
             if let Some(node) = status.nodes().find(|node| node.role == Some(role)) {
                 let (name, nodes) = (format!("{role} {}", node.id), vec![node.id.clone()]);
-                return Ok(Victim { name, nodes, shard: Some(self.shard), demand });
+                return Ok(Victim { name, nodes, shard: Some(self.shard), criterion });
             }
             thread::sleep(Duration::from_millis(20));
         }
@@ -124,10 +132,10 @@ impl Scene<'_> {
     }
 
     /// Every node of a shard, or of the cluster.
-    pub fn all_of(&self, shard: Option<ShardId>, demand: Demand) -> Victim {
+    pub fn all_of(&self, shard: Option<ShardId>, criterion: Criterion) -> Victim {
         let nodes = self.cluster.config().nodes().filter(|(place, _)| shard.is_none_or(|s| s == place.shard));
         let name = shard.map_or("every node".into(), |shard| format!("all of shard {shard}"));
-        Victim { name, nodes: nodes.map(|(_, node)| node.id.clone()).collect(), shard, demand }
+        Victim { name, nodes: nodes.map(|(_, node)| node.id.clone()).collect(), shard, criterion }
     }
 
     pub fn blow(
@@ -142,7 +150,7 @@ impl Scene<'_> {
         self.apply(&victim.nodes, &actions[..1])?;
         let event = Event {
             surely_us: self.clock.now(),
-            ..Event::new(format!("{} {verb}", victim.name), victim.shard, at_us, victim.demand)
+            ..Event::new(format!("{} {verb}", victim.name), victim.shard, at_us, victim.criterion)
         };
         self.apply(&victim.nodes, &actions[1..])?;
         (self.tell)(Progress::Note(format!("At {:.1} s: {}.", f64::from(at_us) / 1e6, event.what)));
@@ -181,7 +189,7 @@ impl Scene<'_> {
         )));
         Ok(Event {
             until_us,
-            ..Event::new("every node restarted in turn".into(), None, SECOND, Demand::Seamless)
+            ..Event::new("every node restarted in turn".into(), None, SECOND, Criterion::Seamless)
         })
     }
 
@@ -207,6 +215,6 @@ impl Scene<'_> {
             self.apply(&victim.nodes, &[Resume])?;
         }
         let what = "leader paused for 200 ms once a second".into();
-        Ok(Event { until_us: to_us, ..Event::new(what, Some(self.shard), from_us, Demand::Contained) })
+        Ok(Event { until_us: to_us, ..Event::new(what, Some(self.shard), from_us, Criterion::Contained) })
     }
 }

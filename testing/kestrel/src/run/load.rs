@@ -10,9 +10,9 @@ use skein_data::ShardId;
 use tokio::time::{sleep, timeout};
 
 use crate::Error;
-use crate::progress::{Tell, ticking};
+use crate::format::{bytes, count};
+use crate::progress::{ProgressSink, ticking};
 use crate::threads::{batches, block_on, on_shards};
-use crate::words::{bytes, count};
 use crate::workload::{ARCHIVE_MARK, Keys, Name, PAGE_BYTES, PAGES_PER_RIDER, Railway, STOCK, parse};
 
 const RIDERS_PER_BATCH: usize = 500;
@@ -26,7 +26,12 @@ const BATCHES_BETWEEN_LOOKS: usize = 64;
 const LOOK_TIME: Duration = Duration::from_millis(100);
 
 /// Loads everything that lives on `shards`, except for archive that an earlier run left there.
-pub(crate) fn load(railway: &Railway, map: &ClusterMap, shards: &[ShardId], tell: Tell) -> Result<(), Error> {
+pub(crate) fn load(
+    railway: &Railway,
+    map: &ClusterMap,
+    shards: &[ShardId],
+    tell: ProgressSink,
+) -> Result<(), Error> {
     let pages = archived_pages(map)?..railway.plan.archive_pages();
     let pages_of = |shard: ShardId| {
         let riders = pages.start / PAGES_PER_RIDER..pages.end.div_ceil(PAGES_PER_RIDER);
@@ -60,7 +65,7 @@ pub(crate) fn load(railway: &Railway, map: &ClusterMap, shards: &[ShardId], tell
     ticking(tell, line, || on_shards(map, shards, load_shard)).map(drop)
 }
 
-/// Once every shard is loaded: leaves word for later runs of how much archive there is, and returns that.
+/// Once every shard is loaded: stores the size of the archive for later runs, and returns that.
 pub(crate) fn mark_archive(railway: &Railway, map: &ClusterMap) -> Result<u64, Error> {
     let (before, now) = (archived_pages(map)?, railway.plan.archive_pages());
     if now > before {

@@ -1,11 +1,12 @@
 //! One run against a Skein cluster, from loading to the report.
 //!
-//! After [`load()`] has filled the database, three things go on at once: the lanes offer the traffic, [`faults`] breaks
+//! After [`load()`] has filled the database, three things go on at once: the drivers offer the traffic, [`faults`] breaks
 //! what the plan says, and [`monitor`] notes what the nodes use. Several machines share a run as [`workers`].
 
 pub(crate) mod faults;
 pub(crate) mod load;
 mod monitor;
+mod peer;
 mod workers;
 
 use std::sync::Arc;
@@ -17,44 +18,50 @@ use skein_cluster::Target;
 
 use self::faults::FaultInjector;
 use self::load::{load, mark_archive};
-use self::workers::Crew;
-pub use self::workers::{Team, Worker};
+pub use self::peer::bench_peer;
+pub use self::workers::Team;
+use self::workers::Workers;
 use crate::audit::audit;
 use crate::clock::Clock;
 use crate::drive::drive;
-use crate::progress::{Progress, Tell};
+use crate::format::count;
+use crate::progress::{Progress, ProgressSink};
 use crate::threads::{block_on, join};
-use crate::words::count;
 use crate::workload::Railway;
 use crate::{Error, Fault, Plan, Report};
 
 /// Loads fresh data, offers the traffic, and audits. In a `team`, only worker 0 gets a report.
-pub fn bench(target: &Target, plan: &Plan, team: Option<&Team>, tell: Tell) -> Result<Option<Report>, Error> {
+pub fn bench(
+    target: &Target,
+    plan: &Plan,
+    team: Option<&Team>,
+    tell: ProgressSink,
+) -> Result<Option<Report>, Error> {
     plan.validate()?;
     let (cluster, injector) = (target.remote(), injector(target, plan.fault)?);
     let seeds = cluster.config.nodes().map(|(_, node)| node.client.to_string());
     let map = block_on(async { Ok(ClusterMap::fetch_as(seeds, cluster.credentials.as_ref()).await?) })?;
-    let crew = Crew::meet(team, plan)?;
-    let (worker, leads) = (crew.worker, crew.leads());
-    let railway = Arc::new(Railway::new(plan.clone(), map.shards(), crew.run)?);
+    let workers = Workers::meet(team, plan)?;
+    let (worker, leads) = (workers.worker, workers.leads());
+    let railway = Arc::new(Railway::new(plan.clone(), map.shards(), workers.run)?);
 
     let began = Instant::now();
     let shards: Vec<_> = (0..map.shards()).skip(worker.index).step_by(worker.count).collect();
     load(&railway, &map, &shards, tell)?;
-    crew.finish_loading()?;
+    workers.finish_loading()?;
     let archive_bytes = if leads { mark_archive(&railway, &map)? } else { 0 };
     let (riders, took_s) = (count(railway.rider_count().into()), began.elapsed().as_secs_f64());
     tell(Progress::Note(format!("Loaded {riders} riders in {took_s:.1} s. The sale opens.")));
-    crew.start_together()?;
+    workers.start_together()?;
 
     let clock = Clock::starting_soon();
     let (record, observed, events) = thread::scope(|scope| {
         let observed = leads.then(|| scope.spawn(|| monitor::watch(cluster, plan, clock)));
         let injector = injector.filter(|_| leads);
-        let events = injector.map(|injector| scope.spawn(|| injector.strike(&railway, clock, tell)));
+        let events = injector.map(|injector| scope.spawn(|| injector.inject_planned(&railway, clock, tell)));
         (drive(&railway, &map, worker, clock, tell), observed.map(join), events.map(join))
     });
-    let (Some(record), Some(mut observed)) = (crew.pool(record?)?, observed.transpose()?) else {
+    let (Some(record), Some(mut observed)) = (workers.pool(record?)?, observed.transpose()?) else {
         return Ok(None);
     };
     observed.events.extend(events.transpose()?.into_iter().flatten());

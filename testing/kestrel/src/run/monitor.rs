@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use skein_cluster::{ClusterStatus, Config, NodeReport, NodeStatus, RemoteCluster, Role, ShardStatus};
 
 use crate::clock::{Clock, Micros, SECOND};
-use crate::numbers::{Demand, Event, Observed, Setup};
+use crate::results::{Criterion, Event, Observed, Setup};
 use crate::workload::AFTERMATH;
 use crate::{Error, Fault, Plan};
 
@@ -68,8 +68,8 @@ fn describe(setup: &mut Setup, config: &Config, statuses: &HashMap<String, NodeS
 fn infer(before: &ShardStatus, now: &ShardStatus, from_us: Micros, to_us: Micros) -> Vec<Event> {
     let changes = before.nodes.iter().zip(&now.nodes).filter_map(|(was, is)| {
         let handovers = |node: &NodeReport| node.status.as_ref().map(|status| status.handovers);
-        let (what, demand) = change(&was.id, was.role, is.role, handovers(is) > handovers(was))?;
-        let event = Event::new(what, Some(now.id), from_us, demand);
+        let (what, criterion) = change(&was.id, was.role, is.role, handovers(is) > handovers(was))?;
+        let event = Event::new(what, Some(now.id), from_us, criterion);
         let event = Event { until_us: to_us + AFTERMATH, ..event };
         let stalls = was.role == Some(Role::Leader);
         Some(if stalls { Event { surely_us: to_us, starts_with_stall: true, ..event } } else { event })
@@ -78,15 +78,20 @@ fn infer(before: &ShardStatus, now: &ShardStatus, from_us: Micros, to_us: Micros
 }
 
 /// What it means that the node `id` has gone from one role to another. It has none while it does not answer.
-fn change(id: &str, was: Option<Role>, is: Option<Role>, has_handed_over: bool) -> Option<(String, Demand)> {
+fn change(
+    id: &str,
+    was: Option<Role>,
+    is: Option<Role>,
+    has_handed_over: bool,
+) -> Option<(String, Criterion)> {
     match (was, is) {
         (Some(Role::Leader), Some(Role::Leader)) | (None, None) => None,
         (Some(Role::Leader), Some(_)) if has_handed_over => {
-            Some((format!("leader {id} gave way"), Demand::Handover))
+            Some((format!("leader {id} gave way"), Criterion::Handover))
         }
-        (Some(Role::Leader), _) => Some((format!("leader {id} lost"), Demand::Failover)),
-        (Some(_), None) => Some((format!("follower {id} lost"), Demand::Unnoticed)),
-        (None, Some(_)) => Some((format!("{id} back"), Demand::Failover)),
+        (Some(Role::Leader), _) => Some((format!("leader {id} lost"), Criterion::Failover)),
+        (Some(_), None) => Some((format!("follower {id} lost"), Criterion::Unnoticed)),
+        (None, Some(_)) => Some((format!("{id} back"), Criterion::Failover)),
         (Some(_), Some(_)) => None,
     }
 }
@@ -97,11 +102,11 @@ mod tests {
 
     #[test]
     fn a_leader_that_stops_leading_is_an_event_whatever_the_reason() {
-        let demand =
+        let requirement =
             |is, has_handed_over| change("s0a", Some(Role::Leader), is, has_handed_over).map(|it| it.1);
-        assert_eq!(demand(Some(Role::Follower), true), Some(Demand::Handover));
-        assert_eq!(demand(Some(Role::Follower), false), Some(Demand::Failover));
-        assert_eq!(demand(None, false), Some(Demand::Failover));
-        assert_eq!(demand(Some(Role::Leader), false), None);
+        assert_eq!(requirement(Some(Role::Follower), true), Some(Criterion::Handover));
+        assert_eq!(requirement(Some(Role::Follower), false), Some(Criterion::Failover));
+        assert_eq!(requirement(None, false), Some(Criterion::Failover));
+        assert_eq!(requirement(Some(Role::Leader), false), None);
     }
 }

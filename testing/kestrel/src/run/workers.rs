@@ -12,7 +12,6 @@
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::str::FromStr;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -20,34 +19,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::record::Record;
-use crate::{Error, Plan};
+use crate::{Error, Plan, Worker};
 
 /// How long the workers of a run may take to find each other.
 const MEETING: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(50);
-
-/// One of the processes that share a run, written `index/count`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, serde::Deserialize)]
-pub struct Worker {
-    pub(crate) index: usize,
-    pub(crate) count: usize,
-}
-
-impl Worker {
-    pub(crate) const ALONE: Self = Self { index: 0, count: 1 };
-}
-
-impl FromStr for Worker {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse = |(index, count): (&str, &str)| {
-            Some(Self { index: index.parse().ok()?, count: count.parse().ok()? })
-        };
-        let worker = text.split_once('/').and_then(parse).filter(|worker| worker.index < worker.count);
-        worker.ok_or("give this worker's number, from 0, and the number of workers, such as 2/8")
-    }
-}
 
 /// A worker's place in a run that several drive.
 #[derive(Clone, Debug)]
@@ -59,7 +35,7 @@ pub struct Team {
 }
 
 /// This worker's connections to the others.
-pub(crate) struct Crew {
+pub(crate) struct Workers {
     pub worker: Worker,
     /// The random name that makes the run's keys fresh.
     pub run: u32,
@@ -67,7 +43,7 @@ pub(crate) struct Crew {
     streams: Vec<TcpStream>,
 }
 
-impl Crew {
+impl Workers {
     pub fn meet(team: Option<&Team>, plan: &Plan) -> Result<Self, Error> {
         let run = fastrand::u32(..);
         match team {

@@ -9,9 +9,9 @@ use super::drive::{Nodes, RUN_UP, drive};
 use super::{Plan, fetch_map};
 use crate::Error;
 use crate::clock::Clock;
-use crate::numbers::{Waits, wait};
-use crate::progress::{Progress, Tell};
-use crate::words::count;
+use crate::format::count;
+use crate::progress::{Progress, ProgressSink};
+use crate::results::{Waits, wait};
 use crate::workload::BOUND;
 
 const FIRST_RATE: u32 = 8_000;
@@ -27,7 +27,7 @@ const TRIES: usize = 2;
 ///
 /// They are short, so the result can be up to a tenth above what a long run would hold. The plan's rate, duration and
 /// fault are not used.
-pub fn capacity(target: &Target, plan: &Plan, tell: Tell) -> Result<u32, Error> {
+pub fn capacity(target: &Target, plan: &Plan, tell: ProgressSink) -> Result<u32, Error> {
     let cluster = target.remote();
     // Clients that sent again would only prolong a trial that has already failed.
     let mut trial =

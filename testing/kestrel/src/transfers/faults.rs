@@ -9,9 +9,9 @@ use super::record::Node;
 use super::{Fault, FaultKind, Plan};
 use crate::Error;
 use crate::clock::{Clock, Micros};
-use crate::numbers::Demand;
-use crate::progress::Tell;
-use crate::run::faults::Scene;
+use crate::progress::ProgressSink;
+use crate::results::Criterion;
+use crate::run::faults::FaultRun;
 
 /// A fault as it really happened.
 #[derive(Clone, Debug)]
@@ -40,13 +40,13 @@ impl<'a> Injector<'a> {
         }
     }
 
-    pub fn inject(self, clock: Clock, tell: Tell) -> Result<Outage, Error> {
+    pub fn inject(self, clock: Clock, tell: ProgressSink) -> Result<Outage, Error> {
         let (Range { start: from_us, end: to_us }, shard) = (self.fault.span_us(), self.fault.shard);
         let Some(cluster) = self.cluster else {
             return Ok(Outage { span_us: from_us..to_us, surely_us: from_us, nodes: Vec::new() });
         };
-        let scene = Scene { cluster, shard, clock, tell };
-        let [one, all] = [Some(shard), None].map(|shard| scene.all_of(shard, Demand::Nothing));
+        let scene = FaultRun { cluster, shard, clock, tell };
+        let [one, all] = [Some(shard), None].map(|shard| scene.all_of(shard, Criterion::Nothing));
         let (victim, action, verb) = match self.fault.kind {
             FaultKind::ShardDown => (&one, Kill, "killed"),
             FaultKind::Cut => (&scene.aim(true, from_us)?, Cut, "cut off"),

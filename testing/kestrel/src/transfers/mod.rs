@@ -35,15 +35,15 @@ pub use self::audit::Checked;
 pub use self::capacity::capacity;
 use self::faults::Injector;
 pub use self::plan::{Fault, FaultKind, Plan};
-pub use self::report::{Fared, Generator, Isolation, Overload, Recovery, Report, Second};
-pub use self::workload::{Guard, Patience, Route, Workload};
+pub use self::report::{Generator, GroupResults, Isolation, Overload, Recovery, Report, Second};
+pub use self::workload::{Guard, RetryPolicy, Route, Workload};
 use crate::Error;
 use crate::clock::Clock;
-use crate::progress::Tell;
+use crate::progress::ProgressSink;
 use crate::threads::{block_on, join};
 
 /// Loads fresh accounts, offers the traffic while the planned fault comes and goes, and audits.
-pub fn run(target: &Target, plan: &Plan, tell: Tell) -> Result<Report, Error> {
+pub fn run(target: &Target, plan: &Plan, tell: ProgressSink) -> Result<Report, Error> {
     let cluster = target.remote();
     plan.validate(cluster.config.shards.len())?;
     let injector = Injector::new(target, plan)?;

@@ -13,10 +13,10 @@ pub(super) struct Record {
     pub requests: Vec<Request>,
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
-    pub setbacks: Vec<Setback>,
-    /// For each second, the most processor time that any one lane used in it.
-    pub busiest_lane_us: Vec<Micros>,
-    pub lanes: usize,
+    pub failed_exchanges: Vec<FailedExchange>,
+    /// For each second, the most processor time that any one driver used in it.
+    pub busiest_driver_us: Vec<Micros>,
+    pub drivers: usize,
     /// Connections that could not be opened for lack of file descriptors or ports.
     pub exhausted: u64,
     pub findings: Findings,
@@ -43,7 +43,7 @@ pub(super) enum End {
     Read,
     /// An optimistic transfer met a conflict in each of its rounds.
     Conflict,
-    /// The client's patience ran out, or the run's.
+    /// The client's retry timeout passed, or the run ended.
     GivenUp,
     /// The clients' backlog was full.
     Shed,
@@ -99,7 +99,7 @@ pub(super) struct Read {
 
 /// One exchange with a node that brought no answer, or none within the bound.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Setback {
+pub(super) struct FailedExchange {
     pub sent_us: Micros,
     pub ended_us: Micros,
     pub node: Node,
@@ -123,16 +123,16 @@ pub(super) enum Cause {
 
 impl Record {
     pub fn merge(records: Vec<Self>) -> Self {
-        let mut all = Self { lanes: records.len(), ..Self::default() };
+        let mut all = Self { drivers: records.len(), ..Self::default() };
         for record in records {
             all.requests.extend(record.requests);
             all.writes.extend(record.writes);
             all.reads.extend(record.reads);
-            all.setbacks.extend(record.setbacks);
+            all.failed_exchanges.extend(record.failed_exchanges);
             all.exhausted += record.exhausted;
             all.findings.absorb(record.findings);
-            all.busiest_lane_us.resize(all.busiest_lane_us.len().max(record.busiest_lane_us.len()), 0);
-            for (most_us, used_us) in all.busiest_lane_us.iter_mut().zip(record.busiest_lane_us) {
+            all.busiest_driver_us.resize(all.busiest_driver_us.len().max(record.busiest_driver_us.len()), 0);
+            for (most_us, used_us) in all.busiest_driver_us.iter_mut().zip(record.busiest_driver_us) {
                 *most_us = used_us.max(*most_us);
             }
         }

@@ -69,18 +69,18 @@ impl Operation {
     }
 }
 
-/// One lane's Poisson arrivals, of `lanes` that share the rate.
+/// One driver's Poisson arrivals, of `drivers` that share the rate.
 pub(super) fn arrivals<'a>(
     plan: &'a Plan,
     accounts: &'a Accounts,
-    lane: usize,
-    lanes: usize,
+    driver: usize,
+    drivers: usize,
 ) -> impl Iterator<Item = (Micros, Operation)> + 'a {
-    let (mut rng, mut due_us) = (stream(plan.seed, Stream::Lane(lane)), 0.0);
+    let (mut rng, mut due_us) = (stream(plan.seed, Stream::Driver(driver)), 0.0);
     let surge_us = plan.surge().map_or(0..0, |fault| fault.span_us());
     std::iter::from_fn(move || {
         let rate = if surge_us.contains(&(due_us as Micros)) { plan.peak_rate() } else { plan.rate.into() };
-        due_us -= (1.0 - rng.f64()).ln() * 1e6 * lanes as f64 / rate;
+        due_us -= (1.0 - rng.f64()).ln() * 1e6 * drivers as f64 / rate;
         let is_in_run = due_us < plan.duration_us().into();
         is_in_run.then(|| (due_us as Micros, Operation::draw(&plan.workload, accounts, &mut rng)))
     })

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use serde::{Serialize, Serializer};
 
 use crate::Error;
-use crate::words::count;
+use crate::format::count;
 
 pub(super) const MAX_WIDTH: usize = 8;
 const MAX_ACCOUNTS: u32 = 10_000_000;
@@ -37,7 +37,7 @@ pub struct Workload {
     /// Where a request is sent first.
     pub route: Route,
     /// When the clients send again, and when they give up.
-    pub patience: Patience,
+    pub patience: RetryPolicy,
 }
 
 /// What protects an optimistic transfer from changes since its read.
@@ -62,7 +62,7 @@ pub enum Route {
 
 /// How the clients treat silence and refusals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Patience {
+pub struct RetryPolicy {
     /// After this much silence a client closes the connection and sends again.
     #[serde(rename = "timeout_ms", serialize_with = "millis")]
     pub timeout: Duration,
@@ -89,7 +89,7 @@ impl Workload {
             rounds: 1,
             scripts: false,
             route: Route::Any,
-            patience: Patience { timeout, backoff, give_up: None },
+            patience: RetryPolicy { timeout, backoff, give_up: None },
         }
     }
 
@@ -110,7 +110,7 @@ impl Workload {
             optimistic: pick(rng, &[0.0, 0.0, 0.0, 0.05, 0.3, 1.0]),
             guard: pick(rng, &[Guard::Watch, Guard::Require]),
             route: pick(rng, &[Route::Any, Route::Leader]),
-            patience: Patience {
+            patience: RetryPolicy {
                 timeout: Duration::from_millis(pick(rng, &[250, 500, 500, 1_000])),
                 backoff: Duration::from_millis(pick(rng, &[5, 10, 10, 50])),
                 // A backlog of more than this could not be served within 2 s by any cluster with 30% to spare.
@@ -181,14 +181,14 @@ pub(super) fn name_of(value: &impl clap::ValueEnum) -> String {
 pub(super) enum Stream {
     Workload,
     Fault,
-    Lane(usize),
+    Driver(usize),
 }
 
 pub(super) fn stream(seed: u64, stream: Stream) -> Rng {
     let number = match stream {
         Stream::Workload => 0,
         Stream::Fault => 1,
-        Stream::Lane(lane) => 2 + lane as u64,
+        Stream::Driver(driver) => 2 + driver as u64,
     };
     // Generators whose seeds are close give related numbers, so the seed is scrambled first.
     Rng::with_seed(Rng::with_seed(Rng::with_seed(seed).u64(..) ^ number).u64(..))

@@ -148,8 +148,8 @@ mod tests {
             .unwrap()
     }
 
-    fn bookings(railway: &Railway, lanes: usize) -> Vec<(usize, Booking)> {
-        (0..lanes).flat_map(|lane| Arrivals::new(railway, railway.part_of_all(lane, lanes))).collect()
+    fn bookings(railway: &Railway, drivers: usize) -> Vec<(usize, Booking)> {
+        (0..drivers).flat_map(|driver| Arrivals::new(railway, railway.part_of_all(driver, drivers))).collect()
     }
 
     fn assert_percent(count: usize, of: usize, expected: f64) {
@@ -186,7 +186,7 @@ mod tests {
     #[test]
     fn the_traffic_is_the_same_however_it_is_divided() {
         let railway = railway(8, Traffic::Standard);
-        let [mut whole, mut divided] = [1, 7].map(|lanes| bookings(&railway, lanes));
+        let [mut whole, mut divided] = [1, 7].map(|drivers| bookings(&railway, drivers));
         for all in [&mut whole, &mut divided] {
             all.sort_by_key(|(train, booking)| (*train, booking.id));
         }

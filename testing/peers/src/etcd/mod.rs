@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use anyhow::{Context, anyhow};
 use bytes::{Buf, Bytes};
 use futures_util::future::try_join_all;
-use skein_kestrel::{Key, Order, Peer, PeerError, Sight, Table, Verdict};
+use skein_kestrel::{Key, Observation, Order, Peer, PeerError, Table, Verdict};
 
 use crate::COUNT_PARTS;
 use crate::servers::Servers;
@@ -126,23 +126,23 @@ impl Peer for Etcd {
         Ok(rows)
     }
 
-    async fn look(&self, order: &Order) -> Result<Sight<Self::Notes>, PeerError> {
+    async fn look(&self, order: &Order) -> Result<Observation<Self::Notes>, PeerError> {
         let notes = seen(self.0.txn(Txn::of(keys_of(order).map(Op::get))).await?.into_ranges())?;
         let [fare, seat, ..] = notes;
         let holder = (seat.revision > 0).then_some(seat.value.try_into()?);
-        Ok(Sight { fare: fare.value.try_into()?, holder, notes })
+        Ok(Observation { fare: fare.value.try_into()?, holder, notes })
     }
 
     async fn book(
         &self,
         order: &Order,
-        sight: Sight<Self::Notes>,
+        observation: Observation<Self::Notes>,
         receipt: &[u8],
     ) -> Result<Verdict, PeerError> {
-        let (keys, mut latest) = (keys_of(order), sight.notes);
+        let (keys, mut latest) = (keys_of(order), observation.notes);
         loop {
             let [fare, seat, wallet, points, sold] = latest;
-            if fare.value != i64::from(sight.fare) {
+            if fare.value != i64::from(observation.fare) {
                 return Ok(Verdict::FareChanged);
             } else if seat.revision > 0 {
                 return Ok(Verdict::SeatTaken);

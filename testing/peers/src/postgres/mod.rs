@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
-use skein_kestrel::{Key, Order, Peer, PeerError, Sight, Table, Verdict};
+use skein_kestrel::{Key, Observation, Order, Peer, PeerError, Table, Verdict};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Config, Error, NoTls, Row, Statement};
@@ -111,16 +111,21 @@ impl Peer for Postgres {
         Ok(try_join_all(tables).await?.concat())
     }
 
-    async fn look(&self, order: &Order) -> Result<Sight<()>, PeerError> {
+    async fn look(&self, order: &Order) -> Result<Observation<()>, PeerError> {
         let rows = self.readers[order.id as usize % READERS].run(&[order.train, order.seat], None).await?;
         let row = rows.first().ok_or("the train has no fare")?;
         let holder = row.get::<_, Option<i32>>(1).map(i32::cast_unsigned);
-        Ok(Sight { fare: number(row, 0).try_into()?, holder, notes: () })
+        Ok(Observation { fare: number(row, 0).try_into()?, holder, notes: () })
     }
 
-    async fn book(&self, order: &Order, sight: Sight<()>, receipt: &[u8]) -> Result<Verdict, PeerError> {
+    async fn book(
+        &self,
+        order: &Order,
+        observation: Observation<()>,
+        receipt: &[u8],
+    ) -> Result<Verdict, PeerError> {
         let Order { train, id, seat, departure, wallet, points } = *order;
-        let numbers = [train, id, seat, departure, id % COUNT_PARTS, wallet, points, sight.fare.into()];
+        let numbers = [train, id, seat, departure, id % COUNT_PARTS, wallet, points, observation.fare.into()];
         let writer = self.idle_writers.borrow_mut().pop().expect("there is one for each booking under way");
         let result = serialized(async || writer.run(&numbers, Some(receipt)).await).await;
         self.idle_writers.borrow_mut().push(writer);

@@ -1,4 +1,4 @@
-//! Offering the traffic: open loop, on a few threads called lanes, each with its share of the arrivals and connections.
+//! Offering the traffic: open loop, on a few threads called drivers, each with its share of the arrivals and connections.
 
 mod pool;
 mod request;
@@ -25,17 +25,17 @@ use super::record::{Node, Record};
 use super::traffic::arrivals;
 use crate::Error;
 use crate::clock::{Clock, Micros, SECOND};
-use crate::progress::{Tell, ticking};
+use crate::format::count;
+use crate::progress::{ProgressSink, ticking};
 use crate::threads::{block_on, cores, on_threads};
-use crate::words::count;
 
-/// Time for the lanes to start and open their first connections.
+/// Time for the drivers to start and open their first connections.
 pub(super) const RUN_UP: Duration = Duration::from_millis(150);
 
-/// New requests a second for each lane. That leaves most of its time for resends.
-const LANE_REQUESTS_PER_S: f64 = 25_000.0;
+/// New requests a second for each driver. That leaves most of its time for resends.
+const DRIVER_REQUESTS_PER_S: f64 = 25_000.0;
 /// Even a low rate can become several hundred thousand resends a second.
-const SPARE_LANES: usize = 9;
+const SPARE_DRIVERS: usize = 9;
 /// A pool begins with a connection for each request that comes in this time.
 const POOLED_S: f64 = 0.02;
 
@@ -62,21 +62,21 @@ impl Nodes {
     }
 }
 
-/// What all lanes have done since the user was last told.
+/// What all drivers have done since the user was last told.
 #[derive(Default)]
-struct Tally {
+struct Counters {
     answered: AtomicU64,
-    setbacks: AtomicU64,
+    failed_exchanges: AtomicU64,
 }
 
-struct Lane<'a> {
+struct Driver<'a> {
     plan: &'a Plan,
     accounts: &'a Accounts,
     nodes: &'a Nodes,
     clock: Clock,
-    tally: &'a Tally,
+    counters: &'a Counters,
     index: usize,
-    lanes: usize,
+    drivers: usize,
     pool: Pool,
     /// The requests that wait for a resend or a connection.
     backlog: Cell<usize>,
@@ -90,45 +90,57 @@ pub(super) fn drive(
     accounts: &Accounts,
     nodes: &Nodes,
     clock: Clock,
-    tell: Tell,
+    tell: ProgressSink,
 ) -> Result<Record, Error> {
-    let wanted = (plan.peak_rate() / LANE_REQUESTS_PER_S).ceil() as usize + SPARE_LANES;
-    let lanes = wanted.min(cores().div_ceil(2)).min(plan.connections);
-    let tally = &Tally::default();
-    let run_lane = |index| {
-        // A list that had to grow would stop the lane while it was copied. Pages that stay unused cost nothing.
-        let room = (1.1 * plan.expected_requests()) as usize / lanes + 1_000;
+    let wanted = (plan.peak_rate() / DRIVER_REQUESTS_PER_S).ceil() as usize + SPARE_DRIVERS;
+    let drivers = wanted.min(cores().div_ceil(2)).min(plan.connections);
+    let counters = &Counters::default();
+    let run_driver = |index| {
+        // A list that had to grow would stop the driver while it was copied. Pages that stay unused cost nothing.
+        let room = (1.1 * plan.expected_requests()) as usize / drivers + 1_000;
         let record = Record {
             requests: Vec::with_capacity(room),
             writes: Vec::with_capacity(room),
             reads: Vec::with_capacity(room),
-            setbacks: Vec::with_capacity(room + (1 << 20)),
+            failed_exchanges: Vec::with_capacity(room + (1 << 20)),
             ..Record::default()
         };
-        let pool = Pool::new(nodes.addresses.len(), plan.connections / lanes);
+        let pool = Pool::new(nodes.addresses.len(), plan.connections / drivers);
         let (backlog, tokens_made, record) = (0.into(), 0.into(), record.into());
-        let lane =
-            Lane { plan, accounts, nodes, clock, tally, index, lanes, pool, backlog, tokens_made, record };
+        let driver = Driver {
+            plan,
+            accounts,
+            nodes,
+            clock,
+            counters,
+            index,
+            drivers,
+            pool,
+            backlog,
+            tokens_made,
+            record,
+        };
         block_on(async {
             // The requests share one task. Under the runtime's budget for a task, all but a few would be polled in vain.
-            tokio::join!(lane.measure_cpu(), unconstrained(lane.offer()));
-            Ok(lane.record.take())
+            tokio::join!(driver.measure_cpu(), unconstrained(driver.offer()));
+            Ok(driver.record.take())
         })
     };
     let line = || {
-        let [answered, setbacks] = [&tally.answered, &tally.setbacks].map(|sum| count(sum.swap(0, Relaxed)));
+        let [answered, failed_exchanges] =
+            [&counters.answered, &counters.failed_exchanges].map(|sum| count(sum.swap(0, Relaxed)));
         let (elapsed, all) = ((clock.now() + SECOND / 2) / SECOND, plan.duration.as_secs());
         format!(
-            "{elapsed:>3} of {all} s: {answered:>7} answers a second, {setbacks} tries refused, lost or slow"
+            "{elapsed:>3} of {all} s: {answered:>7} answers a second, {failed_exchanges} tries refused, lost or slow"
         )
     };
-    ticking(tell, line, || on_threads(lanes, run_lane)).map(Record::merge)
+    ticking(tell, line, || on_threads(drivers, run_driver)).map(Record::merge)
 }
 
-impl Lane<'_> {
+impl Driver<'_> {
     async fn offer(&self) {
         self.fill_pool().await;
-        let mut arrivals = arrivals(self.plan, self.accounts, self.index, self.lanes).peekable();
+        let mut arrivals = arrivals(self.plan, self.accounts, self.index, self.drivers).peekable();
         let mut open = FuturesUnordered::new();
         while let Some(&(next_us, _)) = arrivals.peek() {
             // The timer ticks in milliseconds, which batches the arrivals of each.
@@ -152,7 +164,7 @@ impl Lane<'_> {
     /// Opens connections ahead of need. Those that fail are left for the requests to try again.
     async fn fill_pool(&self) {
         let nodes = self.nodes.addresses.len();
-        let wanted = (f64::from(self.plan.rate) * POOLED_S) as usize / self.lanes + nodes;
+        let wanted = (f64::from(self.plan.rate) * POOLED_S) as usize / self.drivers + nodes;
         let leases = (0..wanted.min(self.pool.limit())).map(|number| (number % nodes) as Node);
         let mut leases: Vec<_> = leases.filter_map(|node| self.pool.try_lease(node)).collect();
         let connect = join_all(leases.iter_mut().map(|lease| lease.connect(self.nodes)));
@@ -164,7 +176,7 @@ impl Lane<'_> {
         for second in 1..=self.plan.duration_us() / SECOND {
             let began = ThreadTime::now();
             self.clock.reach(second * SECOND).await;
-            self.record.borrow_mut().busiest_lane_us.push(began.elapsed().as_micros() as Micros);
+            self.record.borrow_mut().busiest_driver_us.push(began.elapsed().as_micros() as Micros);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! One lane's connections, each of which carries one request at a time.
+//! One driver's connections, each of which carries one request at a time.
 
 use std::cell::{Cell, RefCell};
 

@@ -7,10 +7,10 @@ use skein_client::{Command, Error, Outcome as Ending, Reply};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::pool::Lease;
-use super::{Lane, scripts};
+use super::{Driver, scripts};
 use crate::clock::Micros;
 use crate::record::{NEVER, Violation};
-use crate::transfers::record::{Cause, End, Node, Outcome, Read, Request, Setback, Write};
+use crate::transfers::record::{Cause, End, FailedExchange, Node, Outcome, Read, Request, Write};
 use crate::transfers::traffic::{Kind, Operation};
 use crate::transfers::workload::MAX_WIDTH;
 use crate::transfers::{Guard, Route};
@@ -19,34 +19,36 @@ use crate::workload::{BOUND, parse};
 /// `ENFILE` and `EMFILE`.
 const OUT_OF_FILES: [i32; 2] = [23, 24];
 
-pub(super) async fn perform(lane: &Lane<'_>, due_us: Micros, operation: Operation) {
-    let (started_us, plan) = (lane.clock.now(), lane.plan);
+pub(super) async fn perform(driver: &Driver<'_>, due_us: Micros, operation: Operation) {
+    let (started_us, plan) = (driver.clock.now(), driver.plan);
     let node = match plan.workload.route {
-        Route::Any => fastrand::usize(..lane.nodes.addresses.len()) as Node,
-        Route::Leader => lane.nodes.leaders[usize::from(lane.accounts.shard_of(operation.accounts()[0]))],
+        Route::Any => fastrand::usize(..driver.nodes.addresses.len()) as Node,
+        Route::Leader => driver.nodes.leaders[usize::from(driver.accounts.shard_of(operation.accounts()[0]))],
     };
-    let last = lane.clock.start + plan.duration + plan.drain;
-    let own = plan.workload.patience.give_up.and_then(|after| lane.clock.instant(due_us).checked_add(after));
+    let last = driver.clock.start + plan.duration + plan.drain;
+    let own =
+        plan.workload.patience.give_up.and_then(|after| driver.clock.instant(due_us).checked_add(after));
     let deadline = own.map_or(last, |own| own.min(last)).into();
     let mut client =
-        Client { lane, operation, deadline, node, first_node: None, lease: None, is_resend: false };
+        Client { driver, operation, deadline, node, first_node: None, lease: None, is_resend: false };
     let end = match operation.kind {
         Kind::Read => client.read(false).await.map(|_| End::Read),
         Kind::Optimistic if !plan.workload.scripts => client.read_and_overwrite().await,
         Kind::Transfer | Kind::Optimistic => client.transfer().await,
     };
-    lane.tally.answered.fetch_add(end.is_ok().into(), Relaxed);
+    driver.counters.answered.fetch_add(end.is_ok().into(), Relaxed);
     let (node, end) = (client.first_node.unwrap_or(node), end.unwrap_or_else(|given_up| given_up));
     let was_sent = client.first_node.is_some();
-    let request = Request { operation, node, was_sent, due_us, started_us, ended_us: lane.clock.now(), end };
-    lane.record.borrow_mut().requests.push(request);
+    let request =
+        Request { operation, node, was_sent, due_us, started_us, ended_us: driver.clock.now(), end };
+    driver.record.borrow_mut().requests.push(request);
 }
 
 /// The error is the way in which the request was given up.
 type Persisted<T> = Result<T, End>;
 
 struct Client<'a> {
-    lane: &'a Lane<'a>,
+    driver: &'a Driver<'a>,
     operation: Operation,
     /// Nothing is sent again after this.
     deadline: Instant,
@@ -59,11 +61,11 @@ struct Client<'a> {
 
 impl Client<'_> {
     async fn transfer(&mut self) -> Persisted<End> {
-        let (operation, accounts) = (self.operation, self.lane.accounts);
+        let (operation, accounts) = (self.operation, self.driver.accounts);
         let require =
             |(account, least)| Command::new("REQUIRE").arg(accounts.key(account)).arg("GE").integer(least);
         let add = |(account, change)| Command::new("ADD").arg(accounts.key(account)).integer(change);
-        let steps = match self.lane.plan.workload.scripts {
+        let steps = match self.driver.plan.workload.scripts {
             true => vec![scripts::transfer(&operation, accounts)],
             false => operation.debits().map(require).chain(operation.changes().map(add)).collect(),
         };
@@ -74,9 +76,9 @@ impl Client<'_> {
     }
 
     async fn read_and_overwrite(&mut self) -> Persisted<End> {
-        let (operation, accounts, watches) = (self.operation, self.lane.accounts, self.watches());
+        let (operation, accounts, watches) = (self.operation, self.driver.accounts, self.watches());
         let mut conflicts = 0;
-        while conflicts < self.lane.plan.workload.rounds {
+        while conflicts < self.driver.plan.workload.rounds {
             let Read { balances, sent_us, .. } = self.read(watches).await?;
             let changes = operation.changes().zip(balances);
             if changes.clone().any(|((_, change), balance)| balance + change < 0) {
@@ -98,16 +100,16 @@ impl Client<'_> {
     }
 
     fn watches(&self) -> bool {
-        let workload = &self.lane.plan.workload;
+        let workload = &self.driver.plan.workload;
         self.operation.kind == Kind::Optimistic && workload.guard == Guard::Watch && !workload.scripts
     }
 
     async fn read(&mut self, watches: bool) -> Persisted<Read> {
-        let (lane, operation) = (self.lane, self.operation);
-        let keys = || operation.accounts().iter().map(|&account| lane.accounts.key(account));
+        let (driver, operation) = (self.driver, self.operation);
+        let keys = || operation.accounts().iter().map(|&account| driver.accounts.key(account));
         let names = if watches { &["WATCH", "MGET"][..] } else { &["MGET"] };
-        let commands = match lane.plan.workload.scripts {
-            true => vec![scripts::read(&operation, lane.accounts)],
+        let commands = match driver.plan.workload.scripts {
+            true => vec![scripts::read(&operation, driver.accounts)],
             false => names.iter().map(|name| keys().fold(Command::new(name), Command::arg)).collect(),
         };
         let (sent_us, reply) = self.persist(&commands, watches).await?;
@@ -118,24 +120,24 @@ impl Client<'_> {
         }
         let mut balances = [0; MAX_WIDTH];
         balances[..values.len()].copy_from_slice(&values);
-        let read = Read { operation, balances, sent_us, answered_us: lane.clock.now() };
-        lane.record.borrow_mut().reads.push(read);
+        let read = Read { operation, balances, sent_us, answered_us: driver.clock.now() };
+        driver.record.borrow_mut().reads.push(read);
         Ok(read)
     }
 
     /// Commits `steps` under a new token, and records what became of it even if it is given up.
     async fn write(&mut self, steps: impl Iterator<Item = Command>, read_us: Micros) -> Persisted<Outcome> {
-        let (lane, operation) = (self.lane, self.operation);
+        let (driver, operation) = (self.driver, self.operation);
         self.lease().await?;
-        let token =
-            lane.tokens_made.replace(lane.tokens_made.get() + 1) * lane.lanes as u64 + lane.index as u64;
-        let once = Command::new("ONCE").arg(lane.accounts.token(operation.accounts()[0], token));
+        let token = driver.tokens_made.replace(driver.tokens_made.get() + 1) * driver.drivers as u64
+            + driver.index as u64;
+        let once = Command::new("ONCE").arg(driver.accounts.token(operation.accounts()[0], token));
         let block = [Command::new("MULTI"), once].into_iter().chain(steps).chain([Command::new("EXEC")]);
         let mut write = Write {
             operation,
             token,
             read_us,
-            sent_us: lane.clock.now(),
+            sent_us: driver.clock.now(),
             refused_us: NEVER,
             answered_us: NEVER,
             has_lost_copy: false,
@@ -143,9 +145,9 @@ impl Client<'_> {
         };
         let ended = self.resolve(&block.collect::<Vec<_>>(), &mut write).await;
         if ended.is_ok() {
-            write.answered_us = lane.clock.now();
+            write.answered_us = driver.clock.now();
         }
-        lane.record.borrow_mut().writes.push(write);
+        driver.record.borrow_mut().writes.push(write);
         ended.map(|()| write.outcome)
     }
 
@@ -162,7 +164,7 @@ impl Client<'_> {
             if matches!(cause, Cause::Silence | Cause::Broken) {
                 (write.has_lost_copy, write.outcome) = (true, Outcome::Unknown);
             } else if !write.has_lost_copy {
-                write.refused_us = write.refused_us.min(self.lane.clock.now());
+                write.refused_us = write.refused_us.min(self.driver.clock.now());
             }
             self.back_off(cause).await?;
             // The `WATCH` has gone with the connection, and without it the block must not be sent again.
@@ -179,7 +181,7 @@ impl Client<'_> {
             }
             Reply::Nil if self.watches() => Some(Outcome::Conflict),
             Reply::Error(text) if !self.watches() => {
-                let (kind, is_script) = (self.operation.kind, self.lane.plan.workload.scripts);
+                let (kind, is_script) = (self.operation.kind, self.driver.plan.workload.scripts);
                 let payer = match Ending::of_decline(text)? {
                     Ending::DeclinedInScript { step: 0, call } if is_script => scripts::payer_of(kind, call)?,
                     Ending::Declined { .. } if !is_script && kind == Kind::Optimistic => {
@@ -195,7 +197,7 @@ impl Client<'_> {
     }
 
     async fn ask_outcome(&mut self, write: &mut Write) -> Persisted<()> {
-        let token = self.lane.accounts.token(self.operation.accounts()[0], write.token);
+        let token = self.driver.accounts.token(self.operation.accounts()[0], write.token);
         write.outcome = match self.persist(&[Command::new("OUTCOME").arg(token)], false).await?.1 {
             Reply::Status(status) if status == "COMMITTED" => Outcome::Committed,
             Reply::Status(status) if status == "ABORTED" => Outcome::NotApplied,
@@ -221,11 +223,11 @@ impl Client<'_> {
         watches: bool,
     ) -> Persisted<Result<(Micros, Reply), Cause>> {
         self.lease().await?;
-        let (lane, lease) = (self.lane, self.lease.as_mut().expect("it has just been taken"));
-        let sent_us = lane.clock.now();
+        let (driver, lease) = (self.driver, self.lease.as_mut().expect("it has just been taken"));
+        let sent_us = driver.clock.now();
         let exchange = async {
-            if let Err(error) = lease.connect(lane.nodes).await {
-                lane.record.borrow_mut().exhausted += u64::from(is_exhaustion(&error));
+            if let Err(error) = lease.connect(driver.nodes).await {
+                driver.record.borrow_mut().exhausted += u64::from(is_exhaustion(&error));
                 return Err(Cause::Unreachable);
             }
             match lease.call(commands, watches).await {
@@ -236,21 +238,22 @@ impl Client<'_> {
                 Err(other) => Ok(Reply::Error(other.to_string())),
             }
         };
-        let timeout = (lane.clock.instant(sent_us) + lane.plan.workload.patience.timeout).into();
+        let timeout = (driver.clock.instant(sent_us) + driver.plan.workload.patience.timeout).into();
         let result = timeout_at(timeout, exchange).await.unwrap_or(Err(Cause::Silence));
-        let ended_us = lane.clock.now();
+        let ended_us = driver.clock.now();
         if result.is_err() || ended_us - sent_us > BOUND {
             let cause = result.as_ref().err().copied().unwrap_or(Cause::Slow);
-            let setback = Setback { sent_us, ended_us, node: self.node, is_resend: self.is_resend, cause };
-            lane.record.borrow_mut().setbacks.push(setback);
-            lane.tally.setbacks.fetch_add(1, Relaxed);
+            let failed_exchange =
+                FailedExchange { sent_us, ended_us, node: self.node, is_resend: self.is_resend, cause };
+            driver.record.borrow_mut().failed_exchanges.push(failed_exchange);
+            driver.counters.failed_exchanges.fetch_add(1, Relaxed);
         }
         Ok(result.map(|reply| (sent_us, reply)))
     }
 
     /// Takes a connection, unless it has one.
     async fn lease(&mut self) -> Persisted<()> {
-        let pool = &self.lane.pool;
+        let pool = &self.driver.pool;
         let lease = match self.lease.take().or_else(|| pool.try_lease(self.node)) {
             Some(lease) => lease,
             None => self.in_backlog(pool.lease(self.node)).await?,
@@ -262,11 +265,11 @@ impl Client<'_> {
 
     /// Gives back the connection, waits unless the wait was the trouble, and picks another node.
     async fn back_off(&mut self, cause: Cause) -> Persisted<()> {
-        let nodes = self.lane.nodes.addresses.len();
+        let nodes = self.driver.nodes.addresses.len();
         self.node = ((usize::from(self.node) + fastrand::usize(1..nodes.max(2))) % nodes) as Node;
         (self.lease, self.is_resend) = (None, true);
         let factor = if cause == Cause::Silence { 0.0 } else { 1.0 + 4.0 * fastrand::f64() };
-        let pause = self.lane.plan.workload.patience.backoff.mul_f64(factor);
+        let pause = self.driver.plan.workload.patience.backoff.mul_f64(factor);
         if Instant::now() + pause >= self.deadline {
             Err(End::GivenUp)
         } else if pause.is_zero() {
@@ -277,8 +280,8 @@ impl Client<'_> {
     }
 
     async fn in_backlog<T>(&self, wait: impl Future<Output = T>) -> Persisted<T> {
-        let Lane { backlog, plan, lanes, .. } = self.lane;
-        if backlog.get() * lanes >= plan.backlog {
+        let Driver { backlog, plan, drivers, .. } = self.driver;
+        if backlog.get() * drivers >= plan.backlog {
             return Err(End::Shed);
         }
         backlog.update(|requests| requests + 1);
@@ -289,7 +292,7 @@ impl Client<'_> {
 
     fn wrong(&self, reply: &Reply) -> End {
         let detail = || format!("{:?} got {reply:?}", self.operation);
-        self.lane.record.borrow_mut().findings.add(Violation::WrongReply, detail);
+        self.driver.record.borrow_mut().findings.add(Violation::WrongReply, detail);
         End::GivenUp
     }
 }

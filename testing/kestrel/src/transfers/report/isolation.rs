@@ -12,11 +12,11 @@ use skein_data::ShardId;
 
 use super::{REFUSAL, due_in};
 use crate::clock::{Micros, SECOND};
-use crate::numbers::{Waits, ms};
 use crate::record::NEVER;
+use crate::results::{Waits, ms};
 use crate::transfers::accounts::Accounts;
 use crate::transfers::faults::Outage;
-use crate::transfers::record::{Cause, Record, Request, Setback};
+use crate::transfers::record::{Cause, FailedExchange, Record, Request};
 use crate::transfers::traffic::Operation;
 use crate::workload::BOUND;
 
@@ -27,9 +27,9 @@ const DETECTION: Micros = SECOND;
 #[derive(Clone, Debug, Serialize)]
 pub struct Isolation {
     /// Those that needed neither the failed shard nor an account in doubt.
-    pub bystanders: Fared,
+    pub bystanders: GroupResults,
     /// Those that did not need the failed shard, whatever was in doubt.
-    pub not_on_failed_shard: Fared,
+    pub not_on_failed_shard: GroupResults,
     /// How many accounts on other shards were in doubt at first.
     pub accounts_in_doubt: usize,
     /// From the fault until every node that was still up had refused something, and a second at most.
@@ -43,14 +43,14 @@ pub struct Isolation {
 
 /// How some requests fared.
 #[derive(Clone, Debug, Serialize)]
-pub struct Fared {
+pub struct GroupResults {
     /// The share that was answered within the bound; 1 if there were none.
     pub within_bound: f64,
     /// Their waits.
     pub waits: Waits,
 }
 
-impl Fared {
+impl GroupResults {
     fn of<'a>(requests: impl Iterator<Item = &'a Request> + Clone) -> Self {
         let waits = Waits::of(requests.clone().map(Request::wait_us));
         let missed = requests.filter(|request| request.wait_us() > BOUND).count();
@@ -84,29 +84,35 @@ impl Isolation {
                 .all(|&account| doubt_ends_us[account as usize] <= request.due_us)
         };
 
-        let setbacks = || {
-            let during = record.setbacks.iter().filter(|setback| span_us.contains(&setback.sent_us));
-            during.filter(|setback| !nodes.contains(&setback.node))
+        let failed_exchanges = || {
+            let during = record
+                .failed_exchanges
+                .iter()
+                .filter(|failed_exchange| span_us.contains(&failed_exchange.sent_us));
+            during.filter(|failed_exchange| !nodes.contains(&failed_exchange.node))
         };
         let mut known_us = Vec::new();
-        for setback in setbacks() {
-            known_us.resize(known_us.len().max(usize::from(setback.node) + 1), None);
-            let known_us = known_us[usize::from(setback.node)].get_or_insert(span_us.start + DETECTION);
-            if setback.cause == Cause::Refused {
-                *known_us = setback.ended_us.min(*known_us);
+        for failed_exchange in failed_exchanges() {
+            known_us.resize(known_us.len().max(usize::from(failed_exchange.node) + 1), None);
+            let known_us =
+                known_us[usize::from(failed_exchange.node)].get_or_insert(span_us.start + DETECTION);
+            if failed_exchange.cause == Cause::Refused {
+                *known_us = failed_exchange.ended_us.min(*known_us);
             }
         }
         let held = |is_resend: bool| {
             // What is sent later may be answered in time because the fault ends.
-            let is_judged = |setback: &&Setback| {
-                Some(setback.sent_us) >= known_us[usize::from(setback.node)]
-                    && setback.sent_us + REFUSAL < span_us.end
+            let is_judged = |failed_exchange: &&FailedExchange| {
+                Some(failed_exchange.sent_us) >= known_us[usize::from(failed_exchange.node)]
+                    && failed_exchange.sent_us + REFUSAL < span_us.end
             };
-            Waits::of(setbacks().filter(is_judged).filter(|it| it.is_resend == is_resend).map(held_us))
+            Waits::of(
+                failed_exchanges().filter(is_judged).filter(|it| it.is_resend == is_resend).map(held_us),
+            )
         };
         Self {
-            bystanders: Fared::of(elsewhere.clone().filter(is_free)),
-            not_on_failed_shard: Fared::of(elsewhere),
+            bystanders: GroupResults::of(elsewhere.clone().filter(is_free)),
+            not_on_failed_shard: GroupResults::of(elsewhere),
             accounts_in_doubt: doubt_ends_us.iter().filter(|&&ends_us| ends_us > 0).count(),
             known_after_ms: known_us
                 .iter()
@@ -119,6 +125,10 @@ impl Isolation {
     }
 }
 
-fn held_us(setback: &Setback) -> Micros {
-    if setback.cause == Cause::Silence { NEVER } else { setback.ended_us - setback.sent_us }
+fn held_us(failed_exchange: &FailedExchange) -> Micros {
+    if failed_exchange.cause == Cause::Silence {
+        NEVER
+    } else {
+        failed_exchange.ended_us - failed_exchange.sent_us
+    }
 }

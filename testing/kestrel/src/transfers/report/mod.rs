@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-pub use self::isolation::{Fared, Isolation};
+pub use self::isolation::{GroupResults, Isolation};
 pub use self::timeline::Second;
 use super::accounts::Accounts;
 use super::audit::Checked;
@@ -19,7 +19,7 @@ use super::monitor::Sample;
 use super::record::{Cause, End, Outcome, Record, Request};
 use super::{FaultKind, Plan};
 use crate::clock::{Micros, SECOND};
-use crate::numbers::{Waits, ms};
+use crate::results::{Waits, ms};
 use crate::workload::BOUND;
 
 /// How soon after a fault's end p99 must be back within the bound.
@@ -56,7 +56,7 @@ pub struct Report {
     pub declined: u64,
     /// How many were optimistic, and met a conflict in every round.
     pub conflicts: u64,
-    /// How many were given up when the client's patience or the run ended.
+    /// How many were given up at the client's retry timeout or the run's end.
     pub given_up: u64,
     /// How many were given up because the clients' backlog was full.
     pub shed: u64,
@@ -116,11 +116,11 @@ pub struct Generator {
     /// Why the figures may say more about the generator or its machine than about the cluster.
     pub bottleneck: Option<String>,
     /// Its threads.
-    pub lanes: usize,
+    pub drivers: usize,
     /// The 99th percentile of how late it started requests, in its worst second.
     pub lateness_p99_ms: f64,
-    /// The largest share of a second that any lane spent computing.
-    pub busiest_lane: f64,
+    /// The largest share of a second that any driver spent computing.
+    pub busiest_driver: f64,
 }
 
 impl Report {
@@ -268,17 +268,21 @@ impl Overload {
 impl Generator {
     fn of(record: &Record, timeline: &[Second]) -> Self {
         let most = |figure: fn(&Second) -> f64| timeline.iter().map(figure).fold(0.0, f64::max);
-        let (lateness_p99_ms, busiest_lane) = (most(|it| it.lateness_p99_ms), most(|it| it.busiest_lane));
+        let (lateness_p99_ms, busiest_driver) = (most(|it| it.lateness_p99_ms), most(|it| it.busiest_driver));
         let late_s = timeline.iter().filter(|second| second.lateness_p99_ms > LATENESS_MS).count();
         let bottleneck = if record.exhausted > 0 {
-            let failed = record.setbacks.iter().filter(|setback| setback.cause == Cause::Unreachable).count();
+            let failed = record
+                .failed_exchanges
+                .iter()
+                .filter(|failed_exchange| failed_exchange.cause == Cause::Unreachable)
+                .count();
             Some(format!(
                 "{} of {failed} failed connections lacked a file descriptor or a port",
                 record.exhausted
             ))
         } else if late_s > 0 {
-            let why = if busiest_lane > 0.8 {
-                "a lane was saturated"
+            let why = if busiest_driver > 0.8 {
+                "a driver was saturated"
             } else {
                 "the machine gave it too little time"
             };
@@ -286,6 +290,6 @@ impl Generator {
         } else {
             None
         };
-        Self { bottleneck, lanes: record.lanes, lateness_p99_ms, busiest_lane }
+        Self { bottleneck, drivers: record.drivers, lateness_p99_ms, busiest_driver }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::*;
 use crate::record::NEVER;
 use crate::transfers::accounts::Account;
-use crate::transfers::record::{Setback, Write};
+use crate::transfers::record::{FailedExchange, Write};
 use crate::transfers::traffic::{Kind, Operation};
 use crate::transfers::{Fault, Workload};
 
@@ -82,27 +82,27 @@ fn only_a_transfer_that_was_in_flight_to_the_failed_shard_excuses_its_accounts()
 
 #[test]
 fn refusals_are_timed_from_when_each_node_knew_and_silence_is_no_refusal() {
-    let setback = |node, sent_ms, held_ms, cause| Setback {
+    let failed_exchange = |node, sent_ms, held_ms, cause| FailedExchange {
         sent_us: sent_ms * MS,
         ended_us: (sent_ms + held_ms) * MS,
         node,
         is_resend: false,
         cause,
     };
-    let setbacks = vec![
-        setback(5, 3_000, 400, Cause::Refused),
-        setback(5, 3_400, 7, Cause::Refused),
-        setback(6, 3_900, 500, Cause::Silence),
-        setback(0, 5_000, 500, Cause::Silence),
+    let failed_exchanges = vec![
+        failed_exchange(5, 3_000, 400, Cause::Refused),
+        failed_exchange(5, 3_400, 7, Cause::Refused),
+        failed_exchange(6, 3_900, 500, Cause::Silence),
+        failed_exchange(0, 5_000, 500, Cause::Silence),
     ];
-    let mut record = Record { setbacks, ..Record::default() };
+    let mut record = Record { failed_exchanges, ..Record::default() };
     let isolation = report(&record).isolation.unwrap();
     assert_eq!(
         (isolation.known_after_ms, isolation.first_tries.count, isolation.first_tries.max_ms),
         (1e3, 1, 7.0)
     );
 
-    record.setbacks.push(setback(6, 4_000, 500, Cause::Silence));
+    record.failed_exchanges.push(failed_exchange(6, 4_000, 500, Cause::Silence));
     assert!(report(&record).shortfalls.contains(&"refusals".into()));
 }
 

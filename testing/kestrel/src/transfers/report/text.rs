@@ -2,10 +2,10 @@
 
 use std::fmt::{self, Write};
 
-use super::isolation::Fared;
+use super::isolation::GroupResults;
 use super::{Report, Second};
-use crate::numbers::{Waits, wait};
-use crate::words::count;
+use crate::format::count;
+use crate::results::{Waits, wait};
 
 fn after(ms: Option<f64>) -> String {
     ms.map_or("never".into(), |ms| format!("{:.1} s", ms / 1e3))
@@ -23,7 +23,7 @@ fn spread(waits: &Waits) -> String {
     }
 }
 
-fn fared(Fared { within_bound, waits }: &Fared) -> String {
+fn fared(GroupResults { within_bound, waits }: &GroupResults) -> String {
     format!("{} within 50 ms; {}", percent(*within_bound), spread(waits))
 }
 
@@ -148,8 +148,8 @@ impl fmt::Display for Report {
             ("Without a fault", spread(&self.before)),
         ];
         figures.extend(self.fault_figures());
-        let (lanes, late, busy) =
-            (generator.lanes, wait(generator.lateness_p99_ms), percent(generator.busiest_lane));
+        let (drivers, late, busy) =
+            (generator.drivers, wait(generator.lateness_p99_ms), percent(generator.busiest_driver));
         let [keys, settled, compared, reads, exact] = [
             checked.findings.keys_checked,
             checked.tokens_settled,
@@ -161,7 +161,7 @@ impl fmt::Display for Report {
         let tokens = format!("{settled} tokens settled, {compared} compared");
         figures.extend([
             ("Elections", format!("{}, and {} new ballots", self.elections, self.new_ballots)),
-            ("Generator", format!("{lanes} lanes, at worst {busy} busy and {late} late at p99")),
+            ("Generator", format!("{drivers} drivers, at worst {busy} busy and {late} late at p99")),
             ("Audit", format!("{}: {keys} accounts, {tokens}, {reads} reads ({exact} exactly)", self.audit)),
         ]);
         figures.extend(generator.bottleneck.iter().map(|why| ("GENERATOR LIMITED", why.clone())));

@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use crate::clock::{Micros, SECOND};
-use crate::numbers::Waits;
+use crate::results::Waits;
 use crate::transfers::Plan;
 use crate::transfers::monitor::Sample;
 use crate::transfers::record::{Cause, End, Record};
@@ -38,8 +38,8 @@ pub struct Second {
     pub open_transactions: u64,
     /// The 99th percentile of how late the generator started its requests.
     pub lateness_p99_ms: f64,
-    /// The share of it that the generator's busiest lane spent computing.
-    pub busiest_lane: f64,
+    /// The share of it that the generator's busiest driver spent computing.
+    pub busiest_driver: f64,
 }
 
 pub(super) fn of(plan: &Plan, record: &Record, samples: &[Sample]) -> Vec<Second> {
@@ -55,9 +55,9 @@ pub(super) fn of(plan: &Plan, record: &Record, samples: &[Sample]) -> Vec<Second
         *(if request.is_answered() { &mut second.answered } else { &mut second.given_up }) += 1;
         second.committed += u64::from(request.end == End::Committed);
     }
-    for setback in &record.setbacks {
-        let second = &mut seconds[index(setback.ended_us)];
-        match setback.cause {
+    for failed_exchange in &record.failed_exchanges {
+        let second = &mut seconds[index(failed_exchange.ended_us)];
+        match failed_exchange.cause {
             Cause::Refused => second.refusals += 1,
             Cause::Silence => second.timeouts += 1,
             Cause::Broken | Cause::Unreachable => second.connection_errors += 1,
@@ -75,7 +75,7 @@ pub(super) fn of(plan: &Plan, record: &Record, samples: &[Sample]) -> Vec<Second
             leaderless,
             open_transactions,
             lateness_p99_ms: Waits::of(arrivals.iter().map(|&[_, late_us]| late_us)).p99_ms,
-            busiest_lane: record.busiest_lane_us.get(at).map_or(0.0, |&used_us| f64::from(used_us) / 1e6),
+            busiest_driver: record.busiest_driver_us.get(at).map_or(0.0, |&used_us| f64::from(used_us) / 1e6),
             ..second
         }
     };

@@ -13,7 +13,7 @@ use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use skein_cluster::{LocalCluster, Target};
 use skein_kestrel::transfers::{self, Fault, FaultKind, Guard, Plan, Report, Route, Workload};
-use skein_kestrel::{Style, Tell};
+use skein_kestrel::{ProgressSink, Style};
 
 use super::{Args, FIND_TIMEOUT, NO_FAULT, require_clean, show, write};
 use crate::options::parse_range;
@@ -133,7 +133,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 /// Finds the rate if none is given, and runs.
-fn run_seed(args: &Args, seed: u64, target: &Target, tell: Tell) -> anyhow::Result<Report> {
+fn run_seed(args: &Args, seed: u64, target: &Target, tell: ProgressSink) -> anyhow::Result<Report> {
     let options = &args.transfers;
     let fault = options.fault(args.fault.as_deref(), seed, target.remote().config.shards.len() as u16)?;
     let until_after = |fault: Fault| fault.at.saturating_add(fault.length).saturating_add(AFTER_FAULT);

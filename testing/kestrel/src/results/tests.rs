@@ -23,8 +23,8 @@ struct Case {
     crosses_shards: bool,
 }
 
-/// Whose p99 falls short in a run of 20 s, of which the second quarter follows an event with this `demand`.
-fn falling_short(demand: Demand, wait_us: impl Fn(&Case) -> Micros) -> Vec<String> {
+/// Whose p99 falls short in a run of 20 s, of which the second quarter follows an event with this `criterion`.
+fn falling_short(criterion: Criterion, wait_us: impl Fn(&Case) -> Micros) -> Vec<String> {
     let railway = Railway::new(Plan::new(1_000, Duration::from_secs(20)), 4, 0).unwrap();
     let trains =
         Arrivals::new(&railway, 0..railway.trains.len()).enumerate().map(|(number, (train, booking))| {
@@ -48,7 +48,7 @@ fn falling_short(demand: Demand, wait_us: impl Fn(&Case) -> Micros) -> Vec<Strin
             TrainRecord { train, attempts: vec![attempt], fares: Vec::new() }
         });
     let record = Record { trains: trains.collect(), ..Record::default() };
-    let events = vec![Event::new("it".into(), Some(SHARD), AT_US, demand)];
+    let events = vec![Event::new("it".into(), Some(SHARD), AT_US, criterion)];
     let report =
         Report::new(&railway, &record, Observed { events, ..Observed::default() }, Findings::default());
     assert_eq!(report.held, report.shortfalls.is_empty());
@@ -63,14 +63,14 @@ fn waiting(wait_us: Micros, picked: impl Fn(&Case) -> bool) -> impl Fn(&Case) ->
 
 #[test]
 fn a_handover_that_nobody_notices_holds() {
-    assert_eq!(falling_short(Demand::Handover, |_| QUICK_US), [""; 0]);
+    assert_eq!(falling_short(Criterion::Handover, |_| QUICK_US), [""; 0]);
 }
 
 #[test]
 fn a_handover_earns_none_of_the_allowance_of_a_failover() {
     let waits = waiting(SLOW_US, |case| case.is_under_event && case.is_affected);
-    assert_eq!(falling_short(Demand::Failover, &waits), [""; 0]);
-    assert_eq!(falling_short(Demand::Handover, &waits), ["all bookings", "cross-shard bookings"]);
+    assert_eq!(falling_short(Criterion::Failover, &waits), [""; 0]);
+    assert_eq!(falling_short(Criterion::Handover, &waits), ["all bookings", "cross-shard bookings"]);
 }
 
 /// One in fifty of a quarter of the bookings is too few to show in the whole run.
@@ -82,8 +82,8 @@ fn the_time_after_a_handover_is_judged_by_itself_as_after_a_failover() {
         let waits = waiting(wait_us, |case| {
             case.is_under_event && case.is_affected == is_affected && case.number.is_multiple_of(50)
         });
-        assert_eq!(falling_short(Demand::Failover, &waits), [whose]);
-        assert_eq!(falling_short(Demand::Handover, &waits), [whose]);
+        assert_eq!(falling_short(Criterion::Failover, &waits), [whose]);
+        assert_eq!(falling_short(Criterion::Handover, &waits), [whose]);
     }
 }
 
@@ -98,7 +98,7 @@ fn quick_bookings_after_a_handover_do_not_make_up_for_slow_ones_at_other_times()
             // Seven in ten bookings stay on one shard, so one in 60 of those is one in 85 of all.
             is_wanted && seen.get().is_multiple_of(if crosses_shards { 85 } else { 60 })
         });
-        assert_eq!(falling_short(Demand::Failover, &waits), [format!("{whose} in calm")]);
-        assert_eq!(falling_short(Demand::Handover, &waits), [format!("{whose} between handovers")]);
+        assert_eq!(falling_short(Criterion::Failover, &waits), [format!("{whose} in is_outside_faults")]);
+        assert_eq!(falling_short(Criterion::Handover, &waits), [format!("{whose} between handovers")]);
     }
 }

@@ -1,4 +1,4 @@
-//! What was seen of the servers during a run, as against what the riders saw.
+//! What was measured on the servers during a run.
 
 use serde::Serialize;
 use skein_cluster::Order;

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::future::try_join_all;
 use skein_client::Error;
 
-use super::{Database, Lane};
+use super::{Database, Driver};
 use crate::clock::{Micros, SECOND};
 use crate::record::{End, FareChange, NEVER, Violation};
 use crate::workload::{Keys, Name, Purpose, Railway, STOCK, TRAINS_PER_SHARD, parse, poisson_gap_us};
@@ -17,25 +17,29 @@ const COUNTER_READS_PER_S: f64 = 1_000.0;
 /// How far back in its train's record a browsing rider looks for seats that were just sold.
 const RECENT_ATTEMPTS: usize = 1_000;
 
-pub(super) fn start_fares<C: Database>(lane: &Rc<Lane<C>>) {
-    for train in lane.trains.clone().filter(|train| train % TRAINS_PER_SHARD == 0) {
-        lane.spawn(lane.clone().change_fares(train));
+pub(super) fn start_fares<C: Database>(driver: &Rc<Driver<C>>) {
+    for train in driver.trains.clone().filter(|train| train % TRAINS_PER_SHARD == 0) {
+        driver.spawn(driver.clone().change_fares(train));
     }
 }
 
-pub(super) fn start_reads(lane: &Rc<Lane>) {
-    let railway = &lane.railway;
-    let share = railway.share_of(lane.trains.clone());
+pub(super) fn start_reads(driver: &Rc<Driver>) {
+    let railway = &driver.railway;
+    let share = railway.share_of(driver.trains.clone());
     if let Some([total, stock]) = railway.hot_tags() {
         let counters = [(railway.keys.total(total), 0, 1), (railway.keys.stock(stock), STOCK, -1)];
         for (stream, (key, start, step)) in (1..).zip(counters) {
             let counter = Rc::new(HotCounter { key, start, step, seen: Cell::new(0) });
-            let read = move |lane: Rc<Lane>, due_us, _| lane.read_counter(counter.clone(), due_us);
-            lane.spawn(lane.clone().at_random(stream, COUNTER_READS_PER_S * share, read));
+            let read = move |driver: Rc<Driver>, due_us, _| driver.read_counter(counter.clone(), due_us);
+            driver.spawn(driver.clone().at_random(stream, COUNTER_READS_PER_S * share, read));
         }
     }
     if railway.plan.archive_reads > 0 {
-        lane.spawn(lane.clone().at_random(0, f64::from(railway.plan.archive_reads) * share, Lane::read_page));
+        driver.spawn(driver.clone().at_random(
+            0,
+            f64::from(railway.plan.archive_reads) * share,
+            Driver::read_page,
+        ));
     }
 }
 
@@ -44,11 +48,11 @@ struct HotCounter {
     start: i64,
     /// What each booking adds.
     step: i64,
-    /// The most bookings that this lane's reads have found in it.
+    /// The most bookings that this driver's reads have found in it.
     seen: Cell<i64>,
 }
 
-impl<C: Database> Lane<C> {
+impl<C: Database> Driver<C> {
     /// Once a second, each shard at its own moment. One change is over before the next is sent.
     async fn change_fares(self: Rc<Self>, train: usize) {
         let railway = &self.railway;
@@ -79,8 +83,8 @@ impl<C: Database> Lane<C> {
     }
 }
 
-impl Lane {
-    /// Starts `read(lane, due_us, a random number)` at the moments of a Poisson stream.
+impl Driver {
+    /// Starts `read(driver, due_us, a random number)` at the moments of a Poisson stream.
     async fn at_random<F: Future<Output = ()> + 'static>(
         self: Rc<Self>,
         stream: u64,
@@ -98,7 +102,7 @@ impl Lane {
 
     /// A counter must show at least the bookings acknowledged, and those read, before the read was sent.
     async fn read_counter(self: Rc<Self>, counter: Rc<HotCounter>, due_us: Micros) {
-        let least = counter.seen.get().max(self.tally.booked.load(Relaxed) as i64);
+        let least = counter.seen.get().max(self.counters.booked.load(Relaxed) as i64);
         let value = self.client.get(&counter.key).await;
         if let Ok(value) = &value {
             let shown = (parse(value.as_ref()).unwrap_or(0) - counter.start) * counter.step;

@@ -22,7 +22,7 @@ const SURGE_FLOOR: f64 = 0.9;
 
 /// What the cluster must achieve under an event. Bystanders must not notice any of the first five.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Demand {
+pub(crate) enum Criterion {
     /// The affected are answered within [`FAILOVER_BOUND`].
     Failover,
     /// The same, of a leader that has passed on the lead of its own accord. That is no fault, and earns no allowance.
@@ -54,7 +54,7 @@ pub(crate) struct Event {
     pub until_us: Micros,
     /// It was inferred, and its time is best told by when the shard stopped committing.
     pub starts_with_stall: bool,
-    pub demand: Demand,
+    pub criterion: Criterion,
 }
 
 /// An event, and the bookings that were in flight at it or due before `until_s`.
@@ -90,10 +90,10 @@ pub struct EventReport {
 
 impl Event {
     pub fn is_fault(&self) -> bool {
-        self.demand != Demand::Handover
+        self.criterion != Criterion::Handover
     }
 
-    pub fn new(what: String, shard: Option<ShardId>, at_us: Micros, demand: Demand) -> Self {
+    pub fn new(what: String, shard: Option<ShardId>, at_us: Micros, criterion: Criterion) -> Self {
         Self {
             what,
             shard,
@@ -101,12 +101,12 @@ impl Event {
             surely_us: at_us,
             until_us: at_us + AFTERMATH,
             starts_with_stall: false,
-            demand,
+            criterion,
         }
     }
 
     pub(super) fn surge(during: Range<Micros>) -> Self {
-        let event = Self::new("twice the rate for 10 s".into(), None, during.start, Demand::Surge);
+        let event = Self::new("twice the rate for 10 s".into(), None, during.start, Criterion::Surge);
         Self { until_us: during.end + RECOVERY_BOUND, ..event }
     }
 
@@ -116,7 +116,7 @@ impl Event {
             return self;
         }
         let stall = self.longest_stall(bookings, self.at_us..self.surely_us);
-        Self::new(self.what, self.shard, stall.start, self.demand)
+        Self::new(self.what, self.shard, stall.start, self.criterion)
     }
 
     pub(super) fn covers(&self, row: &Row) -> bool {
@@ -137,7 +137,7 @@ impl Event {
     }
 
     pub(super) fn report(&self, bookings: Bookings, series: &[Bucket]) -> EventReport {
-        let is_surge = self.demand == Demand::Surge;
+        let is_surge = self.criterion == Criterion::Surge;
         let end_us = self.until_us.min(bookings.railway.plan.duration_us()).max(self.at_us + 1);
         let during = self.at_us..if is_surge { self.until_us - RECOVERY_BOUND } else { end_us };
         let bookings = bookings.since(self.at_us);
@@ -172,27 +172,27 @@ impl Event {
     /// `bookings` are those that it covers.
     fn shortfalls(&self, bookings: Bookings, report: &EventReport) -> [Option<String>; 2] {
         let bystanders = report.bystanders.shortfall("bystanders", BOUND);
-        match self.demand {
-            Demand::Failover | Demand::Handover => {
+        match self.criterion {
+            Criterion::Failover | Criterion::Handover => {
                 [bystanders, report.affected.shortfall("the affected", FAILOVER_BOUND)]
             }
-            Demand::Unnoticed => [bystanders, report.everyone.shortfall("everyone", BOUND)],
-            Demand::Outage => {
+            Criterion::Unnoticed => [bystanders, report.everyone.shortfall("everyone", BOUND)],
+            Criterion::Outage => {
                 let new_work = bookings.rows().filter(|row| {
                     (self.surely_us..self.until_us).contains(&row.last.booking.due_us) && self.affects(row)
                 });
                 let turned_away = Waits::of(new_work.map(|row| row.last.ended_us - row.last.booking.due_us));
                 [bystanders, turned_away.shortfall("the time to refuse new work", REFUSAL_BOUND)]
             }
-            Demand::Contained => [bystanders, None],
-            Demand::Seamless => {
+            Criterion::Contained => [bystanders, None],
+            Criterion::Seamless => {
                 let refused = bookings.count(|row| row.last.end == End::Refused);
                 [
                     report.everyone.shortfall("everyone", BOUND),
                     (refused > 0).then(|| format!("{refused} were refused")),
                 ]
             }
-            Demand::Surge => {
+            Criterion::Surge => {
                 let sagged = report.committed_per_s < SURGE_FLOOR * f64::from(bookings.railway.plan.rate);
                 let lingered = report.recovered_ms.is_none_or(|recovered| recovered > ms(RECOVERY_BOUND));
                 [
@@ -200,7 +200,7 @@ impl Event {
                     lingered.then(|| "p99 was not back under 50 ms within 2 s".into()),
                 ]
             }
-            Demand::Nothing => [None, None],
+            Criterion::Nothing => [None, None],
         }
     }
 }

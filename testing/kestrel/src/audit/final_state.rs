@@ -82,14 +82,14 @@ impl Counter {
     }
 }
 
-pub(super) struct Books<'a, S> {
+pub(super) struct FinalState<'a, S> {
     railway: &'a Railway,
     source: &'a S,
     keys_read: &'a AtomicU64,
     findings: RefCell<Findings>,
 }
 
-impl<'a, S: Source> Books<'a, S> {
+impl<'a, S: Source> FinalState<'a, S> {
     pub fn new(railway: &'a Railway, source: &'a S, keys_read: &'a AtomicU64) -> Self {
         Self { railway, source, keys_read, findings: RefCell::default() }
     }

@@ -16,7 +16,7 @@ use crate::record::{Attempt, End, Findings, Record};
 use crate::workload::{BOUND, Railway};
 use crate::{Fault, Style, Traffic};
 pub use event::EventReport;
-pub(crate) use event::{Demand, Event};
+pub(crate) use event::{Criterion, Event};
 pub(crate) use observed::Observed;
 pub use observed::Setup;
 pub use series::Bucket;
@@ -189,7 +189,7 @@ impl Report {
             server_cpu_us_per_booking: observed.cpu_us as f64 / in_time.max(1) as f64,
             committed_per_s_per_core: committed_per_s / observed.setup.cores.max(1) as f64,
             generator_cpu_us_per_booking: record.cpu_us as f64 / waits.count.max(1) as f64,
-            generator_threads: record.lanes,
+            generator_threads: record.drivers,
             elections: observed.elections,
             handovers: observed.handovers,
             rate: plan.rate,
@@ -223,10 +223,14 @@ impl Report {
     /// are judged by both.
     fn find_shortfalls(&self, bookings: Bookings, events: &[Event]) -> Vec<String> {
         let faults: Vec<_> = events.iter().filter(|event| event.is_fault()).collect();
-        let calm = |row: &Row| !faults.iter().any(|event| event.covers(row));
+        let is_outside_faults = |row: &Row| !faults.iter().any(|event| event.covers(row));
         let (all, crossing, when) = match faults[..] {
             [] => (self.waits, self.cross_shard_waits, ""),
-            _ => (bookings.waits(calm), bookings.waits(|row| calm(row) && row.crosses_shards()), " in calm"),
+            _ => (
+                bookings.waits(is_outside_faults),
+                bookings.waits(|row| is_outside_faults(row) && row.crosses_shards()),
+                " outside faults",
+            ),
         };
         // Quick bookings after handovers must not make up for slow ones at other times.
         let still = |row: &Row| !events.iter().any(|event| event.covers(row));
