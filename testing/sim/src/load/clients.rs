@@ -3,15 +3,21 @@
 //!
 //! Only the members of a [crowd](super::scenario::LoadFault::Crowd) are closed-loop.
 
+use std::collections::BTreeMap;
+
 use skein_data::{Answer, Condition, Key, Op, Output, ShardId, SlotMap, Token, TokenUse, Transaction};
 use skein_protocol::{NodeId, Ticket};
 
 use super::scenario::{Hot, SECOND, Scenario, Skew, Workload};
 use crate::check::CheckResult;
 use crate::event_queue::EventQueue;
-use crate::nemesis::transaction;
+use crate::nemesis::{eval, transaction};
 use crate::rng::Rng;
 use crate::world::World;
+
+const READ_AND_OVERWRITE: &str = "local balances = {}
+    for i = 1, #KEYS do balances[i] = redis.call('GET', KEYS[i]) or 0 end
+    for i = 1, #KEYS do redis.call('SET', KEYS[i], balances[i] + ARGV[i]) end";
 
 pub(super) struct Clients {
     workload: Workload,
@@ -29,8 +35,7 @@ pub(super) struct Clients {
     pub rate: u64,
     /// In the order of their arrival.
     pub requests: Vec<Request>,
-    /// By ticket.
-    pub tries: Vec<Try>,
+    pub tries: BTreeMap<Ticket, Try>,
     /// The requests that are neither answered nor given up.
     pub backlog: usize,
     max_backlog: usize,
@@ -130,7 +135,7 @@ impl Clients {
             event_queue,
             rate,
             requests: Vec::new(),
-            tries: Vec::new(),
+            tries: BTreeMap::new(),
             backlog: 0,
             max_backlog: scenario.client_backlog(),
             answers: 0,
@@ -274,6 +279,11 @@ impl Clients {
     }
 
     fn transfer(&mut self, number: usize, accounts: &[usize]) -> Transaction {
+        if self.workload.uses_scripts {
+            let keys: Vec<_> = accounts.iter().map(|&account| self.accounts[account].clone()).collect();
+            let changes: Vec<_> = self.draw_changes().iter().map(i64::to_string).collect();
+            return once(number, vec![(keys[0].clone(), eval(READ_AND_OVERWRITE, &keys, &changes, true))]);
+        }
         let mut steps = Vec::new();
         for (&account, change) in accounts.iter().zip(self.draw_changes()) {
             let covered = Op::Require(Condition::AtLeast(-change - self.workload.balance));
@@ -310,13 +320,10 @@ impl Clients {
         request.awaited = world.submit(request.node, request.transaction.clone());
         let Some(ticket) = request.awaited else { return self.back_off(number, world.now_us()) };
         let writes = request.transaction.writes();
-        self.tries.push(Try {
-            request: number,
-            node: request.node,
-            writes,
-            sent_us: world.now_us(),
-            replied_us: None,
-        });
+        self.tries.insert(
+            ticket,
+            Try { request: number, node: request.node, writes, sent_us: world.now_us(), replied_us: None },
+        );
         if !(request.is_hot && matches!(self.hot_traffic, Some(HotTraffic::Closed(_)))) {
             self.event_queue.add(world.now_us() + self.workload.timeout_us, Timer::Timeout(ticket));
         }
@@ -324,14 +331,14 @@ impl Clients {
 
     /// Stops waiting for a try. Returns its request, if the client was still waiting.
     fn close(&mut self, ticket: Ticket) -> Option<usize> {
-        let number = self.tries[ticket as usize].request;
+        let number = self.tries[&ticket].request;
         self.requests[number].awaited.take_if(|awaited| *awaited == ticket).map(|_| number)
     }
 
     fn on_reply(&mut self, ticket: Ticket, world: &mut World) {
-        self.tries[ticket as usize].replied_us = Some(world.now_us());
+        self.tries.get_mut(&ticket).expect("only a try is answered").replied_us = Some(world.now_us());
         let Some(number) = self.close(ticket) else {
-            return world.note_timeout(self.tries[ticket as usize].node);
+            return world.note_timeout(self.tries[&ticket].node);
         };
         let next = match (world.reply(ticket), self.requests[number].writes_next) {
             (Some(Ok(Answer::Committed(read))), true) => self.overwrite(number, read),

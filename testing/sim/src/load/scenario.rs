@@ -30,15 +30,18 @@ pub enum Family {
     HotKey,
     /// Cold transfers, and for a while a fixed number of clients that each keep one request for a hot key under way.
     Crowd,
+    /// Scripts that read and then overwrite two of a few accounts, and an outage or an overload.
+    Scripts,
 }
 
 impl Family {
     /// Each with its name on the command line.
-    pub const NAMED: [(&str, Self); 4] = [
+    pub const NAMED: [(&str, Self); 5] = [
         ("transfers", Self::Transfers),
         ("large", Self::Large),
         ("hot-key", Self::HotKey),
         ("crowd", Self::Crowd),
+        ("scripts", Self::Scripts),
     ];
 }
 
@@ -66,6 +69,8 @@ pub(super) struct Workload {
     pub reads_percent: u64,
     /// The share of the transfers that read their accounts, and then overwrite them under a guard.
     pub optimistic_percent: u64,
+    /// The other transfers are scripts that read their accounts and overwrite them, instead of guarded adds.
+    pub uses_scripts: bool,
     /// Whether a request's first try goes to the first replica of its first account's shard, or to any node.
     pub to_leader: bool,
     pub timeout_us: u64,
@@ -131,6 +136,7 @@ impl Scenario {
             (Family::Large, _) => Self::large(rng),
             (Family::HotKey, _) => Self::hot_key(seed),
             (Family::Crowd, _) => Self::crowd(seed),
+            (Family::Scripts, _) => Self::scripts(seed),
         }
     }
 
@@ -143,6 +149,7 @@ impl Scenario {
             width: 2,
             reads_percent: 0,
             optimistic_percent: 0,
+            uses_scripts: false,
             to_leader: false,
             timeout_us: 500 * MS,
             backoff_us: 10 * MS,
@@ -191,6 +198,21 @@ impl Scenario {
         Self { shards, scale: 1, rate: Some(1_000), workload, fault, fault_us: 3 * SECOND, ..tight }
     }
 
+    /// Every script that commits makes the others on its accounts stale, so a backlog can keep itself alive.
+    fn scripts(seed: u64) -> Self {
+        let tight = Self::tight_accounts();
+        let workload =
+            Workload { accounts: 40, uses_scripts: true, to_leader: seed % 2 == 1, ..tight.workload };
+        let faults = [
+            (LoadFault::PauseAll, SECOND),
+            (LoadFault::ShardDown(1), 3 * SECOND),
+            (LoadFault::Overload(3), SECOND),
+            (LoadFault::ShardDown(1), SECOND),
+        ];
+        let (fault, fault_us) = faults[(seed / 2 % 4) as usize];
+        Self { shards: 8, scale: 1, rate: Some(500), workload, fault, fault_us, ..tight }
+    }
+
     fn hot_key(seed: u64) -> Self {
         let (hot, rate) = [(Hot::Pair, 3_000), (Hot::Counter, 25_000)][(seed / 6 % 2) as usize];
         Self { fault_us: 2 * SECOND, ..Self::beside(LoadFault::HotKey(hot, rate), seed) }
@@ -218,6 +240,7 @@ impl Scenario {
             width,
             reads_percent: rng.pick(&[0, 0, 2, 20, 50, 90]),
             optimistic_percent: rng.pick(&[0, 0, 0, 5, 30, 100]),
+            uses_scripts: false,
             to_leader: rng.percent(50),
             timeout_us: rng.pick(&[250, 500, 500, 1_000]) * MS,
             backoff_us: rng.pick(&[5, 10, 10, 50]) * MS,
@@ -267,7 +290,8 @@ impl Scenario {
     /// A new cluster, in which nothing is lost and a dead node refuses connections.
     pub fn cluster(&self, seed: u64) -> World {
         let usual = Settings::new(SlotMap::even(self.shards), 3);
-        let settings = Settings { limits: scaled_down(usual.limits.clone(), self.scale), ..usual };
+        let limits = scaled_down(usual.limits.clone(), self.scale);
+        let settings = Settings { limits, run_scripts: Some(skein_commands::script::rerun), ..usual };
         let conditions = Conditions {
             cpu: Cpu::scaled_down(self.scale),
             disk_us: MS,

@@ -56,7 +56,7 @@ impl Service {
             },
             LoadFault::HotKey(hot, _) => beside(hot),
             LoadFault::Crowd(hot, _) => {
-                let waits_us = clients.tries.iter().filter_map(|it| Some(it.replied_us? - it.sent_us));
+                let waits_us = clients.tries.values().filter_map(|it| Some(it.replied_us? - it.sent_us));
                 Self { crowd: Some((outage.refusals, waits_us.max().unwrap_or(0))), ..beside(hot) }
             }
             LoadFault::PauseAll | LoadFault::CrashAll(_) => Self::default(),
@@ -91,7 +91,7 @@ impl Service {
 fn beside_failed(shard: ShardId, scenario: &Scenario, clients: &Clients, outage: &Outage) -> Option<u64> {
     let needs_shard = |request: &Request| request.accounts.iter().any(|&it| scenario.shard_of(it) == shard);
     let mut doubt_ends_us = vec![0; scenario.workload.accounts];
-    for write in clients.tries.iter().filter(|it| it.writes && it.sent_us <= outage.span_us.start) {
+    for write in clients.tries.values().filter(|it| it.writes && it.sent_us <= outage.span_us.start) {
         let request = &clients.requests[write.request];
         let ended_us = write.replied_us.or(request.answered_us).unwrap_or(u64::MAX);
         for &account in request.accounts.iter().filter(|_| needs_shard(request)) {
