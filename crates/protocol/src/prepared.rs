@@ -6,6 +6,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use skein_data::script::ScriptRun;
 use skein_data::{Blob, Key, Part, Record, ShardId, SlotMap, Transaction};
 use smallvec::SmallVec;
 
@@ -18,6 +19,7 @@ pub struct Prepared {
     pub(crate) parts: SmallVec<[(ShardId, Arc<PreparedPart>); 2]>,
     /// The original request, if it is a script on several shards. A script on one shard travels in its part.
     pub(crate) program: Option<Arc<Transaction>>,
+    pub(crate) script_run: Option<ScriptRun>,
     pub(crate) writes: bool,
     pub(crate) bytes: usize,
     pub(crate) is_sparse: bool,
@@ -36,6 +38,7 @@ impl Prepared {
         Self {
             parts: parts.collect(),
             program: None,
+            script_run: None,
             writes,
             bytes,
             is_sparse: false,
@@ -83,6 +86,11 @@ impl Prepared {
         self.is_impatient = true;
     }
 
+    /// Says which run of its request's scripts it comes from, if any.
+    pub fn set_script_run(&mut self, run: Option<ScriptRun>) {
+        self.script_run = run;
+    }
+
     /// Whether it is marked as sparse.
     pub fn is_sparse(&self) -> bool {
         self.is_sparse
@@ -118,7 +126,7 @@ pub struct PreparedPart {
     flushes: bool,
     /// This field and the next two are sent to the leader, but not logged.
     is_sparse: bool,
-    /// Its request has spent half of the time to its deadline, and waited for a hot key.
+    /// Its request has waited for a hot key for so long that it has bypassed the key's window.
     pub(crate) is_urgent: bool,
     program: Option<Arc<Transaction>>,
     /// The records that this node has prefetched. They are not sent.

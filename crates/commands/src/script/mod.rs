@@ -10,7 +10,7 @@ mod run;
 
 use std::sync::Arc;
 
-use skein_data::script::{Cause, Expected, ScriptFailure};
+use skein_data::script::{Cause, Expected, ScriptFailure, ScriptRun};
 use skein_data::{Answer, HashOp, Key, Op, Rejection, SlotMap, Step, Transaction};
 
 use self::position::split_position;
@@ -22,7 +22,7 @@ use crate::limits::{MAX_SCRIPT_FETCH_BYTES, MAX_SCRIPT_RUNS, SCRIPT_RETRY_US};
 pub use crate::node::ScriptHost;
 pub use crate::script_cache::ScriptCache;
 
-/// A script is retried after at least this many conflicts, however long its runs take.
+/// A request is starved once it has lost this many conflicts. It is not given up sooner, however long its runs take.
 const MIN_CONFLICTS: u32 = 3;
 
 /// A request with scripts, from its first run to its answer.
@@ -70,11 +70,13 @@ pub struct Attempt {
     pub transaction: Transaction,
     /// The request as it came. If there is one, the scripts read only one shard, whose leader may [`rerun`] them.
     pub program: Option<Arc<Transaction>>,
+    /// `None` if the request has no scripts.
+    pub script_run: Option<ScriptRun>,
 }
 
 impl From<Transaction> for Attempt {
     fn from(transaction: Transaction) -> Self {
-        Self { transaction, program: None }
+        Self { transaction, program: None, script_run: None }
     }
 }
 
@@ -226,7 +228,13 @@ impl Execution {
                 }
             }
         }
-        Attempt { transaction: self.transaction(run), program: is_for_leader.then(|| self.program.clone()) }
+        let script_run = Some(match self.runs {
+            1 => ScriptRun::First,
+            _ if self.conflicts < MIN_CONFLICTS => ScriptRun::Repeated,
+            _ => ScriptRun::Starved,
+        });
+        let program = is_for_leader.then(|| self.program.clone());
+        Attempt { transaction: self.transaction(run), program, script_run }
     }
 
     fn transaction(&self, run: Run) -> Transaction {

@@ -17,3 +17,14 @@ pub use crate::eval::Eval;
 pub use crate::expected::Expected;
 pub use crate::failure::{Cause, ScriptFailure};
 pub use crate::record::Snapshot;
+
+/// Which run of a request's scripts a transaction comes from. A delegate uses it to limit conflicts between scripts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScriptRun {
+    /// The first, which may rest on guesses.
+    First,
+    /// A later one, on the records that the last stale run has just brought.
+    Repeated,
+    /// The same, after the request has lost several conflicts.
+    Starved,
+}

@@ -3,20 +3,18 @@
 //! The event loop serves other nodes first, and takes a limited number of new requests in each turn. Under overload the
 //! excess therefore waits here, where it has cost almost nothing, and admitted work finishes at full speed.
 //!
-//! Each shard has its own [`queue`](mod@queue), and the queues are served round-robin, so an overloaded shard does not
+//! Each shard has its own queue, and the queues are served round-robin, so an overloaded shard does not
 //! delay requests for others. A request that touches the node's own shard joins that shard's queue, since it costs the
 //! most there. Any other joins that of its first shard.
 //!
 //! [Sparse](Prepared::mark_sparse) requests have separate queues. The other queues pause while the replica has enough
 //! in flight at a shard that they need, so a client that floods a node delays only itself.
 
-mod queue;
-
 use std::collections::{BTreeMap, VecDeque};
 
 use skein_data::ShardId;
 
-use self::queue::Queue;
+use crate::settings::DEADLINE_US;
 use crate::{Prepared, Ticket};
 
 /// The most requests, and about the most bytes, that the event loop takes in one turn: a few milliseconds' work.
@@ -32,6 +30,35 @@ const SPARSE_BYTES: usize = 64 << 10;
 
 /// A shard, and whether the queue is for sparse requests.
 type QueueId = (ShardId, bool);
+
+/// However small its requests are, each takes a kilobyte or so.
+const MAX_REQUESTS: usize = 32 << 10;
+
+/// A long queue may be a burst after a failover, so it is full only for want of memory, or once it misses deadlines.
+#[derive(Default)]
+struct Queue {
+    /// Each request, with the time of its arrival.
+    waiting: VecDeque<(Ticket, Prepared, u64)>,
+    bytes: usize,
+}
+
+impl Queue {
+    fn is_overdue(&self, now_us: u64) -> bool {
+        self.waiting.front().is_some_and(|&(.., arrived_us)| now_us.saturating_sub(arrived_us) > DEADLINE_US)
+    }
+
+    fn may_move(&self, is_saturated: impl Fn(ShardId) -> bool) -> bool {
+        self.waiting
+            .front()
+            .is_some_and(|(_, first, _)| first.is_sparse() || !first.shards().any(is_saturated))
+    }
+
+    fn pop(&mut self, all_bytes: &mut usize, now_us: u64) -> (Ticket, Prepared) {
+        let (ticket, request, arrived_us) = self.waiting.pop_front().expect("an empty queue has no turn");
+        (self.bytes, *all_bytes) = (self.bytes - request.size_bytes(), *all_bytes - request.size_bytes());
+        (ticket, Prepared { waited_us: now_us.saturating_sub(arrived_us), ..request })
+    }
+}
 
 /// One node's queues. Its host keeps them beside the replica, so that other threads can fill them.
 pub struct Admission {
@@ -59,7 +86,8 @@ impl Admission {
         let is_refused = |(_, request): &mut (_, Prepared)| {
             let queue = self.by_shard.entry(Self::queue_of(self.own, request)).or_default();
             let is_reserved = request.is_sparse() && queue.bytes < SPARSE_BYTES;
-            queue.is_full(now_us) || (self.bytes + queue.bytes > MAX_BYTES && !is_reserved)
+            let is_full = queue.waiting.len() >= MAX_REQUESTS || queue.is_overdue(now_us);
+            is_full || (self.bytes + queue.bytes > MAX_BYTES && !is_reserved)
         };
         requests.extract_if(.., is_refused).collect()
     }
@@ -69,9 +97,10 @@ impl Admission {
         for (ticket, request) in requests {
             let id = Self::queue_of(self.own, &request);
             let queue = self.by_shard.entry(id).or_default();
-            self.turns.extend(queue.is_empty().then_some(id));
+            self.turns.extend(queue.waiting.is_empty().then_some(id));
             self.bytes += request.size_bytes();
-            queue.push(ticket, request, now_us);
+            queue.bytes += request.size_bytes();
+            queue.waiting.push_back((ticket, request, now_us));
         }
     }
 
@@ -87,14 +116,14 @@ impl Admission {
         while taken < self.turn_requests && *bytes >= floor_bytes && skipped < turns.len() {
             let id = turns.pop_front().expect("some queue has not been skipped");
             let queue = by_shard.get_mut(&id).expect("only a queue has turns");
-            if may_move(queue, &is_saturated) {
-                let (ticket, request) = queue.pop(now_us).expect("an empty queue has no turn");
-                (*bytes, taken, skipped) = (*bytes - request.size_bytes(), taken + 1, 0);
+            if queue.may_move(&is_saturated) {
+                let (ticket, request) = queue.pop(bytes, now_us);
+                (taken, skipped) = (taken + 1, 0);
                 take(ticket, request);
             } else {
                 skipped += 1;
             }
-            turns.extend((!queue.is_empty()).then_some(id));
+            turns.extend((!queue.waiting.is_empty()).then_some(id));
         }
     }
 
@@ -104,25 +133,19 @@ impl Admission {
         let mut expired = Vec::new();
         turns.retain(|id| {
             let queue = by_shard.get_mut(id).expect("only a queue has turns");
-            while expired.len() < TURN_REFUSALS && queue.is_overdue(now_us) && !may_move(queue, &is_saturated)
+            while expired.len() < TURN_REFUSALS && queue.is_overdue(now_us) && !queue.may_move(&is_saturated)
             {
-                let (ticket, request) = queue.pop(now_us).expect("an empty queue is not overdue");
-                *bytes -= request.size_bytes();
-                expired.push(ticket);
+                expired.push(queue.pop(bytes, now_us).0);
             }
-            !queue.is_empty()
+            !queue.waiting.is_empty()
         });
         expired
     }
 
     /// Whether [`take`](Self::take) would return any request.
     pub fn has_more(&self, is_saturated: impl Fn(ShardId) -> bool) -> bool {
-        self.turns.iter().any(|id| may_move(&self.by_shard[id], &is_saturated))
+        self.turns.iter().any(|id| self.by_shard[id].may_move(&is_saturated))
     }
-}
-
-fn may_move(queue: &Queue, is_saturated: impl Fn(ShardId) -> bool) -> bool {
-    queue.first().is_some_and(|request| request.is_sparse() || !request.shards().any(is_saturated))
 }
 
 #[cfg(test)]

@@ -140,13 +140,6 @@ impl Delegate {
     }
 
     pub(super) fn reply(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
-        match result {
-            Err(refusal) if self.refusals.must_delay(&job, cx) => self.refusals.delay(job, refusal, cx),
-            result => self.answer(job, result, cx),
-        }
-    }
-
-    pub(super) fn answer(&mut self, job: Job, result: Result<Answer, Refusal>, cx: &mut Context) {
         self.quotas.leave(job.footprint);
         match job.requester {
             Requester::Client(ticket) => cx.emit(Effect::Reply(ticket, result)),

@@ -1,29 +1,30 @@
-//! How much a delegate may have in flight for a key of which a leader has complained.
+//! Congestion windows for hot keys.
 //!
-//! A leader [refuses](crate::delivery) what would wait too long at a key, but even a refused attempt costs log entries, and
-//! holds its other keys for a round trip. So the delegate gives such a key a **window**, for the [`Class`] of request that was
-//! refused, and the requests beyond it [wait](super::waiting). The window halves with each complaint and grows with answers. Below
-//! one request it turns into a pause between them, so that any number of delegates can share a key, and only an
-//! occasional probe goes to one that is held by a transaction in doubt.
+//! A leader [refuses](crate::delivery) what would wait too long at a key, but even a refused attempt costs log entries
+//! and holds its other keys for a round trip. So when a leader warns of a key, the delegate gives it a **window** for
+//! that [`Class`] of request, and requests beyond the window [wait](super::waiting). It halves with each warning and
+//! grows with answers (AIMD). Below one request it becomes a pause between requests, so that any number of delegates
+//! can share a key, and a key that is in doubt gets only an occasional probe.
+//!
+//! Scripts of several shards are optimistic: each one that commits makes the others on its keys stale. So a starved
+//! script counts as a warning for the keys that it overwrites. A node sees too few scripts of any one key to learn its
+//! share, so those on all such keys also have one window in common. A stale script keeps its slots for its next run,
+//! whose records would be stale again after a wait.
 
 use std::mem::{Discriminant, discriminant};
 
-use skein_data::{Claim, Key, Map};
+use skein_data::script::ScriptRun;
+use skein_data::{Claim, Key, Map, Part, Space};
 
 use super::Job;
-use super::waiting::Queues;
 use crate::context::Context;
-use crate::{Contention, Mark, PreparedPart};
+use crate::{Contention, Mark};
 
-/// A window grows by one request for this many answers, or more.
-const ANSWERS_PER_STEP: u32 = 4;
+const INITIAL_SIZE: f64 = 4.0;
+const GROWTH_PER_ANSWER: f64 = 0.25;
 
-/// A window narrows only to what serves its queue in this many of a congested key's round trips, which fit in a deadline.
-const TURNS_BY_DEADLINE: usize = 5;
-const HIGHEST_FLOOR: usize = 24;
-
-/// The longest pause, in `patience_us`.
-const LONGEST_PAUSE: u64 = 4;
+/// A window of 1/n pauses for n − 1 times `patience_us` between requests.
+const LEAST_SIZE: f64 = 0.2;
 
 /// What has a window: a key, and one class of the requests for it.
 pub(super) type KeyClass = (Key, Class);
@@ -35,6 +36,10 @@ pub(super) enum Class {
     TwoShards(Discriminant<Claim>),
     /// Each holds so many keys that one of every kind from every delegate would be too many.
     Wide,
+    /// Scripts of several shards.
+    Script,
+    /// All those that have any window. The key is empty.
+    AllScripts,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -44,13 +49,13 @@ pub(super) struct HotKeys {
 
 #[derive(Clone, Debug, Default)]
 struct KeyWindow {
-    size: u32,
-    /// Since it last changed.
-    answers: u32,
+    size: f64,
     in_flight: u32,
-    pause_us: u64,
     resume_us: u64,
-    /// Attempts before this one were sent before it last narrowed, so complaints about them are no news.
+    /// The slots that are kept for the next runs of stale scripts, and until when.
+    reserved: u32,
+    reserved_until_us: u64,
+    /// Attempts with lower sequence numbers were sent before it last narrowed, so warnings about them are ignored.
     narrowed_before: u64,
     congested_us: u64,
     /// Since when the key has been held by a transaction in doubt, if it is.
@@ -59,114 +64,152 @@ struct KeyWindow {
 
 impl KeyWindow {
     fn has_room(&self, cx: &Context) -> bool {
-        self.in_flight < self.size && cx.now_us >= self.resume_us
+        self.in_flight + self.reserved < (self.size as u32).max(1) && cx.now_us >= self.resume_us
     }
 
-    /// While the key is congested it grows by one request in a round trip, for only then do all delegates come to equal shares.
-    fn grow(&mut self, cx: &Context) {
-        let is_congested = cx.now_us - self.congested_us < cx.timing.failover_us();
-        self.answers += 1;
-        if self.answers >= ANSWERS_PER_STEP && (self.answers >= self.size || !is_congested) {
-            (self.size, self.answers) = (self.size + 1, 0);
-        }
+    fn admits(&self, job: &Job, cx: &Context) -> bool {
+        let bypasses = job.is_urgent() || (job.is_rerun() && self.reserved > 0);
+        self.has_room(cx) || (bypasses && self.stalled_since_us.is_none())
+    }
+
+    fn resize(&mut self, size: f64, cx: &Context) {
+        self.size = size.max(LEAST_SIZE);
+        self.resume_us = cx.now_us + (cx.timing.patience_us as f64 * (1.0 / self.size - 1.0)) as u64;
     }
 }
 
-/// Those of a part of a transaction with `width` shards.
-fn key_classes(part: &PreparedPart, width: usize) -> impl Iterator<Item = KeyClass> {
-    let class = move |claim: &Claim| match width {
-        1 => Class::OneShard(discriminant(claim)),
-        2 => Class::TwoShards(discriminant(claim)),
-        _ => Class::Wide,
-    };
-    part.claims().into_iter().map(move |(key, claim)| (key, class(&claim)))
+impl Job {
+    fn key_classes(&self, part: &Part) -> impl Iterator<Item = KeyClass> {
+        part.claims().into_iter().map(|(key, claim)| match self.parts.len() {
+            _ if self.script_run.is_some() => (key, Class::Script),
+            1 => (key, Class::OneShard(discriminant(&claim))),
+            2 => (key, Class::TwoShards(discriminant(&claim))),
+            _ => (key, Class::Wide),
+        })
+    }
+}
+
+fn all_scripts() -> KeyClass {
+    (Key::data(""), Class::AllScripts)
 }
 
 impl HotKeys {
     /// The windows in which a request would count, or else one that has no room for it.
-    pub fn admit(&self, job: &Job, queues: &Queues, cx: &Context) -> Result<Vec<KeyClass>, KeyClass> {
+    pub fn admit(
+        &self,
+        job: &Job,
+        has_queue: impl Fn(&KeyClass) -> bool,
+        cx: &Context,
+    ) -> Result<Vec<KeyClass>, KeyClass> {
         if self.windows.is_empty() {
             return Ok(Vec::new());
         }
-        let all = job.parts.iter().flat_map(|(_, part)| key_classes(part, job.parts.len()));
-        let hot: Vec<_> = all.filter(|key_class| self.windows.contains_key(key_class)).collect();
-        let shut = hot.iter().filter(|key_class| !self.has_room(key_class, cx));
+        let all = job.parts.iter().flat_map(|(_, part)| job.key_classes(part));
+        let mut hot: Vec<_> = all.filter(|id| self.windows.contains_key(id)).collect();
+        if job.script_run.is_some() && !hot.is_empty() {
+            hot.insert(0, all_scripts());
+        }
+        let shut = hot.iter().filter(|id| self.windows.get(id).is_some_and(|window| !window.admits(job, cx)));
         // Requests for the same keys must share a queue, or those in one could keep passing those in the other.
-        let worst =
-            shut.min_by_key(|key_class| (!self.is_lost(key_class, cx), !queues.has_any_for(key_class)));
+        let worst = shut.min_by_key(|id| (!self.is_lost(id, cx), !has_queue(id)));
         worst.cloned().map_or(Ok(hot), Err)
     }
 
-    pub fn has_room(&self, key_class: &KeyClass, cx: &Context) -> bool {
-        self.windows.get(key_class).is_none_or(|window| window.has_room(cx))
+    pub fn has_room(&self, id: &KeyClass, cx: &Context) -> bool {
+        self.windows.get(id).is_none_or(|window| window.has_room(cx))
     }
 
     /// Whether a transaction in doubt has held the key for longer than a failover takes.
-    pub fn is_lost(&self, key_class: &KeyClass, cx: &Context) -> bool {
-        let since_us = self.windows.get(key_class).and_then(|window| window.stalled_since_us);
+    pub fn is_lost(&self, id: &KeyClass, cx: &Context) -> bool {
+        let since_us = self.windows.get(id).and_then(|window| window.stalled_since_us);
         since_us.is_some_and(|since_us| cx.now_us - since_us > cx.timing.failover_us())
     }
 
-    pub fn on_sent(&mut self, key_classes: &[KeyClass]) {
-        for key_class in key_classes {
-            self.windows.get_mut(key_class).into_iter().for_each(|window| window.in_flight += 1);
+    pub fn on_sent(&mut self, job: &Job, ids: &[KeyClass]) {
+        for id in ids {
+            let Some(window) = self.windows.get_mut(id) else { continue };
+            window.in_flight += 1;
+            window.reserved = window.reserved.saturating_sub(job.is_rerun().into());
         }
     }
 
-    /// `answered` says that the attempt has had its turn at all its keys.
-    pub fn on_ended(&mut self, key_classes: &[KeyClass], answered: bool, queues: &Queues, cx: &Context) {
-        for key_class in key_classes {
-            // The window may have been dropped since, and even made anew.
-            let Some(window) = self.windows.get_mut(key_class) else { continue };
-            if window.stalled_since_us.take_if(|_| answered).is_some() {
-                window.pause_us = 0;
-            } else if answered && window.pause_us > 0 {
-                window.pause_us = (window.pause_us / 2).saturating_sub(cx.timing.patience_us / 2);
-                window.resume_us = cx.now_us + window.pause_us;
-            } else if answered && (queues.has_any_for(key_class) || !window.has_room(cx)) {
-                window.grow(cx);
-            }
-            window.in_flight = window.in_flight.saturating_sub(1);
+    /// Frees an attempt's slot, or reserves it if it was stale. Only an attempt without a warning grows the window.
+    pub fn on_ended(&mut self, id: &KeyClass, end: End, has_queue: bool, cx: &Context) {
+        // The window may have been dropped since, and even made anew.
+        let Some(window) = self.windows.get_mut(id) else { return };
+        if end != End::Congested && window.stalled_since_us.take().is_some() {
+            window.resize(1.0, cx);
         }
+        if end == End::Stale {
+            (window.reserved, window.reserved_until_us) =
+                (window.reserved + 1, cx.now_us + cx.timing.patience_us);
+        } else if end == End::Answered && (has_queue || !window.has_room(cx)) {
+            window.resize(window.size + GROWTH_PER_ANSWER, cx);
+        }
+        window.in_flight = window.in_flight.saturating_sub(1);
     }
 
-    /// A leader has refused `part` in the attempt `sequence`. The next attempt of any request will be `next_sequence`.
-    pub fn on_congestion(
+    /// Handles a leader's warning about `part` in the attempt `sequence`. `next` is the next attempt's number.
+    pub fn on_warning(
         &mut self,
-        part: &PreparedPart,
-        width: usize,
-        Contention { at, stalled_us }: Contention,
-        [sequence, next_sequence]: [u64; 2],
-        queues: &Queues,
+        job: &Job,
+        part: &Part,
+        warning: Contention,
+        [sequence, next]: [u64; 2],
         cx: &mut Context,
     ) {
-        let key =
-            part.steps.get(at as usize).map(|step| &step.key).or(part.token.as_ref().map(|token| &token.key));
-        let Some(key_class) = key_classes(part, width).find(|(other, ..)| Some(other) == key) else { return };
-        let least = (queues.patient_len(&key_class) / TURNS_BY_DEADLINE).min(HIGHEST_FLOOR) as u32;
+        let key = part.steps.get(warning.at as usize).map(|step| &step.key);
+        let key = key.or(part.token.as_ref().map(|token| &token.key));
+        let Some(id) = job.key_classes(part).find(|(other, _)| Some(other) == key) else { return };
+        let window = self.congest(id, cx);
+        if sequence >= window.narrowed_before {
+            cx.mark(Mark::KeyWindowNarrowed);
+            window.narrowed_before = next;
+            window.stalled_since_us =
+                warning.stalled_us.map(|stalled_us| cx.now_us.saturating_sub(stalled_us));
+            window.resize(
+                if warning.stalled_us.is_some() { window.size.min(1.0) } else { window.size } / 2.0,
+                cx,
+            );
+        }
+    }
+
+    /// Narrows the scripts' common window if `job` is a starved one, and gives windows to the keys that it overwrites.
+    pub fn on_submitted(&mut self, job: &Job, cx: &mut Context) {
+        if job.script_run == Some(ScriptRun::Starved) {
+            let claims = job.parts.iter().flat_map(|(_, part)| part.claims());
+            for (key, _) in claims.filter(|(key, claim)| key.space == Space::Data && *claim == Claim::Write) {
+                self.congest((key, Class::Script), cx);
+            }
+            cx.mark(Mark::KeyWindowNarrowed);
+            let window = self.congest(all_scripts(), cx);
+            window.resize(window.size / 2.0, cx);
+        }
+    }
+
+    fn congest(&mut self, id: KeyClass, cx: &Context) -> &mut KeyWindow {
         let window =
-            self.windows.entry(key_class).or_insert_with(|| KeyWindow { size: 4, ..KeyWindow::default() });
+            self.windows.entry(id).or_insert(KeyWindow { size: INITIAL_SIZE, ..KeyWindow::default() });
         window.congested_us = cx.now_us;
-        if sequence < window.narrowed_before {
-            return;
-        }
-        cx.mark(Mark::KeyWindowNarrowed);
-        (window.narrowed_before, window.answers) = (next_sequence, 0);
-        window.stalled_since_us = stalled_us.map(|stalled_us| cx.now_us.saturating_sub(stalled_us));
-        if stalled_us.is_none() && (window.size >= 2 || least > 0) {
-            window.size = least.max(window.size / 2);
-        } else {
-            let patience_us = cx.timing.patience_us;
-            window.size = 1;
-            window.pause_us = (2 * window.pause_us).clamp(patience_us, LONGEST_PAUSE * patience_us);
-            window.resume_us = cx.now_us + window.pause_us;
-        }
+        window
     }
 
     /// Drops the windows of keys that have cooled. One with a queue stays, or all of that would go out at once.
-    pub fn sweep(&mut self, queues: &Queues, cx: &mut Context) {
+    pub fn sweep(&mut self, has_queue: impl Fn(&KeyClass) -> bool, cx: &mut Context) {
         cx.count_steps(self.windows.len());
-        let is_hot = |window: &KeyWindow| cx.now_us - window.congested_us <= cx.timing.refuse_us;
-        self.windows.retain(|key_class, window| is_hot(window) || queues.has_any_for(key_class));
+        self.windows.retain(|id, window| {
+            window.reserved *= u32::from(cx.now_us < window.reserved_until_us);
+            cx.now_us - window.congested_us <= cx.timing.refuse_us || has_queue(id)
+        });
     }
+}
+
+/// How an attempt has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum End {
+    Answered,
+    /// It was a script's, which will be run again.
+    Stale,
+    /// It was refused or given up, or a leader warned of it.
+    Congested,
 }

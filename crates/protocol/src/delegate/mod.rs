@@ -11,7 +11,6 @@ mod continuations;
 mod hot_keys;
 mod outcomes;
 mod quotas;
-mod refusals;
 mod shard_windows;
 #[cfg(test)]
 mod tests;
@@ -20,15 +19,15 @@ mod waiting;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use skein_data::{Answer, Map, Part, ShardId, Verdict, WalkResult};
+use skein_data::script::ScriptRun;
+use skein_data::{Answer, Map, Part, ShardId, Verdict};
 use smallvec::{SmallVec, smallvec};
 
 use self::continuations::{Requester, Walker};
 use self::hot_keys::{HotKeys, KeyClass};
 use self::quotas::{Footprint, Quotas};
-use self::refusals::{HOLD_US, Refusals};
 use self::shard_windows::ShardWindows;
-use self::waiting::{Queues, Wait};
+use self::waiting::{HOLD_US, Queues, Wait};
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::multicast::Directory;
 use crate::time::{Backoff, most_urgent};
@@ -59,7 +58,8 @@ pub(crate) struct Delegate {
     resumed: bool,
     reaping: bool,
     quotas: Quotas,
-    refusals: Refusals,
+    /// When the token bucket for immediate refusals will be full again.
+    refusals_refilled_us: u64,
     /// The shards that should be sent a new horizon.
     to_release: BTreeSet<ShardId>,
     unreleased: u64,
@@ -82,6 +82,10 @@ struct Job {
     /// It is not sent before then.
     not_before_us: u64,
     refusals: u32,
+    /// It has waited for a failover.
+    was_held: bool,
+    /// Only set for a script of several shards.
+    script_run: Option<ScriptRun>,
 }
 
 #[derive(Clone, Debug)]
@@ -110,6 +114,7 @@ impl Job {
     fn new(requester: Requester, request: Prepared, cx: &Context) -> Self {
         let Prepared { parts, writes, bytes, is_sparse, is_last, is_impatient, .. } = request;
         let footprint = Footprint::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
+        let script_run = request.script_run.filter(|_| parts.len() > 1 && writes);
         let arrived_us = cx.now_us.saturating_sub(request.waited_us);
         // A timeout costs a client with one request its connection, which is worse for everybody than a refusal.
         let allowed_us = if is_impatient && is_sparse { HOLD_US } else { u64::MAX };
@@ -124,6 +129,8 @@ impl Job {
             deadline_us,
             not_before_us: 0,
             refusals: 0,
+            was_held: false,
+            script_run,
         }
     }
 
@@ -134,6 +141,14 @@ impl Job {
 
     fn is_overdue(&self, cx: &Context) -> bool {
         cx.now_us > self.deadline_us
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.parts[0].1.is_urgent
+    }
+
+    fn is_rerun(&self) -> bool {
+        self.script_run.is_some_and(|run| run != ScriptRun::First)
     }
 
     fn shards(&self) -> impl Iterator<Item = ShardId> {
@@ -176,42 +191,27 @@ impl Job {
 }
 
 impl Attempt {
-    /// Sends the parts of the shards that `wanted` picks.
-    fn send(
-        &mut self,
-        id: TxnId,
-        wanted: impl Fn(ShardId) -> bool,
-        directory: &mut Directory,
-        cx: &mut Context,
-    ) {
-        for (((shard, part), copies), origin) in
-            self.job.parts.iter().zip(&mut self.copies).zip(&self.origins)
-        {
-            if wanted(*shard) && directory.suspected_us(*shard, cx).is_none() {
-                let request = match self.job.is_read() {
-                    true => Request::Read(id, part.clone()),
-                    false => {
-                        // Only the first copy may be accepted by any origin. Later ones can only get the first one's
-                        // status.
-                        let origin = origin.or((*copies > 0).then(OriginTag::default));
-                        Request::Part {
-                            id,
-                            destinations: self.job.shards().collect(),
-                            part: part.clone(),
-                            origin,
-                        }
-                    }
-                };
-                directory.ask(*shard, request, cx);
-                *copies += 1;
+    /// Sends the part of `only` that shard, or else all parts.
+    fn send(&mut self, id: TxnId, only: Option<ShardId>, directory: &mut Directory, cx: &mut Context) {
+        for (at, (shard, part)) in self.job.parts.iter().enumerate() {
+            if only.is_some_and(|only| only != *shard) || directory.suspected_us(*shard, cx).is_some() {
+                continue;
             }
+            // Only the first copy may be accepted by any origin. Later ones can only get the first one's status.
+            let origin = self.origins[at].or((self.copies[at] > 0).then(OriginTag::default));
+            let (part, destinations) = (part.clone(), self.job.shards().collect());
+            match self.job.is_read() {
+                true => directory.ask(*shard, Request::Read(id, part), cx),
+                false => directory.ask(*shard, Request::Part { id, destinations, part, origin }, cx),
+            }
+            self.copies[at] += 1;
         }
     }
 }
 
 impl Delegate {
     pub fn requests(&self) -> usize {
-        self.sent.len() + self.held.len() + self.queues.len + self.refusals.waiting()
+        self.sent.len() + self.held.len() + self.queues.len
     }
 
     /// The attempts in flight for requests that came before `before_us`.
@@ -252,41 +252,29 @@ impl Delegate {
         if !self.quotas.admits(job.footprint, &cx.settings.limits) {
             return cx.emit(Effect::Reply(ticket, Err(Refusal::Overloaded)));
         }
-        match job.parts.first() {
-            None => return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new())))),
-            Some((_, part)) => {
-                if let Some(walk) = part.walk().cloned() {
-                    job.requester =
-                        Requester::Walker(Box::new(Walker { ticket, walk, walked: WalkResult::default() }))
-                }
-            }
+        let Some((_, first)) = job.parts.first() else {
+            return cx.emit(Effect::Reply(ticket, Ok(Answer::Committed(Vec::new()))));
+        };
+        if let Some(walk) = first.walk().cloned() {
+            job.requester = Requester::Walker(Box::new(Walker { ticket, walk, walked: Default::default() }));
         }
         self.quotas.enter(job.footprint);
+        self.hot_keys.on_submitted(&job, cx);
         self.dispatch(job, directory, cx);
     }
 
-    fn attempt(
-        &mut self,
-        mut job: Job,
-        hot_keys: Vec<KeyClass>,
-        directory: &mut Directory,
-        cx: &mut Context,
-    ) {
-        // A leader favours these, which evens out the waits at all the delegates that share a key.
-        if !hot_keys.is_empty() && cx.now_us - job.arrived_us > cx.timing.refuse_us / 2 {
-            job.parts.iter_mut().for_each(|(_, part)| Arc::make_mut(part).is_urgent = true);
-        }
+    fn attempt(&mut self, job: Job, hot_keys: Vec<KeyClass>, directory: &mut Directory, cx: &mut Context) {
         let id = self.id(self.next_sequence, cx);
         self.next_sequence += 1;
         cx.trace(|| job.sent_as(id));
-        job.shards().for_each(|shard| self.windows.on_sent(shard, job.footprint, cx));
+        self.windows.on_sent(&job, cx);
         if job.shards().any(|shard| shard == cx.me.shard) {
             cx.note_bulk(job.footprint.bulk_bytes());
         }
         let sending_us = job.footprint.bulk_bytes() as u64 / SLOW_LINK_BYTES_PER_US;
         let resend = Backoff::new(cx.now_us, 2 * cx.timing.retry_us + sending_us);
         let copies = job.parts.iter().map(|_| 0).collect();
-        self.hot_keys.on_sent(&hot_keys);
+        self.hot_keys.on_sent(&job, &hot_keys);
         self.queues.on_sent(job.windows(&hot_keys), cx);
         let mut attempt = Attempt {
             copies,
@@ -300,7 +288,7 @@ impl Delegate {
             replies: Vec::new(),
             is_decided: false,
         };
-        attempt.send(id, |_| true, directory, cx);
+        attempt.send(id, None, directory, cx);
         self.sent.insert(id.sequence, attempt);
     }
 
@@ -308,7 +296,7 @@ impl Delegate {
         let first = self.id(0, cx);
         cx.count_steps(self.sent.len());
         for (&sequence, attempt) in &mut self.sent {
-            attempt.send(TxnId { sequence, ..first }, |other| other == shard, directory, cx);
+            attempt.send(TxnId { sequence, ..first }, Some(shard), directory, cx);
         }
         self.dispatch_held(directory, cx);
     }
@@ -332,10 +320,7 @@ impl Delegate {
             let is_old = !attempt.stranded && cx.now_us - attempt.sent_us > cx.timing.patience_us;
             if is_old && attempt.job.suspected(directory, cx).is_some() {
                 attempt.stranded = true;
-                attempt
-                    .job
-                    .shards()
-                    .for_each(|shard| self.windows.on_ended(shard, attempt.job.footprint, None, cx));
+                self.windows.on_ended(&attempt.job, None, cx);
             }
             if attempt.job.is_harmless() && cx.now_us - attempt.job.arrived_us > cx.timing.refuse_us {
                 given_up.push(id);
@@ -353,22 +338,18 @@ impl Delegate {
                 given_up.push(id);
             } else {
                 cx.mark(Mark::Resent);
-                attempt.send(id, |_| true, directory, cx);
+                attempt.send(id, None, directory, cx);
             }
         }
         for id in given_up {
-            let job = self.finish(id, false, cx);
+            let job = self.finish(id, None, cx);
             self.held.extend(job);
         }
-        while let Some((job, refusal)) = self.refusals.poll(cx) {
-            self.answer(job, Err(refusal), cx);
-        }
-        self.hot_keys.sweep(&self.queues, cx);
+        self.hot_keys.sweep(|id| self.queues.has_any_for(id), cx);
         self.windows.review(|shard| self.queues.len_of(&Wait::Shard(shard)) > 0, directory, cx);
         self.sweep_queues(directory, cx);
         self.dispatch_held(directory, cx);
-        let due = cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch;
-        if due {
+        if cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch {
             (self.release_us, self.unreleased) = (cx.now_us + cx.timing.forget_us, 0);
             self.release(directory, cx);
         }
@@ -384,10 +365,7 @@ impl Delegate {
         let reachable = self.to_release.extract_if(.., |&shard| directory.suspected_us(shard, cx).is_none());
         let mut awaited: BTreeMap<_, _> = reachable.map(|shard| (shard, Vec::new())).collect();
         for (&sequence, attempt) in self.sent.iter().filter(|(_, attempt)| !attempt.job.is_read()) {
-            attempt
-                .job
-                .shards()
-                .for_each(|shard| awaited.get_mut(&shard).into_iter().for_each(|s| s.push(sequence)));
+            attempt.job.shards().for_each(|it| _ = awaited.entry(it).and_modify(|list| list.push(sequence)));
         }
         for (shard, mut awaited) in awaited {
             awaited.sort_unstable();

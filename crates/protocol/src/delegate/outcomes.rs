@@ -2,6 +2,7 @@
 
 use skein_data::{Answer, ShardId, Verdict};
 
+use super::hot_keys::End;
 use super::shard_windows::Sample;
 use super::{Attempt, Delegate, Job};
 use crate::context::Context;
@@ -10,17 +11,22 @@ use crate::{Contention, Decision, Mark, Outcome, Refusal, TxnId};
 
 impl Delegate {
     /// Ends the attempt `id`, if it is one of this delegate's and still in flight.
-    pub(super) fn finish(&mut self, id: TxnId, answered: bool, cx: &Context) -> Option<Job> {
+    pub(super) fn finish(&mut self, id: TxnId, answer: Option<&Answer>, cx: &Context) -> Option<Job> {
         if id != self.id(id.sequence, cx) {
             return None;
         }
         let Attempt { job, sent_us, stranded, hot_keys, contended, .. } = self.sent.remove(&id.sequence)?;
-        self.hot_keys.on_ended(&hot_keys, answered && !contended, &self.queues, cx);
+        let end = match answer {
+            Some(Answer::Stale(_)) => End::Stale,
+            Some(_) if !contended => End::Answered,
+            _ => End::Congested,
+        };
+        hot_keys.iter().for_each(|key| self.hot_keys.on_ended(key, end, self.queues.has_any_for(key), cx));
         self.queues.wake(job.windows(&hot_keys));
         if !stranded {
             let met_hot_key = contended || !hot_keys.is_empty();
-            let sample = answered.then_some(Sample { sent_us, is_logged: !job.is_read(), met_hot_key });
-            job.shards().for_each(|shard| self.windows.on_ended(shard, job.footprint, sample, cx));
+            let sample = answer.map(|_| Sample { sent_us, is_logged: !job.is_read(), met_hot_key });
+            self.windows.on_ended(&job, sample, cx);
             self.resumed |= job.footprint.bulk_bytes() > 0 && !self.held.is_empty();
         }
         if !job.is_read() {
@@ -57,7 +63,7 @@ impl Delegate {
             };
             (Answer::of(&decision.verdicts), decision.weight())
         };
-        if let Some(job) = self.finish(id, true, cx) {
+        if let Some(job) = self.finish(id, Some(&answer), cx) {
             if is_unknown_token {
                 return self.reply(job, Err(Refusal::DiskFull(shard)), cx);
             }
@@ -68,38 +74,39 @@ impl Delegate {
 
     pub fn on_outcome(&mut self, id: TxnId, outcome: &Outcome, cx: &mut Context) {
         let Some(attempt) = self.attempt_mut(id, cx) else { return };
-        let (is_refused, is_contended) = (*outcome == Outcome::Refused, attempt.contended);
-        if !is_refused && !attempt.job.writes {
-            attempt.is_decided = true;
-            return;
-        }
-        let Some(mut job) = self.finish(id, !is_refused, cx) else { return };
         match outcome {
+            Outcome::Decided(_) if !attempt.job.writes => attempt.is_decided = true,
             Outcome::Decided(decision) => {
+                let answer = Answer::of(&decision.verdicts);
+                let Some(job) = self.finish(id, Some(&answer), cx) else { return };
                 self.unreleased += decision.weight() - 1;
-                self.conclude(job, Answer::of(&decision.verdicts), cx);
+                self.conclude(job, answer, cx);
             }
-            // The key's window says when to try again.
-            Outcome::Refused if is_contended => self.held.push(job),
             Outcome::Refused => {
-                // The cause is likely to persist, so retries back off exponentially.
-                let pause_us = cx.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
-                (job.not_before_us, job.refusals) = (cx.now_us + pause_us, job.refusals + 1);
-                cx.mark(Mark::Retried);
+                let is_paced_by_key = attempt.contended && !attempt.job.is_urgent();
+                let Some(mut job) = self.finish(id, None, cx) else { return };
+                if !is_paced_by_key {
+                    // The cause is likely to persist, so retries back off exponentially.
+                    let pause_us = cx.timing.patience_us * ((1 << job.refusals.min(4)) - 1);
+                    (job.not_before_us, job.refusals) = (cx.now_us + pause_us, job.refusals + 1);
+                    cx.mark(Mark::Retried);
+                }
                 self.held.push(job);
             }
         }
     }
 
     pub fn on_contended(&mut self, id: TxnId, shard: ShardId, contention: Contention, cx: &mut Context) {
-        let Some(Attempt { job, contended, resend, .. }) = self.attempt_mut(id, cx) else { return };
-        let Some((_, part)) = job.parts.iter().find(|(other, _)| *other == shard).cloned() else { return };
-        let (is_read, width) = (job.is_read(), job.parts.len());
+        let is_own = id == self.id(id.sequence, cx);
+        let Some(Attempt { job, contended, resend, .. }) = self.sent.get_mut(&id.sequence).filter(|_| is_own)
+        else {
+            return;
+        };
+        let Some((_, part)) = job.parts.iter().find(|(other, _)| *other == shard) else { return };
         // The part has arrived and will take long, so it is not resent soon.
         (*contended, *resend) = (true, Backoff::new(cx.now_us, cx.timing.failover_us()));
-        let sequences = [id.sequence, self.next_sequence];
-        self.hot_keys.on_congestion(&part, width, contention, sequences, &self.queues, cx);
-        if is_read {
+        self.hot_keys.on_warning(job, part, contention, [id.sequence, self.next_sequence], cx);
+        if job.is_read() {
             self.on_outcome(id, &Outcome::Refused, cx);
         }
     }

@@ -1,25 +1,22 @@
-//! How much a delegate may have in flight at each shard.
+//! Congestion windows for shards: how much a delegate may have in flight at each.
 //!
-//! A node's own admission control notices only when that node is the bottleneck. If another shard, a disk or the network
-//! is, work piles up behind it until all of it is overdue, is abandoned and comes back as retries, and nothing ever
-//! finishes. So each shard has a **window**, which follows the delay, and the requests beyond it [wait](super::waiting):
+//! A node's own admission control notices only when that node is the bottleneck. Behind another shard, a disk or the
+//! network, work would pile up until all of it is abandoned and retried. So each shard has a delay-based **window**,
+//! and requests beyond it [wait](super::waiting):
 //!
-//! - It grows with each answer that took little longer than the quickest of late.
+//! - It grows with each answer that took little longer than the quickest recent one.
 //! - It halves when most answers take much longer, or none come.
-//! - It is never far above what has lately been used. So what gathers during an outage goes out in a slow start.
+//! - It is never far above recent use, so the backlog of an outage goes out in a slow start.
 //!
-//! An attempt counts once for each of its shards, because a leader exchanges messages with all the others.
-//!
-//! Attempts that wait for a shard that has failed cease to count, or they would keep the windows of their other shards shut
-//! for as long as it is down.
-//!
-//! Bulky requests also have a fixed window in bytes. They share the link to a leader with small requests and with acks,
-//! which would otherwise wait behind them, or be dropped.
+//! An attempt counts once for each of its shards, because a leader exchanges messages with all the others. One that
+//! waits for a failed shard stops counting, or it would keep its other shards' windows shut. Bulky requests also have a
+//! fixed window in bytes, because small requests and acks share their links.
 
 use std::collections::BTreeMap;
 
 use skein_data::ShardId;
 
+use super::Job;
 use super::quotas::Footprint;
 use crate::Mark;
 use crate::context::Context;
@@ -58,7 +55,7 @@ struct ShardWindow {
     was_empty: bool,
     prompt: usize,
     late: usize,
-    /// Some answer was late, if only one from before the last narrowing.
+    /// Some answer was late, even if it was sent before the last narrowing.
     was_slow: bool,
 }
 
@@ -66,7 +63,7 @@ struct ShardWindow {
 #[derive(Clone, Copy)]
 pub(super) struct Sample {
     pub sent_us: u64,
-    /// It went through the log, and so was not quicker than others can be.
+    /// It went through the log. A read does not, so its time is no baseline for other requests.
     pub is_logged: bool,
     /// Its delay is that key's, which has a window of its own. It must not narrow the shard's for cold traffic.
     pub met_hot_key: bool,
@@ -115,6 +112,11 @@ impl ShardWindows {
         self.shards.get(&shard).is_none_or(ShardWindow::has_room)
     }
 
+    /// Whether more is in flight than the recent peak, for which the window has [`HEADROOM`].
+    pub fn is_above_usual(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|window| window.in_flight > window.size / HEADROOM)
+    }
+
     pub fn is_saturated(&self, shard: ShardId, queued: usize) -> bool {
         let is_full = |window: &ShardWindow| {
             window.in_flight + queued >= SATURATED_REQUESTS || window.small_bytes >= SATURATED_BYTES
@@ -131,22 +133,26 @@ impl ShardWindows {
         self.shards.get(&shard).is_some_and(|window| window.size <= cx.settings.limits.least_window)
     }
 
-    pub fn on_sent(&mut self, shard: ShardId, footprint: Footprint, cx: &Context) {
-        let window = self.shards.entry(shard).or_insert_with(|| ShardWindow::new(cx));
-        window.was_empty |= window.in_flight == 0;
-        window.in_flight += footprint.width;
-        window.peak = window.peak.max(window.in_flight);
-        window.small_bytes += footprint.small_bytes();
-        window.bulk_bytes += footprint.bulk_bytes();
+    pub fn on_sent(&mut self, job @ Job { footprint, .. }: &Job, cx: &Context) {
+        for shard in job.shards() {
+            let window = self.shards.entry(shard).or_insert_with(|| ShardWindow::new(cx));
+            window.was_empty |= window.in_flight == 0;
+            window.in_flight += footprint.width;
+            window.peak = window.peak.max(window.in_flight);
+            window.small_bytes += footprint.small_bytes();
+            window.bulk_bytes += footprint.bulk_bytes();
+        }
     }
 
     /// An attempt that was refused, or given up, is no `sample`.
-    pub fn on_ended(&mut self, shard: ShardId, footprint: Footprint, sample: Option<Sample>, cx: &Context) {
-        let window = self.shards.get_mut(&shard).expect("an attempt in flight keeps its windows");
-        window.in_flight -= footprint.width;
-        window.small_bytes -= footprint.small_bytes();
-        window.bulk_bytes -= footprint.bulk_bytes();
-        sample.into_iter().for_each(|sample| window.measure(sample, footprint.width, cx));
+    pub fn on_ended(&mut self, job @ Job { footprint, .. }: &Job, sample: Option<Sample>, cx: &Context) {
+        for shard in job.shards() {
+            let window = self.shards.get_mut(&shard).expect("an attempt in flight keeps its windows");
+            window.in_flight -= footprint.width;
+            window.small_bytes -= footprint.small_bytes();
+            window.bulk_bytes -= footprint.bulk_bytes();
+            sample.into_iter().for_each(|sample| window.measure(sample, footprint.width, cx));
+        }
     }
 
     pub fn review(&mut self, has_queue: impl Fn(ShardId) -> bool, directory: &Directory, cx: &mut Context) {

@@ -6,6 +6,7 @@ use super::*;
 use crate::{Contention, NodeId, Now, Outcome, Settings};
 
 const MS: u64 = 1_000;
+const COMMITTED: Answer = Answer::Committed(Vec::new());
 const SHARDS: u16 = 3;
 
 struct Rig {
@@ -89,8 +90,12 @@ impl Rig {
     }
 
     fn commit(&mut self, ticket: Ticket) {
-        let job = self.delegate.finish(self.id(ticket), true, &self.cx).unwrap();
-        self.delegate.conclude(job, Answer::Committed(Vec::new()), &mut self.cx);
+        self.end(ticket, COMMITTED);
+    }
+
+    fn end(&mut self, ticket: Ticket, answer: Answer) {
+        let job = self.delegate.finish(self.id(ticket), Some(&answer), &self.cx).unwrap();
+        self.delegate.conclude(job, answer, &mut self.cx);
         self.delegate.advance(&mut self.directory, &mut self.cx);
     }
 
@@ -116,21 +121,23 @@ impl Rig {
 }
 
 #[test]
-fn the_wait_in_line_and_the_wait_for_a_window_share_one_deadline() {
-    let mut rig = Rig::warned_of(hot_pair());
-    rig.submit_many(hot_pair(), 2);
-    let fresh = rig.submit(hot_pair());
-    let queued = rig.submit(Prepared { waited_us: 500 * MS, ..hot_pair() });
+fn the_wait_for_admission_and_the_wait_for_a_window_share_one_deadline() {
+    let (mut rig, cold) = (Rig::new(), || request("cold", Op::Delete, &[1, 2]));
+    while rig.delegate.windows.has_room(1) {
+        rig.submit(cold());
+    }
+    let fresh = rig.submit(cold());
+    let queued = rig.submit(Prepared { waited_us: 500 * MS, ..cold() });
     rig.pass(rig.deadline_ms() - 501);
     assert_eq!(rig.refusals(), []);
     rig.pass(3);
-    assert_eq!(rig.refusals(), [(queued, Refusal::Blocked)]);
+    assert_eq!(rig.refusals(), [(queued, Refusal::Overloaded)]);
     // That one has missed its deadline does not shorten another's.
     rig.pass(497);
     assert_eq!(rig.refusals(), []);
     rig.pass(3);
-    assert_eq!(rig.refusals(), [(fresh, Refusal::Blocked)]);
-    assert_eq!(rig.delegate.requests(), 2);
+    assert_eq!(rig.refusals(), [(fresh, Refusal::Overloaded)]);
+    assert_eq!(rig.delegate.requests(), rig.in_flight().len());
 }
 
 #[test]
@@ -185,13 +192,80 @@ fn the_oldest_go_first_unless_the_queue_is_far_too_long() {
 }
 
 #[test]
-fn a_request_is_urgent_once_it_has_waited_half_its_time() {
+fn requests_that_have_waited_long_bypass_a_keys_window_a_few_at_a_time() {
     let mut rig = Rig::warned_of(hot_pair());
-    for (waited_us, is_urgent) in [(300 * MS, false), (400 * MS, true)] {
-        let ticket = rig.submit(Prepared { waited_us, ..hot_pair() });
-        let parts = &rig.delegate.sent[&rig.id(ticket).sequence].job.parts;
-        assert!(parts.iter().all(|(_, part)| part.is_urgent == is_urgent));
+    let tickets = rig.submit_many(hot_pair(), 20);
+    rig.pass(rig.deadline_ms() / 2 - 1);
+    assert_eq!(rig.in_flight(), tickets[..2]);
+    while rig.in_flight().len() == 2 {
+        rig.pass(1);
     }
+    assert_eq!(rig.in_flight(), tickets[..6]);
+    assert!(rig.delegate.sent[&rig.id(tickets[2]).sequence].job.is_urgent());
+    rig.pass(4);
+    assert_eq!(rig.in_flight(), tickets);
+}
+
+#[test]
+fn nothing_bypasses_the_window_of_an_overloaded_key() {
+    let mut rig = Rig::warned_of(hot_pair());
+    for _ in 0..rig.deadline_ms() + 10 {
+        rig.submit(hot_pair());
+        rig.pass(1);
+    }
+    assert_eq!(rig.in_flight().len(), 2);
+    assert!(rig.refusals().iter().map(|(_, why)| *why).eq([Refusal::Blocked; 8]));
+}
+
+#[test]
+fn starved_scripts_share_a_window_and_a_stale_one_keeps_its_slot() {
+    let script = |name, run| Prepared { script_run: Some(run), ..request(name, Op::Delete, &[0, 1]) };
+    let mut rig = Rig::new();
+    let first = rig.submit(script("a", ScriptRun::Starved));
+    rig.submit(script("b", ScriptRun::Starved));
+    let cold = rig.submit(script("c", ScriptRun::First));
+    assert_eq!(rig.in_flight(), [first, cold]);
+
+    rig.end(first, Answer::Stale(Box::new([])));
+    let again = rig.submit(script("a", ScriptRun::Repeated));
+    assert_eq!(rig.in_flight(), [cold, again]);
+
+    // Its client has gone, so no further run comes.
+    rig.end(again, Answer::Stale(Box::new([])));
+    assert_eq!(rig.in_flight(), [cold]);
+    rig.pass(20);
+    assert_eq!(rig.in_flight().len(), 2);
+}
+
+#[test]
+fn what_a_failover_has_held_goes_out_gradually_and_behind_new_requests() {
+    let (mut rig, old) = (Rig::new(), NodeId { shard: 1, replica: 0 });
+    rig.directory.lose(old, &mut rig.cx);
+    rig.submit_many(request("cold", Op::Delete, &[1, 2]), 100);
+    assert_eq!(rig.in_flight(), []);
+    rig.directory.confirm(1, rig.directory.ballot(1));
+    rig.pass(1);
+    assert!((1..20).contains(&rig.in_flight().len()), "{:?}", rig.in_flight());
+    let bystander = rig.submit(request("other", Op::Delete, &[0, 2]));
+    assert!(rig.in_flight().contains(&bystander));
+    for _ in 0..10 {
+        rig.in_flight().into_iter().for_each(|ticket| rig.commit(ticket));
+        rig.pass(1);
+    }
+    assert_eq!((rig.delegate.requests(), rig.refusals().len()), (0, 0));
+}
+
+#[test]
+fn a_request_whose_refusal_is_delayed_is_sent_if_its_shard_returns() {
+    let (mut rig, mut sparse) = (Rig::new(), request("cold", Op::Delete, &[1]));
+    sparse.mark_sparse(true);
+    rig.directory.lose(NodeId { shard: 1, replica: 0 }, &mut rig.cx);
+    rig.pass(400);
+    let tickets = rig.submit_many(sparse, 20);
+    assert_eq!(rig.refusals().len(), 16);
+    rig.directory.confirm(1, rig.directory.ballot(1));
+    rig.pass(HOLD_US / MS + 1);
+    assert_eq!(rig.in_flight(), tickets[16..]);
 }
 
 #[test]
@@ -207,9 +281,11 @@ fn only_wide_transactions_share_a_window_whatever_their_claims() {
 fn a_window_grows_although_its_answers_come_in_batches() {
     let mut rig = Rig::warned_of(hot_pair());
     rig.submit_many(hot_pair(), 200);
-    rig.pass(400);
+    rig.pass(100);
     for _ in 0..12 {
-        rig.attempts().into_iter().for_each(|(id, _)| drop(rig.delegate.finish(id, true, &rig.cx)));
+        rig.attempts()
+            .into_iter()
+            .for_each(|(id, _)| drop(rig.delegate.finish(id, Some(&COMMITTED), &rig.cx)));
         rig.delegate.advance(&mut rig.directory, &mut rig.cx);
     }
     assert!(rig.in_flight().len() > 10, "{}", rig.in_flight().len());

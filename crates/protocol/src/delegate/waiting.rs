@@ -1,28 +1,42 @@
 //! Where a request waits at its delegate, why, and for how long.
 //!
-//! A request has one age, counted from its arrival at the node, and one deadline. [`Delegate::next_step`] lists all that it
-//! can wait for. Wherever it waits, and however often it is tried, it is refused at that deadline. It is refused sooner
-//! only if it needs something that has been down for longer than a failover takes, or if there is no room to keep it.
+//! A request has one age, counted from its arrival at the node, and one deadline. [`Delegate::next_step`] lists all
+//! that it can wait for. However often it is tried, it is refused at that deadline. It is refused sooner only if it
+//! needs something that has been down for longer than a failover takes, or if there is no room to keep it.
 //!
-//! A window's queue is in the order of age, so a request that a leader sends back keeps its place. The oldest go first, and so
-//! a fixed crowd is only slowed. But if the queue is far longer than can be served by the deadline, that order would answer
-//! every client just as it gives up, and the newest go first.
+//! A window's queue is served oldest first. Windows do not share a hot key fairly among delegates, so a request that
+//! has waited long becomes **urgent** and bypasses its keys' windows. That serves a fixed set of clients in nearly the
+//! order of arrival, across all nodes. But if requests keep arriving much faster than they are served, that order would
+//! answer every client just as it gives up. Then the newest go first (adaptive LIFO), and none becomes urgent.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use skein_data::{Map, ShardId};
 
-use super::hot_keys::KeyClass;
-use super::refusals::HOLD_US;
+use super::hot_keys::{Class, KeyClass};
 use super::{Delegate, Job};
-use crate::Refusal;
 use crate::context::Context;
 use crate::multicast::Directory;
 use crate::time::RecentCount;
+use crate::{Mark, Refusal};
 
-/// A queue is overloaded at this many times what it can serve by the deadline. Its rate varies as its window does, and a
-/// fixed crowd that is served newest first starves its oldest.
-const OVERLOAD_FACTOR: u64 = 2;
+/// A request becomes urgent when this much of the usual time to its deadline has passed.
+const URGENT_PERCENT: u64 = 40;
+
+/// The most for one key in a sweep. A burst that became urgent all at once would only be refused by the leader.
+const URGENT_PER_SWEEP: usize = 4;
+
+/// With queues at more keys than this, each is too short to show an overload, and bypassing them all would feed it.
+const MAX_URGENT_KEYS: usize = 4;
+
+/// How long a refusal may be delayed, and the deadline of an impatient client's request. It is short enough for a
+/// client's timeout and its pool of connections, and several times its pause before a retry.
+pub(super) const HOLD_US: u64 = 150_000;
+
+/// The token bucket for immediate refusals gains one token in this time, and holds this many.
+const REFUSAL_INTERVAL_US: u64 = 20_000;
+const REFUSAL_BURST: u64 = 16;
 
 /// What a request waits for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -31,9 +45,7 @@ pub(super) enum Wait {
     Recovery,
     /// This shard, which has stopped answering, to have a leader again.
     Failover(ShardId),
-    /// Word that its shards have leaders, after a silence.
-    Leaders,
-    /// The end of its pause after a refused attempt, and word from all its shards.
+    /// The end of its pause after a refused attempt, word from a silent shard, or spare capacity after a failover.
     Backoff,
     /// Fewer bytes of bulky requests to be in flight.
     Bytes,
@@ -41,6 +53,10 @@ pub(super) enum Wait {
     Key(KeyClass),
     /// Room in a [shard's window](super::shard_windows).
     Shard(ShardId),
+    /// Free space on this shard's disks.
+    Disk(ShardId),
+    /// The end of [`HOLD_US`], instead of an immediate refusal.
+    Refusal,
 }
 
 impl Wait {
@@ -49,8 +65,9 @@ impl Wait {
         match *self {
             Self::Recovery => Refusal::Recovering,
             Self::Failover(shard) => Refusal::Unreachable(shard),
-            Self::Leaders | Self::Backoff | Self::Key(_) => Refusal::Blocked,
-            Self::Bytes | Self::Shard(_) => Refusal::Overloaded,
+            Self::Backoff | Self::Key(_) => Refusal::Blocked,
+            Self::Bytes | Self::Shard(_) | Self::Refusal => Refusal::Overloaded,
+            Self::Disk(shard) => Refusal::DiskFull(shard),
         }
     }
 }
@@ -58,18 +75,31 @@ impl Wait {
 impl Delegate {
     /// Sends, keeps or refuses a request of which no attempt is in flight.
     pub(super) fn dispatch(&mut self, mut job: Job, directory: &mut Directory, cx: &mut Context) {
-        if let Err(shard) = job.fit_full_shards(directory, cx) {
-            return self.reply(job, Err(Refusal::DiskFull(shard)), cx);
-        }
-        match self.next_step(&job, directory, cx) {
+        let fits = job.fit_full_shards(directory, cx).map_err(Wait::Disk);
+        match fits.and_then(|()| self.next_step(&job, directory, cx)) {
             Ok(_) if job.is_overdue(cx) => self.reply(job, Err(Refusal::Blocked), cx),
             Ok(hot_keys) => self.attempt(job, hot_keys, directory, cx),
             Err(wait) if job.is_overdue(cx) || self.should_fail_fast(&wait, directory, cx) => {
-                self.reply(job, Err(wait.refusal()), cx)
+                self.refuse(job, wait.refusal(), cx)
             }
             Err(wait @ (Wait::Key(_) | Wait::Shard(_))) => self.queues.push(wait, job, cx),
-            Err(_) => self.held.push(job),
+            Err(wait) => {
+                self.held.push(Job { was_held: job.was_held || matches!(wait, Wait::Failover(_)), ..job })
+            }
         }
+    }
+
+    /// A refused client retries within milliseconds, so quick refusals multiply the traffic during an outage. Only a few
+    /// are sent at once. Other requests are tried again when they are [`HOLD_US`] old, unless more commands wait for them.
+    fn refuse(&mut self, job: Job, refusal: Refusal, cx: &mut Context) {
+        if job.is_last && cx.now_us < job.deadline_us.min(job.arrived_us + HOLD_US) {
+            if self.refusals_refilled_us >= cx.now_us + REFUSAL_BURST * REFUSAL_INTERVAL_US {
+                cx.mark(Mark::RefusalDelayed);
+                return self.queues.push(Wait::Refusal, job, cx);
+            }
+            self.refusals_refilled_us = self.refusals_refilled_us.max(cx.now_us) + REFUSAL_INTERVAL_US;
+        }
+        self.reply(job, Err(refusal), cx);
     }
 
     /// The hot keys in whose windows the request would count if it were sent now, or else what it must wait for.
@@ -86,11 +116,14 @@ impl Delegate {
             return Err(Wait::Failover(shard));
         }
         // A retry that went to a silent shard could not be refused until a leader gave it up.
-        if cx.now_us < job.not_before_us || (job.refusals > 0 && job.needs_silent_shard(directory, cx)) {
+        let is_silent = job.refusals > 0 && job.needs_silent_shard(directory, cx);
+        if cx.now_us < job.not_before_us || is_silent || !job.may_be_sent(directory, cx) {
             return Err(Wait::Backoff);
         }
-        if !job.may_be_sent(directory, cx) {
-            return Err(Wait::Leaders);
+        // What a failover has held is late anyway. Sent all at once, it would make everybody else late too.
+        let is_deferrable = job.was_held && cx.now_us - job.arrived_us < cx.timing.failover_us();
+        if is_deferrable && job.shards().any(|shard| self.windows.is_above_usual(shard)) {
+            return Err(Wait::Backoff);
         }
         let least_window = cx.settings.limits.least_window;
         // A shard's window may be full of requests that wait for other shards. So that it can open again, a few that need
@@ -104,7 +137,7 @@ impl Delegate {
         {
             return Err(Wait::Bytes);
         }
-        let hot_keys = self.hot_keys.admit(job, &self.queues, cx).map_err(Wait::Key)?;
+        let hot_keys = self.hot_keys.admit(job, |id| self.queues.has_any_for(id), cx).map_err(Wait::Key)?;
         full.map_or(Ok(hot_keys), |shard| Err(Wait::Shard(shard)))
     }
 
@@ -114,7 +147,8 @@ impl Delegate {
         match wait {
             Wait::Recovery => cx.now_us > cx.timing.refuse_us,
             Wait::Failover(shard) => directory.suspected_us(*shard, cx) > Some(cx.timing.failover_us()),
-            Wait::Leaders | Wait::Backoff => false,
+            Wait::Backoff | Wait::Refusal => false,
+            Wait::Disk(_) => true,
             Wait::Bytes => self.held.len() >= most,
             Wait::Key(key_class) => self.hot_keys.is_lost(key_class, cx),
             Wait::Shard(shard) => self.windows.is_narrowest(*shard, cx) && self.queues.len_of(wait) >= most,
@@ -139,7 +173,7 @@ impl Delegate {
         match wait {
             Wait::Key(key_class) => self.hot_keys.has_room(key_class, cx),
             Wait::Shard(shard) => self.windows.has_room(*shard),
-            _ => unreachable!("only windows have queues"),
+            _ => false,
         }
     }
 
@@ -149,27 +183,33 @@ impl Delegate {
         std::mem::take(&mut self.held).into_iter().for_each(|job| self.dispatch(job, directory, cx));
     }
 
-    /// Takes out of the queues the requests that are overdue, and all that wait for something that has failed.
+    /// Takes out of the queues the requests that are overdue or urgent, and all that wait for something that has failed.
     pub(super) fn sweep_queues(&mut self, directory: &Directory, cx: &mut Context) {
         let Queues { by_wait, len, opened } = &mut self.queues;
-        cx.count_steps(*len);
+        let at_keys = || by_wait.iter().filter(|(wait, _)| matches!(wait, Wait::Key(_)));
+        let is_calm = at_keys().count() <= MAX_URGENT_KEYS && !at_keys().any(|(_, it)| it.is_overloaded(cx));
         by_wait.retain(|wait, queue| {
-            let has_failed = match wait {
-                Wait::Key(key_class) => self.hot_keys.is_lost(key_class, cx),
-                Wait::Shard(shard) => directory.suspected_us(*shard, cx).is_some(),
-                _ => false,
+            let (has_failed, promotes) = match wait {
+                Wait::Key(id) => (self.hot_keys.is_lost(id, cx), is_calm && id.1 != Class::AllScripts),
+                Wait::Shard(shard) => (directory.suspected_us(*shard, cx).is_some(), false),
+                _ => (false, false),
             };
-            // Once clients are seen to hang up, those who came before that was known have probably gone too.
+            let urgent_us = if promotes { cx.timing.refuse_us * URGENT_PERCENT / 100 } else { u64::MAX };
             let allowed_us = queue.allowed_us();
-            for job in queue.jobs.iter_mut().filter(|job| job.footprint.is_sparse) {
-                job.deadline_us = job.deadline_us.min(job.arrived_us + allowed_us);
-            }
-            let must_leave = |job: &Job| has_failed || job.is_overdue(cx);
-            if queue.jobs.iter().any(must_leave) {
-                let leaving: VecDeque<_>;
-                (leaving, queue.jobs) = std::mem::take(&mut queue.jobs).into_iter().partition(must_leave);
-                *len -= leaving.len();
-                self.held.extend(leaving);
+            let due = queue.older_than(if *wait == Wait::Refusal { HOLD_US } else { allowed_us }, cx);
+            let urgent = queue.older_than(urgent_us, cx).min(URGENT_PER_SWEEP);
+            let count = if has_failed { queue.jobs.len() } else { due.max(urgent) };
+            cx.count_steps(1 + count);
+            *len -= count;
+            for mut job in queue.jobs.drain(..count) {
+                // Once clients are seen to hang up, those who came before that was known have probably gone too.
+                if job.footprint.is_sparse {
+                    job.deadline_us = job.deadline_us.min(job.arrived_us + allowed_us);
+                }
+                if cx.now_us - job.arrived_us > urgent_us {
+                    job.parts.iter_mut().for_each(|(_, part)| Arc::make_mut(part).is_urgent = true);
+                }
+                self.held.push(job);
             }
             // Time alone may have opened its window.
             opened.push(wait.clone());
@@ -178,7 +218,7 @@ impl Delegate {
     }
 }
 
-/// The requests that wait for windows.
+/// The requests that wait for windows, or for their refusals.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queues {
     by_wait: Map<Wait, Queue>,
@@ -199,12 +239,6 @@ struct Queue {
 }
 
 impl Queues {
-    /// The length of a key's queue, or 0 if its clients are impatient.
-    pub fn patient_len(&self, key_class: &KeyClass) -> usize {
-        let queue = self.by_wait.get(&Wait::Key(key_class.clone()));
-        queue.filter(|queue| queue.allowed_us() > HOLD_US).map_or(0, |queue| queue.jobs.len())
-    }
-
     pub fn has_any_for(&self, key_class: &KeyClass) -> bool {
         self.len_of(&Wait::Key(key_class.clone())) > 0
     }
@@ -250,10 +284,16 @@ impl Queue {
         self.jobs.back().map_or(0, |newest| newest.deadline_us - newest.arrived_us)
     }
 
-    /// Whether, at the rate of late, the newest request would miss its deadline by far if it waited for all the others.
+    fn older_than(&self, age_us: u64, cx: &Context) -> usize {
+        self.jobs.partition_point(|job| cx.now_us - job.arrived_us > age_us)
+    }
+
+    /// Whether the requests that came in the last half of a deadline, and still wait, are over 1.5 times as many as
+    /// were served in that time. A fixed set of clients sends only one for each answer, however long its queue is.
     fn is_overloaded(&self, cx: &Context) -> bool {
-        let served_in_us = cx.timing.refuse_us.min(cx.now_us - self.formed_us);
+        let period_us = self.allowed_us() / 2;
+        let recent = (self.jobs.len() - self.older_than(period_us, cx)) as u64;
         let served = 1 + self.served.get(cx.now_us, cx.timing.refuse_us);
-        self.jobs.len() as u64 * served_in_us > OVERLOAD_FACTOR * served * self.allowed_us()
+        2 * recent * cx.timing.refuse_us.min(cx.now_us - self.formed_us) > 3 * served * period_us
     }
 }

@@ -153,9 +153,10 @@ impl Frontend {
             );
         }
         let slots = self.handles.host.membership.config.slot_map();
-        let prepare = |(ticket, Attempt { transaction, program })| {
+        let prepare = |(ticket, Attempt { transaction, program, script_run })| {
             let mut prepared = Prepared::new(transaction, &slots);
             program.into_iter().for_each(|program| prepared.attach_program(program));
+            prepared.set_script_run(script_run);
             self.clients.classify(ticket, &mut prepared, now_us);
             self.clients.keep(ticket, prepared.clone());
             (ticket, prepared)

@@ -65,8 +65,9 @@ impl World {
         }
     }
 
-    fn submit_attempt(&mut self, node: NodeId, request: Ticket, Attempt { transaction, program }: Attempt) {
-        let role = CallRole::Attempt { request, has_program: program.is_some() };
+    fn submit_attempt(&mut self, node: NodeId, request: Ticket, attempt: Attempt) {
+        let Attempt { transaction, program, script_run } = attempt;
+        let role = CallRole::Attempt { request, has_program: program.is_some(), script_run };
         let ticket = self.record_request(node, &transaction, role);
         self.trace(node, Topic::Transaction, || trace::attempt(request, ticket, &transaction));
         self.input(0, node, Input::Request(ticket, transaction));
@@ -75,7 +76,7 @@ impl World {
     /// The request that goes along with an attempt, for its leader to run again.
     pub(super) fn program_of(&self, ticket: Ticket) -> Option<Transaction> {
         let calls = &self.checkers.history.calls;
-        let CallRole::Attempt { request, has_program: true } = calls[ticket as usize].role else {
+        let CallRole::Attempt { request, has_program: true, .. } = calls[ticket as usize].role else {
             return None;
         };
         Some(calls[request as usize].transaction.clone())

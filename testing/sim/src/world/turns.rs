@@ -13,6 +13,7 @@ use super::cpu::{Turn, Work};
 use super::machine::Process;
 use super::{Input, Milestone, Topic, Trigger, World, trace};
 use crate::check::CheckResult;
+use crate::check::history::CallRole;
 
 impl Process {
     fn is_in_turn(&self) -> bool {
@@ -84,6 +85,9 @@ impl World {
     fn admit(&mut self, node: NodeId, ticket: Ticket, transaction: Transaction) -> bool {
         let (mut request, now_us) = (Prepared::new(transaction, &self.settings.slots), self.now_us);
         self.program_of(ticket).into_iter().for_each(|program| request.attach_program(program.into()));
+        if let CallRole::Attempt { script_run, .. } = self.checkers.history.calls[ticket as usize].role {
+            request.set_script_run(script_run);
+        }
         if self.rng.percent(self.conditions.sparse_percent) {
             request.mark_sparse(true);
         }

@@ -49,6 +49,17 @@ fn a_larger_crowd_shares_a_key_evenly_among_its_nodes() -> TestResult {
     play(Family::Crowd, 12)
 }
 
+/// The windows of six nodes, and of 180, shared the key so unevenly that some requests missed their deadline.
+#[test]
+fn a_crowd_is_served_nearly_in_order_of_arrival_whatever_its_nodes_windows() -> TestResult {
+    [48, 22].into_iter().try_for_each(|seed| play(Family::Crowd, seed))
+}
+
+#[test]
+fn scripts_that_overwrite_hot_keys_recover_from_an_outage() -> TestResult {
+    play(Family::Scripts, 0)
+}
+
 #[test]
 fn cold_traffic_passes_an_overloaded_pair_of_keys() -> TestResult {
     play(Family::HotKey, 0)

@@ -4,7 +4,7 @@
 use skein_data::{Claim, View};
 
 use super::escrow::{Escrow, EscrowTotals};
-use super::{Conflicts, Lock, LockId, MAX_SUMMED_COUNTERS};
+use super::{Conflicts, Lock, LockId, MAX_SUMMED_COUNTERS, Owner};
 use crate::context::Context;
 use crate::delivery::overlay::{Overlay, RowId};
 
@@ -17,7 +17,7 @@ impl Conflicts {
         let lock = &self.locks[id];
         for (row, claim) in lock.claims.iter().filter(|_| lock.is_cross_shard) {
             let queue = &mut self.queues[*row];
-            if *claim == Claim::Write && *queue.cross_shard.of(claim) > 1 {
+            if *claim == Claim::Write && queue.list(claim).cross_shard > 1 {
                 queue.delivered.add(cx.now_us, DELIVERY_PERIOD * cx.timing.patience_us);
             }
         }
@@ -28,7 +28,7 @@ impl Conflicts {
         self.locks[id].is_cross_shard = true;
         for (row, claim) in &self.locks[id].claims {
             let queue = &mut self.queues[*row];
-            *queue.cross_shard.of(claim) += 1;
+            queue.list(claim).cross_shard += 1;
             if queue.is_too_long(1, 0, EscrowTotals::has_thresholds) {
                 self.congested.entry(*row).or_default();
             }
@@ -64,6 +64,18 @@ impl Conflicts {
             _ => true,
         };
         locks.find(blocks)?.in_doubt_since_us
+    }
+
+    /// Every lock that waits at a key, unless no transaction is in doubt.
+    pub fn waiters_if_any_in_doubt(&self, cx: &mut Context) -> Vec<LockId> {
+        let locks =
+            self.locks.iter().take_while(|_| !self.in_doubt.is_empty()).inspect(|_| cx.count_steps(1));
+        locks.filter_map(|(id, lock)| lock.blocker?.row.map(|_| id)).collect()
+    }
+
+    /// The key at which a lock waits for a transaction. Waiting for reads does not count, as all resume together.
+    pub fn queued_at(&self, id: LockId) -> Option<RowId> {
+        self.locks[id].blocker.filter(|blocker| self.owner(blocker.lock) != Owner::Reads)?.row
     }
 
     /// Replaces the recorded long waits with `waits`.

@@ -26,27 +26,8 @@ pub(super) struct KeyLocks {
     pub late_votes_until_us: u64,
     /// How many locks wait at this key.
     pub waiting: u32,
-    pub cross_shard: ClaimCounts,
     /// The cross-shard writers that were recently delivered at this key.
     pub delivered: RecentCount,
-}
-
-/// How many claims there are of each kind.
-#[derive(Clone, Debug, Default)]
-pub(super) struct ClaimCounts {
-    readers: u32,
-    counters: u32,
-    writers: u32,
-}
-
-impl ClaimCounts {
-    pub fn of(&mut self, claim: &Claim) -> &mut u32 {
-        match claim {
-            Claim::Read => &mut self.readers,
-            Claim::Count(_) => &mut self.counters,
-            Claim::Write => &mut self.writers,
-        }
-    }
 }
 
 impl KeyLocks {
@@ -58,7 +39,8 @@ impl KeyLocks {
         delivered: u64,
         near_a_bound: impl FnOnce(&EscrowTotals) -> bool,
     ) -> bool {
-        let ClaimCounts { readers, counters, writers } = self.cross_shard;
+        let [readers, counters, writers] =
+            [&self.readers, &self.counters, &self.writers].map(|it| it.cross_shard);
         u64::from(writers + readers.min(counters)) > u64::from(times) * delivered.max(LONGEST_CHAIN.into())
             || (counters > 0
                 && writers + counters > times * LONGEST_CHAIN

@@ -18,6 +18,8 @@ pub(super) struct LockList {
     few: SmallVec<[(Timestamp, LockId); 1]>,
     #[expect(clippy::box_collection, reason = "every key in the overlay has three lines")]
     many: Option<Box<BTreeSet<(Timestamp, LockId)>>>,
+    /// How many of the locks belong to transactions of several shards.
+    pub cross_shard: u32,
 }
 
 impl LockList {
@@ -49,7 +51,7 @@ impl LockList {
             }
         };
         if is_spent {
-            *self = Self::default();
+            (self.few, self.many) = Default::default();
         }
     }
 

@@ -190,7 +190,7 @@ impl Conflicts {
             overlay.unpin(*row);
             let queue = &mut self.queues[*row];
             queue.list(claim).remove((lock.floor, id));
-            *queue.cross_shard.of(claim) -= u32::from(lock.is_cross_shard);
+            queue.list(claim).cross_shard -= u32::from(lock.is_cross_shard);
             queue.waiting_reads -= u32::from(lock.owner == Owner::Reads);
             if lock.in_doubt_since_us.is_some() {
                 let locks = self.in_doubt.get_mut(row).expect("a lock in doubt is listed at its keys");
@@ -395,11 +395,6 @@ impl Conflicts {
 
     pub fn claims(&self, id: LockId) -> &[(RowId, Claim)] {
         &self.locks[id].claims
-    }
-
-    /// Every lock that waits at a key, with that key.
-    pub fn waiters(&self) -> Vec<(LockId, RowId)> {
-        self.locks.iter().filter_map(|(id, lock)| Some((id, lock.blocker?.row?))).collect()
     }
 }
 

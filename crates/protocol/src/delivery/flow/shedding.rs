@@ -8,9 +8,8 @@
 //! 2. A request that would wait for a transaction in doubt is refused, on arrival or while it waits.
 //! 3. A key is **congested** while some transaction has waited there too long. New ones are then admitted with a
 //!    warning, like TCP's explicit congestion notification, and refused only if the queue is far too old or too long.
-//!    Queued ones stay, because the first of them hold votes on other shards. An **urgent** request, which is halfway
-//!    to its deadline, gets no warning and has higher limits, so the delegates whose clients have waited least slow
-//!    down.
+//!    Queued ones stay, because the first of them hold votes on other shards. Urgent requests get no warning and have
+//!    higher limits, so the delegates whose clients have waited least slow down.
 //!
 //! Each warning or refusal names the key, and the [delegate](crate::delegate) then limits what it sends for that key.
 
@@ -26,6 +25,9 @@ const LONGEST_WAIT: u64 = 3;
 
 /// The wait at which a key refuses new transactions, in the same unit.
 const CLOSING_WAIT: u64 = 9;
+
+/// An urgent request is refused only at this many times a key's usual limits.
+const URGENT_FACTOR: u32 = 3;
 
 /// How long another shard may take before it counts as stalled. Like TCP's retransmission timeout it adapts, here to
 /// the time that timestamps take to become final, so that a uniformly slow cluster abandons nothing.
@@ -80,7 +82,6 @@ impl Open {
         // It may also wait for a shard that answers, and there for something that cannot be abandoned.
         let is_overdue = still_us > if self.is_final { env.cx.timing.failover_us() } else { patience_us };
         self.outcome.is_none()
-            && !self.is_ending
             && self.proposed.destinations.len() > 1
             && (is_overdue || self.misses_a_shard(patience_us, env))
     }
@@ -105,7 +106,7 @@ impl Scheduler {
             part.claims_by(|key| self.overlay.find(key).filter(|&row| self.conflicts.is_obstructed(row)));
         let congestion = |&(row, _): &(RowId, Claim)| {
             let slow_us = self.conflicts.slow_us(row);
-            let times = if part.is_urgent { 2 } else { 1 };
+            let times = if part.is_urgent { URGENT_FACTOR } else { 1 };
             let refuses = self.conflicts.is_full(row, times, &self.overlay, store, cx)
                 || slow_us > Some(u64::from(times) * CLOSING_WAIT * self.stall_timeout.us(cx));
             let warns = slow_us.is_some() && !part.is_urgent;
@@ -152,33 +153,34 @@ impl Scheduler {
         cx.send(id.delegate, Message::Contended(id, Contention { at, stalled_us }));
     }
 
+    /// Applies the three rules.
     pub(in crate::delivery) fn shed(&mut self, store: &impl View, env: &mut Env) {
         let patience_us = self.stall_timeout.us(env.cx);
-        self.let_go_of_stalled(patience_us, env);
-        self.refuse_waiters(LONGEST_WAIT * patience_us, store, env);
-    }
-
-    fn let_go_of_stalled(&mut self, patience_us: u64, env: &mut Env) {
+        let (mut in_the_way, mut slow) = (Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
-        let mut in_the_way = Vec::new();
-        for (&id, open) in self.open.iter().filter(|(_, open)| open.is_stalled(patience_us, env)) {
-            if !open.may_be_abandoned() {
+        for (&id, open) in self.open.iter().filter(|(_, open)| !open.is_ending) {
+            let (is_stalled, waited_us) = (open.is_stalled(patience_us, env), env.cx.now_us - open.opened_us);
+            if is_stalled && !open.may_be_abandoned() {
                 self.conflicts.doubt(open.lock, open.progress_us);
-            } else if self.conflicts.is_in_the_way(open.lock) {
+            } else if is_stalled && self.conflicts.is_in_the_way(open.lock) {
                 in_the_way.push(id);
                 // If the other shards answer, it is only slow. Omitting its sample would bias the timeout downwards.
                 if !open.misses_a_shard(patience_us, env) {
                     self.stall_timeout.add_sample(2 * patience_us, env.cx);
                 }
+                continue;
+            }
+            if waited_us > LONGEST_WAIT * patience_us {
+                slow.extend(self.conflicts.queued_at(open.lock).map(|row| (row, waited_us)));
             }
         }
         in_the_way.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedInTheWay, env));
+        self.conflicts.set_slow(slow);
+        self.refuse_behind_doubt(store, env);
     }
 
-    fn refuse_waiters(&mut self, longest_us: u64, store: &impl View, env: &mut Env) {
-        let mut slow = Vec::new();
-        env.cx.count_steps(self.open.len());
-        for (lock, row) in self.conflicts.waiters() {
+    fn refuse_behind_doubt(&mut self, store: &impl View, env: &mut Env) {
+        for lock in self.conflicts.waiters_if_any_in_doubt(env.cx) {
             let claims = self.conflicts.claims(lock);
             env.cx.count_steps(claims.len());
             let Owner::Transaction(id) = self.conflicts.owner(lock) else {
@@ -186,21 +188,12 @@ impl Scheduler {
                 doubt.into_iter().for_each(|doubt| self.refuse_reads(lock, doubt, env));
                 continue;
             };
-            let (open, doubt) = (&self.open[&id], self.doubt_in_the_way(claims, store));
-            if let Some(backpressure) = doubt.filter(|_| open.may_be_abandoned()) {
-                self.report(id, &open.part, backpressure, env.cx);
-                self.abandon(id, backpressure.mark(), env);
-            } else if self
-                .conflicts
-                .waits_for(lock)
-                .is_some_and(|by| self.conflicts.owner(by) == Owner::Reads)
-            {
-                // Transactions that wait for reads are all released together, so their wait is not congestion.
-            } else if !open.is_ending && env.cx.now_us - open.opened_us > longest_us {
-                slow.push((row, env.cx.now_us - open.opened_us));
+            let open = &self.open[&id];
+            if let Some(doubt) = self.doubt_in_the_way(claims, store).filter(|_| open.may_be_abandoned()) {
+                self.report(id, &open.part, doubt, env.cx);
+                self.abandon(id, doubt.mark(), env);
             }
         }
-        self.conflicts.set_slow(slow);
     }
 }
 
