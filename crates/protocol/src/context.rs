@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use skein_data::ShardId;
 
+use crate::clock_skew::PeerClocks;
 use crate::measurements::Measurements;
 use crate::outbox::Outbox;
 use crate::shard_clock::ShardClock;
@@ -29,6 +30,9 @@ pub(crate) struct Context {
     pub monotonic_us: u64,
     pub wall_us: u64,
     pub shard_clock: ShardClock,
+    pub peer_clocks: PeerClocks,
+    /// The monotonic time of the last ping. Unlike `now_us` it counts a pause, during which the answer gets old.
+    ping_monotonic_us: u64,
     pub stalls: ProcessStalls,
     /// A copy of the epochs and the origin in the hard state, for the messages that go out.
     pub header: GroupHeader,
@@ -62,6 +66,8 @@ impl Context {
             monotonic_us: now.monotonic_us,
             wall_us: now.wall_us,
             shard_clock: ShardClock::default(),
+            peer_clocks: PeerClocks::default(),
+            ping_monotonic_us: 0,
             stalls: ProcessStalls::default(),
             header,
             leaving,
@@ -98,7 +104,10 @@ impl Context {
             self.send_waiting(to);
             let ping = self.measurements.ping(&message, self.now_us, &self.settings.timing);
             self.effects.push_back(Effect::Send(to, message));
-            self.effects.extend(ping.map(|ping| Effect::Send(to, ping)));
+            if let Some(ping) = ping {
+                self.ping_monotonic_us = self.monotonic_us;
+                self.effects.push_back(Effect::Send(to, ping));
+            }
         }
     }
 
@@ -108,9 +117,18 @@ impl Context {
     }
 
     /// Records the answer to the ping that was sent at `sent_us`.
-    pub fn measure_round_trip(&mut self, sent_us: u64) {
-        self.measurements.on_pong(sent_us, self.now_us, &self.settings.timing);
+    pub fn on_pong(&mut self, from: NodeId, sent_us: u64, wall_us: u64) {
+        let is_awaited = self.measurements.on_pong(sent_us, self.now_us, &self.settings.timing);
         self.timing = self.measurements.timing(&self.settings.timing);
+        if is_awaited && from.shard == self.me.shard {
+            let (now, shard) = (self.clocks(), (self.me.replica, self.settings.majority()));
+            self.peer_clocks.record(from.replica, wall_us, self.ping_monotonic_us, now, shard);
+        }
+    }
+
+    /// The host's clocks at the start of this turn.
+    pub fn clocks(&self) -> Now {
+        Now { monotonic_us: self.monotonic_us, wall_us: self.wall_us }
     }
 
     pub fn measure_sync(&mut self, took_us: u64) {

@@ -29,6 +29,7 @@
 
 mod active_expiry;
 mod admission;
+mod clock_skew;
 mod committed;
 mod context;
 mod delegate;
@@ -56,6 +57,7 @@ mod status;
 mod time;
 
 pub use admission::{Admission, TURN_REQUESTS};
+pub use clock_skew::MAX_CLOCK_SKEW_US;
 pub use committed::{Delivery, Proposed, VerdictMismatch};
 pub use delivery::Entry;
 pub use disk::{Block, Checkpoint, HardState, Stored};

@@ -29,6 +29,8 @@ marks! {
     LeadershipTransferred,
     /// A leader transferred its leadership because a follower's machine is much faster.
     Starved,
+    /// A leader transferred leadership because its wall clock disagreed with its followers'.
+    LeaderClockSkewed,
     /// A leader transferred its leadership back to the preferred leader.
     ReturnedLead,
     /// A leader transferred its leadership because another shard could reach only a follower.

@@ -101,9 +101,10 @@ impl Measurements {
         Some(Message::Ping(now_us))
     }
 
-    pub fn on_pong(&mut self, sent_us: u64, now_us: u64, base: &Timing) {
+    /// Returns whether it answers the last ping.
+    pub fn on_pong(&mut self, sent_us: u64, now_us: u64, base: &Timing) -> bool {
         if self.pings.awaited_us.take_if(|awaited_us| *awaited_us == sent_us).is_none() {
-            return;
+            return false;
         }
         let took_us = now_us - sent_us;
         if now_us >= self.period_ends_us {
@@ -113,6 +114,7 @@ impl Measurements {
         let least_us = &mut self.least_round_trips_us[0];
         *least_us = Some(least_us.unwrap_or(took_us).min(took_us));
         self.queueing.add(took_us.saturating_sub(self.round_trip_us(base)), base.retry_us);
+        true
     }
 
     pub fn on_saved(&mut self, took_us: u64, base: &Timing) {

@@ -47,6 +47,8 @@ pub struct Status {
     pub round_trip_us: u64,
     /// The silence after which it would give up on a leader whose process does not answer.
     pub election_timeout_us: u64,
+    /// How far its wall clock is ahead of its peers', if it has measured that lately.
+    pub clock_skew_us: Option<i64>,
 }
 
 /// What a replica does for its shard, as far as it knows.

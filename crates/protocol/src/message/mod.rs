@@ -55,8 +55,8 @@ pub enum Message {
     ShardFull,
     /// Asks for a [`Message::Pong`], to measure the round trip. It carries the time by the sender's own clock.
     Ping(u64),
-    /// The answer to `Ping`, which repeats the time.
-    Pong(u64),
+    /// The answer to `Ping`, which repeats the time and adds the sender's wall time.
+    Pong(u64, u64),
 }
 
 /// The header of every message between the replicas of one shard.
@@ -119,7 +119,7 @@ impl Message {
             Self::Missing(_) | Self::Following(_) | Self::PassedOn(..) => "complaint",
             Self::Gossip(_) => "gossip",
             Self::DiskFull | Self::ShardFull => "full",
-            Self::Ping(_) | Self::Pong(_) => "ping",
+            Self::Ping(_) | Self::Pong(..) => "ping",
         }
     }
 }

@@ -332,6 +332,7 @@ impl Replica {
             remembered_transactions: self.apply_queue.txn_table().ended.len(),
             requests: self.delegate.requests(),
             round_trip_us: self.cx.round_trip_us(),
+            clock_skew_us: self.cx.peer_clocks.own_skew_us(self.cx.clocks(), self.cx.settings.majority()),
             election_timeout_us: self.group.election_timeout_us(&self.cx),
         }
     }

@@ -32,7 +32,7 @@ impl Replica {
             Input::Alive { asked_us } => self.group.on_alive(asked_us, cx),
             Input::Saved(receipt) => self.group.on_saved(receipt, cx),
             // These are repeated anyway, and losing one says nothing about who leads.
-            Input::Unsent(_, Message::Gossip(_) | Message::Ping(_) | Message::Pong(_)) => {}
+            Input::Unsent(_, Message::Gossip(_) | Message::Ping(_) | Message::Pong(..)) => {}
             Input::Unsent(to, message) => {
                 self.directory.lose(to, cx);
                 if let Message::Request(Request::Part { id, .. }) = message {
@@ -123,8 +123,8 @@ impl Replica {
             Message::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),
             Message::HigherBallot(_) => {}
             Message::Gossip(map) => self.gossip.receive(&map, cx),
-            Message::Ping(sent_us) => cx.send(from, Message::Pong(sent_us)),
-            Message::Pong(sent_us) => cx.measure_round_trip(sent_us),
+            Message::Ping(sent_us) => cx.send(from, Message::Pong(sent_us, cx.wall_us)),
+            Message::Pong(sent_us, wall_us) => cx.on_pong(from, sent_us, wall_us),
             Message::NotLeader(followed) => {
                 self.directory.learn(from.shard, followed.unwrap_or_default());
                 self.directory.lose(from, cx);

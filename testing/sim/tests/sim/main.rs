@@ -2,6 +2,7 @@
 //! exactly one delay and nothing else takes any time.
 
 mod backlogs;
+mod clock_skew;
 mod cluster;
 mod complaints;
 mod damage;

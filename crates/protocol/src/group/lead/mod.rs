@@ -197,7 +197,9 @@ impl Group {
         let progress = &mut leader.replicas[usize::from(from.replica)];
         progress.matched = progress.matched.max(ack.index);
         progress.round = progress.round.max(ack.round);
-        (progress.fitness, progress.save_us) = (ack.fitness, ack.save_us);
+        // Only the leader can tell that a follower's clock is wrong.
+        let best = if cx.peer_clocks.is_outlier(from.replica) { Fitness::Able } else { Fitness::Ready };
+        (progress.fitness, progress.save_us) = (ack.fitness.min(best), ack.save_us);
         let matched = leader.replicas.map(|replica| replica.matched);
         self.commit = self.commit.max(cx.majority_of(matched));
         if self.commit >= leader.start {

@@ -50,6 +50,10 @@ impl Group {
         } else if self.is_serving_snapshot(cx) {
             // Only this replica keeps the log that follows its snapshot. With a new leader the peer would need
             // another snapshot.
+        } else if cx.peer_clocks.is_outlier(cx.me.replica) {
+            if self.transfer_leadership_to_any(Fitness::Ready, cx) {
+                cx.mark(Mark::LeaderClockSkewed);
+            }
         } else if let Some(transferee) = self.better_leader(cx) {
             cx.mark(Mark::Starved);
             self.save_time.give_up_lead(cx);
