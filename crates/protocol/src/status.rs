@@ -15,6 +15,8 @@ pub struct Status {
     pub waiting: Option<Waiting>,
     /// The disk work that has long made no progress, if any.
     pub stall: Option<Stall>,
+    /// Whether it has had no leader for far longer than a failover takes. It cannot tell whether it is cut off or its shard is down.
+    pub is_cut_off: bool,
     /// The ballot that it has promised.
     pub ballot: Ballot,
     /// The history of the shard that its disk belongs to, if any.

@@ -85,6 +85,8 @@ pub(crate) struct Group {
     /// When the leadership was last transferred to this replica.
     took_over_us: Option<u64>,
     silences: Silences,
+    /// When it last led or followed as a member of the ballot. `None` once it has stepped down for lack of a quorum.
+    had_leader_us: Option<u64>,
     /// From an unsafe recovery until the shard has a leader: the replicas to go on without.
     unsafe_recovery: Option<Replicas>,
     preferred_leader: PreferredLeader,
@@ -128,6 +130,7 @@ impl Group {
             incarnation: None,
             took_over_us: None,
             silences: Silences::default(),
+            had_leader_us: Some(0),
             unsafe_recovery: None,
             preferred_leader: PreferredLeader::default(),
             complaints: Complaints::default(),
@@ -179,6 +182,11 @@ impl Group {
         }
     }
 
+    /// Whether it has been without a leader for far longer than a failover takes.
+    pub fn is_cut_off(&self, cx: &Context) -> bool {
+        self.had_leader_us.is_none_or(|had_us| cx.now_us - had_us > cx.timing.quorum_us)
+    }
+
     /// Whether another replica leads, as far as this one hears.
     pub fn follows(&self) -> bool {
         matches!(&self.phase, Phase::Follower(follower) if follower.has_leader())
@@ -226,6 +234,9 @@ impl Group {
                 self.tick_leader(cx);
                 self.exclude_the_silent(cx);
             }
+        }
+        if self.known_leader().is_some_and(|ballot| ballot.includes(cx.me.replica)) {
+            self.had_leader_us = Some(cx.now_us);
         }
         self.trim(cx);
     }

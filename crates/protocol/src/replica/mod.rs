@@ -317,6 +317,7 @@ impl Replica {
             role,
             waiting,
             stall: self.group.stall(&self.cx),
+            is_cut_off: self.group.is_cut_off(&self.cx),
             ballot: self.group.promised(),
             origin: self.group.saved().origin,
             former_origin: self.group.saved().former_origin,

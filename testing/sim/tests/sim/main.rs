@@ -20,6 +20,7 @@ mod load;
 mod mutants;
 mod packets;
 mod preferred_leader;
+mod readiness;
 mod refusing;
 mod rolling;
 mod script;

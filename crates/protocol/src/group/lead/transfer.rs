@@ -42,6 +42,7 @@ impl Group {
         heard_us[usize::from(cx.me.replica)] = cx.now_us - self.saving.wait_us(cx);
         if cx.now_us - cx.majority_of(heard_us) > cx.timing.quorum_us {
             cx.mark(Mark::QuorumLost);
+            self.had_leader_us = None;
             self.step_down(cx);
         } else if let Some(least) = self.gives_way_to(cx) {
             self.transfer_leadership_to_any(least, cx);
