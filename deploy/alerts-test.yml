@@ -24,6 +24,35 @@ tests:
           - { labels: '{alertname="SkeinShardNotServing", job="skein", shard="1"}', value: 1 }
           - { labels: '{alertname="SkeinShardHasNoSpare", job="skein", shard="0"}', value: 1 }
 
+  - name: a node that is cut off is named, unless it is recovering or its whole shard is down
+    interval: 1m
+    input_series:
+      - { series: 'skein_leader{job="skein", shard="0", node="s0a"}', values: 1x5 }
+      - { series: 'skein_cut_off{job="skein", shard="0", node="s0b"}', values: 1x5 }
+      - { series: 'skein_cut_off{job="skein", shard="0", node="s0c"}', values: 1x5 }
+      - { series: 'skein_recovering{job="skein", shard="0", node="s0c"}', values: 1x5 }
+      - { series: 'skein_leader{job="skein", shard="1", node="s1a"}', values: 0x5 }
+      - { series: 'skein_cut_off{job="skein", shard="1", node="s1a"}', values: 1x5 }
+    promql_expr_test:
+      - expr: sum by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="SkeinNodeCutOff", node="s0b"}', value: 1 }]
+
+  - name: a clock that differs from its peers' or from Prometheus's is named
+    interval: 1m
+    input_series:
+      - { series: 'skein_clock_skew_seconds{job="skein", node="s0a"}', values: -0.7x5 }
+      - { series: 'skein_clock_skew_seconds{job="skein", node="s0b"}', values: 0.3x5 }
+      - { series: 'skein_clock_seconds{job="skein", node="s0b"}', values: 2+60x5 }
+      - { series: 'skein_clock_skew_seconds{job="skein", node="s1a"}', values: 0x5 }
+      - { series: 'skein_clock_seconds{job="skein", node="s1a"}', values: 7200+60x5 }
+    promql_expr_test:
+      - expr: sum by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="SkeinClockSkew", node="s0a"}', value: 1 }
+          - { labels: '{alertname="SkeinClockSkew", node="s1a"}', value: 1 }
+
   - name: a node with everything wrong sets off every other alert
     interval: 1m
     input_series:

@@ -37,6 +37,27 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has not caught up since it started."
 
+      - alert: SkeinNodeCutOff
+        # If the shard has no leader at all, SkeinShardNotServing names the cause.
+        expr: |
+          skein_cut_off == 1
+          unless skein_recovering == 1
+          and on (job, shard) skein_leader == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} cannot reach its shard's leader."
+
+      - alert: SkeinClockSkew
+        # The second test finds a shard whose clocks are all wrong together. It allows for a slow scrape.
+        expr: |
+          abs(skein_clock_skew_seconds) > 0.5
+          or abs(skein_clock_seconds - timestamp(skein_clock_seconds)) > 30
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The clock of {{ $labels.node }} is off by {{ $value | humanizeDuration }}.
+
       - alert: SkeinNodeStalled
         expr: skein_event_loop_stalled == 1
         for: 1m

@@ -7,6 +7,7 @@ use skein_protocol::Role;
 
 use crate::latency::LatencyHistogram;
 use crate::origin::Origin;
+use crate::warnings::Warning;
 
 /// One node's view of itself. Missing fields take their defaults, so that tools and nodes of different
 /// versions understand each other.
@@ -57,6 +58,8 @@ pub struct NodeStatus {
     pub rss_bytes: u64,
     /// How long a sync of the log has taken recently.
     pub save_us: u64,
+    /// How far its wall clock is ahead of its peers', if it has measured that lately.
+    pub clock_skew_us: Option<i64>,
     /// The cores of its machine.
     pub cores: u64,
     /// The memory of its machine.
@@ -76,7 +79,7 @@ pub struct NodeStatus {
     /// Its followers' progress, if it leads.
     pub followers: Vec<Follower>,
     /// The problems that have lasted for a second or more, each with what to do about it.
-    pub warnings: Vec<String>,
+    pub warnings: Vec<Warning>,
 }
 
 impl NodeStatus {

@@ -81,16 +81,17 @@ fn note(shard: &ShardStatus, node: &NodeReport) -> String {
     }
 }
 
-/// The nodes' own warnings, except those that the table already shows.
+/// The nodes' own warnings, causes before symptoms, except those that the table already shows.
 fn warnings(status: &ClusterStatus) -> String {
-    let mut text = String::new();
+    let mut lines = Vec::new();
     for node in status.nodes() {
         let warnings = node.status.iter().flat_map(|status| &status.warnings);
-        for warning in warnings.filter(|&warning| Some(warning) != node.problem.as_ref()) {
-            text += &format!("! {} {warning}\n", node.id);
+        for warning in warnings.filter(|warning| Some(&warning.text) != node.problem.as_ref()) {
+            lines.push((warning.is_symptom, format!("! {} {}\n", node.id, warning.text)));
         }
     }
-    text
+    lines.sort_by_key(|&(is_symptom, _)| is_symptom);
+    lines.into_iter().map(|(_, line)| line).collect()
 }
 
 fn summary(status: &ClusterStatus) -> String {

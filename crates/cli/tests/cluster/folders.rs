@@ -69,6 +69,7 @@ fn a_stand_in_that_still_runs_is_no_follower_of_the_real_folders() {
         status.leader(0).and_then(|leader| leader.status.as_ref()).is_some_and(|it| !it.excluded.is_empty())
     };
     cluster.wait_until(|status| is_excluded(status) && is_reported(status));
+    assert_eq!(["s0a", "s0c"].map(|id| cluster.get(id, "/health").0), [200, 503]);
 }
 
 #[test]

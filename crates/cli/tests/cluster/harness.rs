@@ -174,11 +174,21 @@ impl Cluster {
             succeeds(&mut skein(self.local.dir(), "status")).contains(words)
         });
         assert!(!self.local.status().unwrap().is_healthy());
-        let (mut http, mut health) =
+        let (code, health) = self.get(id, "/health");
+        assert!(code == 503 && health.contains(words), "{health}");
+    }
+
+    /// The status code and the whole response of node `id`, which must not be locked.
+    pub fn get(&self, id: &str, path: &str) -> (u16, String) {
+        let (mut http, mut response) =
             (TcpStream::connect(self.node(id).http.to_string()).unwrap(), String::new());
-        http.write_all(b"GET /health HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").unwrap();
-        http.read_to_string(&mut health).unwrap();
-        assert!(health.starts_with("HTTP/1.1 503") && health.contains(words), "{health}");
+        http.set_read_timeout(Some(TIMEOUT)).unwrap();
+        http.write_all(
+            format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").as_bytes(),
+        )
+        .unwrap();
+        http.read_to_string(&mut response).unwrap();
+        (response[9..12].parse().unwrap(), response)
     }
 
     pub fn log(&self, id: &str) -> String {

@@ -15,6 +15,7 @@ mod foreign;
 mod full_disks;
 mod genuine;
 mod harness;
+mod health;
 mod like_redis;
 mod limits;
 mod locked;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
-use crate::harness::{Cluster, eventually, ok, preloading};
+use crate::harness::{Cluster, eventually, ok, preloading, skein, succeeds};
 
 const DAY_S: i64 = 86_400;
 const LIFETIME_MS: u64 = 600_000;
@@ -202,4 +202,37 @@ fn a_sent_far_in_the_future_is_an_error_and_saves_no_token() {
     // No clock can turn the saved answer into an error.
     set_clocks(cluster.scratch.path(), -365 * DAY_S);
     assert_eq!(once(&cluster, &dated), Some(1));
+}
+
+#[test]
+fn a_leader_whose_clock_is_two_hours_ahead_says_so_and_gives_up_the_lead() {
+    let cluster = Cluster::start(1);
+    let scratch = cluster.scratch.path();
+    set_clocks(scratch, 0);
+    let program = preloading("wrong_clock.c", "CLOCK_OFFSET_FILE", &scratch.join("offset"), scratch);
+    cluster.local.clone().with_program(program).fault(Fault::Restart, "s0a").unwrap();
+    cluster.make_leader("s0a");
+
+    set_clocks(scratch, 7_200);
+    cluster.wait_until(|status| status.leader(0).is_some_and(|leader| leader.id != "s0a"));
+    assert_eq!(once(&cluster, &format!("fresh SENT {}", unix_ms())), Some(1));
+    assert!(
+        cluster.metric("s0a", "skein_protocol_events_total", |kind| kind.contains("LeaderClockSkewed")) > 0
+    );
+    eventually("a line in the log", || cluster.log("s0a").contains("warning=\"clock_skew\""));
+    let blamed = || {
+        let status = succeeds(&mut skein(cluster.local.dir(), "status"));
+        cluster
+            .ids()
+            .into_iter()
+            .filter(|id| status.contains(&format!("! {id} has a clock")))
+            .collect::<Vec<_>>()
+    };
+    eventually("the status to blame it alone", || blamed() == ["s0a"]);
+    let metrics = cluster.local.remote().metrics(cluster.node("s0a")).unwrap();
+    let sample = metrics.lines().find(|line| line.starts_with("skein_clock_skew_seconds")).unwrap();
+    assert_eq!(sample.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap().round(), 7_200.0);
+
+    set_clocks(scratch, 0);
+    eventually("the warning to clear", || blamed().is_empty());
 }

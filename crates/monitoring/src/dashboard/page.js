@@ -31,18 +31,38 @@ function interpret({ nodes, latency }, id) {
   for (const node of nodes) {
     const deposed = node.status?.role === "leader" && node.status.ballot < highest;
     node.role = deposed ? "follower" : (node.status?.role ?? "down");
-    if (node.role === "follower" && node.status.stall) node.role = "recovering";
   }
   const leader = nodes.find(({ role }) => role === "leader");
+  for (const node of nodes.filter(({ role }) => role === "follower")) {
+    const isOutside = leader && (node.status.origin !== leader.status.origin || leader.status.excluded.includes(node.id));
+    if (node.status.stall || isOutside) node.role = "recovering";
+  }
   const followers = leader?.status.followers ?? [];
   for (const node of nodes) node.lag = followers.find((follower) => follower.id === node.id)?.lag_blocks;
   const able = nodes.filter(({ role }) => role === "leader" || role === "follower");
   const serves = Boolean(leader) && able.length > nodes.length / 2;
-  const troubled = able.length < nodes.length || nodes.some(({ status }) => status.warnings.length > 0);
   const lags = able.map(({ lag }) => lag).filter((lag) => lag != null);
   const lag = lags.length > 0 ? Math.max(...lags) : null;
   const rate = serves ? leader.status.recent.applied_per_s : 0;
-  return { id, nodes, latency, able, serves, rate, lag, severity: !serves ? "bad" : troubled ? "warn" : "" };
+  return { id, nodes, latency, able, serves, rate, lag };
+}
+
+const causesOf = ({ status }) => status?.warnings.filter((warning) => !warning.is_symptom) ?? [];
+
+/** Picks each node's warnings, without the symptoms whose cause is in sight, and gives each shard its severity. */
+function diagnose() {
+  const isOutage = shards.some((shard) => !shard.serves);
+  for (const shard of shards) {
+    const isDegraded = shard.able.length < shard.nodes.length;
+    const hasCause = isDegraded || shard.nodes.some((node) => causesOf(node).length > 0);
+    for (const node of shard.nodes) {
+      const isAdrift = causesOf(node).some(({ kind }) => kind === "no_leader" || kind === "recovering");
+      const isExplained = ({ kind, is_symptom }) => is_symptom && (kind === "follower_silent" ? hasCause : isOutage || isAdrift);
+      node.warnings = node.status?.warnings.filter((warning) => !isExplained(warning)) ?? [];
+    }
+    const isTroubled = isDegraded || shard.nodes.some((node) => node.warnings.length > 0);
+    shard.severity = !shard.serves ? "bad" : isTroubled ? "warn" : "";
+  }
 }
 
 /** Adds a value to a chart's history, and redraws it. The chart's top is at least `floor`. */
@@ -107,6 +127,7 @@ const DETAILS = {
   "Applied": ({ status }) => count(status.applied_index),
   "Lag": ({ lag }) => (lag == null ? "" : count(lag)),
   "Log sync": ({ status }) => millis(status.save_us),
+  "Clock skew": ({ status }) => (status.clock_skew_us == null ? "" : `${(status.clock_skew_us / 1e6).toFixed(1).replace("-0.0", "0.0")} s`),
   "Memory": ({ status }) => bytes(status.rss_bytes),
   "Store": ({ status }) => bytes(status.store_bytes),
   "Disk free": ({ status }) => bytes(status.disk_free_bytes),
@@ -125,15 +146,23 @@ function drawDetail() {
 
 const withCode = (text) => text.split("`").map((piece, at) => (at % 2 ? make("code", "", piece) : piece));
 
-function troubleOf({ id, client, status }) {
-  const texts = status?.warnings ?? [`does not answer. Start it on ${client.replace(/:\d+$/, "")}, or see \`skein replace\`.`];
+function troubleOf({ id, client, status, warnings }) {
+  const down = `does not answer. Start it on ${client.replace(/:\d+$/, "")}, or see \`skein replace\`.`;
+  const texts = status ? warnings.map(({ text }) => text) : [down];
   return texts.map((text) => make("li", status ? "warn" : "bad", make("b", "", id), " ", ...withCode(text)));
+}
+
+function outageOf({ id, nodes, able, serves }) {
+  if (serves) return [];
+  const why = able.length > nodes.length / 2 ? "it has no leader" : `${able.length} of its ${nodes.length} nodes active`;
+  return [make("li", "bad", make("b", "", `Shard ${id}`), ` is unavailable: ${why}. Requests that need it wait or are refused, on any node.`)];
 }
 
 function drawVerdict() {
   const stalled = shards.filter((shard) => !shard.serves).map((shard) => shard.id);
   const absent = sum(shards, (shard) => shard.nodes.length - shard.able.length);
-  const trouble = shards.flatMap((shard) => shard.nodes).flatMap(troubleOf);
+  const worstFirst = shards.toSorted((one, other) => one.serves - other.serves);
+  const trouble = worstFirst.flatMap((shard) => [...outageOf(shard), ...shard.nodes.flatMap(troubleOf)]);
   find("#trouble ul").replaceChildren(...trouble);
   find("#trouble").hidden = trouble.length === 0;
   if (stalled.length > 5) say("bad", `Unavailable: ${stalled.length} of ${shards.length} shards`);
@@ -173,6 +202,7 @@ function noteChanges(earlier) {
 function draw(overview) {
   const earlier = shards;
   shards = overview.shards.map(interpret);
+  diagnose();
   find("#where").textContent = `cluster ${overview.cluster}, as seen from ${overview.viewer}`;
   find("#shards").classList.toggle("many", shards.length > MANY_SHARDS);
   const busiest = Math.max(...shards.map((shard) => shard.rate));

@@ -1,7 +1,7 @@
 //! TLS and Basic authentication for the HTTP port.
 //!
 //! Authorization goes by method, so that a new route cannot be left unprotected: any user may `GET`, and only an admin
-//! may `POST`.
+//! may `POST`. Only the [probes] answer without a password.
 
 use std::sync::Arc;
 
@@ -18,6 +18,7 @@ use skein_data::Rights;
 use skein_trust::{Keys, Port};
 use tokio::net::TcpListener;
 
+use super::probes;
 use crate::net::preauth::{self, LOGIN_TIMEOUT};
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -43,6 +44,8 @@ pub(super) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router
 async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Next) -> Response {
     let (headers, changes) = (request.headers(), !request.method().is_safe());
     match keys.as_ref().map_or(Some(Rights::Admin), |keys| authenticate(keys, headers)) {
+        // The body is left out, because it names nodes.
+        None if probes::is_probe(&request) => next.run(request).await.status().into_response(),
         None => {
             let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Skein\"")];
             (StatusCode::UNAUTHORIZED, challenge, "give the name and password of a user\n").into_response()

@@ -16,6 +16,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use skein_protocol::{Role, Status};
 
+use crate::clock;
 use crate::monitoring::overview::Overview;
 use crate::monitoring::{MonitorReport, Observer};
 use crate::stats::{ClientTraffic, LoopStats, PeerTraffic};
@@ -70,7 +71,17 @@ impl Collector for Metrics {
                 report.oldest_stuck_us,
             ),
         ];
-        for (name, help, time_us) in times {
+        let clocks = [
+            (
+                "skein_clock_skew_seconds",
+                "How far this node's clock is ahead of its peers'.",
+                status.clock_skew_us.unwrap_or(0),
+            ),
+            ("skein_clock_seconds", "The Unix time by this node's clock.", clock::now().wall_us as i64),
+        ];
+        for (name, help, time_us) in
+            times.map(|(name, help, time_us)| (name, help, time_us as i64)).into_iter().chain(clocks)
+        {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(time_us as f64 / 1e6).encode(gauge)?;
         }
@@ -128,6 +139,11 @@ fn gauges(
     let acking = report.followers.iter().filter(|it| it.is_acking() && !it.is_unfit).count() as u64;
     vec![
         ("skein_leader", "Whether this node leads its shard.", (role == Role::Leader).into()),
+        (
+            "skein_cut_off",
+            "Whether this node has had no leader for a second or more.",
+            status.is_cut_off.into(),
+        ),
         ("skein_recovering", "Whether this node is still catching up.", (role == Role::Recovering).into()),
         ("skein_event_loop_stalled", "Whether the event loop is stalled.", report.stalled.into()),
         (

@@ -5,15 +5,16 @@ mod dashboard;
 mod enroll;
 mod metrics;
 mod origin;
+mod probes;
 
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json};
-use skein_protocol::Status;
 use skein_trust::Keys;
 use tokio::net::TcpListener;
 
@@ -26,7 +27,8 @@ pub(crate) async fn serve(node: Arc<Observer>, keys: Option<Arc<Keys>>, listener
     let router = dashboard::routes()
         .route("/status", get(async |State(node): State<Arc<Observer>>| Json(node.status())))
         .route("/config", get(async |State(node): State<Arc<Observer>>| Json(node.membership.current())))
-        .route("/health", get(health))
+        .route(probes::READINESS, get(probes::readiness))
+        .route(probes::LIVENESS, get(async || "ok\n"))
         .route("/metrics", get(metrics::serve))
         .route("/stuck", get(async |State(node): State<Arc<Observer>>| Json(stuck::list(&node).await)))
         .route("/hot", get(hot_keys))
@@ -36,21 +38,9 @@ pub(crate) async fn serve(node: Arc<Observer>, keys: Option<Arc<Keys>>, listener
         .route("/unsafe-recover/{origin}", post(origin::unsafe_recover))
         .route("/fault/{fault}", post(fault))
         .layer(Extension(Arc::<Overview>::default()))
+        .layer(from_fn_with_state(node.clone(), probes::wait_for_replica))
         .with_state(node);
     auth::serve(keys, listener, router).await;
-}
-
-async fn health(State(node): State<Arc<Observer>>) -> impl IntoResponse {
-    let is_stalled = node.report.lock().stays_stalled;
-    let problem = match &node.stats.loop_stats.lock().status {
-        _ if node.shutdown.is_draining() => "stopping".to_owned(),
-        _ if is_stalled => "its event loop is stalled".to_owned(),
-        None => "starting".to_owned(),
-        Some(Status { stall: Some(stall), .. }) => stall.to_string(),
-        Some(Status { waiting: Some(waiting), .. }) => node.membership.explain(waiting),
-        Some(_) => return (StatusCode::OK, "ok\n".to_owned()),
-    };
-    (StatusCode::SERVICE_UNAVAILABLE, problem + "\n")
 }
 
 async fn hot_keys(State(node): State<Arc<Observer>>) -> impl IntoResponse {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use skein_protocol::{Inspection, Stall};
+use skein_protocol::{Inspection, MAX_CLOCK_SKEW_US, Stall};
 use skein_storage::{Quarantine, Quarantined, Reader};
 use tokio::time::{sleep, timeout};
 
@@ -95,7 +95,7 @@ impl Monitor {
             }
         }
         report.stays_stalled = lasting.iter().any(|warning| warning.kind == "stalled");
-        report.warnings = lasting.into_iter().map(|warning| warning.text).collect();
+        report.warnings = lasting;
         self.publish_lag(&report.followers);
         *self.node.report.lock() = report;
     }
@@ -130,7 +130,7 @@ fn free_bytes(folder: &Path) -> u64 {
 
 fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     let mut warnings = Vec::new();
-    let mut note = |kind, text| warnings.push(Warning { kind, text });
+    let mut note = |kind, text| warnings.push(Warning::new(kind, text));
     match node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.waiting.as_ref()) {
         Some(waiting) => note("recovering", node.membership.explain(waiting)),
         _ if report.has_leader => {}
@@ -168,12 +168,21 @@ fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
 
 fn of_machine(node: &Observer, folder: &DataFolder, report: &MonitorReport) -> Vec<Warning> {
     let mut warnings = Vec::new();
-    let mut note = |kind, text| warnings.push(Warning { kind, text });
+    let mut note = |kind, text| warnings.push(Warning::new(kind, text));
     if report.stalled {
         note("stalled", "its event loop is stalled; check the machine's disk, memory and load".into());
     }
     if let Some(stall) = node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.stall) {
         note(if stall == Stall::Log { "log_stalled" } else { "store_stalled" }, stall.to_string());
+    }
+    let skew_us = node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.clock_skew_us);
+    if let Some(skew_us) = skew_us.filter(|skew_us| skew_us.unsigned_abs() > MAX_CLOCK_SKEW_US) {
+        let (skew_s, side) =
+            (skew_us.unsigned_abs() as f64 / 1e6, if skew_us > 0 { "ahead of" } else { "behind" });
+        note(
+            "clock_skew",
+            format!("has a clock that is {skew_s:.1} s {side} its peers'; check NTP on its shard's hosts"),
+        );
     }
     if folder.is_displaced() {
         let path = folder.path.display();

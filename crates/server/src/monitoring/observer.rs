@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use skein_disk::DiskState;
+use skein_monitoring::warnings::Warning;
 use skein_protocol::{Mark, NodeId};
 use skein_storage::Quarantined;
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
@@ -48,7 +49,7 @@ pub(crate) struct MonitorReport {
     pub disk_free_bytes: u64,
     pub quarantined: Vec<Quarantined>,
     pub damaged_tables: u64,
-    pub warnings: Vec<String>,
+    pub warnings: Vec<Warning>,
 }
 
 impl Observer {
@@ -90,10 +91,11 @@ impl Observer {
                 .collect(),
             log_ballot: replica.log_ballot.number(),
             log_index: replica.log_index,
+            clock_skew_us: replica.clock_skew_us,
             applied_index: replica.applied_index,
             open_transactions: replica.open_transactions as u64,
             elections: loop_stats.marks[Mark::Campaigned as usize].1,
-            handovers: [Mark::ReturnedLead, Mark::Starved]
+            handovers: [Mark::ReturnedLead, Mark::Starved, Mark::LeaderClockSkewed]
                 .map(|mark| loop_stats.marks[mark as usize].1)
                 .iter()
                 .sum(),

@@ -81,14 +81,6 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
     folder.check_place(&membership, enrollment.had_origin, &dir)?;
     membership.check_not_replaced()?;
 
-    let (replica, disk, reader) = tokio::select! {
-        biased;
-        opened = open(&host, &dir, &folder, machine) => opened?,
-        () = stopping::signalled(&mut signals) => return Ok(()),
-    };
-    let input = LoopInput { poller, inbox, link_inbox };
-    start_event_loop(&host, replica, disk, reader.clone(), keys.clone(), machine, input)?;
-
     let observer = Arc::new(Observer {
         membership: membership.clone(),
         connector: connector.clone(),
@@ -100,13 +92,23 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security) -> Res
         enrollment,
         report: Default::default(),
     });
-    let accepting = tokio::spawn(ports::accept_clients(clients, keys.clone(), host.frontends.clone()));
+    // Loading can take long, and a liveness probe must be answered meanwhile.
+    tokio::spawn(http::serve(observer.clone(), keys.clone(), http));
+
+    let (replica, disk, reader) = tokio::select! {
+        biased;
+        opened = open(&host, &dir, &folder, machine) => opened?,
+        () = stopping::signalled(&mut signals) => return Ok(()),
+    };
+    let input = LoopInput { poller, inbox, link_inbox };
+    start_event_loop(&host, replica, disk, reader.clone(), keys.clone(), machine, input)?;
+
+    let accepting = tokio::spawn(ports::accept_clients(clients, keys, host.frontends.clone()));
     tokio::spawn(monitor::run(observer.clone(), reader.clone(), folder, dir.quarantine()));
     tokio::spawn(ports::accept_peers(peers, host, reader, observer.clone()));
     if machine.has_spare_cores {
         tokio::spawn(interrupts::watch(mailbox));
     }
-    tokio::spawn(http::serve(observer.clone(), keys, http));
     if own.generation > 0 {
         connector.announce(|_| true);
     }

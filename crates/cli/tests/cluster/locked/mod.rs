@@ -110,13 +110,15 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
         "GET /",
         "GET /status",
         "GET /config",
-        "GET /health",
+        "GET /health/../status",
+        "POST /health",
         "GET /metrics",
         "GET /hot",
         "POST /unsafe-recover/1",
     ] {
         assert_eq!([code(line, None, ""), code(line, Some(&theirs), "")], ["401"; 2], "{line}");
     }
+    assert_eq!(["GET /health", "HEAD /health", "GET /live"].map(|line| code(line, None, "")), ["200"; 3]);
     assert_eq!(["GET /", "GET /metrics"].map(|line| code(line, Some(&monitor), "")), ["200"; 2]);
     for line in [
         "POST /unsafe-recover/1",
@@ -130,6 +132,12 @@ fn the_http_port_takes_tls_a_password_and_the_right_role() {
     }
     assert_eq!(code("POST /fault/heal", Some(&admin), "Origin: https://node\r\n"), "200");
     assert!(seen_by(&cluster, &theirs).metrics(cluster.node("s0a")).is_err());
+
+    // Only a user is told why a node is not ready.
+    cluster.fault(Fault::Cut, "s0a");
+    eventually("the node not to be ready", || code("GET /health", None, "") == "503");
+    let is_told = |user| request(encrypted(&cluster, address), "GET /health", user, "").contains("no leader");
+    assert_eq!([None, Some(&monitor)].map(is_told), [false, true]);
 }
 
 #[test]

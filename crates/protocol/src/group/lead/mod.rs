@@ -48,6 +48,8 @@ pub(super) struct Leader {
     replicas: [Progress; MAX_REPLICAS],
     /// Since when a follower has been far quicker.
     starved_since_us: Option<u64>,
+    /// Since when its wall clock has disagreed with its followers'.
+    skewed_since_us: Option<u64>,
     probation: Probation,
     read_index: ReadIndex,
 }
@@ -123,6 +125,7 @@ impl Group {
             replicas: [Progress { heard_us: cx.now_us, sent, ..Progress::default() }; MAX_REPLICAS],
             read_index: ReadIndex::default(),
             starved_since_us: None,
+            skewed_since_us: None,
             probation: Probation::new(self.commit, cx),
         }));
         (self.unsafe_recovery, self.hard.former_origin) = (None, None);

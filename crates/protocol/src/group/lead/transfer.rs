@@ -51,10 +51,8 @@ impl Group {
         } else if self.is_serving_snapshot(cx) {
             // Only this replica keeps the log that follows its snapshot. With a new leader the peer would need
             // another snapshot.
-        } else if cx.peer_clocks.is_outlier(cx.me.replica) {
-            if self.transfer_leadership_to_any(Fitness::Ready, cx) {
-                cx.mark(Mark::LeaderClockSkewed);
-            }
+        } else if self.has_wrong_clock(cx) && self.transfer_leadership_to_any(Fitness::Ready, cx) {
+            cx.mark(Mark::LeaderClockSkewed);
         } else if let Some(transferee) = self.better_leader(cx) {
             cx.mark(Mark::Starved);
             self.save_time.give_up_lead(cx);
@@ -62,6 +60,13 @@ impl Group {
         } else if cx.me.replica != 0 {
             self.consider_preferred_leader(cx);
         }
+    }
+
+    /// The disagreement must last, because clocks that are all being set do not jump at the same instant.
+    fn has_wrong_clock(&mut self, cx: &Context) -> bool {
+        let since_us = &mut self.leader().skewed_since_us;
+        *since_us = since_us.or(Some(cx.now_us)).filter(|_| cx.peer_clocks.is_outlier(cx.me.replica));
+        since_us.is_some_and(|since_us| cx.now_us - since_us > cx.timing.quorum_us)
     }
 
     fn consider_preferred_leader(&mut self, cx: &mut Context) {

@@ -1,0 +1,46 @@
+//! What a load balancer is told about a node, and what happens to the clients of one that is not ready.
+
+use skein_cluster::{ClusterStatus, Fault};
+
+use crate::harness::{Cluster, eventually};
+
+#[track_caller]
+fn wait_for_health(cluster: &Cluster, id: &str, code: u16) {
+    eventually(&format!("{code} from {id}"), || cluster.get(id, "/health").0 == code);
+    assert_eq!(cluster.get(id, "/live").0, 200);
+}
+
+#[test]
+fn a_node_that_is_cut_off_or_recovering_is_alive_but_not_ready() {
+    let cluster = Cluster::start(1);
+    for position in [0, 1] {
+        let replicas = cluster.replicas(0);
+        let id = &replicas[position];
+        wait_for_health(&cluster, id, 200);
+        cluster.fault(Fault::Cut, id);
+        wait_for_health(&cluster, id, 503);
+        assert_eq!(cluster.metric(id, "skein_cut_off", |_| true), 1);
+        wait_for_health(&cluster, &replicas[2], 200);
+        cluster.fault(Fault::Heal, id);
+        wait_for_health(&cluster, id, 200);
+    }
+    cluster.wait_until(ClusterStatus::is_healthy);
+    cluster.local.stop().unwrap();
+    cluster.fault(Fault::Restart, "s0a");
+    cluster.wait_until_waiting("s0a");
+    assert_eq!(["/health", "/live"].map(|path| cluster.get("s0a", path).0), [503, 200]);
+}
+
+#[test]
+fn a_shard_that_is_down_leaves_the_other_shards_nodes_ready() {
+    let cluster = Cluster::start(2);
+    ["s1a", "s1b"].into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    wait_for_health(&cluster, "s1c", 503);
+    for id in ["s0a", "s0b", "s0c"] {
+        let mut client = cluster.connect(id);
+        for _ in 0..3 {
+            assert!(client.call(&format!("GET {}", cluster.key(1, "seat"))).unwrap().is_error("TRYAGAIN"));
+        }
+        assert_eq!(cluster.get(id, "/health").0, 200);
+    }
+}

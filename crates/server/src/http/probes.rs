@@ -1,0 +1,52 @@
+//! The two checks for load balancers and service managers. Neither needs a password.
+//!
+//! Readiness depends only on the node and on its own shard. So a shard that is down takes only its own nodes out of a load
+//! balancer, and the others keep serving the rest of the keys.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::Response;
+use skein_protocol::Status;
+
+use crate::monitoring::Observer;
+
+/// 200 while the node is ready for clients.
+pub(super) const READINESS: &str = "/health";
+/// 200 while the process runs, even if it is still loading its data.
+pub(super) const LIVENESS: &str = "/live";
+
+pub(super) fn is_probe(request: &Request) -> bool {
+    request.method().is_safe() && [READINESS, LIVENESS].contains(&request.uri().path())
+}
+
+pub(super) async fn readiness(State(node): State<Arc<Observer>>) -> (StatusCode, String) {
+    let is_stalled = node.report.lock().stays_stalled;
+    let problem = match &node.stats.loop_stats.lock().status {
+        _ if node.shutdown.is_draining() => "stopping".to_owned(),
+        _ if is_stalled => "its event loop is stalled".to_owned(),
+        None => "starting".to_owned(),
+        Some(Status { stall: Some(stall), .. }) => stall.to_string(),
+        Some(Status { waiting: Some(waiting), .. }) => node.membership.explain(waiting),
+        Some(Status { is_cut_off: true, .. }) => {
+            "it has no leader: it is cut off, or its shard is down".to_owned()
+        }
+        Some(_) => return (StatusCode::OK, "ok\n".to_owned()),
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, problem + "\n")
+}
+
+/// Holds back all other requests until the replica runs, because they describe it or act on it.
+pub(super) async fn wait_for_replica(
+    State(node): State<Arc<Observer>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    while !is_probe(&request) && node.stats.loop_stats.lock().status.is_none() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    next.run(request).await
+}
