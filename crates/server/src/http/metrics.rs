@@ -53,35 +53,7 @@ impl Collector for Metrics {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;
         }
-        let times = [
-            ("skein_log_sync_seconds", "The duration of a recent log sync.", node.disk.save_us.load(Relaxed)),
-            (
-                "skein_round_trip_seconds",
-                "The lowest recent round-trip time to other nodes.",
-                status.round_trip_us,
-            ),
-            (
-                "skein_election_timeout_seconds",
-                "How long this node waits for a silent leader before it starts an election.",
-                status.election_timeout_us,
-            ),
-            (
-                "skein_oldest_stuck_seconds",
-                "The age of the oldest stuck transaction.",
-                report.oldest_stuck_us,
-            ),
-        ];
-        let clocks = [
-            (
-                "skein_clock_skew_seconds",
-                "How far this node's clock is ahead of its peers'.",
-                status.clock_skew_us.unwrap_or(0),
-            ),
-            ("skein_clock_seconds", "The Unix time by this node's clock.", clock::now().wall_us as i64),
-        ];
-        for (name, help, time_us) in
-            times.map(|(name, help, time_us)| (name, help, time_us as i64)).into_iter().chain(clocks)
-        {
+        for (name, help, time_us) in times_us(node, &status, &report) {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(time_us as f64 / 1e6).encode(gauge)?;
         }
@@ -125,7 +97,7 @@ impl Collector for Metrics {
 }
 
 /// A metric's name, help text and value.
-type Sample = (&'static str, &'static str, u64);
+type Sample<T = u64> = (&'static str, &'static str, T);
 
 fn gauges(
     node: &Observer,
@@ -198,6 +170,30 @@ fn gauges(
         ),
         ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
     ]
+}
+
+fn times_us(node: &Observer, status: &Status, report: &MonitorReport) -> Vec<Sample<i64>> {
+    let unsigned = [
+        ("skein_log_sync_seconds", "The duration of a recent log sync.", node.disk.save_us.load(Relaxed)),
+        (
+            "skein_round_trip_seconds",
+            "The lowest recent round-trip time to other nodes.",
+            status.round_trip_us,
+        ),
+        (
+            "skein_election_timeout_seconds",
+            "How long this node waits for a silent leader before it starts an election.",
+            status.election_timeout_us,
+        ),
+        ("skein_oldest_stuck_seconds", "The age of the oldest stuck transaction.", report.oldest_stuck_us),
+        ("skein_clock_seconds", "The Unix time by this node's clock.", clock::now().wall_us),
+    ];
+    let skew = (
+        "skein_clock_skew_seconds",
+        "How far this node's clock is ahead of its peers'.",
+        status.clock_skew_us.unwrap_or(0),
+    );
+    unsigned.into_iter().map(|(name, help, time_us)| (name, help, time_us as i64)).chain([skew]).collect()
 }
 
 fn counters(node: &Observer, clients: &ClientTraffic, peers: &PeerTraffic) -> Vec<Sample> {
